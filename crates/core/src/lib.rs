@@ -1,0 +1,5 @@
+//! A node as a state machine with no sockets, threads, clocks or randomness of its own. The server
+//! and the simulator drive the same code.
+
+pub mod machine;
+pub mod rows;

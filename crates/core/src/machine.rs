@@ -1,0 +1,179 @@
+//! The contract between replication and what it replicates: a shard, or the meta group.
+//!
+//! Invariant: nothing that a leader concludes leaves the node before it is certain.
+//!
+//! A leader evaluates each request at once, against the state that its own log will produce, and
+//! logs the *effects*. Followers apply effects without deciding anything. The answers wait in the
+//! [`Batch`] until its entry commits. If leadership is lost first they are dropped, with the
+//! leader's state, and callers ask again.
+
+use crate::rows::{Put, Rows, StoreError};
+use leasehold_proto::*;
+use serde::{Deserialize, Serialize};
+
+/// How often a leader's [`Machine::tick`] is called.
+pub const TICK_MS: u64 = 10;
+
+/// A client's connection, on this node or on the one that relays for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Caller {
+    pub node: NodeId,
+    pub connection: u64,
+}
+
+/// Where the replies to a call go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplyTo {
+    pub caller: Caller,
+    pub id: u64,
+}
+
+/// What a leader may look at.
+pub struct Context<'a> {
+    /// The group's lease clock. Never zero, and never goes back.
+    pub now: LeaseTime,
+    /// The node's monotonic clock.
+    pub micros: u64,
+    /// The log index that the next batch's entry will have.
+    pub next_index: u64,
+    pub rows: &'a dyn Rows,
+    pub map: &'a ClusterMap,
+    /// The node is past one of its bounds, so new transactions and reads are refused.
+    pub overloaded: bool,
+}
+
+/// From one group's leader to another's. May be lost, repeated or late.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GroupMessage {
+    /// To a primary: send `from` these transactions' verdicts, now or once they have them.
+    Watch {
+        from: GroupId,
+        txns: Vec<TxnId>,
+        route: Route,
+    },
+    Verdicts(Vec<(TxnId, Verdict)>),
+    /// To a primary, for a reader: send the verdicts, or promise that these will commit above `at`.
+    Peek {
+        from: GroupId,
+        txns: Vec<TxnId>,
+        at: Timestamp,
+        route: Route,
+    },
+    CommitsAbove {
+        txns: Vec<TxnId>,
+        at: Timestamp,
+    },
+    /// To the meta group: shard `from` needs no history below `oldest`.
+    Oldest {
+        from: GroupId,
+        oldest: Timestamp,
+    },
+    /// From the meta group: history below this may go.
+    Horizon(Timestamp),
+    /// To the meta group: all the long waits on shard `from`.
+    Waits {
+        from: GroupId,
+        waits: Vec<WaitEdge>,
+    },
+    /// From the meta group: fail this waiting request.
+    Deadlocked {
+        txn: TxnId,
+        seq: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WaitEdge {
+    pub txn: TxnId,
+    pub seq: u32,
+    /// It holds locks from an earlier call, so failing it can break a cycle.
+    pub may_fail: bool,
+    pub blockers: Vec<TxnId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Route {
+    /// To the node believed to lead the group.
+    Leader,
+    /// To every replica. A follower passes it to its leader.
+    AllReplicas,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// The node adds the term and the lease clock.
+    Reply(ReplyTo, Response),
+    Notice(Caller, Notice),
+    Group(GroupId, Route, GroupMessage),
+    /// For the operator's log.
+    Expired {
+        txn: TxnId,
+        name: String,
+        lease_ms: u32,
+    },
+}
+
+/// What a leader has concluded since the last [`Machine::flush`].
+#[derive(Debug, Default)]
+pub struct Batch {
+    /// To be proposed in this term, at [`Context::next_index`]. If it cannot be, the node calls
+    /// [`Machine::follow`].
+    pub entry: Option<Vec<u8>>,
+    /// Sent once `entry` commits. Without an entry: once all earlier entries have committed, and a
+    /// majority has confirmed this leader since the flush.
+    pub certain: Vec<Output>,
+    /// Sent at once.
+    pub advice: Vec<Output>,
+    /// Asks for [`Machine::stamp`] with this ticket and a timestamp that the oracle issues from now on.
+    /// The node keeps trying. Serving a ticket serves all lower ones.
+    pub stamp: Option<u64>,
+    /// There is more to do, so flush again without waiting for input.
+    pub more: bool,
+}
+
+/// A group's state. Every method from [`Machine::lead`] on is for the leader only.
+///
+/// A [`StoreError`] means that the replica is damaged.
+pub trait Machine: Send {
+    /// Applies a committed, non-empty entry, and adds its writes to `puts`. Reads no clock and no store.
+    fn apply(&mut self, entry: &[u8], puts: &mut Vec<Put>) -> Result<(), StoreError>;
+
+    /// All applied state that is not in the store.
+    fn checkpoint(&self) -> Vec<u8>;
+
+    fn restore(&mut self, checkpoint: &[u8]) -> Result<(), StoreError>;
+
+    /// The lease clock in the last applied entry.
+    fn logged_clock(&self) -> LeaseTime;
+
+    /// The store may drop what has expired by this applied horizon.
+    fn horizon(&self) -> Timestamp;
+
+    fn activity(&self, now: LeaseTime) -> Activity;
+
+    /// Called once an entry of this leader's term has been applied and the store shows all applied writes.
+    fn lead(&mut self, cx: &Context);
+
+    fn follow(&mut self);
+
+    /// Any request but `Map`, `Timestamp`, `Probe` and those for the node itself.
+    fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result<(), StoreError>;
+
+    /// A heartbeat that some replica received at `arrived` on its lease clock.
+    fn heartbeat(&mut self, cx: &Context, from: ReplyTo, beat: Heartbeat, arrived: LeaseTime)
+    -> Result<(), StoreError>;
+
+    fn message(&mut self, cx: &Context, message: GroupMessage) -> Result<(), StoreError>;
+
+    fn stamp(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result<(), StoreError>;
+
+    fn tick(&mut self, cx: &Context) -> Result<(), StoreError>;
+
+    /// Another group has a new leader, which knows nothing of what its predecessor was asked.
+    fn leader_changed(&mut self, group: GroupId);
+
+    fn disconnected(&mut self, cx: &Context, caller: Caller) -> Result<(), StoreError>;
+
+    /// Called after each round of input. Cheap when there is nothing to do.
+    fn flush(&mut self, cx: &Context) -> Batch;
+}

@@ -1,0 +1,71 @@
+//! What a replica needs from its state store.
+//!
+//! Invariant: the log decides every write, and no write depends on what the store holds.
+//!
+//! So the store needs no journal and no atomic batches. Replaying the log from a checkpoint over
+//! rows that are newer than it ends in the right state, and so does replaying it over a copy that
+//! was scanned while writes went on.
+
+use bytes::Bytes;
+use leasehold_proto::Timestamp;
+
+/// Separate ordered key spaces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum Space {
+    /// The newest version of each row. Point reads, often of absent keys, and short scans.
+    Rows,
+    /// Replaced versions. Rarely read, by a scan for one entry. All of them expire.
+    History,
+    /// Keyed by coordinator and a growing number. Point reads, nearly all absent. All of them expire.
+    Verdicts,
+}
+
+impl Space {
+    pub const ALL: [Space; 3] = [Space::Rows, Space::History, Space::Verdicts];
+}
+
+/// The only kind of change. Entries leave the store by expiring.
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Put {
+    pub space: Space,
+    pub key: Bytes,
+    pub value: Bytes,
+}
+
+/// Every stored value starts with a flags byte and a big-endian timestamp.
+pub const HEADER_BYTES: usize = 9;
+
+/// The flag of a value that is needed only while the horizon has not passed its timestamp.
+pub const EXPIRES: u8 = 1;
+
+pub fn header(value: &[u8]) -> Option<(u8, Timestamp)> {
+    let (&flags, rest) = value.split_first()?;
+    Some((flags, Timestamp(u64::from_be_bytes(*rest.first_chunk()?))))
+}
+
+/// Whether the store may drop this value. The key must then read as absent, never as an older value.
+pub fn expired(value: &[u8], horizon: Timestamp) -> bool {
+    header(value).is_some_and(|(flags, at)| flags & EXPIRES != 0 && at < horizon)
+}
+
+/// The disk failed or returned damaged data. The replica must not answer from it.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct StoreError(pub String);
+
+/// Reads of one replica's store.
+pub trait Rows {
+    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
+
+    /// Shows `visit` the entries of `start..end` in order, until it returns `false`.
+    fn scan(
+        &self,
+        space: Space,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StoreError>;
+
+    /// Reads see the writes of every log entry up to this index, and maybe some later ones.
+    fn visible(&self) -> u64;
+}

@@ -1,0 +1,178 @@
+//! What a client and a node say to each other after their hellos.
+
+use crate::*;
+use serde::{Deserialize, Serialize};
+
+/// From a client. Any call may be sent again, to any replica, with the same `id`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    /// Echoed in replies. Zero asks for none.
+    pub id: u64,
+    pub group: GroupId,
+    /// Asks a follower to pass the call to its leader, and the replies back, instead of answering
+    /// [`Response::NotLeader`]. For a client that cannot reach the leader.
+    pub relay: bool,
+    pub request: Request,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// To any node, whatever the group: [`Response::Map`].
+    Map,
+    /// To any node, whatever the group: [`Response::Timestamp`], issued after the call arrived.
+    Timestamp,
+    /// To any replica: [`Response::Leader`] at once, and so a reading of the lease clock.
+    Probe,
+    /// To [`META`]: keeps the history at `oldest` readable for [`PIN_MS`]. [`Response::Done`].
+    Pin {
+        coordinator: u64,
+        oldest: Timestamp,
+    },
+    Lock(Lock),
+    Release(Release),
+    Prewrite(Prewrite),
+    Commit(Commit),
+    /// To the primary: rolls back unless there is a verdict already. [`Response::Decided`] or
+    /// [`Response::TooOld`].
+    Rollback {
+        txn: TxnId,
+        start_ts: Timestamp,
+    },
+    /// To a secondary: applies the primary's verdict to all the transaction has there. A coordinator
+    /// that has never sent a commit may send a rollback without asking the primary. Usually sent with
+    /// `id` zero, since a lost one is made up for by a watch; otherwise [`Response::Done`].
+    Resolve {
+        txn: TxnId,
+        verdict: Verdict,
+    },
+    Heartbeat(Heartbeat),
+    /// To the primary of a transaction whose record was once durable. Changes nothing.
+    /// [`Response::Decided`], [`Response::Undecided`] or [`Response::TooOld`].
+    Outcome {
+        txn: TxnId,
+    },
+    Get(Get),
+    Scan(Scan),
+    /// [`Response::Locks`]: the shard's first `limit` locks under `prefix`.
+    Locks {
+        prefix: Key,
+        limit: u32,
+    },
+    /// To a primary: [`Response::Leases`] for those of these transactions that are open.
+    Leases {
+        txns: Vec<TxnId>,
+    },
+    /// [`Response::Activity`].
+    Activity,
+}
+
+/// How long the meta group honours a [`Request::Pin`].
+pub const PIN_MS: u64 = 6_000;
+
+/// From a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Notice {
+    Reply(Reply),
+    /// Sent to all of a node's clients when one of its replicas gains or loses a leader. Calls that
+    /// were open in an earlier term will get no reply, and must be sent again.
+    Leader {
+        group: GroupId,
+        term: u64,
+        leader: Option<NodeId>,
+    },
+    /// Somebody now waits for a lock that was granted as [`Lock::yielding`]. Advice, sent once.
+    Wanted {
+        group: GroupId,
+        txn: TxnId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    pub id: u64,
+    pub group: GroupId,
+    /// The answering replica's Raft term, or zero if the node has no replica of the group.
+    pub term: u64,
+    /// The group's lease clock as the reply left.
+    pub clock: LeaseTime,
+    pub response: Response,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    /// Try `leader`, or another replica. A map older than `epoch` is out of date.
+    NotLeader {
+        leader: Option<NodeId>,
+        epoch: u64,
+    },
+    Leader {
+        leader: Option<NodeId>,
+        epoch: u64,
+    },
+    /// The request breaks a limit or makes no sense. It changed nothing.
+    Invalid(String),
+    /// A new transaction or read was refused because a bound was reached. It changed nothing.
+    Overloaded,
+    /// The timestamp is below the history that is kept, or the verdict has been collected.
+    TooOld,
+    /// `None` from a node that is in no cluster yet.
+    Map(Option<ClusterMap>),
+    Timestamp(Timestamp),
+
+    Granted(Granted),
+    /// The lock request waits in line, and another reply follows. From the primary it also says that
+    /// the record is durable, and gives the start timestamp.
+    Queued {
+        start_ts: Timestamp,
+    },
+    /// The key is held by another transaction, and the request would not wait. It took no key. From
+    /// the primary it also says that the record is durable, unless the request was a one-shot commit.
+    Blocked {
+        key: Key,
+    },
+    /// The key's committed value is not the expected one. The request took no key.
+    Unexpected {
+        key: Key,
+    },
+    /// The key changed after a start timestamp that cannot move. The request took no key.
+    Conflict {
+        key: Key,
+    },
+    /// The waiting request was part of a cycle, and has been dropped.
+    Deadlock,
+    /// [`Open::reading`] is too old to start a lease from. Go on under a new identity.
+    Stale,
+    /// Durable. The commit must land at or above `min_commit`.
+    Prewritten {
+        min_commit: Timestamp,
+    },
+    /// A secondary no longer has a lock that it granted, so there is a verdict: ask the primary.
+    LockLost,
+    /// The transaction's durable verdict. Any request to the primary may get this.
+    Decided(Verdict),
+    Undecided,
+
+    /// A follower has noted the heartbeat and passes it on. The leader's reply may follow.
+    Noted,
+    /// The renewal is durable, except for these transactions, which have these verdicts.
+    Renewed {
+        ended: Vec<(u64, Verdict)>,
+    },
+
+    /// The values of the first keys asked for: fewer than all if they fill a chunk.
+    Values {
+        at: Timestamp,
+        values: Vec<Option<Value>>,
+    },
+    /// Rows in order. `resume` is where to go on, if the range has not been covered.
+    Rows {
+        at: Timestamp,
+        rows: Vec<(Key, Value)>,
+        resume: Option<Key>,
+    },
+
+    Locks(Vec<LockInfo>),
+    Leases(Vec<LeaseInfo>),
+    Activity(Box<Activity>),
+}

@@ -1,0 +1,66 @@
+//! What a shard's leader shows to operators.
+
+use crate::{GroupId, Key, TxnId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LockInfo {
+    pub key: Key,
+    pub holder: TxnId,
+    pub primary: GroupId,
+    pub prewritten: bool,
+    pub waiting: u32,
+    /// The first few in line.
+    pub waiters: Vec<TxnId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaseInfo {
+    pub txn: TxnId,
+    pub name: String,
+    pub lease_ms: u32,
+    pub left_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    pub counters: Counters,
+    /// Transactions whose primary this shard is.
+    pub open: u64,
+    pub locks: u64,
+    pub waiters: u64,
+    /// The held rows with the longest queues.
+    pub hottest: Vec<LockInfo>,
+    /// Newest last.
+    pub handoffs: Vec<Handoff>,
+}
+
+/// Totals of one replica since its node started, counted while it leads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    pub commits: u64,
+    /// Rollback verdicts, expiries included.
+    pub rollbacks: u64,
+    pub expiries: u64,
+    pub grants: u64,
+    pub lock_waits: u64,
+    pub deadlocks: u64,
+    pub reads: u64,
+    pub overloaded: u64,
+    pub heartbeats: u64,
+    /// Watch messages that this shard received as a primary.
+    pub watch_messages: u64,
+    pub entries: u64,
+    /// Log entries that were written only for renewals.
+    pub renewal_entries: u64,
+}
+
+/// A row that came free because its holder's lease ran out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Handoff {
+    pub key: Key,
+    pub from: TxnId,
+    /// The first in line, if anyone waited.
+    pub to: Option<TxnId>,
+    pub ago_ms: u64,
+}

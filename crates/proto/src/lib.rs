@@ -1,0 +1,19 @@
+//! The messages that coordinators and nodes exchange, and the limits that both enforce.
+//!
+//! Messages are encoded by position, so within one [`wire::VERSION`] an enum may only gain variants
+//! at its end, and a struct may not change.
+
+mod call;
+mod ids;
+mod inspect;
+pub mod limits;
+mod map;
+mod txn;
+pub mod wire;
+
+pub use bytes::Bytes;
+pub use call::*;
+pub use ids::*;
+pub use inspect::*;
+pub use map::*;
+pub use txn::*;

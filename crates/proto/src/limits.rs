@@ -1,0 +1,22 @@
+//! What the store accepts. Coordinators refuse early; nodes check again.
+
+pub const MAX_KEY_BYTES: usize = 4 << 10;
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+pub const MAX_LOCKS: usize = 100_000;
+pub const MAX_WRITE_BYTES: usize = 64 << 20;
+pub const MAX_NAME_BYTES: usize = 128;
+
+pub const MIN_LEASE_MS: u32 = 2_000;
+pub const DEFAULT_LEASE_MS: u32 = 5_000;
+pub const MAX_LEASE_MS: u32 = 600_000;
+
+/// Keys and values are split into messages of about this size. One row may take a message past it.
+pub const CHUNK_BYTES: usize = 1 << 20;
+
+/// The largest frame on any connection.
+pub const MAX_FRAME_BYTES: usize = 16 << 20;
+
+/// How often a lease of this length is renewed.
+pub fn heartbeat_interval_ms(lease_ms: u32) -> u64 {
+    u64::from(lease_ms / 5).min(1_000)
+}

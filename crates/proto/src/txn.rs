@@ -1,0 +1,216 @@
+//! The requests of a transaction. Each is harmless when it arrives late, twice or after the verdict.
+
+use crate::{GroupId, Key, LeaseTime, Timestamp, TxnId, Value};
+use serde::{Deserialize, Serialize};
+
+/// What every shard needs to know of a transaction that holds something there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Txn {
+    pub id: TxnId,
+    /// The shard whose record holds the lease, and then the verdict.
+    pub primary: GroupId,
+    pub lease_ms: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Committed(Timestamp),
+    /// `floor` is at least the start timestamp. Later commits to the rows it held land above that,
+    /// so what the transaction read stays true.
+    RolledBack {
+        reason: AbortReason,
+        floor: Timestamp,
+    },
+}
+
+impl Verdict {
+    pub fn timestamp(self) -> Timestamp {
+        match self {
+            Verdict::Committed(at) | Verdict::RolledBack { floor: at, .. } => at,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AbortReason {
+    Requested,
+    Expired,
+    /// The primary was asked before it had a record.
+    NeverOpened,
+    /// A key that the commit writes on the primary's shard changed after the start timestamp.
+    Conflict,
+    /// A one-shot commit met another transaction's lock. Lock the keys under a new identity.
+    Blocked,
+}
+
+/// Creates the primary's record, and starts the lease.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Open {
+    /// The last reading heard from the primary when this identity was chosen. It is the identity's
+    /// birth, so every request that opens it carries the same one. Refused as stale after two
+    /// heartbeat intervals.
+    pub reading: LeaseTime,
+    /// Shown to operators.
+    pub name: String,
+}
+
+/// Takes keys of one shard: all of them at one instant, or none.
+///
+/// With no keys it only opens the record, or confirms that the transaction is undecided and moves
+/// its start timestamp up to `start_ts`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lock {
+    pub txn: Txn,
+    /// Grows with each lock and release of the transaction, from 1. A repeat keeps its number and its
+    /// place in line. A higher one replaces the transaction's waiting request on that shard, and keeps
+    /// the place if the keys are the same. A lower one gets no reply.
+    pub seq: u32,
+    /// To the primary, until its record is known to be durable.
+    pub open: Option<Open>,
+    /// If this is `NONE`, the primary takes a timestamp from the oracle before it grants.
+    pub start_ts: Timestamp,
+    /// The start timestamp cannot move, so a newer row is a conflict.
+    pub pinned: bool,
+    /// Distinct keys.
+    pub keys: Vec<(Key, Expect)>,
+    pub wait: Wait,
+    /// The call spans shards, and its coordinator wants [`crate::Notice::Wanted`].
+    pub yielding: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expect {
+    Any,
+    Absent,
+    Equals(Value),
+}
+
+impl Expect {
+    pub fn allows(&self, value: Option<&[u8]>) -> bool {
+        match self {
+            Expect::Any => true,
+            Expect::Absent => value.is_none(),
+            Expect::Equals(expected) => value == Some(expected),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    No,
+    /// Until it is granted, refused or released: the coordinator keeps the deadline. Not to be sent to
+    /// a secondary before the primary's record is durable.
+    InLine(Holding),
+    /// Takes the first `limit` keys, in the order given, that are free and as expected.
+    Skip {
+        limit: u32,
+    },
+}
+
+/// What a waiter holds meanwhile, which decides its part in deadlock detection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    Nothing,
+    /// Keys of the same call on lower-numbered shards. It can be in a cycle, but is never the victim.
+    InOrder,
+    /// Keys of the same call on higher-numbered shards, which its coordinator gives up by itself.
+    OutOfOrder,
+    /// Keys from earlier calls.
+    Earlier,
+}
+
+/// Sent once the locks are durable.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Granted {
+    /// The request's start timestamp, raised to the newest of these rows. From the primary it is
+    /// confirmed. One that a secondary raised must be confirmed at the primary before any value is used.
+    pub start_ts: Timestamp,
+    /// One for each key taken, in the order of the request.
+    pub rows: Vec<GrantedRow>,
+    /// It waited for another holder.
+    pub waited: bool,
+    /// Others already wait for one of the keys.
+    pub wanted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GrantedRow {
+    /// The key's position in the request.
+    pub index: u32,
+    pub value: Found,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Found {
+    Absent,
+    Value(Value),
+    /// The reply was full. Get the value at the start timestamp.
+    Omitted,
+}
+
+/// Gives up keys whose values the application never saw, and the waiting request, if they came from
+/// lower sequence numbers. [`crate::Response::Done`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    pub txn: Txn,
+    pub seq: u32,
+    pub keys: Vec<Key>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mutation {
+    pub key: Key,
+    /// `None` deletes.
+    pub value: Option<Value>,
+    /// The coordinator has been granted this key. Other keys are locked now, without waiting.
+    pub held: bool,
+}
+
+/// Stages values under their locks, all or none. The primary takes these too, once its record is
+/// durable, for writes that do not fit in the commit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Prewrite {
+    pub txn: Txn,
+    pub start_ts: Timestamp,
+    pub writes: Vec<Mutation>,
+}
+
+/// Writes the primary shard's rows and the verdict in one log entry. Sent after every prewrite has
+/// been acknowledged. After [`crate::Response::Blocked`] the transaction is still open, and a copy of
+/// the request may yet commit it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub txn: Txn,
+    pub start_ts: Timestamp,
+    /// The highest that the prewrites returned.
+    pub min_commit: Timestamp,
+    pub writes: Vec<Mutation>,
+    /// The transaction has no record and nothing on any other shard.
+    pub one_shot: bool,
+}
+
+/// Renews the listed transactions of one coordinator at their primary.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub coordinator: u64,
+    /// The last reading heard from this shard. A lease counts from the earlier of the heartbeat's
+    /// arrival and this plus one interval.
+    pub reading: LeaseTime,
+    pub numbers: Vec<u64>,
+}
+
+/// Reads at `at`, or at a new timestamp from the oracle if that is `NONE`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Get {
+    pub at: Timestamp,
+    pub keys: Vec<Key>,
+}
+
+/// Reads `start..end` of one shard, with `at` as in [`Get`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scan {
+    pub at: Timestamp,
+    pub start: Key,
+    pub end: Option<Key>,
+    pub limit: u32,
+}
