@@ -2,4 +2,7 @@
 //! and the simulator drive the same code.
 
 pub mod machine;
+pub mod meta;
+pub mod node;
 pub mod rows;
+pub mod shard;
