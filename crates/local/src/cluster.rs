@@ -1,0 +1,320 @@
+//! A cluster of `leasehold node` processes on loopback. Nodes are numbered from zero.
+
+use crate::layout::{Layout, write_json};
+use crate::{Flow, Links, Process, Usage, usage};
+use anyhow::{Context, Result, bail, ensure};
+use leasehold_net::Session;
+use leasehold_proto::GroupId;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+const MANIFEST: &str = "cluster.json";
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A folder that already holds a cluster keeps its own nodes, shards, replicas, ports and history.
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub dir: PathBuf,
+    /// The `leasehold` binary. By default, the running program.
+    pub binary: Option<PathBuf>,
+    pub nodes: usize,
+    pub shards: u32,
+    /// Of each shard. At most `nodes` are used.
+    pub replicas: usize,
+    /// The first node's port. By default, any free ones.
+    pub port: Option<u16>,
+    /// How long old versions and verdicts are kept. By default, as `leasehold init` has it.
+    pub history: Option<Duration>,
+    /// Further arguments for every `leasehold node`.
+    pub node_args: Vec<String>,
+    /// Puts a proxy on each link between nodes, which [`Cluster::cut`] needs.
+    pub proxied: bool,
+}
+
+impl Options {
+    /// Three nodes and twelve shards, on free ports.
+    pub fn new(dir: impl Into<PathBuf>) -> Options {
+        Options {
+            dir: dir.into(),
+            binary: None,
+            nodes: 3,
+            shards: 12,
+            replicas: 3,
+            port: None,
+            history: None,
+            node_args: Vec::new(),
+            proxied: false,
+        }
+    }
+}
+
+/// One of the `nodes` in `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub address: String,
+    pub pid: u32,
+    pub dir: PathBuf,
+    /// The command that starts the node again.
+    pub argv: Vec<String>,
+    /// Where its standard error goes.
+    pub log: PathBuf,
+}
+
+#[derive(Debug)]
+struct Node {
+    entry: NodeEntry,
+    process: Option<Process>,
+    links: Option<Links>,
+    /// Used by the node's earlier processes.
+    past_cpu: Duration,
+}
+
+/// Dropping it kills every node, and leaves the folder.
+#[derive(Debug)]
+pub struct Cluster {
+    dir: PathBuf,
+    binary: PathBuf,
+    nodes: Vec<Node>,
+    shards: u32,
+    /// Locked while the cluster runs.
+    _lock: File,
+}
+
+impl Cluster {
+    /// Creates a cluster in `options.dir` or reopens the one there, waits until it serves, and writes `cluster.json`.
+    pub fn start(options: Options) -> Result<Cluster> {
+        fs::create_dir_all(&options.dir).with_context(|| format!("cannot create {}", options.dir.display()))?;
+        let dir = options.dir.canonicalize()?;
+        let lock = File::create(dir.join("cluster.lock"))?;
+        ensure!(lock.try_lock().is_ok(), "{} is in use by a cluster that is running", dir.display());
+        let _ = fs::remove_file(dir.join(MANIFEST));
+
+        let mut layout = Layout::read(&dir)?.map_or_else(|| Layout::new(&options), Ok)?;
+        let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
+        let mut cluster = Cluster { dir, binary, nodes: Vec::new(), shards: layout.shards, _lock: lock };
+        for address in &layout.addresses {
+            let links = options.proxied.then(|| Links::new(&layout.addresses)).transpose()?;
+            cluster.spawn_new(address, &options.node_args, links)?;
+        }
+        (0..cluster.nodes.len()).try_for_each(|node| cluster.nodes[node].await_listening())?;
+        if !layout.created {
+            cluster.init(&options)?;
+            layout.created = true;
+            layout.write(&cluster.dir)?;
+        }
+        cluster.wait_until_serving(PATIENCE)?;
+        cluster.write_manifest()?;
+        Ok(cluster)
+    }
+
+    /// Every node's address.
+    pub fn endpoints(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.entry.address.clone()).collect()
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn shards(&self) -> u32 {
+        self.shards
+    }
+
+    /// A node's address, process id, folder and log.
+    pub fn node(&self, node: usize) -> &NodeEntry {
+        &self.nodes[node].entry
+    }
+
+    /// SIGKILL. Returns once the process is gone.
+    pub fn kill(&mut self, node: usize) {
+        let node = &mut self.nodes[node];
+        node.past_cpu = node.usage().cpu;
+        node.process = None;
+    }
+
+    /// SIGSTOP.
+    pub fn pause(&mut self, node: usize) {
+        self.nodes[node].process.iter_mut().for_each(Process::pause);
+    }
+
+    /// SIGCONT.
+    pub fn resume(&mut self, node: usize) {
+        self.nodes[node].process.iter_mut().for_each(Process::resume);
+    }
+
+    /// SIGTERM. Returns once the node has handed over its leaderships and ended.
+    pub fn terminate(&mut self, node: usize) -> Result<()> {
+        let node = &mut self.nodes[node];
+        node.past_cpu = node.usage().cpu;
+        let Some(mut process) = node.process.take() else { return Ok(()) };
+        process.terminate();
+        process.resume();
+        match process.wait(PATIENCE) {
+            Some(status) if status.success() => Ok(()),
+            Some(status) => bail!("node {} ended with {status}: {}", node.entry.address, node.last_words()),
+            None => bail!("node {} ignored SIGTERM", node.entry.address),
+        }
+    }
+
+    /// Kills the node if it runs, and starts it on whatever its folder now holds. Returns once it listens.
+    pub fn restart(&mut self, node: usize) -> Result<()> {
+        self.kill(node);
+        self.nodes[node].spawn()?;
+        self.nodes[node].await_listening()?;
+        self.write_manifest()
+    }
+
+    /// How a node ended that nobody stopped through this cluster. Reported once.
+    pub fn reap(&mut self, node: usize) -> Option<ExitStatus> {
+        let status = self.nodes[node].process.as_mut()?.exit_status()?;
+        self.nodes[node].process = None;
+        Some(status)
+    }
+
+    /// A node's processor time over all its restarts, and its memory now.
+    pub fn usage(&self, node: usize) -> Usage {
+        self.nodes[node].usage()
+    }
+
+    /// The sum over all nodes.
+    pub fn total_usage(&self) -> Usage {
+        self.nodes.iter().map(Node::usage).fold(Usage::default(), |sum, one| Usage {
+            cpu: sum.cpu + one.cpu,
+            memory_bytes: sum.memory_bytes + one.memory_bytes,
+        })
+    }
+
+    /// New proxies to every node, for one client process.
+    pub fn links(&self) -> Result<Links> {
+        Ok(Links::new(&self.endpoints())?)
+    }
+
+    /// Sets what happens to all that node `from` sends to node `to`. Panics without [`Options::proxied`].
+    pub fn cut(&self, from: usize, to: usize, flow: Flow) {
+        let links = |node: usize| self.nodes[node].links.as_ref().expect("the cluster was started with `proxied`");
+        links(from).to(to).set_outbound(flow);
+        links(to).to(from).set_inbound(flow);
+    }
+
+    /// Cuts what a node sends to every other node, and what it hears from them. Clients' links stay as they are.
+    pub fn isolate(&self, node: usize, sends: Flow, hears: Flow) {
+        for other in (0..self.nodes.len()).filter(|&other| other != node) {
+            self.cut(node, other, sends);
+            self.cut(other, node, hears);
+        }
+    }
+
+    /// Ends every cut between nodes.
+    pub fn heal(&self) {
+        self.nodes.iter().flat_map(|node| &node.links).for_each(Links::heal);
+    }
+
+    /// The first running node that says it leads `group`.
+    pub fn leader(&self, group: GroupId) -> Option<usize> {
+        let leads = |address: &str| {
+            let mut session = Session::open(address, Duration::from_millis(300)).ok()?;
+            Some(session.map().ok()??.node(session.leader(group).ok()??)?.address == address)
+        };
+        self.nodes.iter().position(|node| node.process.is_some() && leads(&node.entry.address) == Some(true))
+    }
+
+    /// Waits until every node that has not been stopped knows a leader for each of its shards.
+    pub fn wait_until_serving(&self, patience: Duration) -> Result<()> {
+        let running = self.nodes.iter().filter(|node| node.process.is_some());
+        let addresses: Vec<String> = running.map(|node| node.entry.address.clone()).collect();
+        leasehold_net::wait_until_serving(&addresses, patience)
+            .with_context(|| format!("the cluster does not serve; its logs are in {}", self.dir.display()))
+    }
+
+    /// Ends every node with SIGTERM, or with SIGKILL if it takes long.
+    pub fn stop(mut self) {
+        let mut processes: Vec<Process> = self.nodes.iter_mut().filter_map(|node| node.process.take()).collect();
+        processes.iter_mut().for_each(Process::terminate);
+        processes.iter_mut().for_each(Process::resume);
+        for process in &mut processes {
+            process.wait(Duration::from_secs(5));
+        }
+    }
+
+    fn spawn_new(&mut self, address: &str, args: &[String], links: Option<Links>) -> Result<()> {
+        let dir = self.dir.join(format!("node{}", self.nodes.len() + 1));
+        let argv = [text(&self.binary)?, "node", "--dir", text(&dir)?, "--listen", address];
+        let argv = argv.into_iter().map(str::to_owned).chain(args.iter().cloned()).collect();
+        let entry = NodeEntry { address: address.to_owned(), pid: 0, log: dir.with_extension("log"), dir, argv };
+        let mut node = Node { entry, process: None, links, past_cpu: Duration::ZERO };
+        node.spawn()?;
+        self.nodes.push(node);
+        Ok(())
+    }
+
+    fn init(&self, options: &Options) -> Result<()> {
+        let mut command = Command::new(&self.binary);
+        command.args(["init", "--nodes", &self.endpoints().join(","), "--shards", &self.shards.to_string()]);
+        command.args(["--replicas", &options.replicas.min(self.nodes.len()).to_string()]);
+        if let Some(history) = options.history {
+            command.args(["--history", &humantime::format_duration(history).to_string()]);
+        }
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
+        let mut process = Process::spawn(command)?;
+        let complaint = std::io::read_to_string(process.child.stderr.take().expect("it is piped"))?;
+        ensure!(process.child.wait()?.success(), "cannot create the cluster: {}", complaint.trim());
+        Ok(())
+    }
+
+    fn write_manifest(&self) -> Result<()> {
+        let nodes: Vec<&NodeEntry> = self.nodes.iter().map(|node| &node.entry).collect();
+        write_json(&self.dir.join(MANIFEST), &serde_json::json!({ "nodes": nodes }))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.nodes.clear();
+        // Its process ids would come to name other programs.
+        let _ = fs::remove_file(self.dir.join(MANIFEST));
+    }
+}
+
+impl Node {
+    fn spawn(&mut self) -> Result<()> {
+        let mut command = Command::new(&self.entry.argv[0]);
+        let log = File::options().create(true).append(true).open(&self.entry.log)?;
+        command.args(&self.entry.argv[1..]).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
+        if let Some(links) = &self.links {
+            links.attach(&mut command);
+        }
+        let process = Process::spawn(command).with_context(|| format!("cannot run {}", self.entry.argv[0]))?;
+        self.entry.pid = process.pid();
+        self.process = Some(process);
+        Ok(())
+    }
+
+    /// A node prints one line once it has its port and its folder. Before that, the port may be another program's.
+    fn await_listening(&mut self) -> Result<()> {
+        let stdout =
+            self.process.as_mut().and_then(|process| process.child.stdout.take()).expect("it was just spawned");
+        if BufReader::new(stdout).read_line(&mut String::new())? == 0 {
+            self.process = None;
+            bail!("node {} did not start: {}", self.entry.address, self.last_words());
+        }
+        Ok(())
+    }
+
+    fn last_words(&self) -> String {
+        let log = fs::read_to_string(&self.entry.log).unwrap_or_default();
+        log.lines().next_back().unwrap_or("its log is empty").to_owned()
+    }
+
+    fn usage(&self) -> Usage {
+        let now = self.process.as_ref().map(|process| usage(process.pid())).unwrap_or_default();
+        Usage { cpu: self.past_cpu + now.cpu, ..now }
+    }
+}
+
+fn text(path: &Path) -> Result<&str> {
+    path.to_str().with_context(|| format!("{} is not valid UTF-8", path.display()))
+}

@@ -1,0 +1,15 @@
+//! Clusters of real processes on one machine, and proxies that cut their links.
+//!
+//! Every call blocks. From async code, start a cluster or a node with `spawn_blocking`; signals and cuts
+//! return at once.
+
+mod cluster;
+pub mod command;
+mod layout;
+mod process;
+mod proxy;
+
+pub use cluster::{Cluster, NodeEntry, Options};
+pub use layout::free_ports;
+pub use process::{Process, Usage, usage};
+pub use proxy::{Flow, Links, Proxy};
