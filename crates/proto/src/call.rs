@@ -64,6 +64,16 @@ pub enum Request {
     },
     /// [`Response::Activity`].
     Activity,
+    /// To any node, whatever the group: [`Response::Status`].
+    Status,
+    Command(Box<Command>),
+}
+
+impl Request {
+    /// Whether only an operator may send it. The server checks this, since it knows who is connected.
+    pub fn needs_operator(&self) -> bool {
+        matches!(self, Request::Command(_))
+    }
 }
 
 /// How long the meta group honours a [`Request::Pin`].
@@ -175,4 +185,5 @@ pub enum Response {
     Locks(Vec<LockInfo>),
     Leases(Vec<LeaseInfo>),
     Activity(Box<Activity>),
+    Status(Box<NodeStatus>),
 }

@@ -3,6 +3,7 @@
 //! Messages are encoded by position, so within one [`wire::VERSION`] an enum may only gain variants
 //! at its end, and a struct may not change.
 
+mod admin;
 mod call;
 mod ids;
 mod inspect;
@@ -11,6 +12,7 @@ mod map;
 mod txn;
 pub mod wire;
 
+pub use admin::*;
 pub use bytes::Bytes;
 pub use call::*;
 pub use ids::*;

@@ -14,6 +14,35 @@ pub struct NodeInfo {
     pub address: String,
     /// Empty if the node was given none.
     pub zone: String,
+    /// Its replicas are being moved away, and it gets no new ones.
+    pub draining: bool,
+}
+
+/// A replica on its way to another node. The map lists both nodes for the group until it has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub group: GroupId,
+    /// The replica that goes. If this is `to`, the move has been called off.
+    pub from: NodeId,
+    pub to: NodeId,
+}
+
+/// The most shards that a cluster can have.
+pub const MAX_SHARDS: u32 = 1024;
+
+/// The default for [`ClusterMap::history_ms`].
+pub const DEFAULT_HISTORY_MS: u64 = 600_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MapError {
+    #[error("a cluster has 1 to {MAX_SHARDS} shards, not {0}")]
+    Shards(u32),
+    #[error("a shard has 1 or 3 replicas, not {0}")]
+    Replicas(usize),
+    #[error("{replicas} replicas need at least as many nodes, but there are {nodes}")]
+    TooFewNodes { replicas: usize, nodes: usize },
+    #[error("the address {0:?} is listed twice")]
+    Duplicate(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,9 +60,92 @@ pub struct ClusterMap {
     pub slots: Vec<GroupId>,
     /// How long old versions and verdicts are kept.
     pub history_ms: u64,
+    pub moves: Vec<Move>,
+    /// The highest number that a node has ever had.
+    pub last_node: NodeId,
 }
 
 impl ClusterMap {
+    /// The first map of a cluster. `nodes` are addresses and zones, and are numbered from 1. Replicas
+    /// and leaders are spread evenly, and a group's replicas share no zone if there are enough.
+    pub fn new(
+        cluster: u64,
+        nodes: Vec<(String, String)>,
+        shards: u32,
+        replicas: usize,
+        history_ms: u64,
+    ) -> Result<ClusterMap, MapError> {
+        if !(1..=MAX_SHARDS).contains(&shards) {
+            return Err(MapError::Shards(shards));
+        }
+        if replicas != 1 && replicas != 3 {
+            return Err(MapError::Replicas(replicas));
+        }
+        if nodes.len() < replicas {
+            return Err(MapError::TooFewNodes { replicas, nodes: nodes.len() });
+        }
+        let mut seen = std::collections::BTreeSet::new();
+        if let Some((address, _)) = nodes.iter().find(|(address, _)| !seen.insert(address)) {
+            return Err(MapError::Duplicate(address.clone()));
+        }
+        let mut map = ClusterMap {
+            cluster,
+            epoch: 1,
+            last_node: nodes.len() as NodeId,
+            nodes: (1..)
+                .zip(nodes)
+                .map(|(id, (address, zone))| NodeInfo { id, address, zone, draining: false })
+                .collect(),
+            meta: Vec::new(),
+            shards: Vec::new(),
+            slots: (0..SLOTS as GroupId).map(|slot| slot % shards).collect(),
+            history_ms,
+            moves: Vec::new(),
+        };
+        // Replicas and leaders so far, by node.
+        let mut loads = vec![(0, 0); map.nodes.len()];
+        for _ in 0..=shards {
+            let mut group: Vec<NodeId> = Vec::new();
+            for place in 0..replicas {
+                let free = map.nodes.iter().zip(&mut loads).filter(|(node, _)| !group.contains(&node.id));
+                let rank = |node: &NodeInfo, (held, led)| {
+                    (map.zone_clashes(node.id, &group), if place == 0 { led } else { 0 }, held)
+                };
+                let (node, load) = free.min_by_key(|(node, load)| rank(node, **load)).expect("there are enough nodes");
+                *load = (load.0 + 1, load.1 + u32::from(place == 0));
+                group.push(node.id);
+            }
+            map.shards.push(group);
+        }
+        map.meta = map.shards.pop().expect("one group more than the shards was placed");
+        Ok(map)
+    }
+
+    /// How many of `others` are in the zone of `node`.
+    pub fn zone_clashes(&self, node: NodeId, others: &[NodeId]) -> usize {
+        let zone = |id| self.node(id).map(|node| node.zone.as_str()).filter(|zone| !zone.is_empty());
+        zone(node).map_or(0, |own| others.iter().filter(|&&other| other != node && zone(other) == Some(own)).count())
+    }
+
+    /// The shards, then [`META`].
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
+        (0..self.shards.len() as GroupId).chain([META])
+    }
+
+    /// Whether every slot names a shard, and every group has replicas on distinct, known nodes.
+    pub fn is_valid(&self) -> bool {
+        let placed = |replicas: &[NodeId]| {
+            (1..=4).contains(&replicas.len())
+                && (0..).zip(replicas).all(|(at, &id)| self.node(id).is_some() && !replicas[..at].contains(&id))
+        };
+        self.cluster != 0
+            && self.nodes.iter().all(|node| node.id != 0)
+            && self.shards.len() <= MAX_SHARDS as usize
+            && self.slots.len() == SLOTS
+            && self.slots.iter().all(|&shard| (shard as usize) < self.shards.len())
+            && self.groups().all(|group| placed(self.replicas(group)))
+    }
+
     pub fn shard_of(&self, key: &[u8]) -> GroupId {
         self.slots[(xxh3_64(tag(key).unwrap_or(key)) % SLOTS as u64) as usize]
     }
@@ -72,8 +184,19 @@ mod tests {
     use super::*;
 
     fn map() -> ClusterMap {
-        let slots = (0..SLOTS as GroupId).map(|slot| slot % 60).collect();
-        ClusterMap { cluster: 1, epoch: 1, nodes: vec![], meta: vec![], shards: vec![], slots, history_ms: 0 }
+        ClusterMap::new(1, vec![("a:1".into(), String::new())], 60, 1, 0).unwrap()
+    }
+
+    #[test]
+    fn replicas_spread_over_nodes_and_zones() {
+        let nodes = (0..6).map(|node| (format!("n{node}:1"), format!("z{}", node / 2))).collect();
+        let map = ClusterMap::new(1, nodes, 60, 3, 0).unwrap();
+        assert!(map.is_valid());
+        for node in 1..=6 {
+            assert_eq!(map.shards.iter().filter(|replicas| replicas[0] == node).count(), 10);
+            assert_eq!(map.shards.iter().filter(|replicas| replicas.contains(&node)).count(), 30);
+        }
+        assert!(map.shards.iter().all(|replicas| replicas.iter().all(|&node| map.zone_clashes(node, replicas) == 0)));
     }
 
     #[test]

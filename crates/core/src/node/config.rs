@@ -1,0 +1,43 @@
+//! What a node is told when it starts, and the timings that it keeps.
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// `host:port`, as others dial it. Only reported: the map decides where a node is dialled.
+    pub address: String,
+    pub zone: String,
+    /// All the node's randomness. It must differ at every start.
+    pub seed: u64,
+    pub tuning: Tuning,
+}
+
+/// Sizes and delays that no promise depends on. Tests shrink them to reach rare paths sooner.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// A replica takes a checkpoint after applying about this much log, which a restart replays.
+    pub checkpoint_bytes: u64,
+    /// It also takes one this long after the last, if it has applied anything.
+    pub checkpoint_ms: u64,
+    /// How much log a replica keeps behind its checkpoint, so that a peer that was away needs no snapshot.
+    pub retained_bytes: u64,
+    /// How much applied log a replica keeps in memory.
+    pub cached_bytes: usize,
+    pub snapshot_chunk_bytes: usize,
+    /// For all the snapshots that a node sends.
+    pub snapshot_bytes_per_sec: u64,
+    /// How long a node may be silent before its replicas are rebuilt elsewhere.
+    pub dead_after_ms: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            checkpoint_bytes: 64 << 20,
+            checkpoint_ms: 300_000,
+            retained_bytes: 128 << 20,
+            cached_bytes: 1 << 20,
+            snapshot_chunk_bytes: 128 << 10,
+            snapshot_bytes_per_sec: 48 << 20,
+            dead_after_ms: 300_000,
+        }
+    }
+}

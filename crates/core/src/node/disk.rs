@@ -1,0 +1,133 @@
+//! What a node needs from its disk: one log for all its replicas, and a store for each.
+//!
+//! Invariant: a [`LogWrite`] survives whole or not at all, and only if all earlier ones do.
+//!
+//! No method may wait for a sync. The records and checkpoints are the node's own bytes, which carry
+//! their format's version. The disk checks that it returns what it was given.
+
+use crate::rows::{Put, Rows, StoreError};
+use leasehold_proto::{Bytes, GroupId, NodeId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub index: u64,
+    pub term: u64,
+    /// It changes the group's members, and is not for its machine.
+    pub members: bool,
+    pub data: Bytes,
+}
+
+/// How far a log has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// Drawn anew whenever the node starts on a disk that it cannot prove current.
+    pub lineage: u64,
+    /// Grows by one with each write.
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct LogWrite {
+    /// Stored with the changes.
+    pub position: Position,
+    /// To be made in order. May be empty.
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change {
+    /// Replaces the node's record: who it is, and its copy of the map.
+    Node(Bytes),
+    /// Replaces a replica's record: its term, its vote and a little more.
+    Replica(GroupId, Bytes),
+    /// Consecutive entries, at least one. They replace every entry from the first one's index on. They
+    /// leave no gap, but may start anywhere if the group has no entries.
+    Append(GroupId, Vec<Entry>),
+    /// The entries below this index are no longer needed.
+    Trim(GroupId, u64),
+    /// Drops the group's entries and its record.
+    Remove(GroupId),
+}
+
+/// What the log holds when the node starts. All of it is durable.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    /// Of the last write, if there was one.
+    pub position: Option<Position>,
+    pub node: Option<Bytes>,
+    pub replicas: Vec<RecoveredReplica>,
+    /// Every store that exists, even in part.
+    pub stores: Vec<StoreId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct RecoveredReplica {
+    pub group: GroupId,
+    pub record: Bytes,
+    /// The index of its last entry, if it has any.
+    pub last_index: Option<u64>,
+}
+
+/// A snapshot is received into a new store, beside the one that it replaces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StoreId {
+    pub group: GroupId,
+    pub generation: u64,
+}
+
+pub struct Opened {
+    pub store: Box<dyn Store>,
+    /// The last durable checkpoint.
+    pub checkpoint: Option<Bytes>,
+}
+
+pub trait Disk: Send {
+    /// Called once, first.
+    fn recover(&mut self) -> Result<Recovered, StoreError>;
+
+    /// Queues a write. Queued writes share a sync, after which the driver passes the last one's
+    /// sequence to [`super::Node::synced`]. If a write or sync fails, the driver stops the node.
+    fn write(&mut self, write: LogWrite);
+
+    /// The synced entries `low..high`, or as many of the first as fit in `max_bytes`, but at least one.
+    /// Only for entries that have left the node's cache: at a restart, or for a follower far behind.
+    fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError>;
+
+    /// What [`Disk::set_mark`] was last given for this node, unless the machine has booted since.
+    fn mark(&mut self, cluster: u64, node: NodeId) -> Option<Position>;
+
+    /// Keeps `position` apart from the data folder, in memory that outlives the process but not the
+    /// boot. Called after every sync, before anything is acknowledged. If it cannot be kept, no older
+    /// mark may remain.
+    fn set_mark(&mut self, cluster: u64, node: NodeId, position: Position);
+
+    /// Opens the store, or creates an empty one. Its rows hold every write made before its checkpoint,
+    /// and any of the later ones.
+    fn open(&mut self, id: StoreId) -> Result<Opened, StoreError>;
+
+    /// Deletes a store that is not open, in the background. The node never uses its id again.
+    fn destroy(&mut self, id: StoreId);
+}
+
+/// One replica's rows and checkpoint. Writes and checkpoints take effect in the order given. The node
+/// polls for their progress. Dropping it closes it, and may lose all since the last checkpoint.
+pub trait Store: Rows + Send {
+    /// Queues the writes of the entries up to `index`. Of two puts of one key the later wins. While a
+    /// snapshot is received, `index` is zero. A snapshot is sent with [`Rows::scan`].
+    fn write(&mut self, index: u64, puts: Vec<Put>);
+
+    /// Queues a checkpoint: make all earlier writes durable, then replace the stored blob atomically.
+    /// `index` is above zero, and the node asks for one checkpoint at a time.
+    fn checkpoint(&mut self, index: u64, blob: Vec<u8>);
+
+    /// The index of the last checkpoint that has become durable since the store was opened, or zero.
+    /// An error once any write or checkpoint has failed.
+    fn checkpointed(&self) -> Result<u64, StoreError>;
+
+    /// The store may drop what [`crate::rows::expired`] says.
+    fn set_horizon(&mut self, horizon: Timestamp);
+
+    /// The bytes of queued writes that reads do not see yet.
+    fn backlog(&self) -> usize;
+}

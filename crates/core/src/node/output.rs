@@ -1,0 +1,76 @@
+//! What a node hands to its driver after a round.
+
+use super::PeerMessage;
+use leasehold_proto::wire::Lane;
+use leasehold_proto::{GroupId, META, NodeId, Notice, TxnId};
+use std::fmt;
+
+/// [`super::Node::poll`] appends to these, and the driver drains them.
+#[derive(Debug, Default)]
+pub struct Outputs {
+    /// For client connections, in order. One for a closed connection is dropped.
+    pub notices: Vec<(u64, Notice)>,
+    /// For every client connection.
+    pub broadcasts: Vec<Notice>,
+    /// For the node [`PeerMessage::to`], at its address in [`super::Node::map`]. A message may be
+    /// dropped, and should be when its link is down or full. Each fits in a frame.
+    pub peers: Vec<(Lane, PeerMessage)>,
+    pub events: Vec<Event>,
+}
+
+/// A line for the operator's log. It never holds a value.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The node has learned who it is.
+    Joined {
+        cluster: u64,
+        node: NodeId,
+    },
+    /// [`super::Node::map`] has changed.
+    Map {
+        epoch: u64,
+    },
+    /// This node's replica has begun to serve.
+    Leading {
+        group: GroupId,
+        term: u64,
+    },
+    SteppedDown {
+        group: GroupId,
+        term: u64,
+        why: &'static str,
+    },
+    Expired {
+        group: GroupId,
+        txn: TxnId,
+        name: String,
+        lease_ms: u32,
+    },
+    /// The replica answers nothing until it has been rebuilt from a peer.
+    Damaged {
+        group: GroupId,
+        error: String,
+    },
+    /// A step in a replica's recovery, or in a change of its group's members.
+    Replica {
+        group: GroupId,
+        what: String,
+    },
+}
+
+impl fmt::Display for Event {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = |group: &GroupId| if *group == META { "meta group".to_owned() } else { format!("shard {group}") };
+        match self {
+            Event::Joined { cluster, node } => write!(f, "this is node {node} of cluster {cluster:016x}"),
+            Event::Map { epoch } => write!(f, "the cluster map is at epoch {epoch}"),
+            Event::Leading { group, term } => write!(f, "{}: leading in term {term}", name(group)),
+            Event::SteppedDown { group, term, why } => write!(f, "{}: stopped leading term {term}: {why}", name(group)),
+            Event::Expired { group, txn, name: label, lease_ms } => {
+                write!(f, "{}: the {lease_ms} ms lease of transaction {txn} {label:?} ran out", name(group))
+            }
+            Event::Damaged { group, error } => write!(f, "{}: the replica is damaged: {error}", name(group)),
+            Event::Replica { group, what } => write!(f, "{}: {what}", name(group)),
+        }
+    }
+}

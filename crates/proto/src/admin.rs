@@ -1,0 +1,91 @@
+//! What operators ask of a node, and what it tells them.
+
+use crate::{Activity, ClusterMap, GroupId, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// Answered with [`crate::Response::Done`] once it is durable, or with [`crate::Response::Invalid`].
+/// Each is harmless when repeated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// To each node of a new cluster, whatever the group.
+    Init(Founding),
+    /// To one node, whatever the group: its replicas of `group`, or of all groups, stop waiting for
+    /// proof that their disk is current. Commits that only the missing disks hold are lost.
+    AcceptRisk { group: Option<GroupId> },
+    /// To [`crate::META`]: the empty node at `address` joins, and gets its share of the replicas.
+    AddNode { address: String, zone: String },
+    /// To [`crate::META`]: moves the node's replicas to other nodes.
+    Drain { node: NodeId },
+    /// To [`crate::META`]: forgets a node. Refused while it has replicas.
+    RemoveNode { node: NodeId },
+}
+
+/// The act that creates a cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Founding {
+    pub map: ClusterMap,
+    /// Each node's [`NodeStatus::start`], in the order of `map.nodes`. So a late copy cannot make a
+    /// wiped node believe that the cluster is new.
+    pub starts: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Zero, like `node` and `epoch`, while it is in no cluster.
+    pub cluster: u64,
+    pub node: NodeId,
+    pub epoch: u64,
+    pub address: String,
+    pub zone: String,
+    /// Drawn at random each time the node starts.
+    pub start: u64,
+    pub uptime_ms: u64,
+    pub overloaded: bool,
+    pub traffic: Traffic,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub calls: u64,
+    /// Heartbeats from coordinators.
+    pub heartbeats: u64,
+    pub peer_messages_sent: u64,
+    pub log_writes: u64,
+    pub oracle_requests: u64,
+    pub snapshots_sent: u64,
+    pub snapshots_installed: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub role: Role,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    pub voters: Vec<NodeId>,
+    pub first_index: u64,
+    pub last_index: u64,
+    pub committed: u64,
+    pub applied: u64,
+    pub checkpointed: u64,
+    /// Why it is not yet a full member, in words for the operator.
+    pub waiting: Option<String>,
+    /// Leaders that it has seen take office since the node started.
+    pub elections: u64,
+    pub activity: Activity,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Elected, and serving.
+    Leader,
+    Follower,
+    /// Asking for votes, or elected and not yet serving.
+    Candidate,
+    /// Being copied to this node. It does not vote.
+    Learner,
+    /// It cannot yet prove that its disk is current, or is being rebuilt.
+    Recovering,
+}
