@@ -3,7 +3,7 @@
 use crate::layout::{Layout, write_json};
 use crate::{Flow, Links, Process, Usage, usage};
 use anyhow::{Context, Result, bail, ensure};
-use leasehold_net::Session;
+use leasehold_net::{Session, TLS_VARIABLE, Tls};
 use leasehold_proto::GroupId;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -33,6 +33,8 @@ pub struct Options {
     pub node_args: Vec<String>,
     /// Puts a proxy on each link between nodes, which [`Cluster::cut`] needs.
     pub proxied: bool,
+    /// A folder that `leasehold certs` wrote. Every link then uses TLS.
+    pub certs: Option<PathBuf>,
 }
 
 impl Options {
@@ -48,6 +50,7 @@ impl Options {
             history: None,
             node_args: Vec::new(),
             proxied: false,
+            certs: None,
         }
     }
 }
@@ -80,6 +83,8 @@ pub struct Cluster {
     binary: PathBuf,
     nodes: Vec<Node>,
     shards: u32,
+    /// The operator's certificate.
+    tls: Option<Tls>,
     /// Locked while the cluster runs.
     _lock: File,
 }
@@ -95,10 +100,15 @@ impl Cluster {
 
         let mut layout = Layout::read(&dir)?.map_or_else(|| Layout::new(&options), Ok)?;
         let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
-        let mut cluster = Cluster { dir, binary, nodes: Vec::new(), shards: layout.shards, _lock: lock };
+        let tls = options.certs.as_ref().map(|certs| Tls::load(certs.join("operator"))).transpose()?;
+        let mut node_args = options.node_args.clone();
+        if let Some(certs) = &options.certs {
+            node_args.extend(["--tls".to_owned(), text(&certs.canonicalize()?.join("node"))?.to_owned()]);
+        }
+        let mut cluster = Cluster { dir, binary, nodes: Vec::new(), shards: layout.shards, tls, _lock: lock };
         for address in &layout.addresses {
             let links = options.proxied.then(|| Links::new(&layout.addresses)).transpose()?;
-            cluster.spawn_new(address, &options.node_args, links)?;
+            cluster.spawn_new(address, &node_args, links)?;
         }
         (0..cluster.nodes.len()).try_for_each(|node| cluster.nodes[node].await_listening())?;
         if !layout.created {
@@ -216,7 +226,7 @@ impl Cluster {
     /// The first running node that says it leads `group`.
     pub fn leader(&self, group: GroupId) -> Option<usize> {
         let leads = |address: &str| {
-            let mut session = Session::open(address, Duration::from_millis(300)).ok()?;
+            let mut session = Session::open(address, self.tls.as_ref(), Duration::from_millis(300)).ok()?;
             Some(session.map().ok()??.node(session.leader(group).ok()??)?.address == address)
         };
         self.nodes.iter().position(|node| node.process.is_some() && leads(&node.entry.address) == Some(true))
@@ -226,7 +236,7 @@ impl Cluster {
     pub fn wait_until_serving(&self, patience: Duration) -> Result<()> {
         let running = self.nodes.iter().filter(|node| node.process.is_some());
         let addresses: Vec<String> = running.map(|node| node.entry.address.clone()).collect();
-        leasehold_net::wait_until_serving(&addresses, patience)
+        leasehold_net::wait_until_serving(&addresses, self.tls.as_ref(), patience)
             .with_context(|| format!("the cluster does not serve; its logs are in {}", self.dir.display()))
     }
 
@@ -258,7 +268,10 @@ impl Cluster {
         if let Some(history) = options.history {
             command.args(["--history", &humantime::format_duration(history).to_string()]);
         }
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
+        if let Some(certs) = &options.certs {
+            command.arg("--tls").arg(certs.join("operator"));
+        }
+        command.env_remove(TLS_VARIABLE).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
         let mut process = Process::spawn(command)?;
         let complaint = std::io::read_to_string(process.child.stderr.take().expect("it is piped"))?;
         ensure!(process.child.wait()?.success(), "cannot create the cluster: {}", complaint.trim());

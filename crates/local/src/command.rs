@@ -28,6 +28,9 @@ pub struct Args {
     /// How long a new cluster keeps old versions and verdicts [default: 10m]
     #[arg(long, value_parser = humantime::parse_duration)]
     pub history: Option<Duration>,
+    /// Use TLS on every link, with the certificates that `leasehold certs` wrote to this folder
+    #[arg(long)]
+    pub certs: Option<PathBuf>,
     /// Further arguments for every `leasehold node`
     #[arg(last = true)]
     pub node_args: Vec<String>,
@@ -43,6 +46,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         shards: args.shards.unwrap_or(defaults.shards),
         port: Some(args.port.unwrap_or(DEFAULT_PORT)).filter(|&port| port != 0),
         history: args.history,
+        certs: args.certs,
         node_args: args.node_args,
         ..defaults
     })?;

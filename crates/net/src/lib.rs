@@ -2,6 +2,9 @@
 
 mod routes;
 mod session;
+mod tls;
 
 pub use routes::{BadRoute, ROUTES_VARIABLE, Routes};
+pub use rustls;
 pub use session::{Session, wait_until_serving};
+pub use tls::{Role, TLS_VARIABLE, Tls, TlsError};

@@ -1,5 +1,6 @@
 //! A blocking connection to one node, one call at a time, for tools that create and watch clusters.
 
+use crate::Tls;
 use leasehold_proto::wire::{self, Hello, Lane};
 use leasehold_proto::{Call, ClusterMap, GroupId, META, NodeId, Notice, Request, Response};
 use serde::{Serialize, de::DeserializeOwned};
@@ -7,20 +8,31 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
+trait Stream: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Stream for T {}
+
 pub struct Session {
-    stream: TcpStream,
+    stream: Box<dyn Stream>,
     received: Vec<u8>,
     last_id: u64,
 }
 
 impl Session {
     /// Connects and exchanges hellos. Each later read and write may also take `timeout`.
-    pub fn open(address: &str, timeout: Duration) -> io::Result<Session> {
+    pub fn open(address: &str, tls: Option<&Tls>, timeout: Duration) -> io::Result<Session> {
         let target = address.to_socket_addrs()?.next().ok_or(ErrorKind::AddrNotAvailable)?;
         let stream = TcpStream::connect_timeout(&target, timeout)?;
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(timeout))?;
         stream.set_write_timeout(Some(timeout))?;
+        let stream: Box<dyn Stream> = match tls {
+            None => Box::new(stream),
+            Some(tls) => {
+                let connection = rustls::ClientConnection::new(tls.client_config(), Tls::server_name());
+                Box::new(rustls::StreamOwned::new(connection.map_err(io::Error::other)?, stream))
+            }
+        };
         let mut session = Session { stream, received: Vec::new(), last_id: 0 };
         session.send(&Hello::new(0, None, Lane::Work))?;
         let hello: Hello = session.receive()?;
@@ -86,10 +98,10 @@ impl Session {
 }
 
 /// Waits until each of these nodes is in a cluster, knows a leader for all its replicas and hands out timestamps.
-pub fn wait_until_serving(addresses: &[String], patience: Duration) -> io::Result<()> {
+pub fn wait_until_serving(addresses: &[String], tls: Option<&Tls>, patience: Duration) -> io::Result<()> {
     let deadline = Instant::now() + patience;
     for address in addresses {
-        while let Err(error) = check_serving(address) {
+        while let Err(error) = check_serving(address, tls) {
             if Instant::now() >= deadline {
                 return Err(io::Error::new(ErrorKind::TimedOut, format!("{address} does not serve: {error}")));
             }
@@ -99,8 +111,8 @@ pub fn wait_until_serving(addresses: &[String], patience: Duration) -> io::Resul
     Ok(())
 }
 
-fn check_serving(address: &str) -> io::Result<()> {
-    let mut session = Session::open(address, Duration::from_secs(1))?;
+fn check_serving(address: &str, tls: Option<&Tls>) -> io::Result<()> {
+    let mut session = Session::open(address, tls, Duration::from_secs(1))?;
     let map = session.map()?.ok_or_else(|| io::Error::other("it is in no cluster"))?;
     let id = map.nodes.iter().find(|node| node.address == address).map(|node| node.id);
     for shard in 0..map.shards.len() as GroupId {
