@@ -1,0 +1,112 @@
+//! A client's settings, and its first contact with the cluster.
+
+use crate::dial::Dialer;
+use crate::driver::{Driver, micros};
+use crate::{Client, Error, Result, TxnOptions};
+use leasehold_coordinator::Config;
+use leasehold_proto::{ClusterMap, META, Request, Response, limits};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub struct ClientBuilder {
+    pub(crate) name: String,
+    pub(crate) lease: Duration,
+    pub(crate) lock_wait: Duration,
+    pub(crate) timeout: Duration,
+    pub(crate) check_lease: bool,
+    pub(crate) routes: Vec<(String, String)>,
+}
+
+impl Default for ClientBuilder {
+    fn default() -> ClientBuilder {
+        ClientBuilder {
+            name: String::new(),
+            lease: Duration::from_millis(limits::DEFAULT_LEASE_MS.into()),
+            lock_wait: Duration::from_secs(30),
+            timeout: Duration::from_secs(10),
+            check_lease: true,
+            routes: Vec::new(),
+        }
+    }
+}
+
+impl ClientBuilder {
+    /// The name that operators see beside this client's locks.
+    pub fn name(self, name: impl Into<String>) -> Self {
+        ClientBuilder { name: name.into(), ..self }
+    }
+
+    /// How long locks outlive this client's last sign of life: from 2 s to 10 min, 5 s by default.
+    pub fn lease(self, lease: Duration) -> Self {
+        ClientBuilder { lease, ..self }
+    }
+
+    /// How long a lock call waits in line: 30 s by default.
+    pub fn lock_wait(self, lock_wait: Duration) -> Self {
+        ClientBuilder { lock_wait, ..self }
+    }
+
+    /// How long connecting, or any call, may go without an answer: 10 s by default.
+    pub fn timeout(self, timeout: Duration) -> Self {
+        ClientBuilder { timeout, ..self }
+    }
+
+    /// Dials `actual` in place of `advertised`. This wins over `LEASEHOLD_ROUTES`.
+    pub fn route(mut self, advertised: impl Into<String>, actual: impl Into<String>) -> Self {
+        self.routes.push((advertised.into(), actual.into()));
+        self
+    }
+
+    /// Fetches the cluster map from whichever endpoint (`host:port`) answers first.
+    pub async fn connect(self, endpoints: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Client> {
+        TxnOptions::default().resolve(&self).check()?;
+        let dialer = Arc::new(Dialer::new(&self)?);
+        let endpoints: Vec<String> = endpoints.into_iter().map(|endpoint| endpoint.as_ref().to_owned()).collect();
+        let map = first_map(&dialer, endpoints, self.timeout).await?;
+        let config = Config { id: rand::random(), timeout: micros(self.timeout), check_lease: self.check_lease };
+        Ok(Client::new(Driver::start(config, map, dialer), self))
+    }
+
+    /// Sends one request to the node at `address`, which need not be in a cluster yet.
+    pub async fn call_address(&self, address: &str, request: Request) -> Result<Response> {
+        let dialer = Dialer::new(self)?;
+        let answer = timeout(self.timeout, dialer.call(address, META, request)).await;
+        answer.unwrap_or_else(|_| Err(Error::Unavailable(format!("{address}: no answer"))))
+    }
+}
+
+async fn first_map(dialer: &Arc<Dialer>, endpoints: Vec<String>, limit: Duration) -> Result<ClusterMap> {
+    if endpoints.is_empty() {
+        return Err(Error::Invalid("no endpoint was given".into()));
+    }
+    let mut failures: Vec<String> = endpoints.iter().map(|endpoint| format!("{endpoint}: no answer")).collect();
+    let mut asking = JoinSet::new();
+    let ask = |asking: &mut JoinSet<_>, index: usize, delay: Duration| {
+        let (dialer, address) = (dialer.clone(), endpoints[index].clone());
+        asking.spawn(async move {
+            sleep(delay).await;
+            (index, dialer.call(&address, META, Request::Map).await)
+        });
+    };
+    (0..endpoints.len()).for_each(|index| ask(&mut asking, index, Duration::ZERO));
+    let search = async {
+        while let Some(Ok((index, answer))) = asking.join_next().await {
+            match answer {
+                Ok(Response::Map(Some(map))) => return Some(map),
+                Ok(_) => {
+                    failures[index] = format!("{}: the node is in no cluster yet", endpoints[index]);
+                    ask(&mut asking, index, ASK_AGAIN);
+                }
+                Err(Error::Unavailable(why)) => failures[index] = why,
+                Err(error) => failures[index] = error.to_string(),
+            }
+        }
+        None
+    };
+    timeout(limit, search).await.ok().flatten().ok_or_else(|| Error::Unavailable(failures.join("; ")))
+}

@@ -1,0 +1,128 @@
+//! A connection to a cluster.
+
+use crate::driver::Driver;
+use crate::session::{Session, ask};
+use crate::{ClientBuilder, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions};
+use leasehold_coordinator::{Op, Options};
+use leasehold_proto::{ClusterMap, GroupId, META, NodeId, Reply, Request};
+use std::fmt;
+use std::sync::Arc;
+use tokio::task::JoinSet;
+
+/// One coordinator. Clones share it, with its connections and heartbeats.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    driver: Arc<Driver>,
+    settings: ClientBuilder,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.driver.runtime.spawn(self.driver.clone().shut_down());
+    }
+}
+
+impl Client {
+    pub fn builder() -> ClientBuilder {
+        ClientBuilder::default()
+    }
+
+    /// Connects with the default settings. Any one node's `host:port` is enough.
+    pub async fn connect(endpoints: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Client> {
+        Client::builder().connect(endpoints).await
+    }
+
+    pub(crate) fn new(driver: Arc<Driver>, settings: ClientBuilder) -> Client {
+        Client(Arc::new(Shared { driver, settings }))
+    }
+
+    pub(crate) fn driver(&self) -> &Arc<Driver> {
+        &self.0.driver
+    }
+
+    pub(crate) fn settings(&self) -> &ClientBuilder {
+        &self.0.settings
+    }
+
+    /// Sends nothing: the transaction takes its start timestamp with its first read or lock.
+    pub async fn begin(&self) -> Result<Transaction> {
+        self.begin_with(TxnOptions::default()).await
+    }
+
+    pub async fn begin_with(&self, options: TxnOptions) -> Result<Transaction> {
+        Transaction::begin(self, options).await
+    }
+
+    /// A read-only view that shows every commit acknowledged before this call.
+    pub async fn snapshot(&self) -> Result<Snapshot> {
+        Snapshot::take(self).await
+    }
+
+    /// A new timestamp from the oracle.
+    pub async fn timestamp(&self) -> Result<Timestamp> {
+        ask!(self.session()?, Op::Stamp, Timestamp)
+    }
+
+    /// What became of a transaction, whichever client ran it.
+    pub async fn outcome(&self, token: Token) -> Result<Outcome> {
+        ask!(self.session()?, Op::Outcome(token), Outcome)
+    }
+
+    /// Like [`Client::outcome`], but rolls an undecided transaction back, so the answer is final.
+    pub async fn settle(&self, token: Token) -> Result<Outcome> {
+        ask!(self.session()?, Op::Settle(token), Outcome)
+    }
+
+    /// Connects to every shard's leader, so that the first transactions need not. Shards that do not
+    /// answer are left for later.
+    pub async fn warm_up(&self) {
+        let mut probes = JoinSet::new();
+        for group in (0..self.map().shards.len() as GroupId).chain([META]) {
+            let client = self.clone();
+            probes.spawn(async move { client.call_leader(group, Request::Probe).await });
+        }
+        probes.join_all().await;
+    }
+
+    /// Waits up to 2 s for the last rollbacks and verdicts to be delivered. Call it before the process
+    /// ends, or other transactions may have to wait for those locks.
+    pub async fn flush(&self) {
+        self.driver().flush().await;
+    }
+
+    /// Flushes, and drops this clone. The connections end with the last clone and its transactions.
+    pub async fn close(self) {
+        self.flush().await;
+    }
+
+    /// The newest cluster map that this client has seen.
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.driver().state.lock().coordinator.map().clone()
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.driver().state.lock().coordinator.stats()
+    }
+
+    /// Sends a raw request to a group's leader, wherever that is. It may arrive more than once.
+    pub async fn call_leader(&self, group: GroupId, request: Request) -> Result<Reply> {
+        ask!(self.session()?, Op::Raw { node: None, group, request }, Reply).map(|reply| *reply)
+    }
+
+    /// Sends a raw request to one node, and fails at once if the node refuses the connection.
+    pub async fn call_node(&self, node: NodeId, group: GroupId, request: Request) -> Result<Reply> {
+        ask!(self.session()?, Op::Raw { node: Some(node), group, request }, Reply).map(|reply| *reply)
+    }
+
+    fn session(&self) -> Result<Session> {
+        Session::begin(self, Options::default())
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Client").field(self.settings()).finish()
+    }
+}

@@ -1,0 +1,111 @@
+//! Opens connections: routes, then the exchange of hellos.
+
+use crate::{ClientBuilder, Error, Result};
+use leasehold_proto::wire::{self, Hello, Lane};
+use leasehold_proto::{Call, GroupId, Notice, Request, Response};
+use std::collections::HashMap;
+use std::io;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+const READ_BYTES: usize = 16 << 10;
+
+pub(crate) struct Dialer {
+    routes: HashMap<String, String>,
+}
+
+impl Dialer {
+    pub fn new(settings: &ClientBuilder) -> Result<Dialer> {
+        let mut routes = HashMap::new();
+        for route in std::env::var("LEASEHOLD_ROUTES").unwrap_or_default().split(',').filter(|r| !r.is_empty()) {
+            let (advertised, actual) = route
+                .split_once('=')
+                .ok_or_else(|| Error::Invalid(format!("LEASEHOLD_ROUTES: {route:?} is not advertised=actual")))?;
+            routes.insert(advertised.to_owned(), actual.to_owned());
+        }
+        routes.extend(settings.routes.iter().cloned());
+        Ok(Dialer { routes })
+    }
+
+    /// Connects and says hello. The node's hello is the first frame to read.
+    pub async fn dial(&self, address: &str, cluster: u64, lane: Lane) -> io::Result<TcpStream> {
+        let mut stream = TcpStream::connect(self.routes.get(address).map_or(address, String::as_str)).await?;
+        stream.set_nodelay(true)?;
+        let mut hello = Vec::new();
+        wire::encode(&Hello::new(cluster, None, lane), &mut hello);
+        stream.write_all(&hello).await?;
+        Ok(stream)
+    }
+
+    /// One call on a connection of its own.
+    pub async fn call(&self, address: &str, group: GroupId, request: Request) -> Result<Response> {
+        let exchange = async {
+            let mut stream = self.dial(address, 0, Lane::Work).await?;
+            let mut frame = Vec::new();
+            wire::encode(&Call { id: 1, group, relay: false, request }, &mut frame);
+            stream.write_all(&frame).await?;
+            let mut frames = Frames::greeted(stream, 0).await?;
+            loop {
+                for notice in frames.notices().await? {
+                    if let Notice::Reply(reply) = notice {
+                        return io::Result::Ok(reply.response);
+                    }
+                }
+            }
+        };
+        exchange.await.map_err(|error| Error::Unavailable(format!("{address}: {error}")))
+    }
+}
+
+/// What a node sends on one connection.
+pub(crate) struct Frames<R> {
+    reader: R,
+    buffer: Vec<u8>,
+}
+
+impl<R: AsyncRead + Unpin> Frames<R> {
+    /// Reads the node's hello. It must be of `cluster`, unless that is zero.
+    pub async fn greeted(reader: R, cluster: u64) -> io::Result<Self> {
+        let mut frames = Frames { reader, buffer: Vec::new() };
+        let stranger = || io::Error::other("it is not a Leasehold node");
+        loop {
+            if let Some((hello, length)) = wire::decode::<Hello>(&frames.buffer).map_err(|_| stranger())? {
+                frames.buffer.drain(..length);
+                return match hello {
+                    Hello { magic, .. } if magic != wire::MAGIC => Err(stranger()),
+                    Hello { version, .. } if version != wire::VERSION => Err(io::Error::other(format!(
+                        "it speaks version {version} of the protocol, and this client speaks {}",
+                        wire::VERSION
+                    ))),
+                    _ if cluster != 0 && hello.cluster != cluster => Err(io::Error::other("it is in another cluster")),
+                    _ => Ok(frames),
+                };
+            }
+            frames.fill().await?;
+        }
+    }
+
+    /// All that has arrived, and at least one.
+    pub async fn notices(&mut self) -> io::Result<Vec<Notice>> {
+        let (mut notices, mut used) = (Vec::new(), 0);
+        loop {
+            while let Some((notice, length)) = wire::decode(&self.buffer[used..]).map_err(io::Error::other)? {
+                notices.push(notice);
+                used += length;
+            }
+            if used > 0 {
+                self.buffer.drain(..used);
+                return Ok(notices);
+            }
+            self.fill().await?;
+        }
+    }
+
+    async fn fill(&mut self) -> io::Result<()> {
+        self.buffer.reserve(READ_BYTES);
+        match self.reader.read_buf(&mut self.buffer).await? {
+            0 => Err(io::Error::other("it closed the connection")),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! The client of Leasehold, a transactional key-value store whose row locks are leases.
+//!
+//! ```no_run
+//! # async fn checkout() -> Result<(), leasehold::Error> {
+//! use leasehold::Expect::Absent;
+//!
+//! let db = leasehold::Client::connect(["127.0.0.1:7400"]).await?;
+//! let mut txn = db.begin().await?; // heartbeats run by themselves
+//! txn.lock_if([("seat/{show42}/A-17", Absent)]).await?; // only while nobody has bought it
+//! txn.put("seat/{show42}/A-17", "ann");
+//! txn.commit().await?; // dropping txn would roll back
+//! # Ok(()) }
+//! ```
+//!
+//! A client's connections and heartbeats are tasks on the tokio runtime that connected it. If that
+//! runtime is blocked for a whole lease, its transactions lose their locks.
+
+mod builder;
+mod client;
+mod dial;
+mod driver;
+mod link;
+mod run;
+mod session;
+mod snapshot;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod transaction;
+
+pub use builder::ClientBuilder;
+pub use client::Client;
+pub use leasehold_coordinator::{Error, Lease, Outcome, Stats, Token};
+pub use leasehold_proto as proto;
+pub use leasehold_proto::{AbortReason, Bytes, Expect, Key, Timestamp, Value, limits};
+pub use snapshot::{Pages, Range, Snapshot};
+pub use transaction::{Locking, Transaction, TxnOptions};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -1,0 +1,112 @@
+//! One connection to one node, served by one task.
+//!
+//! Invariant: calls leave in the order in which the coordinator sent them, or the coordinator hears
+//! that the connection broke. All that was queued since the last write goes out in the next one.
+
+use crate::dial::Frames;
+use crate::driver::Driver;
+use leasehold_proto::wire::{self, Lane};
+use leasehold_proto::{Call, NodeId};
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::task::AbortHandle;
+use tokio::time::{error::Elapsed, timeout};
+
+/// A dial or a write that makes no progress for this long gives way to a new connection.
+const STALL: Duration = Duration::from_secs(2);
+
+/// Calls beyond this backlog are dropped, which the coordinator treats like any lost message.
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
+
+/// A write buffer that has grown past this is not kept.
+const KEPT_BYTES: usize = 256 << 10;
+
+pub(crate) type LinkId = (NodeId, Lane);
+
+pub(crate) struct Link {
+    queued: Vec<u8>,
+    /// Present while the writer has nothing to write.
+    idle: Option<Waker>,
+    task: AbortHandle,
+}
+
+impl Link {
+    pub fn open(driver: &Arc<Driver>, id: LinkId, address: String, cluster: u64) -> Link {
+        let task = driver.runtime.spawn({
+            let driver = driver.clone();
+            async move {
+                if let Err(error) = serve(&driver, id, &address, cluster).await {
+                    tracing::debug!(address, %error, "lost a connection to a node");
+                }
+                driver.update(|state, now| {
+                    state.links.remove(&id);
+                    state.coordinator.disconnected(now, id.0, id.1);
+                });
+            }
+        });
+        Link { queued: Vec::new(), idle: None, task: task.abort_handle() }
+    }
+
+    /// Returns the writer's waker, if it needs waking.
+    pub fn push(&mut self, call: &Call) -> Option<Waker> {
+        if self.queued.len() < MAX_BACKLOG_BYTES {
+            wire::encode(call, &mut self.queued);
+        }
+        self.idle.take()
+    }
+
+    pub fn is_flushed(&self) -> bool {
+        self.idle.is_some()
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+fn stalled(_: Elapsed) -> io::Error {
+    io::ErrorKind::TimedOut.into()
+}
+
+async fn serve(driver: &Arc<Driver>, id: LinkId, address: &str, cluster: u64) -> io::Result<()> {
+    let stream = timeout(STALL, driver.dialer.dial(address, cluster, id.1)).await.map_err(stalled)??;
+    let (reader, writer) = stream.into_split();
+    tokio::try_join!(biased; read(driver, id, reader, cluster), write(driver, id, writer)).map(drop)
+}
+
+async fn read(driver: &Arc<Driver>, id: LinkId, reader: impl AsyncRead + Unpin, cluster: u64) -> io::Result<()> {
+    let mut frames = timeout(STALL, Frames::greeted(reader, cluster)).await.map_err(stalled)??;
+    loop {
+        let notices = frames.notices().await?;
+        driver.update(|state, now| notices.into_iter().for_each(|notice| state.coordinator.receive(now, id.0, notice)));
+    }
+}
+
+async fn write(driver: &Driver, id: LinkId, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+    let mut batch = Vec::new();
+    loop {
+        poll_fn(|cx| {
+            let mut state = driver.state.lock();
+            let Some(link) = state.links.get_mut(&id) else { return Poll::Pending };
+            if link.queued.is_empty() {
+                link.idle = Some(cx.waker().clone());
+                return Poll::Pending;
+            }
+            std::mem::swap(&mut batch, &mut link.queued);
+            Poll::Ready(())
+        })
+        .await;
+        for part in batch.chunks(KEPT_BYTES) {
+            timeout(STALL, writer.write_all(part)).await.map_err(stalled)??;
+        }
+        timeout(STALL, writer.flush()).await.map_err(stalled)??;
+        batch.clear();
+        batch.shrink_to(KEPT_BYTES);
+    }
+}

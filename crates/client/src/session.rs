@@ -1,0 +1,102 @@
+//! One of the coordinator's handles, owned by the application.
+//!
+//! Invariant: dropping a call cancels it, and dropping the session ends its transaction, so neither
+//! leaves a lock behind.
+
+use crate::driver::Slot;
+use crate::{Client, Key, Range, Result, Value};
+use leasehold_coordinator::{Answer, Handle, Op, Options, Status};
+use std::future::poll_fn;
+use std::task::Poll;
+
+pub(crate) struct Session {
+    pub client: Client,
+    pub handle: Handle,
+}
+
+/// Runs an operation, and unpacks the answer that the coordinator promises for it.
+macro_rules! ask {
+    ($session:expr, $op:expr, $answer:ident) => {
+        $session.run($op).await.map(|answer| match answer {
+            leasehold_coordinator::Answer::$answer(value) => value,
+            _ => unreachable!("each operation has one kind of answer"),
+        })
+    };
+}
+pub(crate) use ask;
+
+impl Session {
+    pub fn begin(client: &Client, options: Options) -> Result<Session> {
+        let mut state = client.driver().state.lock();
+        let handle = state.coordinator.begin(options)?;
+        state.slots.insert(handle, Slot::default());
+        Ok(Session { client: client.clone(), handle })
+    }
+
+    /// `None` once a test has abandoned the transaction.
+    pub fn status(&self) -> Option<Status> {
+        let state = self.client.driver().state.lock();
+        state.coordinator.status(state.clock.now(), self.handle)
+    }
+
+    pub async fn run(&mut self, op: Op) -> Result<Answer> {
+        let (driver, handle) = (self.client.driver(), self.handle);
+        let mut op = Some(op);
+        let running = Running(self);
+        let result = poll_fn(|cx| {
+            if let Some(op) = op.take() {
+                driver.update(|state, now| {
+                    state.slots.entry(handle).or_default().waker = Some(cx.waker().clone());
+                    state.coordinator.submit(now, handle, op);
+                });
+                return Poll::Pending;
+            }
+            let mut state = driver.state.lock();
+            let slot = state.slots.entry(handle).or_default();
+            let result = slot.result.take();
+            slot.waker = result.is_none().then(|| cx.waker().clone());
+            result.map_or(Poll::Pending, Poll::Ready)
+        })
+        .await;
+        std::mem::forget(running);
+        result
+    }
+
+    pub async fn get(&mut self, keys: Vec<Key>) -> Result<Vec<Option<Value>>> {
+        ask!(self, Op::Get(keys), Values)
+    }
+
+    pub async fn scan(&mut self, range: Range, limit: usize) -> Result<Vec<(Key, Value)>> {
+        ask!(self, Op::Scan { start: range.start, end: range.end, limit }, Rows)
+    }
+}
+
+/// Cancels the operation unless its result was taken.
+struct Running<'a>(&'a Session);
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        let Session { client, handle } = self.0;
+        client.driver().update(|state, now| {
+            state.coordinator.cancel(now, *handle);
+            state.slots.insert(*handle, Slot::default());
+        });
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.client.driver().update(|state, now| {
+            state.coordinator.end(now, self.handle);
+            state.slots.remove(&self.handle);
+        });
+    }
+}
+
+pub(crate) fn owned(bytes: impl AsRef<[u8]>) -> Key {
+    Key::copy_from_slice(bytes.as_ref())
+}
+
+pub(crate) fn owned_keys(keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<Key> {
+    keys.into_iter().map(owned).collect()
+}

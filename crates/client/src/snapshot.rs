@@ -1,0 +1,104 @@
+//! Read-only views, and ranges of keys.
+
+use crate::session::{Session, ask, owned, owned_keys};
+use crate::{Client, Key, Result, Timestamp, Value};
+use leasehold_coordinator::{Op, Options};
+use std::sync::Arc;
+
+/// The keys from `start` up to, but not including, `end`. Also made from `a..b`, `a..` and `..`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Range {
+    pub start: Key,
+    pub end: Option<Key>,
+}
+
+impl Range {
+    /// Every key that begins with `prefix`.
+    pub fn prefix(prefix: impl AsRef<[u8]>) -> Range {
+        let start = owned(prefix);
+        let end =
+            start.iter().rposition(|&byte| byte < u8::MAX).map(|last| [&start[..last], &[start[last] + 1]].concat());
+        Range { end: end.map(Key::from), start }
+    }
+
+    /// What is left of this range after `key`: the next page of a scan.
+    pub fn after(&self, key: &[u8]) -> Range {
+        Range { start: [key, &[0]].concat().into(), end: self.end.clone() }
+    }
+}
+
+impl<K: AsRef<[u8]>> From<std::ops::Range<K>> for Range {
+    fn from(range: std::ops::Range<K>) -> Range {
+        Range { start: owned(range.start), end: Some(owned(range.end)) }
+    }
+}
+
+impl<K: AsRef<[u8]>> From<std::ops::RangeFrom<K>> for Range {
+    fn from(range: std::ops::RangeFrom<K>) -> Range {
+        Range { start: owned(range.start), end: None }
+    }
+}
+
+impl From<std::ops::RangeFull> for Range {
+    fn from(_: std::ops::RangeFull) -> Range {
+        Range::default()
+    }
+}
+
+/// The committed state at one timestamp, which stays readable while a clone of this lives.
+#[derive(Clone)]
+pub struct Snapshot {
+    pin: Arc<Session>,
+    at: Timestamp,
+}
+
+impl Snapshot {
+    pub(crate) async fn take(client: &Client) -> Result<Snapshot> {
+        let mut session = Session::begin(client, Options { pinned: true, ..Options::default() })?;
+        let at = ask!(session, Op::Stamp, Timestamp)?;
+        Ok(Snapshot { pin: Arc::new(session), at })
+    }
+
+    pub fn timestamp(&self) -> Timestamp {
+        self.at
+    }
+
+    pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Value>> {
+        Ok(self.batch_get([key]).await?.swap_remove(0))
+    }
+
+    /// One value for each key, in the order asked.
+    pub async fn batch_get(&self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Vec<Option<Value>>> {
+        self.reader()?.get(owned_keys(keys)).await
+    }
+
+    /// The first `limit` rows of the range, in key order.
+    pub async fn scan(&self, range: impl Into<Range>, limit: usize) -> Result<Vec<(Key, Value)>> {
+        self.reader()?.scan(range.into(), limit).await
+    }
+
+    /// The whole range, `rows` at a time.
+    pub fn pages(&self, range: impl Into<Range>, rows: usize) -> Pages {
+        Pages { snapshot: self.clone(), rest: Some(range.into()), rows: rows.max(1) }
+    }
+
+    fn reader(&self) -> Result<Session> {
+        Session::begin(&self.pin.client, Options { pinned: true, start_ts: self.at, ..Options::default() })
+    }
+}
+
+pub struct Pages {
+    snapshot: Snapshot,
+    rest: Option<Range>,
+    rows: usize,
+}
+
+impl Pages {
+    /// The next rows, or `None` at the end. After an error it can be called again.
+    pub async fn next(&mut self) -> Result<Option<Vec<(Key, Value)>>> {
+        let Some(rest) = &self.rest else { return Ok(None) };
+        let page = self.snapshot.scan(rest.clone(), self.rows).await?;
+        self.rest = page.get(self.rows - 1).map(|(last, _)| rest.after(last));
+        Ok(Some(page).filter(|page| !page.is_empty()))
+    }
+}

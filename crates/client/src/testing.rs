@@ -1,0 +1,100 @@
+//! Faults for an application's own tests: a coordinator that is paused or dies, or whose clock is wrong.
+
+use crate::{Client, ClientBuilder, Transaction};
+use leasehold_coordinator::Handle;
+pub use leasehold_coordinator::Step;
+
+/// Acts on one transaction from outside, also while one of its calls is running.
+#[derive(Clone)]
+pub struct Control {
+    client: Client,
+    handle: Handle,
+}
+
+impl Control {
+    /// Stops the transaction's messages and renewals, as if its coordinator were paused. Its calls wait.
+    pub fn freeze(&self) {
+        self.client.driver().update(|state, _| state.coordinator.freeze(self.handle));
+    }
+
+    pub fn thaw(&self) {
+        self.client.driver().update(|state, now| {
+            state.slots.entry(self.handle).and_modify(|slot| slot.stopped = None);
+            state.coordinator.thaw(now, self.handle);
+        });
+    }
+
+    /// Forgets the transaction without a word to the store, as if its coordinator had died.
+    pub fn abandon(&self) {
+        self.client.driver().update(|state, _| state.coordinator.abandon(self.handle));
+    }
+
+    /// Freezes the transaction when it next reaches `step`.
+    pub fn stop_at(&self, step: Step) {
+        self.client.driver().update(|state, _| state.coordinator.stop_at(self.handle, step));
+    }
+
+    /// Completes once the transaction is frozen at the step given to [`Control::stop_at`].
+    pub async fn stopped(&self) -> Step {
+        let driver = self.client.driver();
+        loop {
+            let stop = driver.stops.notified();
+            if let Some(step) = driver.state.lock().slots.get(&self.handle).and_then(|slot| slot.stopped) {
+                return step;
+            }
+            stop.await;
+        }
+    }
+}
+
+impl Transaction {
+    pub fn control(&self) -> Control {
+        Control { client: self.session.client.clone(), handle: self.session.handle }
+    }
+
+    /// See [`Control::freeze`].
+    pub fn freeze(&self) {
+        self.control().freeze();
+    }
+
+    pub fn thaw(&self) {
+        self.control().thaw();
+    }
+
+    /// See [`Control::abandon`].
+    pub fn abandon(self) {
+        self.control().abandon();
+    }
+}
+
+impl ClientBuilder {
+    /// Sends a commit even when the lease must have run out, so that the shard has to refuse it.
+    pub fn without_lease_check(self) -> Self {
+        ClientBuilder { check_lease: false, ..self }
+    }
+}
+
+impl Client {
+    /// Stops the coordinator's clock, and with it heartbeats and timeouts.
+    pub fn freeze_clock(&self) {
+        self.driver().update(|state, now| state.clock.frozen = Some(now));
+    }
+
+    /// Lets the clock run on from where it stopped.
+    pub fn resume_clock(&self) {
+        self.driver().update(|state, now| {
+            state.clock.frozen = None;
+            state.clock.shift += now as i64 - state.clock.now() as i64;
+        });
+    }
+
+    /// Moves the coordinator's clock forward, or back if `millis` is negative.
+    pub fn jump_clock(&self, millis: i64) {
+        let micros = millis.saturating_mul(1_000);
+        self.driver().update(|state, _| {
+            state.clock.shift = state.clock.shift.saturating_add(micros);
+            state.clock.frozen = state.clock.frozen.map(|at| at.saturating_add_signed(micros));
+            state.coordinator.tick(state.clock.now());
+        });
+    }
+}

@@ -1,0 +1,234 @@
+//! A transaction, as the application sees it.
+
+use crate::driver::micros;
+use crate::session::{Session, ask, owned, owned_keys};
+use crate::{Client, ClientBuilder, Error, Expect, Key, Lease, Range, Result, Timestamp, Token, Value};
+use leasehold_coordinator::{Op, Options};
+use leasehold_proto::Txn;
+use std::pin::Pin;
+use std::time::Duration;
+
+/// What one transaction does differently from its client's settings.
+#[derive(Clone, Debug, Default)]
+pub struct TxnOptions {
+    name: Option<String>,
+    lease: Option<Duration>,
+    lock_wait: Option<Duration>,
+    pinned: bool,
+    start_now: bool,
+}
+
+impl TxnOptions {
+    pub fn name(self, name: impl Into<String>) -> Self {
+        TxnOptions { name: Some(name.into()), ..self }
+    }
+
+    pub fn lease(self, lease: Duration) -> Self {
+        TxnOptions { lease: Some(lease), ..self }
+    }
+
+    pub fn lock_wait(self, lock_wait: Duration) -> Self {
+        TxnOptions { lock_wait: Some(lock_wait), ..self }
+    }
+
+    /// The start timestamp never moves, so locking a row that changed after it is a conflict.
+    pub fn pinned(self) -> Self {
+        TxnOptions { pinned: true, ..self }
+    }
+
+    /// Takes the start timestamp in `begin_with`, at the cost of a round trip.
+    pub fn start_now(self) -> Self {
+        TxnOptions { start_now: true, ..self }
+    }
+
+    pub(crate) fn resolve(&self, settings: &ClientBuilder) -> Options {
+        Options {
+            lease_ms: self.lease.unwrap_or(settings.lease).as_millis().try_into().unwrap_or(u32::MAX),
+            name: self.name.as_ref().unwrap_or(&settings.name).clone(),
+            pinned: self.pinned,
+            start_ts: Timestamp::NONE,
+        }
+    }
+}
+
+/// Reads see the committed state at [`Transaction::start_ts`], and the transaction's own writes.
+/// Dropping it rolls it back.
+pub struct Transaction {
+    pub(crate) session: Session,
+    lock_wait: Duration,
+    /// Why the latest call failed, if it did.
+    pub(crate) failure: Option<Error>,
+    /// A write that was refused, which the commit must not leave out.
+    refused: Option<Error>,
+}
+
+impl Transaction {
+    pub(crate) async fn begin(client: &Client, options: TxnOptions) -> Result<Transaction> {
+        let mut session = Session::begin(client, options.resolve(client.settings()))?;
+        if options.start_now {
+            session.run(Op::Stamp).await?;
+        }
+        let lock_wait = options.lock_wait.unwrap_or(client.settings().lock_wait);
+        Ok(Transaction { session, lock_wait, failure: None, refused: None })
+    }
+
+    /// Reads without a lock. From now on the start timestamp cannot move, unless the transaction holds the key.
+    pub async fn get(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Value>> {
+        Ok(self.batch_get([key]).await?.swap_remove(0))
+    }
+
+    /// One value for each key, in the order asked.
+    pub async fn batch_get(&mut self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Vec<Option<Value>>> {
+        let result = self.session.get(owned_keys(keys)).await;
+        self.note(result)
+    }
+
+    /// The first `limit` rows of the range, in key order. [`Range::after`] gives the next page.
+    pub async fn scan(&mut self, range: impl Into<Range>, limit: usize) -> Result<Vec<(Key, Value)>> {
+        let result = self.session.scan(range.into(), limit).await;
+        self.note(result)
+    }
+
+    /// Locks all the keys or none, and gives their values in the order asked. Absent keys lock too.
+    pub fn lock(&mut self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Locking<'_> {
+        self.lock_if(keys.into_iter().map(|key| (key, Expect::Any)))
+    }
+
+    /// Like [`Transaction::lock`], but fails with [`Error::Unexpected`] as soon as a row is not as expected.
+    pub fn lock_if(&mut self, keys: impl IntoIterator<Item = (impl AsRef<[u8]>, Expect)>) -> Locking<'_> {
+        Locking { wait: self.lock_wait, keys: expectations(keys), txn: self }
+    }
+
+    /// Locks the first `limit` keys that nobody holds and that are as expected, without waiting.
+    pub async fn skip_locked(
+        &mut self,
+        keys: impl IntoIterator<Item = (impl AsRef<[u8]>, Expect)>,
+        limit: usize,
+    ) -> Result<Vec<(Key, Option<Value>)>> {
+        let op = Op::SkipLocked { keys: expectations(keys), limit };
+        let result = ask!(self.session, op, Taken);
+        self.note(result)
+    }
+
+    /// Buffers a write until the commit. If it breaks a limit the commit fails, and nothing is sent.
+    pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
+        self.refused = self.refused.take().or(self.try_put(key, value).err());
+    }
+
+    pub fn delete(&mut self, key: impl AsRef<[u8]>) {
+        self.refused = self.refused.take().or(self.try_delete(key).err());
+    }
+
+    /// Like [`Transaction::put`], but a write that breaks a limit is refused now, and changes nothing.
+    pub fn try_put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
+        self.write(owned(key), Some(owned(value)))
+    }
+
+    pub fn try_delete(&mut self, key: impl AsRef<[u8]>) -> Result<()> {
+        self.write(owned(key), None)
+    }
+
+    fn write(&mut self, key: Key, value: Option<Value>) -> Result<()> {
+        self.session.client.driver().state.lock().coordinator.write(self.session.handle, key, value)
+    }
+
+    /// Gives the commit timestamp. After [`Error::Unknown`] the transaction may have committed, as it
+    /// may if this future is dropped. After any other error it never will.
+    pub async fn commit(mut self) -> Result<Timestamp> {
+        self.commit_in_place().await
+    }
+
+    /// Like [`Transaction::commit`], but leaves [`Transaction::start_ts`] and the like to be read afterwards.
+    pub async fn commit_in_place(&mut self) -> Result<Timestamp> {
+        if let Some(refused) = self.refused.clone() {
+            _ = self.session.run(Op::Rollback).await;
+            return Err(refused);
+        }
+        let op = Op::Commit { wait: micros(self.lock_wait) };
+        ask!(self.session, op, Timestamp)
+    }
+
+    /// Waits for the verdict. Even after an error the transaction never commits.
+    pub async fn rollback(mut self) -> Result<()> {
+        self.session.run(Op::Rollback).await.map(drop)
+    }
+
+    /// A name under which any client can ask for the outcome. Costs a round trip unless a key is locked.
+    pub async fn token(&mut self) -> Result<Token> {
+        let result = ask!(self.session, Op::Token, Token);
+        self.note(result)
+    }
+
+    /// The timestamp of all that has been read, once there is one. A lock call may move it up.
+    pub fn start_ts(&self) -> Option<Timestamp> {
+        self.session.status().map(|status| status.start_ts).filter(|&at| at != Timestamp::NONE)
+    }
+
+    /// The identity that operators see, and its primary shard. Final once a lock call has succeeded.
+    pub fn identity(&self) -> Option<Txn> {
+        self.session.status()?.identity
+    }
+
+    /// A lock call or the commit has waited for, been blocked by or skipped another holder.
+    pub fn met_holder(&self) -> bool {
+        self.session.status().is_some_and(|status| status.met_holder)
+    }
+
+    pub fn lease(&self) -> Lease {
+        self.session.status().map_or(Lease::Lost, |status| status.lease)
+    }
+
+    /// The lease is lost or in doubt, so do not charge the card. This is advice: the commit is what counts.
+    pub fn lease_lost(&self) -> bool {
+        matches!(self.lease(), Lease::InDoubt | Lease::Lost)
+    }
+
+    /// Completes within 100 ms of [`Transaction::lease_lost`] becoming true.
+    pub async fn until_lease_lost(&self) {
+        while !self.lease_lost() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    fn note<T>(&mut self, result: Result<T>) -> Result<T> {
+        self.failure = result.as_ref().err().cloned();
+        result
+    }
+}
+
+fn expectations(keys: impl IntoIterator<Item = (impl AsRef<[u8]>, Expect)>) -> Vec<(Key, Expect)> {
+    keys.into_iter().map(|(key, expect)| (owned(key), expect)).collect()
+}
+
+/// A lock call. Await it, with or without a limit of its own.
+#[must_use = "nothing is locked until this is awaited"]
+pub struct Locking<'a> {
+    txn: &'a mut Transaction,
+    keys: Vec<(Key, Expect)>,
+    wait: Duration,
+}
+
+impl Locking<'_> {
+    /// Fails with [`Error::LockTimeout`] after this long in line.
+    pub fn wait(self, wait: Duration) -> Self {
+        Locking { wait, ..self }
+    }
+
+    /// Fails with [`Error::Locked`] instead of waiting.
+    pub fn no_wait(self) -> Self {
+        self.wait(Duration::ZERO)
+    }
+}
+
+impl<'a> IntoFuture for Locking<'a> {
+    type Output = Result<Vec<Option<Value>>>;
+    type IntoFuture = Pin<Box<dyn Future<Output = Self::Output> + Send + 'a>>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        let Locking { txn, keys, wait } = self;
+        Box::pin(async move {
+            let result = ask!(txn.session, Op::Lock { keys, wait: micros(wait) }, Values);
+            txn.note(result)
+        })
+    }
+}

@@ -1,0 +1,193 @@
+//! What goes into a [`crate::Coordinator`], and what comes out.
+
+use crate::{Error, Token};
+use leasehold_proto::wire::Lane;
+use leasehold_proto::*;
+
+/// Microseconds on the coordinator's own clock. Safety never rests on it.
+pub type Micros = u64;
+
+pub(crate) const MS: Micros = 1_000;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Drawn at random each time a coordinator starts.
+    pub id: u64,
+    /// How long an operation may go without an answer, apart from waiting in line for a lock.
+    pub timeout: Micros,
+    /// Rolls back instead of committing when the lease must have run out. The shard would refuse anyway.
+    pub check_lease: bool,
+}
+
+impl Config {
+    pub fn new(id: u64) -> Config {
+        Config { id, timeout: 10_000 * MS, check_lease: true }
+    }
+}
+
+/// Names a transaction within its coordinator, through all its identities. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Handle(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub lease_ms: u32,
+    /// Shown to operators.
+    pub name: String,
+    /// The start timestamp never moves once it is taken.
+    pub pinned: bool,
+    /// A start timestamp that the oracle has issued, or `NONE` to take one when it is first needed.
+    pub start_ts: Timestamp,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { lease_ms: limits::DEFAULT_LEASE_MS, name: String::new(), pinned: false, start_ts: Timestamp::NONE }
+    }
+}
+
+impl Options {
+    pub fn check(&self) -> Result<(), Error> {
+        let (shortest, longest) = (limits::MIN_LEASE_MS, limits::MAX_LEASE_MS);
+        if !(shortest..=longest).contains(&self.lease_ms) {
+            return Err(Error::Invalid(format!("a lease must be from {} to {} s", shortest / 1000, longest / 1000)));
+        }
+        within("a name", self.name.len(), limits::MAX_NAME_BYTES)
+    }
+}
+
+pub(crate) fn within(what: &str, bytes: usize, limit: usize) -> Result<(), Error> {
+    if bytes > limit {
+        return Err(Error::Invalid(format!("{what} of {bytes} bytes is over the limit of {limit}")));
+    }
+    Ok(())
+}
+
+/// Work for one handle, which runs one operation at a time. Each names the [`Answer`] that it gives.
+#[derive(Clone, Debug)]
+pub enum Op {
+    /// Takes the start timestamp, if there is none: [`Answer::Timestamp`].
+    Stamp,
+    /// [`Answer::Values`].
+    Get(Vec<Key>),
+    /// The first `limit` rows of `start..end`: [`Answer::Rows`].
+    Scan { start: Key, end: Option<Key>, limit: usize },
+    /// All the keys or none: [`Answer::Values`]. A `wait` of zero never queues.
+    Lock { keys: Vec<(Key, Expect)>, wait: Micros },
+    /// The first `limit` keys that are free and as expected: [`Answer::Taken`].
+    SkipLocked { keys: Vec<(Key, Expect)>, limit: usize },
+    /// Opens the record, if there is none: [`Answer::Token`].
+    Token,
+    /// [`Answer::Timestamp`] if it committed, or [`Error::Unknown`]. After any other error it never
+    /// commits. `wait` is for written keys that others hold.
+    Commit { wait: Micros },
+    /// [`Answer::Done`] once the verdict is durable. It never commits, even after an error.
+    Rollback,
+    /// Asks about any transaction: [`Answer::Outcome`].
+    Outcome(Token),
+    /// Rolls any transaction back unless it has a verdict: [`Answer::Outcome`], never undecided.
+    Settle(Token),
+    /// Any request, to one node or else to the group's leader: [`Answer::Reply`].
+    Raw { node: Option<NodeId>, group: GroupId, request: Request },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Answer {
+    Done,
+    Timestamp(Timestamp),
+    /// One for each key, in the order asked.
+    Values(Vec<Option<Value>>),
+    Rows(Vec<(Key, Value)>),
+    /// In the order offered.
+    Taken(Vec<(Key, Option<Value>)>),
+    Token(Token),
+    Outcome(Outcome),
+    Reply(Box<Reply>),
+}
+
+/// What became of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Committed(Timestamp),
+    /// It can never commit.
+    RolledBack(AbortReason),
+    /// It is still open. If its coordinator is gone, it is rolled back when the lease ends.
+    Undecided,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// May be lost. If there is no connection, make one or report [`crate::Coordinator::disconnected`].
+    Send { node: NodeId, lane: Lane, call: Call },
+    /// The handle's operation has ended.
+    Done { handle: Handle, result: Result<Answer, Error> },
+    /// The transaction reached the step given to [`crate::Coordinator::stop_at`], and is frozen.
+    Stopped { handle: Handle, step: Step },
+}
+
+/// What a coordinator knows of one transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The current identity and its primary, once chosen. They are final after a lock call or
+    /// [`Op::Token`] has succeeded.
+    pub identity: Option<Txn>,
+    /// All that the transaction has read is the state at this timestamp.
+    pub start_ts: Timestamp,
+    pub lease: Lease,
+    /// A lock call or the commit has waited for, been blocked by or skipped another holder.
+    pub met_holder: bool,
+}
+
+/// The coordinator's view of a lease. It is advice: only the primary's shard measures leases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lease {
+    /// The transaction has no open record.
+    None,
+    Held,
+    /// Renewals have gone unanswered for so long that it may have run out.
+    InDoubt,
+    /// The primary has rolled the transaction back.
+    Lost,
+}
+
+/// The points of the protocol at which a test can stop a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// A shard has granted keys, and the lock call has not returned.
+    Granted,
+    /// The commit has been asked for, and nothing sent.
+    BeforePrewrite,
+    /// The first prewrites have been sent. A commit on one shard has none, and stops before it is sent.
+    PrewriteSent,
+    /// Every prewrite is durable, and the commit request has not been sent.
+    BeforeCommit,
+    CommitSent,
+    /// The verdict has arrived, and the other shards have not been told.
+    BeforeResolve,
+}
+
+impl Step {
+    pub const ALL: [Step; 6] = [
+        Step::Granted,
+        Step::BeforePrewrite,
+        Step::PrewriteSent,
+        Step::BeforeCommit,
+        Step::CommitSent,
+        Step::BeforeResolve,
+    ];
+}
+
+/// Totals since the coordinator started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Every message, including those counted below.
+    pub messages: u64,
+    pub heartbeats: u64,
+    pub probes: u64,
+    pub resends: u64,
+    pub relayed: u64,
+    /// Times a transaction went on under a new identity.
+    pub restarts: u64,
+    /// Times a lock call gave back keys that it held out of order.
+    pub yields: u64,
+}

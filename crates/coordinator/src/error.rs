@@ -1,0 +1,85 @@
+//! Why an operation failed, and what is safe to do next.
+
+use crate::Token;
+use leasehold_proto::{AbortReason, Key};
+
+/// Only [`Error::Unknown`] leaves it open whether a transaction committed.
+///
+/// A failed read or lock call takes no lock and leaves the transaction usable, unless the error is
+/// [`Error::RolledBack`]. A failed commit ends it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The request breaks a limit or makes no sense.
+    #[error("{0}")]
+    Invalid(String),
+    /// A call that would not wait met another transaction's lock.
+    #[error("\"{}\" is locked by another transaction", .key.escape_ascii())]
+    Locked { key: Key },
+    #[error("the wait for a lock timed out")]
+    LockTimeout,
+    /// The row is not what `lock_if` expected.
+    #[error("\"{}\" does not have the expected value", .key.escape_ascii())]
+    Unexpected { key: Key },
+    /// A row changed after a start timestamp that cannot move. `keys` has that row among others
+    /// that may have changed.
+    #[error("write conflict: a row changed after the transaction's start timestamp")]
+    Conflict { keys: Vec<Key> },
+    /// The lock call was part of a cycle. The transaction keeps its earlier locks.
+    #[error("deadlock: the lock call was part of a cycle of waiting transactions")]
+    Deadlock,
+    /// The transaction has lost its locks and can never commit.
+    #[error("the transaction was rolled back: {}", explain(*.0))]
+    RolledBack(AbortReason),
+    #[error("the store is overloaded and refuses new work")]
+    Overloaded,
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    #[error("the timestamp or outcome is older than the history that the store keeps")]
+    TooOld,
+    /// The commit may or may not have happened. Ask for the token's outcome before doing the work again.
+    #[error("the commit's outcome is unknown; ask for the outcome of {token}")]
+    Unknown { token: Token },
+}
+
+impl Error {
+    /// The transaction has not committed, so running it again cannot do its work twice.
+    pub fn is_retry_safe(&self) -> bool {
+        !matches!(self, Error::Unknown { .. })
+    }
+
+    /// Running the transaction again is safe, and may well succeed.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Error::Conflict { .. } | Error::Deadlock | Error::RolledBack(_) | Error::Overloaded | Error::Unavailable(_)
+        )
+    }
+
+    /// A stable name for reports and scripts.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Error::Invalid(_) => "invalid",
+            Error::Locked { .. } => "locked",
+            Error::LockTimeout => "lock_timeout",
+            Error::Unexpected { .. } => "unexpected",
+            Error::Conflict { .. } => "conflict",
+            Error::Deadlock => "deadlock",
+            Error::RolledBack(AbortReason::Expired) => "expired",
+            Error::RolledBack(_) => "rolled_back",
+            Error::Overloaded => "overloaded",
+            Error::Unavailable(_) => "unavailable",
+            Error::TooOld => "too_old",
+            Error::Unknown { .. } => "unknown",
+        }
+    }
+}
+
+fn explain(reason: AbortReason) -> &'static str {
+    match reason {
+        AbortReason::Requested => "a rollback was requested",
+        AbortReason::Expired => "its lease expired",
+        AbortReason::NeverOpened => "its primary had no record of it",
+        AbortReason::Conflict => "a row that it wrote had changed",
+        AbortReason::Blocked => "a row that it wrote was locked",
+    }
+}

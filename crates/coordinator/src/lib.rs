@@ -1,0 +1,14 @@
+//! The client's side of the protocol, as a state machine with no sockets, clocks or randomness.
+//!
+//! After each call into a [`Coordinator`], drain [`Coordinator::poll`], and call
+//! [`Coordinator::tick`] by [`Coordinator::next_tick`].
+
+mod api;
+mod coordinator;
+mod error;
+mod token;
+
+pub use api::*;
+pub use coordinator::Coordinator;
+pub use error::Error;
+pub use token::Token;

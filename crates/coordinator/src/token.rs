@@ -1,0 +1,59 @@
+//! The name under which any coordinator can ask what became of a transaction.
+
+use crate::Error;
+use leasehold_proto::{GroupId, Timestamp, TxnId};
+use std::fmt;
+use std::str::FromStr;
+
+/// Prints as one word, and parses back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Token {
+    pub txn: TxnId,
+    pub primary: GroupId,
+    pub start_ts: Timestamp,
+    /// The record was once durable. If not, the commit request may still be on its way, and only
+    /// a rollback can settle the outcome.
+    pub opened: bool,
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}-{}", self.txn, self.primary, self.start_ts, if self.opened { "r" } else { "s" })
+    }
+}
+
+impl FromStr for Token {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Token, Error> {
+        parse(text).ok_or_else(|| Error::Invalid(format!("{text:?} is not a transaction's token")))
+    }
+}
+
+fn parse(text: &str) -> Option<Token> {
+    let [coordinator, number, primary, start_ts, kind @ ("r" | "s")] = text.split('-').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    Some(Token {
+        txn: TxnId { coordinator: u64::from_str_radix(coordinator, 16).ok()?, number: number.parse().ok()? },
+        primary: primary.parse().ok()?,
+        start_ts: Timestamp(start_ts.parse().ok()?),
+        opened: kind == "r",
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_parses_back_and_a_cut_one_does_not() {
+        for opened in [true, false] {
+            let txn = TxnId { coordinator: 0xab, number: 7 };
+            let token = Token { txn, primary: 3, start_ts: Timestamp(1 << 50), opened };
+            let text = token.to_string();
+            assert_eq!(text.parse(), Ok(token));
+            assert!((0..text.len()).all(|cut| text[..cut].parse::<Token>().is_err()));
+        }
+    }
+}
