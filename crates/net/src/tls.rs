@@ -92,6 +92,7 @@ impl Tls {
         let role = chain.first().and_then(Role::of).ok_or("its certificate names no Leasehold role")?;
         let mut roots = RootCertStore::empty();
         authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small and quick to build")]
         let (roots, provider) = (Arc::new(roots), Arc::new(rustls::crypto::ring::default_provider()));
 
         let client = ClientConfig::builder_with_provider(provider.clone())
