@@ -1,0 +1,134 @@
+//! One holder per lock, P5 (a live holder keeps its locks) and P6 (a zombie does not commit).
+//!
+//! Expiry is final, so a transaction that committed held each lock from its grant until it asked to
+//! commit. One that did not commit held them for as long as P5 says that it had to.
+
+use rustc_hash::FxHashMap;
+
+use super::conditions::{Conditions, HANDOFF};
+use super::model::{History, Key, Line, Moment, Txn, TxnId};
+use super::report::{Findings, Kind};
+use super::versions::Versions;
+use crate::history::{Failure, Micros, Outcome, SECOND};
+
+/// How far past its lease P6 pauses a coordinator.
+const ZOMBIE: Micros = 8 * SECOND;
+
+/// A transaction certainly had a lock at some instant of `from..=until`, or, as a hold, at all of them.
+struct Span {
+    txn: TxnId,
+    from: Moment,
+    until: Moment,
+    /// Proof of its commit, if the span rests on that.
+    committed: Option<Line>,
+}
+
+pub fn check(history: &History, versions: &Versions, conditions: &Conditions, findings: &mut Findings) {
+    let mut holds = FxHashMap::<Key, Vec<Span>>::default();
+    for (id, txn) in history.each_txn() {
+        let committed = versions.committed(id).filter(|_| !txn.writes.is_empty()).map(|commit| commit.proof);
+        kept(txn, conditions, findings);
+        zombie(txn, committed, conditions, findings);
+        let Some(until) = committed.and(txn.commit).or_else(|| held_until(txn, conditions)) else { continue };
+        for grant in txn.grants().filter(|grant| grant.answered.t <= until.t) {
+            for &(key, _) in grant.rows {
+                holds.entry(key).or_default().push(Span { txn: id, from: grant.answered, until, committed });
+            }
+        }
+    }
+    for (key, holds) in &mut holds {
+        findings.judged.holds += holds.len() as u64;
+        holds.sort_by_key(|hold| hold.from);
+        // Keeps the holds that outlast all earlier ones, so that one lookup finds the longest.
+        holds.dedup_by(|later, earlier| {
+            if later.txn != earlier.txn && history.before(later.from.t, earlier.until.t.min(later.until.t)) {
+                two_holders(history, *key, earlier, later, findings);
+            }
+            later.until.t <= earlier.until.t
+        });
+    }
+    for (id, txn) in history.each_txn() {
+        let mut took = |key: Key, from: Moment, until: Moment| {
+            let holds = holds.get(&key).map_or(&[][..], Vec::as_slice);
+            if let Some(hold) = holds[..holds.partition_point(|hold| history.before(hold.from.t, from.t))].last()
+                && hold.txn != id
+                && history.before(until.t, hold.until.t)
+            {
+                two_holders(history, key, hold, &Span { txn: id, from, until, committed: None }, findings);
+            }
+        };
+        for grant in txn.grants() {
+            // A client may answer a repeated lock from memory, after the lease has gone.
+            let repeated = |key: Key| {
+                let mut earlier = txn.grants().take_while(|earlier| earlier.answered < grant.answered);
+                earlier.any(|earlier| earlier.rows.iter().any(|row| row.0 == key))
+            };
+            let keys = grant.rows.iter().map(|row| row.0).filter(|&key| !repeated(key));
+            keys.for_each(|key| took(key, grant.call.sent, grant.answered));
+        }
+        if let (Some(commit), Some(ack)) = (txn.commit, txn.acknowledged()) {
+            txn.writes.iter().for_each(|write| took(write.key, commit, ack.at));
+        }
+    }
+}
+
+fn two_holders(history: &History, key: Key, holder: &Span, rival: &Span, findings: &mut Findings) {
+    let (first, second) = (&history.txn(holder.txn).name, &history.txn(rival.txn).name);
+    let lines = [holder, rival].map(|span| [span.from.line, span.until.line].into_iter().chain(span.committed));
+    let (kind, state) = match holder.committed {
+        Some(_) => (Kind::TwoHolders, "held it and went on to commit"),
+        None => (Kind::LostLiveLock, "held it and was in touch with the shards"),
+    };
+    let message = format!("{second:?} took {:?} while {first:?} {state}", history.key(key));
+    findings.violation(kind, message, lines.into_iter().flatten());
+}
+
+/// The last moment at which P5 had to keep the locks of a transaction that did not commit.
+fn held_until(txn: &Txn, conditions: &Conditions) -> Option<Moment> {
+    let first = txn.grants().next()?;
+    // These leave the transaction and its earlier locks alone. Anything else may end it.
+    let harmless = |why| matches!(why, Failure::Busy | Failure::Deadlock | Failure::Condition);
+    let later = txn.calls.iter().filter(|call| call.sent > first.answered);
+    let mut ends = later.filter(|call| call.failure().is_some_and(|(_, why)| !harmless(why))).map(|call| call.sent);
+    let until = ends.next().or(txn.ending())?;
+    conditions.in_touch(txn, txn.began.t, until.t).then_some(until)
+}
+
+fn kept(txn: &Txn, conditions: &Conditions, findings: &mut Findings) {
+    let (Some(first), Some(lease)) = (txn.grants().next(), txn.lease) else { return };
+    // A verdict that comes after the client let go of the transaction shows nothing about its lease.
+    let expired = txn.expired().filter(|at| txn.rollback.is_none_or(|rollback| at.t <= rollback.t));
+    let expired = expired.filter(|at| at.t >= first.answered.t);
+    let gave_up = txn.told.iter().find(|told| told.outcome == Outcome::Unknown);
+    let expired = expired.filter(|at| gave_up.is_none_or(|told| at.t < told.at.t));
+    let Some(end) = expired.or(txn.acknowledged().map(|ack| ack.at)) else { return };
+    if !conditions.in_touch(txn, txn.began.t, end.t) {
+        return;
+    }
+    findings.judged.p5_live_holders += 1;
+    findings.judged.p5_beyond_lease += u64::from(end.t > first.answered.t + lease);
+    findings.judged.p5_through_faults += u64::from(conditions.any_fault(txn, first.answered.t, end.t));
+    if expired.is_some() {
+        let message = format!("the lease of {:?} ran out although its client was in touch with the shards", txn.name);
+        let lines = [txn.began.line, first.answered.line, end.line];
+        findings.violation(Kind::LostLiveLock, message, conditions.faults_during(txn.began.t, end.t).chain(lines));
+    }
+}
+
+/// P6 needs no majority. With one, P4 already has the lease over by its own, shorter limit.
+fn zombie(txn: &Txn, committed: Option<Line>, conditions: &Conditions, findings: &mut Findings) {
+    let (Some(first), Some(lease), Some(commit)) = (txn.grants().next(), txn.lease, txn.commit) else { return };
+    let fatal = conditions.silences(txn).iter().find(|silence| {
+        let start = silence.start(lease).max(first.answered.t);
+        let silent_until = silence.until.min(commit.t);
+        start + lease + ZOMBIE <= silent_until
+            || (start + lease + HANDOFF <= silent_until && conditions.majority(silence.from, start + lease + HANDOFF))
+    });
+    let Some(silence) = fatal.filter(|_| !txn.writes.is_empty()) else { return };
+    findings.judged.p6_zombies += 1;
+    if let Some(proof) = committed {
+        let message = format!("{:?} committed after its client had been silent for longer than its lease", txn.name);
+        let lines = [txn.began.line, first.answered.line, silence.line, commit.line, proof];
+        findings.violation(Kind::ZombieCommit, message, lines);
+    }
+}

@@ -1,0 +1,257 @@
+//! Reads history files, and refuses any that the checker could misjudge.
+
+use std::fs::File;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustc_hash::FxHashMap;
+
+use super::model::{Call, History, Key, Line, Moment, NEVER, Reply, Request, Told, Txn, TxnId, Value, Write};
+use crate::history::{Event, Fault, FaultKind, Micros, Outcome, VERSION};
+
+/// The longest line, which bounds the memory spent on a file that is no history.
+const MAX_LINE: u64 = 1 << 30;
+
+pub fn load(paths: &[PathBuf]) -> Result<History> {
+    let mut loader = Loader::default();
+    for path in paths {
+        loader.history.files.extend(files_in(path).with_context(|| format!("cannot read {}", path.display()))?);
+    }
+    for (index, path) in (0..).zip(loader.history.files.clone()) {
+        loader.read_file(index, &path)?;
+    }
+    loader.finish()
+}
+
+fn files_in(path: &Path) -> Result<Vec<PathBuf>> {
+    if !path.metadata()?.is_dir() {
+        return Ok(vec![path.to_owned()]);
+    }
+    let mut files = path.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    files.retain(|file| file.extension().is_some_and(|extension| extension == "jsonl"));
+    ensure!(!files.is_empty(), "the folder holds no .jsonl file");
+    files.sort();
+    Ok(files)
+}
+
+#[derive(Default)]
+struct Names(FxHashMap<Box<str>, u32>);
+
+impl Names {
+    fn number(&mut self, name: String) -> u32 {
+        let next = self.0.len() as u32;
+        *self.0.entry(name.into()).or_insert(next)
+    }
+
+    fn into_list(self) -> Vec<Box<str>> {
+        let mut list = vec![Box::default(); self.0.len()];
+        self.0.into_iter().for_each(|(name, number)| list[number as usize] = name);
+        list
+    }
+}
+
+#[derive(Default)]
+struct Loader {
+    history: History,
+    keys: Names,
+    clients: Names,
+    txns: FxHashMap<String, TxnId>,
+    writers: FxHashMap<(Key, u64), TxnId>,
+    /// Outcomes that were read before the file that begins their transaction.
+    early: Vec<(String, Told)>,
+}
+
+impl Loader {
+    fn read_file(&mut self, file: u32, path: &Path) -> Result<()> {
+        let mut reader = BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?);
+        let (mut bytes, mut started) = (Vec::new(), false);
+        for number in 1.. {
+            let place = || format!("{}:{number}", path.display());
+            bytes.clear();
+            if reader.by_ref().take(MAX_LINE).read_until(b'\n', &mut bytes).with_context(place)? == 0 {
+                break;
+            }
+            ensure!((bytes.len() as u64) < MAX_LINE, "{}: the line is longer than {MAX_LINE} bytes", place());
+            if bytes.trim_ascii().is_empty() {
+                continue;
+            }
+            let event = match serde_json::from_slice::<Event>(bytes.trim_ascii_end()) {
+                Ok(event) => event,
+                Err(error) if started && error.is_eof() && !bytes.ends_with(b"\n") => {
+                    self.history.notes.push(format!("{}: ignored a last line that was cut short", place()));
+                    break;
+                }
+                Err(error) => {
+                    bail!("{}: not a history event (one JSON object a line, UTF-8, no BOM): {error}", place())
+                }
+            };
+            ensure!(
+                started || matches!(event, Event::History { .. }),
+                "{}: a history file starts with {{\"type\":\"history\",\"version\":{VERSION}}}",
+                place()
+            );
+            started = true;
+            self.add(event, Line { file, number }).with_context(place)?;
+        }
+        ensure!(started, "{}: the file is empty", path.display());
+        Ok(())
+    }
+
+    fn add(&mut self, event: Event, line: Line) -> Result<()> {
+        let at = |t: Micros| in_range(t).map(|t| Moment { t, line });
+        match event {
+            Event::History { version, clock_error_us } => {
+                ensure!(version == VERSION, "this history has version {version}; only version {VERSION} can be read");
+                self.history.clock_error = self.history.clock_error.max(in_range(clock_error_us)?);
+            }
+            Event::Cluster { nodes } => self.history.nodes.get_or_insert_default().extend(nodes),
+            Event::Fault(fault) => {
+                in_range(fault.blur_us.max(fault.from).max(fault.until.unwrap_or(0)))?;
+                ensure!(fault.until.is_none_or(|until| until >= fault.from), "the fault ends before it starts");
+                self.history.faults.push((fault, line));
+            }
+            Event::Calm { t } => self.history.calm = self.history.calm.max(Some(at(t)?)),
+            Event::Begin { t, txn, client, lease_ms } => {
+                let earlier = self.txns.insert(txn.clone(), self.history.txns.len() as TxnId);
+                ensure!(earlier.is_none(), "transaction {txn:?} begins twice; is a file given twice?");
+                self.history.txns.push(Txn {
+                    name: txn.into(),
+                    client: self.clients.number(client),
+                    lease: lease_ms.map(micros),
+                    began: at(t)?,
+                    calls: Vec::new(),
+                    writes: Vec::new(),
+                    commit: None,
+                    rollback: None,
+                    told: Vec::new(),
+                });
+            }
+            Event::Get { t, txn, keys } => {
+                let keys = self.number_keys(keys);
+                self.call(&txn, at(t)?, Request::Get { keys })?;
+            }
+            Event::Scan { t, txn, from, to, limit } => {
+                self.call(&txn, at(t)?, Request::Scan { from: from.into(), to: to.into(), limit })?;
+            }
+            Event::Lock { t, txn, keys, wait_ms, expect, take } => {
+                let (keys, expect) = (self.number_keys(keys), self.number_rows(expect));
+                self.call(&txn, at(t)?, Request::Lock { keys, wait: micros(wait_ms), expect, take })?;
+            }
+            Event::Rows { t, txn, start_ts, rows } => {
+                let rows = self.number_rows(rows);
+                self.reply(&txn, at(t)?, Reply::Rows { ts: start_ts, rows })?;
+            }
+            Event::Failed { t, txn, error, .. } => self.reply(&txn, at(t)?, Reply::Failed(error))?,
+            Event::Write { txn, key, value } => {
+                let (key, value) = (self.keys.number(key), hash(value));
+                self.idle(&txn)?.writes.push(Write { key, value, line });
+                let id = self.txns[&txn];
+                if let Some(other) = value.and_then(|value| self.writers.insert((key, value), id)) {
+                    let name = &self.history.txn(other).name;
+                    ensure!(other == id, "{name:?} wrote the same value to this key; values must tell writers apart");
+                }
+            }
+            Event::Commit { t, txn, .. } => self.idle(&txn)?.commit = Some(at(t)?),
+            Event::Rollback { t, txn } => self.idle(&txn)?.rollback = Some(at(t)?),
+            Event::Outcome { t, txn, outcome, commit_ts, .. } => {
+                let told = Told { at: at(t)?, outcome, commit_ts };
+                match self.txns.get(&txn) {
+                    Some(&id) => self.history.txns[id as usize].told.push(told),
+                    None => self.early.push((txn, told)),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn number_keys(&mut self, keys: Vec<String>) -> Box<[Key]> {
+        keys.into_iter().map(|key| self.keys.number(key)).collect()
+    }
+
+    fn number_rows(&mut self, rows: impl IntoIterator<Item = (String, Option<String>)>) -> Box<[(Key, Value)]> {
+        rows.into_iter().map(|(key, value)| (self.keys.number(key), hash(value))).collect()
+    }
+
+    fn begun(&mut self, name: &str) -> Result<&mut Txn> {
+        let id = self.txns.get(name).ok_or_else(|| anyhow!("transaction {name:?} has no earlier \"begin\" line"))?;
+        Ok(&mut self.history.txns[*id as usize])
+    }
+
+    /// A transaction that may take its next step.
+    fn idle(&mut self, name: &str) -> Result<&mut Txn> {
+        let txn = self.begun(name)?;
+        ensure!(txn.ending().is_none(), "transaction {name:?} goes on after its commit or rollback");
+        ensure!(txn.calls.last().is_none_or(|call| call.reply.is_some()), "the last call of {name:?} has no reply");
+        Ok(txn)
+    }
+
+    fn call(&mut self, name: &str, sent: Moment, request: Request) -> Result<()> {
+        let txn = self.idle(name)?;
+        let call = Call { sent, request, reply: None, writes_before: txn.writes.len() };
+        ensure!(txn.lease.is_some() || !call.is_lock(), "{name:?} locks, but its \"begin\" line has no lease_ms");
+        txn.calls.reserve_exact(txn.calls.len().max(1));
+        txn.calls.push(call);
+        Ok(())
+    }
+
+    fn reply(&mut self, name: &str, at: Moment, reply: Reply) -> Result<()> {
+        let call = self.begun(name)?.calls.last_mut().filter(|call| call.reply.is_none());
+        call.ok_or_else(|| anyhow!("{name:?} gets a reply, but has no call under way"))?.reply = Some((at, reply));
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<History> {
+        let files = self.history.files.clone();
+        let place = |line: Line| format!("{}:{}", files[line.file as usize].display(), line.number);
+        for (name, told) in std::mem::take(&mut self.early) {
+            self.begun(&name).with_context(|| place(told.at.line))?.told.push(told);
+        }
+        for txn in &mut self.history.txns {
+            txn.told.sort_by_key(|told| told.at);
+            for told in txn.told.iter().filter(|told| told.outcome == Outcome::Committed) {
+                ensure!(told.commit_ts.is_some() || txn.writes.is_empty(), "{}: no commit_ts", place(told.at.line));
+            }
+        }
+        if let Some(nodes) = &mut self.history.nodes {
+            nodes.sort();
+            nodes.dedup();
+            for (fault, line) in &self.history.faults {
+                check_names(fault, nodes, &self.clients, &mut self.history.notes).with_context(|| place(*line))?;
+            }
+        }
+        self.history.keys = self.keys.into_list();
+        self.history.clients = self.clients.into_list();
+        Ok(self.history)
+    }
+}
+
+/// A misspelt name would hide a fault, and so turn a permitted refusal into a violation.
+fn check_names(fault: &Fault, nodes: &[String], clients: &Names, notes: &mut Vec<String>) -> Result<()> {
+    if let Some(peer) = fault.peers.iter().find(|peer| !nodes.contains(peer)) {
+        bail!("the peer {peer:?} is not one of the cluster's nodes");
+    }
+    if !nodes.contains(&fault.target) {
+        ensure!(fault.kind != FaultKind::Disk, "the target {:?} is not one of the cluster's nodes", fault.target);
+        if !clients.0.contains_key(fault.target.as_str()) {
+            notes.push(format!("a fault names {:?}, which is no node and began no transaction", fault.target));
+        }
+    }
+    Ok(())
+}
+
+fn in_range(t: Micros) -> Result<Micros> {
+    ensure!(t < NEVER, "the time {t} is out of range; times are in microseconds");
+    Ok(t)
+}
+
+fn micros(millis: u32) -> Micros {
+    Micros::from(millis) * 1000
+}
+
+fn hash(value: Option<String>) -> Value {
+    let mut hasher = DefaultHasher::new();
+    value?.hash(&mut hasher);
+    Some(hasher.finish())
+}

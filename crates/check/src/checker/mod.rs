@@ -1,0 +1,37 @@
+//! Judges a history against the promises P1 to P6.
+//!
+//! Invariant: a reported violation is proved by the lines that it cites. Where the record leaves
+//! room for an innocent explanation, the case is not judged, and not counted as judged.
+
+mod conditions;
+mod handoff;
+mod holders;
+mod load;
+mod model;
+mod outcomes;
+mod reads;
+mod report;
+mod versions;
+mod writes;
+
+use std::path::PathBuf;
+
+pub use report::{Evidence, Judged, Kind, Report, Violation};
+
+use conditions::Conditions;
+use report::Findings;
+use versions::Versions;
+
+/// Checks the history that these files make up together. A folder stands for its `.jsonl` files.
+pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
+    let history = load::load(paths)?;
+    let mut findings = Findings::default();
+    let versions = Versions::new(&history);
+    let conditions = Conditions::new(&history);
+    outcomes::check(&history, &mut findings);
+    reads::check(&history, &versions, &mut findings);
+    writes::check(&history, &versions, &mut findings);
+    holders::check(&history, &versions, &conditions, &mut findings);
+    handoff::check(&history, &conditions, &mut findings);
+    findings.into_report(&history)
+}

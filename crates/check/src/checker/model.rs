@@ -1,0 +1,187 @@
+//! A history in memory, grouped by transaction, with keys numbered and values hashed.
+
+use std::path::PathBuf;
+
+use crate::history::{Failure, Fault, Micros, Outcome};
+
+pub type Key = u32;
+pub type TxnId = u32;
+pub type Ts = u64;
+/// The hash of a value, or `None` for an absent row.
+pub type Value = Option<u64>;
+
+/// Later than any recorded time, with room left to add to it.
+pub const NEVER: Micros = u64::MAX / 4;
+
+/// Where an event stands in the history's files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Line {
+    pub file: u32,
+    pub number: u32,
+}
+
+/// When an event happened, and the line that says so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment {
+    pub t: Micros,
+    pub line: Line,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub files: Vec<PathBuf>,
+    pub clock_error: Micros,
+    /// `None` unless the history states that it lists every fault.
+    pub nodes: Option<Vec<String>>,
+    pub faults: Vec<(Fault, Line)>,
+    pub calm: Option<Moment>,
+    pub keys: Vec<Box<str>>,
+    pub clients: Vec<Box<str>>,
+    pub txns: Vec<Txn>,
+    pub notes: Vec<String>,
+}
+
+impl History {
+    pub fn key(&self, key: Key) -> &str {
+        &self.keys[key as usize]
+    }
+
+    pub fn txn(&self, id: TxnId) -> &Txn {
+        &self.txns[id as usize]
+    }
+
+    pub fn each_txn(&self) -> impl Iterator<Item = (TxnId, &Txn)> {
+        (0..).zip(&self.txns)
+    }
+
+    /// Whether `a` came before `b`, whichever clocks took the two times.
+    pub fn before(&self, a: Micros, b: Micros) -> bool {
+        a + self.clock_error < b
+    }
+}
+
+pub struct Txn {
+    pub name: Box<str>,
+    pub client: u32,
+    /// `None` for a snapshot.
+    pub lease: Option<Micros>,
+    pub began: Moment,
+    pub calls: Vec<Call>,
+    /// In the order made; a later write to a key replaces an earlier one.
+    pub writes: Vec<Write>,
+    pub commit: Option<Moment>,
+    pub rollback: Option<Moment>,
+    /// Earliest first.
+    pub told: Vec<Told>,
+}
+
+pub struct Write {
+    pub key: Key,
+    pub value: Value,
+    pub line: Line,
+}
+
+pub struct Told {
+    pub at: Moment,
+    pub outcome: Outcome,
+    pub commit_ts: Option<Ts>,
+}
+
+pub struct Call {
+    pub sent: Moment,
+    pub request: Request,
+    pub reply: Option<(Moment, Reply)>,
+    /// How many of the transaction's writes came before it.
+    pub writes_before: usize,
+}
+
+pub enum Request {
+    Get { keys: Box<[Key]> },
+    Scan { from: Box<str>, to: Box<str>, limit: Option<u32> },
+    Lock { keys: Box<[Key]>, wait: Micros, expect: Box<[(Key, Value)]>, take: Option<u32> },
+}
+
+pub enum Reply {
+    Rows { ts: Ts, rows: Box<[(Key, Value)]> },
+    Failed(Failure),
+}
+
+/// A call that returned rows.
+#[derive(Clone, Copy)]
+pub struct Read<'a> {
+    pub call: &'a Call,
+    pub answered: Moment,
+    pub ts: Ts,
+    pub rows: &'a [(Key, Value)],
+}
+
+impl Call {
+    pub fn is_lock(&self) -> bool {
+        matches!(self.request, Request::Lock { .. })
+    }
+
+    pub fn failure(&self) -> Option<(Moment, Failure)> {
+        match self.reply {
+            Some((at, Reply::Failed(failure))) => Some((at, failure)),
+            _ => None,
+        }
+    }
+
+    pub fn read(&self) -> Option<Read<'_>> {
+        match &self.reply {
+            Some((answered, Reply::Rows { ts, rows })) => Some(Read { call: self, answered: *answered, ts: *ts, rows }),
+            _ => None,
+        }
+    }
+}
+
+impl Txn {
+    pub fn reads(&self) -> impl DoubleEndedIterator<Item = Read<'_>> {
+        self.calls.iter().filter_map(Call::read)
+    }
+
+    /// The lock calls that were granted at least one row.
+    pub fn grants(&self) -> impl Iterator<Item = Read<'_>> {
+        self.reads().filter(|read| read.call.is_lock() && !read.rows.is_empty())
+    }
+
+    /// The timestamp that it ended up reading at.
+    pub fn start_ts(&self) -> Option<Ts> {
+        self.reads().next_back().map(|read| read.ts)
+    }
+
+    /// The first time anybody heard that it had committed.
+    pub fn acknowledged(&self) -> Option<&Told> {
+        self.told.iter().find(|told| told.outcome == Outcome::Committed)
+    }
+
+    /// The first time anybody heard that it had been rolled back.
+    pub fn rolled_back(&self) -> Option<&Told> {
+        self.told.iter().find(|told| matches!(told.outcome, Outcome::RolledBack | Outcome::Expired))
+    }
+
+    /// The first time anybody heard that its lease had run out.
+    pub fn expired(&self) -> Option<Moment> {
+        let calls = self.calls.iter().filter_map(Call::failure).filter(|(_, why)| *why == Failure::Expired);
+        let told = self.told.iter().filter(|told| told.outcome == Outcome::Expired);
+        calls.map(|(at, _)| at).chain(told.map(|told| told.at)).min()
+    }
+
+    /// When its client asked to end it.
+    pub fn ending(&self) -> Option<Moment> {
+        self.commit.or(self.rollback)
+    }
+
+    /// The last write to each key, ordered by key number, among the first `count` writes.
+    pub fn last_writes(&self, count: usize) -> Vec<&Write> {
+        let mut writes: Vec<_> = self.writes[..count].iter().rev().collect();
+        writes.sort_by_key(|write| write.key);
+        writes.dedup_by_key(|write| write.key);
+        writes
+    }
+
+    /// The writes that a commit makes visible.
+    pub fn final_writes(&self) -> Vec<&Write> {
+        self.last_writes(self.writes.len())
+    }
+}

@@ -1,0 +1,211 @@
+//! The history format: one JSON object a line. `docs/history.md` is its reference.
+//!
+//! Invariant: a request's line is written before the request is made, and a reply's line after it
+//! has arrived. So whatever the store did for a call, it did between the two recorded times, and a
+//! client that is killed leaves every request that it may have sent on record.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+/// The version of the format that this crate reads and writes.
+pub const VERSION: u32 = 1;
+
+/// Microseconds: since the Unix epoch for a moment, or a length of time.
+pub type Micros = u64;
+
+/// One second.
+pub const SECOND: Micros = 1_000_000;
+
+/// The present, as a history records it.
+pub fn now() -> Micros {
+    SystemTime::now().duration_since(UNIX_EPOCH).expect("the clock is past 1970").as_micros() as Micros
+}
+
+/// One line of a history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Event {
+    /// The first line of every file.
+    History {
+        version: u32,
+        /// The most by which any two clocks that wrote the history may differ.
+        #[serde(default)]
+        clock_error_us: Micros,
+    },
+    /// Names the storage nodes, and states that every fault is on record.
+    Cluster { nodes: Vec<String> },
+    /// Something that was done to nodes or clients.
+    Fault(Fault),
+    /// All faults have been undone, and the store is expected to serve again.
+    Calm { t: Micros },
+    /// A transaction is about to begin. Without a lease it is a read-only snapshot.
+    Begin {
+        t: Micros,
+        txn: String,
+        client: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        lease_ms: Option<u32>,
+    },
+    /// A read of single keys, without locks.
+    Get { t: Micros, txn: String, keys: Vec<String> },
+    /// A read of the first `limit` rows in `from..to`.
+    Scan {
+        t: Micros,
+        txn: String,
+        from: String,
+        to: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        limit: Option<u32>,
+    },
+    /// A request for locks.
+    Lock {
+        t: Micros,
+        txn: String,
+        keys: Vec<String>,
+        /// How long it may wait. Zero is no-wait.
+        wait_ms: u32,
+        /// What `lock_if` expects; `null` is absent.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        expect: BTreeMap<String, Option<String>>,
+        /// For `skip_locked`: the most rows to take.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        take: Option<u32>,
+    },
+    /// The answer to the transaction's last get, scan or lock.
+    Rows { t: Micros, txn: String, start_ts: u64, rows: Vec<(String, Option<String>)> },
+    /// The transaction's last get, scan or lock failed.
+    Failed {
+        t: Micros,
+        txn: String,
+        error: Failure,
+        #[serde(default, skip_serializing_if = "String::is_empty")]
+        detail: String,
+    },
+    /// A buffered put, or with `null` a delete.
+    Write {
+        txn: String,
+        key: String,
+        #[serde(deserialize_with = "Option::deserialize")]
+        value: Option<String>,
+    },
+    /// The transaction is about to commit.
+    Commit {
+        t: Micros,
+        txn: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        token: Option<String>,
+    },
+    /// The transaction is about to be rolled back or dropped.
+    Rollback { t: Micros, txn: String },
+    /// What any client was told of the transaction's end.
+    Outcome {
+        t: Micros,
+        txn: String,
+        outcome: Outcome,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        commit_ts: Option<u64>,
+        #[serde(default, skip_serializing_if = "String::is_empty")]
+        detail: String,
+    },
+}
+
+/// Why a get, scan or lock failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Failure {
+    /// Somebody else held a row, at once or for the whole wait.
+    Busy,
+    Deadlock,
+    /// A row was not as `lock_if` expected.
+    Condition,
+    /// A row changed after the start timestamp.
+    Conflict,
+    /// The transaction's lease ran out.
+    Expired,
+    /// The client stopped waiting for the answer.
+    Cancelled,
+    TooOld,
+    Unavailable,
+    Other,
+}
+
+/// What a client was told of a transaction's end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Committed,
+    RolledBack,
+    /// Rolled back because its lease ran out.
+    Expired,
+    /// No answer, not decided yet, or too old to tell.
+    Unknown,
+}
+
+/// A fault. It had no effect outside `from..until`, and full effect from `blur_us` after `from` to
+/// `blur_us` before `until`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub kind: FaultKind,
+    /// A node or a client.
+    pub target: String,
+    /// For a cut: the nodes at the other end. Empty means everybody.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub peers: Vec<String>,
+    pub from: Micros,
+    /// Missing if it was never undone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until: Option<Micros>,
+    #[serde(default)]
+    pub blur_us: Micros,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub detail: String,
+}
+
+/// What a fault did to its target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// The process was not running.
+    Kill,
+    /// The process was frozen.
+    Pause,
+    /// Nothing passed either way.
+    Cut,
+    /// Nothing that the target sent arrived.
+    CutSends,
+    /// Nothing reached the target.
+    CutReplies,
+    /// The node was down and came back with an old, empty or damaged disk, or lost power.
+    Disk,
+    /// The target may or may not have worked: a slow disk, packet loss, a starved process.
+    Slow,
+}
+
+/// Appends events to one file of a history.
+#[derive(Debug)]
+pub struct Recorder(Mutex<File>);
+
+impl Recorder {
+    /// Creates the file, which must not exist yet, and writes its first line.
+    pub fn create(path: &Path, clock_error_us: Micros) -> anyhow::Result<Self> {
+        let file = File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let recorder = Self(Mutex::new(file));
+        recorder.record(&Event::History { version: VERSION, clock_error_us })?;
+        Ok(recorder)
+    }
+
+    /// Hands the line to the operating system, so that it outlives this process.
+    pub fn record(&self, event: &Event) -> anyhow::Result<()> {
+        let mut line = serde_json::to_vec(event)?;
+        line.push(b'\n');
+        self.0.lock().expect("no writer panics").write_all(&line).context("cannot write the history")
+    }
+}
