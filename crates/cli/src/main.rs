@@ -1,12 +1,22 @@
 //! The `leasehold` command: parses the arguments and hands them to the subcommand.
 
+mod admin;
+mod backup;
+mod data;
+mod inspect;
+mod interrupt;
+mod output;
+mod shell;
+mod spelling;
+mod target;
+
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A sharded, replicated, transactional key-value store whose row locks are leases.
+/// A sharded, replicated, transactional key-value store whose row locks are leases
 #[derive(Parser)]
 #[command(name = "leasehold", version)]
 struct Cli {
@@ -15,8 +25,39 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    Up(leasehold_local::command::Args),
+    #[command(flatten)]
+    Data(data::Data),
+    Shell(shell::Args),
+    Status(inspect::status::Args),
+    Locks(inspect::locks::Args),
+    Backup(backup::save::Args),
+    Restore(backup::restore::Args),
+    #[command(flatten)]
+    Admin(admin::Admin),
+}
 
 fn main() -> ExitCode {
-    match Cli::parse().command {}
+    let result = match Cli::parse().command {
+        Command::Up(args) => leasehold_local::command::run(args),
+        Command::Data(command) => data::run(command),
+        Command::Shell(args) => shell::run(args),
+        Command::Status(args) => inspect::status::run(args),
+        Command::Locks(args) => inspect::locks::run(args),
+        Command::Backup(args) => backup::save::run(args),
+        Command::Restore(args) => backup::restore::run(args),
+        Command::Admin(command) => admin::run(command),
+    };
+    result.unwrap_or_else(|error| {
+        if !output::is_unread(&error) {
+            eprintln!("error: {}", output::message(&error));
+        }
+        ExitCode::FAILURE
+    })
+}
+
+#[test]
+fn no_two_flags_clash() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
 }

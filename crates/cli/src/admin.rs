@@ -1,0 +1,135 @@
+//! The commands that change a cluster's nodes. Each is harmless when repeated.
+
+use crate::inspect::survey::{Survey, node_status};
+use crate::output::{self, count};
+use crate::target::{Dialler, Target, address};
+use anyhow::{Context, Result, bail, ensure};
+use leasehold_proto::{Command, GroupId, META, NodeId, Request, Response, Role};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Subcommand)]
+pub enum Admin {
+    /// Add a running, empty node to the cluster, which moves a share of the replicas to it
+    AddNode(NodeArgs),
+    /// Move all of a node's replicas to other nodes, and wait until they have gone
+    DrainNode {
+        #[command(flatten)]
+        args: NodeArgs,
+        /// Return at once. The replicas move all the same
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Make the cluster forget a drained node
+    RemoveNode(NodeArgs),
+    /// Let a node serve from a disk that it cannot prove current. Acknowledged commits may be lost
+    AcceptRisk {
+        #[command(flatten)]
+        args: NodeArgs,
+        /// Only this shard, or `meta` [default: every replica that waits]
+        #[arg(long, value_parser = group)]
+        shard: Option<GroupId>,
+        /// Go ahead. Without this it only says what it would do
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// The node's address, as `leasehold status` shows it
+    #[arg(value_name = "HOST:PORT", value_parser = address)]
+    node: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(command: Admin) -> Result<ExitCode> {
+    let done = match command {
+        Admin::AddNode(args) => add(&args.target.dialler()?, &args.node),
+        Admin::DrainNode { args, no_wait } => drain(&args.target.dialler()?, &args.node, no_wait),
+        Admin::RemoveNode(args) => remove(&args.target.dialler()?, &args.node),
+        Admin::AcceptRisk { args, shard, yes } => accept_risk(&args.target.dialler()?, &args.node, shard, yes),
+    };
+    output::line(done?)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn add(dialler: &Dialler, address: &str) -> Result<String> {
+    let status = (dialler.open(address, PATIENCE).and_then(|mut session| node_status(&mut session)))
+        .with_context(|| format!("{address} does not answer: start `leasehold node` there first"))?;
+    let map = Survey::take(dialler)?.map;
+    if status.cluster == map.cluster && map.node(status.node).is_some() {
+        return Ok(format!("{address} is in the cluster already."));
+    }
+    ensure!(status.cluster == 0, "{address} has been in a cluster before: start it on an empty folder");
+    tell_meta(dialler, Command::AddNode { address: status.address, zone: status.zone })?;
+    Ok(format!("Added {address}. Replicas move to it in the background: see `leasehold status`."))
+}
+
+fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
+    let node = find(dialler, address)?;
+    tell_meta(dialler, Command::Drain { node })?;
+    if no_wait {
+        return Ok(format!("Draining {address}: see `leasehold status`."));
+    }
+    let mut shown = None;
+    loop {
+        let map = Survey::take(dialler)?.map;
+        match map.groups().filter(|&group| map.replicas(group).contains(&node)).count() {
+            0 => return Ok(format!("{address} has no replicas left. Run `leasehold remove-node {address}`.")),
+            left if shown.replace(left) != Some(left) => eprintln!("{} left on {address}", count(left, "replica")),
+            _ => std::thread::sleep(POLL),
+        }
+    }
+}
+
+fn remove(dialler: &Dialler, address: &str) -> Result<String> {
+    tell_meta(dialler, Command::RemoveNode { node: find(dialler, address)? })?;
+    Ok(format!("Removed {address}. Stop it, and delete its folder."))
+}
+
+fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, yes: bool) -> Result<String> {
+    let mut session = dialler.open(address, PATIENCE).with_context(|| format!("{address} does not answer"))?;
+    let replicas = node_status(&mut session)?.replicas.into_iter();
+    let waiting = replicas.filter(|one| one.role == Role::Recovering && group.is_none_or(|group| group == one.group));
+    let waiting = waiting.count();
+    ensure!(waiting > 0, "no such replica on {address} waits for proof, so there is no risk to accept");
+    let waiting = count(waiting, "replica");
+    ensure!(
+        yes,
+        "{waiting} on {address} would stop waiting for the missing nodes, and commits that only those hold would be \
+         lost for good. If they cannot be started again, repeat this with --yes"
+    );
+    match session.call(group.unwrap_or(META), Request::Command(Box::new(Command::AcceptRisk { group })))? {
+        Response::Done => Ok(format!("{waiting} on {address} stopped waiting.")),
+        Response::Invalid(reason) => bail!(reason),
+        other => bail!("{address} answered {other:?}"),
+    }
+}
+
+fn find(dialler: &Dialler, address: &str) -> Result<NodeId> {
+    let nodes = Survey::take(dialler)?.map.nodes;
+    let node = nodes.iter().find(|node| node.address == address);
+    Ok(node.with_context(|| format!("the cluster has no node {address}: see `leasehold status`"))?.id)
+}
+
+fn tell_meta(dialler: &Dialler, command: Command) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while Instant::now() < deadline {
+        let request = Request::Command(Box::new(command.clone()));
+        match Survey::take(dialler)?.ask_leaders([(META, request)]).remove(&META) {
+            Some(Response::Done) => return Ok(()),
+            Some(Response::Invalid(reason)) => bail!(reason),
+            _ => std::thread::sleep(POLL),
+        }
+    }
+    bail!("the meta group did not answer, so the change may not have been made: see `leasehold status`")
+}
+
+fn group(text: &str) -> Result<GroupId, &'static str> {
+    if text == "meta" { Ok(META) } else { text.parse().map_err(|_| "expected a shard's number, or meta") }
+}

@@ -1,0 +1,30 @@
+//! `leasehold backup` and `restore`.
+
+mod format;
+pub mod restore;
+pub mod save;
+
+use crate::output;
+use format::Summary;
+use std::time::{Duration, Instant};
+
+/// A line on standard error every few seconds.
+struct Progress(Instant);
+
+impl Progress {
+    fn start() -> Progress {
+        Progress(Instant::now())
+    }
+
+    fn note(&mut self, line: impl FnOnce() -> String) {
+        if self.0.elapsed() >= Duration::from_secs(2) {
+            self.0 = Instant::now();
+            eprintln!("{}", line());
+        }
+    }
+}
+
+fn report(verb: &str, summary: Summary, json: bool) -> std::io::Result<()> {
+    let (rows, megabytes) = (output::count(summary.rows as usize, "row"), summary.bytes as f64 / 1e6);
+    if json { output::json(&summary) } else { output::line(format!("{verb} {rows} ({megabytes:.1} MB).")) }
+}

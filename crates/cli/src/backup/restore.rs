@@ -1,0 +1,89 @@
+//! `leasehold restore`.
+//!
+//! Invariant: nothing is written until every byte of the file has been checked.
+//!
+//! Rows go in through ordinary transactions, so the shard count does not matter, and writing a block
+//! twice is harmless.
+
+use super::format::{Reader, Summary};
+use super::{Progress, report};
+use crate::data::Common;
+use crate::interrupt::Interrupts;
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{TryStreamExt, stream};
+use leasehold::{Client, Error, Key, Value};
+use std::fs::File;
+use std::io::{BufReader, Seek};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const BLOCKS_AT_ONCE: usize = 8;
+/// How long the cluster may refuse a block before the restore gives up.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Load a backup into an empty cluster of any shard count
+#[derive(clap::Args)]
+pub struct Args {
+    file: PathBuf,
+    /// Only check the file. This needs no cluster
+    #[arg(long)]
+    check: bool,
+    /// Load it although the cluster has rows. Those with the same keys are replaced, and the rest stay
+    #[arg(long, conflicts_with = "check")]
+    overwrite: bool,
+    #[command(flatten)]
+    common: Common,
+}
+
+pub fn run(Args { file: path, check, overwrite, common }: Args) -> Result<ExitCode> {
+    let mut file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+    let mut progress = Progress::start();
+    let summary = Reader::new(BufReader::new(&file))
+        .and_then(|reader| reader.verify(|bytes| progress.note(|| format!("{} MB checked", bytes / 1_000_000))))
+        .with_context(|| format!("{} is refused, and nothing was written", path.display()))?;
+    if !check {
+        file.rewind().context("a backup is read twice, so it must be a file and not a pipe")?;
+        common.target.with_client(Client::builder().name("leasehold restore"), async |db| {
+            let empty = overwrite || db.snapshot().await?.scan(.., 1).await?.is_empty();
+            ensure!(empty, "the cluster has rows already: restore into a new one, or give --overwrite");
+            load(db, file, summary).await.context("the restore is incomplete: run it again with --overwrite")
+        })?;
+    }
+    report(if check { "The backup is whole:" } else { "Restored" }, summary, common.json)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn load(db: &Client, file: File, summary: Summary) -> Result<()> {
+    let (mut reader, mut interrupts) = (Reader::new(BufReader::new(file))?, Interrupts::catch()?);
+    let blocks = stream::iter(std::iter::from_fn(|| reader.next_rows().transpose()));
+    let mut written = blocks.map_ok(|rows| write(db, rows)).try_buffer_unordered(BLOCKS_AT_ONCE);
+    let (mut done, mut progress) = (0, Progress::start());
+    loop {
+        tokio::select! {
+            rows = written.try_next() => match rows? {
+                Some(rows) => done += rows as u64,
+                None => break,
+            },
+            _ = interrupts.next() => bail!("interrupted"),
+        }
+        progress.note(|| format!("{done} of {} rows", summary.rows));
+    }
+    ensure!(done == summary.rows, "the file changed while it was being read");
+    Ok(())
+}
+
+async fn write(db: &Client, rows: Vec<(Key, Value)>) -> Result<usize> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let mut txn = db.begin().await?;
+        rows.iter().for_each(|(key, value)| txn.put(key, value));
+        let Err(error) = txn.commit().await else { return Ok(rows.len()) };
+        if let Error::Unknown { token } = error {
+            // Left undecided, it could land after the restore has ended.
+            db.settle(token).await?;
+        }
+        ensure!((error.is_transient() || !error.is_retry_safe()) && Instant::now() < deadline, error);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}

@@ -1,0 +1,91 @@
+//! `leasehold backup`.
+//!
+//! Invariant: the file appears under its name only once it is whole and on disk.
+//!
+//! Every shard is read at one timestamp, whose history a snapshot keeps for as long as it takes.
+
+use super::format::{Summary, Writer};
+use super::{Progress, report};
+use crate::data::Common;
+use crate::interrupt::Interrupts;
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use leasehold::{Client, Error, Key, Timestamp, Value};
+use leasehold_proto::{GroupId, Request, Response, Scan};
+use std::fs::File;
+use std::io::BufWriter;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const SHARDS_AT_ONCE: usize = 4;
+/// A shard also ends a page at about a megabyte.
+const PAGE_ROWS: u32 = 2_000;
+/// How long a shard may refuse before the backup gives up.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Write one consistent snapshot of a serving cluster to a file
+#[derive(clap::Args)]
+pub struct Args {
+    /// A file that does not exist yet
+    file: PathBuf,
+    #[command(flatten)]
+    common: Common,
+}
+
+pub fn run(Args { file, common }: Args) -> Result<ExitCode> {
+    ensure!(!file.exists(), "{} exists already, and a backup replaces nothing", file.display());
+    common.target.with_client(Client::builder(), async |db| {
+        let mut interrupts = Interrupts::catch()?;
+        tokio::select! {
+            summary = save(db, &file) => {
+                report("Saved", summary.with_context(|| format!("cannot back up to {}", file.display()))?, common.json)?;
+                Ok(ExitCode::SUCCESS)
+            }
+            interrupt = interrupts.next() => Ok(interrupt.exit_code()),
+        }
+    })
+}
+
+async fn save(db: &Client, path: &Path) -> Result<Summary> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let partial = tempfile::Builder::new().prefix("leasehold-partial-").tempfile_in(folder)?;
+    let snapshot = db.snapshot().await?;
+    let at = snapshot.timestamp();
+
+    let pages_of = |shard| {
+        Box::pin(stream::try_unfold(Some(Key::new()), move |start| async move {
+            let Some(start) = start else { return anyhow::Ok(None) };
+            Ok(Some(page(db, shard, at, start).await.with_context(|| format!("shard {shard}"))?))
+        }))
+    };
+    let mut pages = stream::iter(0..db.map().shards.len() as GroupId).flat_map_unordered(SHARDS_AT_ONCE, pages_of);
+    let (mut writer, mut progress) = (Writer::new(BufWriter::new(partial.as_file()), at.0)?, Progress::start());
+    while let Some(rows) = pages.try_next().await? {
+        rows.into_iter().try_for_each(|(key, value)| writer.push(key, value))?;
+        progress.note(|| format!("{} rows ({} MB) so far", writer.summary.rows, writer.summary.bytes / 1_000_000));
+    }
+    let summary = writer.finish()?;
+    partial.as_file().sync_all()?;
+    partial.persist_noclobber(path)?;
+    File::open(folder)?.sync_all()?;
+    Ok(summary)
+}
+
+/// A shard's rows from `start`, and where the next page starts.
+async fn page(db: &Client, shard: GroupId, at: Timestamp, start: Key) -> Result<(Vec<(Key, Value)>, Option<Key>)> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let request = Request::Scan(Scan { at, start: start.clone(), end: None, limit: PAGE_ROWS });
+        let error = match db.call_leader(shard, request).await.map(|reply| reply.response) {
+            Ok(Response::Rows { rows, resume, .. }) => return Ok((rows, resume)),
+            Ok(Response::TooOld) => Error::TooOld,
+            Ok(Response::Overloaded) => Error::Overloaded,
+            Ok(Response::Invalid(reason)) => Error::Invalid(reason),
+            Ok(_) => bail!("it did not answer with rows"),
+            Err(error) => error,
+        };
+        ensure!(error.is_transient() && Instant::now() < deadline, error);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}

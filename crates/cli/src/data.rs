@@ -1,0 +1,192 @@
+//! `leasehold get`, `put`, `delete`, `scan` and `outcome`: one operation each.
+
+use crate::output;
+use crate::spelling::{self, spell};
+use crate::target::Target;
+use anyhow::{Context, Result, ensure};
+use leasehold::limits::MAX_VALUE_BYTES;
+use leasehold::{Client, Key, Outcome, Range, Timestamp, Token, Value};
+use serde_json::json;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+/// Rows in one page of a long scan.
+pub const PAGE_ROWS: usize = 1_000;
+const ABSENT: u8 = 3;
+const UNKNOWN: u8 = 4;
+
+#[derive(clap::Subcommand)]
+pub enum Data {
+    /// Print a key's value. Exits with 3 if there is no such row
+    Get {
+        #[arg(value_parser = spelling::parse)]
+        key: Key,
+        /// Write the value's exact bytes, with no escapes and no newline
+        #[arg(long, conflicts_with = "json")]
+        raw: bool,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Write a value. Write any byte as \xNN, and a backslash as \\
+    Put {
+        #[arg(value_parser = spelling::parse)]
+        key: Key,
+        #[arg(value_parser = spelling::parse, required_unless_present = "file", allow_negative_numbers = true)]
+        value: Option<Value>,
+        /// Take the value's exact bytes from a file
+        #[arg(long, conflicts_with = "value")]
+        file: Option<PathBuf>,
+        #[command(flatten)]
+        wait: LockWait,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Delete a row
+    Delete {
+        #[arg(value_parser = spelling::parse)]
+        key: Key,
+        #[command(flatten)]
+        wait: LockWait,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Print the rows from START up to, but not including, END, from one snapshot
+    Scan {
+        #[arg(value_parser = spelling::parse)]
+        start: Option<Key>,
+        #[arg(value_parser = spelling::parse)]
+        end: Option<Key>,
+        /// Instead, the rows whose keys start with this
+        #[arg(long, value_parser = spelling::parse, conflicts_with = "start")]
+        prefix: Option<Key>,
+        /// Stop after this many
+        #[arg(long)]
+        limit: Option<usize>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Say what became of a transaction whose commit got no answer
+    Outcome {
+        token: Token,
+        #[command(flatten)]
+        common: Common,
+    },
+}
+
+#[derive(Clone, clap::Args)]
+pub struct Common {
+    /// Print JSON, one line for each answer
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub target: Target,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct LockWait {
+    /// How long to wait in line for a lock
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    pub lock_wait: Duration,
+}
+
+pub fn run(command: Data) -> Result<ExitCode> {
+    let builder = Client::builder().name("leasehold command");
+    let (common, builder) = match &command {
+        Data::Get { common, .. } | Data::Scan { common, .. } | Data::Outcome { common, .. } => (common, builder),
+        Data::Put { common, wait, .. } | Data::Delete { common, wait, .. } => {
+            (common, builder.lock_wait(wait.lock_wait))
+        }
+    };
+    let Common { json, target } = common.clone();
+    let error = match target.with_client(builder, async |db| execute(db, command, json).await) {
+        Err(error) if !output::is_unread(&error) => error,
+        result => return result,
+    };
+    if json {
+        output::json(&output::failure(&error))?;
+    } else {
+        eprintln!("error: {}", output::message(&error));
+    }
+    let unknown = matches!(error.downcast_ref(), Some(leasehold::Error::Unknown { .. }));
+    Ok(if unknown { UNKNOWN.into() } else { ExitCode::FAILURE })
+}
+
+async fn execute(db: &Client, command: Data, json: bool) -> Result<ExitCode> {
+    let committed = |at: Timestamp| if json { output::json(&json!({ "ok": true, "commit_ts": at })) } else { Ok(()) };
+    match command {
+        Data::Get { key, raw, .. } => match db.begin().await?.get(&key).await? {
+            value if json => output::json(&json!({ "ok": true, "value": value.map(spell) }))?,
+            Some(value) if raw => io::stdout().write_all(&value).and_then(|()| io::stdout().flush())?,
+            Some(value) => output::line(spell(value))?,
+            None => {
+                eprintln!("There is no row {}", spell(key));
+                return Ok(ABSENT.into());
+            }
+        },
+        Data::Put { key, value, file, .. } => {
+            let value = file.map_or(Ok(value), |path| read_value(&path).map(Some))?;
+            committed(write_one(db, &key, value.as_ref()).await?)?;
+        }
+        Data::Delete { key, .. } => committed(write_one(db, &key, None).await?)?,
+        Data::Scan { start, end, prefix, limit, .. } => {
+            let range = prefix.map_or(Range { start: start.unwrap_or_default(), end }, Range::prefix);
+            scan(db, range, limit.unwrap_or(usize::MAX), json).await?;
+        }
+        Data::Outcome { token, .. } => {
+            let (outcome, at) = match db.outcome(token).await? {
+                Outcome::Committed(at) => ("committed", Some(at)),
+                Outcome::RolledBack(_) => ("rolled_back", None),
+                Outcome::Undecided => ("undecided", None),
+            };
+            let answer = json!({ "ok": true, "outcome": outcome, "commit_ts": at });
+            if json { output::json(&answer)? } else { output::line(outcome)? }
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Commits one write by itself. `None` deletes.
+pub async fn write_one(db: &Client, key: &Key, value: Option<&Value>) -> leasehold::Result<Timestamp> {
+    let mut txn = db.begin().await?;
+    match value {
+        Some(value) => txn.try_put(key, value)?,
+        None => txn.try_delete(key)?,
+    }
+    // Locking first makes it wait its turn behind other writers, where a bare commit could conflict with them.
+    txn.lock([key]).await?;
+    txn.commit().await
+}
+
+async fn scan(db: &Client, range: Range, mut left: usize, json: bool) -> Result<()> {
+    let mut pages = db.snapshot().await?.pages(range, left.min(PAGE_ROWS));
+    let mut out = io::BufWriter::new(io::stdout());
+    while left > 0
+        && let Some(page) = pages.next().await?
+    {
+        for (key, value) in page.into_iter().take(left) {
+            let (key, value) = (spell(key), spell(value));
+            if json {
+                writeln!(out, "{}", json!({ "key": key, "value": value }))?
+            } else {
+                writeln!(out, "{key}\t{value}")?
+            }
+            left -= 1;
+        }
+    }
+    Ok(out.flush()?)
+}
+
+fn read_value(path: &Path) -> Result<Value> {
+    let mut value = Vec::new();
+    (File::open(path).and_then(|file| file.take(MAX_VALUE_BYTES as u64 + 1).read_to_end(&mut value)))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(
+        value.len() <= MAX_VALUE_BYTES,
+        "{} is over the limit of {MAX_VALUE_BYTES} bytes for a value",
+        path.display()
+    );
+    Ok(value.into())
+}

@@ -1,0 +1,232 @@
+//! Turns a survey into a report that says what is wrong and what to do.
+
+use super::survey::Survey;
+use crate::output::count;
+use crate::spelling::spell;
+use leasehold_proto::{GroupId, META, NodeId, NodeInfo, Role};
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+/// A follower this many entries behind its leader is catching up, and not just a moment late.
+const FAR_BEHIND: u64 = 20_000;
+
+#[derive(Serialize)]
+pub struct Health {
+    pub cluster: String,
+    /// Every shard and the meta group has a leader.
+    pub serving: bool,
+    /// It serves, and there is no problem.
+    pub healthy: bool,
+    pub problems: Vec<Problem>,
+    pub nodes: Vec<Node>,
+    pub shards: Vec<Group>,
+    pub meta: Group,
+}
+
+#[derive(Serialize)]
+pub struct Problem {
+    pub what: String,
+    pub advice: String,
+}
+
+#[derive(Serialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub address: String,
+    pub zone: String,
+    pub up: bool,
+    pub draining: bool,
+    pub uptime_ms: Option<u64>,
+    pub replicas: usize,
+    pub leads: usize,
+}
+
+#[derive(Serialize)]
+pub struct Group {
+    /// `None` for the meta group.
+    pub id: Option<GroupId>,
+    pub leader: Option<String>,
+    pub term: u64,
+    pub replicas: Vec<Replica>,
+    /// Transactions whose primary it is.
+    pub open: u64,
+    pub locks: u64,
+    pub waiters: u64,
+}
+
+#[derive(Serialize)]
+pub struct Replica {
+    pub address: String,
+    pub state: State,
+    /// Why it is not yet a full member.
+    pub waiting: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Leader,
+    Follower,
+    Candidate,
+    /// It is being copied, or is far behind.
+    CatchingUp,
+    Recovering,
+    Down,
+}
+
+impl Group {
+    /// The replicas that are running, proven and current.
+    pub fn ready(&self) -> usize {
+        let is_ready = |replica: &&Replica| matches!(replica.state, State::Leader | State::Follower | State::Candidate);
+        self.replicas.iter().filter(is_ready).count()
+    }
+
+    fn having(&self, state: State) -> impl Iterator<Item = &Replica> {
+        self.replicas.iter().filter(move |replica| replica.state == state)
+    }
+}
+
+impl Health {
+    pub fn of(survey: &Survey) -> Health {
+        let shards: Vec<Group> = (0..survey.map.shards.len() as GroupId).map(|shard| group(survey, shard)).collect();
+        let meta = group(survey, META);
+        let groups = || shards.iter().chain([&meta]);
+        let nodes: Vec<Node> = survey.map.nodes.iter().map(|info| node(survey, info)).collect();
+
+        let mut problems = Vec::new();
+        let mut alike: BTreeMap<_, Vec<&Group>> = BTreeMap::new();
+        for group in groups() {
+            if let Some(problem) = group_problem(group) {
+                alike.entry((group.leader.is_some(), problem)).or_default().push(group);
+            }
+        }
+        for ((_, (what, advice)), groups) in alike {
+            problems.push(Problem { what: format!("{}: {what}", names(&groups)), advice });
+        }
+        problems.extend(nodes.iter().filter_map(|node| node_problem(survey, node)));
+
+        let serving = groups().all(|group| group.leader.is_some());
+        let cluster = format!("{:016x}", survey.map.cluster);
+        Health { cluster, serving, healthy: problems.is_empty(), problems, nodes, shards, meta }
+    }
+}
+
+fn node(survey: &Survey, info: &NodeInfo) -> Node {
+    let groups = || survey.map.groups();
+    let status = survey.nodes[&info.id].as_ref().ok();
+    Node {
+        id: info.id,
+        address: spell(&info.address),
+        zone: spell(&info.zone),
+        up: status.is_some(),
+        draining: info.draining,
+        uptime_ms: status.map(|status| status.uptime_ms),
+        replicas: groups().filter(|&group| survey.map.replicas(group).contains(&info.id)).count(),
+        leads: groups().filter(|&group| survey.leader(group).is_some_and(|(leader, _)| leader == info.id)).count(),
+    }
+}
+
+fn group(survey: &Survey, id: GroupId) -> Group {
+    let leader = survey.leader(id);
+    let committed = leader.map_or(0, |(_, status)| status.committed);
+    let replica = |&node: &NodeId| {
+        let status = survey.replica(node, id);
+        let state = match status.map(|status| (status.role, committed.saturating_sub(status.applied))) {
+            None if survey.nodes.get(&node).is_none_or(Result::is_err) => State::Down,
+            Some((Role::Recovering, _)) => State::Recovering,
+            None | Some((Role::Learner, _) | (_, FAR_BEHIND..)) => State::CatchingUp,
+            Some((Role::Candidate, _)) => State::Candidate,
+            Some(_) if leader.is_some_and(|(leader, _)| leader == node) => State::Leader,
+            Some(_) => State::Follower,
+        };
+        let waiting = status.and_then(|status| status.waiting.as_ref()).map(spell);
+        Replica { address: spell(survey.address(node)), state, waiting }
+    };
+    let activity = leader.map(|(_, status)| &status.activity);
+    Group {
+        id: (id != META).then_some(id),
+        leader: leader.map(|(node, _)| spell(survey.address(node))),
+        term: leader.map_or(0, |(_, status)| status.term),
+        replicas: survey.map.replicas(id).iter().map(replica).collect(),
+        open: activity.map_or(0, |activity| activity.open),
+        locks: activity.map_or(0, |activity| activity.locks),
+        waiters: activity.map_or(0, |activity| activity.waiters),
+    }
+}
+
+/// What is wrong with a group beyond its nodes being down, and what to do.
+fn group_problem(group: &Group) -> Option<(String, String)> {
+    let addresses = |state| {
+        let mut addresses: Vec<&str> = group.having(state).map(|replica| replica.address.as_str()).collect();
+        addresses.sort();
+        addresses.join(" and ")
+    };
+    let (down, behind) = (addresses(State::Down), addresses(State::CatchingUp));
+    let recovering = group.having(State::Recovering).min_by_key(|replica| &replica.address);
+    let why = |replica: &Replica| {
+        format!("{} is recovering ({})", replica.address, replica.waiting.as_deref().unwrap_or("it is being rebuilt"))
+    };
+    Some(match (&group.leader, recovering) {
+        (Some(_), Some(replica)) => {
+            (format!("serving, but {}.", why(replica)), "Wait: it catches up by itself.".into())
+        }
+        (Some(_), None) if behind.is_empty() => return None,
+        (Some(_), None) => {
+            (format!("serving, while {behind} catches up."), "Wait before you stop another node.".into())
+        }
+        (None, _) if group.ready() * 2 > group.replicas.len() => (
+            "not serving, because no leader has been elected.".into(),
+            "An election takes under a second. If this lasts, check the network between the nodes.".into(),
+        ),
+        (None, Some(replica)) => (
+            format!("not serving, because {}.", why(replica)),
+            format!(
+                "{} If the missing disks are gone for good, `leasehold accept-risk {}` goes on without the commits \
+                 that only they held.",
+                if down.is_empty() { "Check the network between the nodes.".into() } else { format!("Start {down}.") },
+                replica.address
+            ),
+        ),
+        (None, None) => (
+            format!("not serving, because {} of {} replicas are ready.", group.ready(), group.replicas.len()),
+            if down.is_empty() { "Check the network between the nodes.".into() } else { format!("Start {down}.") },
+        ),
+    })
+}
+
+fn node_problem(survey: &Survey, node: &Node) -> Option<Problem> {
+    let address = &node.address;
+    let (what, advice) = match &survey.nodes[&node.id] {
+        Err(reason) => (
+            format!("is down: {reason}."),
+            format!(
+                "Start it again. If it is gone for good, add another node and run `leasehold drain-node {address}`."
+            ),
+        ),
+        Ok(status) if status.overloaded => {
+            ("is overloaded, and refuses new transactions.".into(), "Send less, or add nodes.".into())
+        }
+        Ok(_) if !node.draining => return None,
+        Ok(_) if node.replicas == 0 => ("has been drained.".into(), format!("Run `leasehold remove-node {address}`.")),
+        Ok(_) => (
+            format!("is draining, with {} left.", count(node.replicas, "replica")),
+            "Wait. If the count does not fall, add a node for them to move to.".into(),
+        ),
+    };
+    Some(Problem { what: format!("Node {address} {what}"), advice })
+}
+
+/// "Shards 0-3, 7 and the meta group".
+fn names(groups: &[&Group]) -> String {
+    let shards: Vec<GroupId> = groups.iter().filter_map(|group| group.id).collect();
+    let runs = shards.chunk_by(|one, next| one + 1 == *next).map(|run| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    });
+    let meta = if shards.len() < groups.len() { " and the meta group" } else { "" };
+    match shards.len() {
+        0 => "The meta group".into(),
+        1 => format!("Shard {}{meta}", shards[0]),
+        _ => format!("Shards {}{meta}", runs.collect::<Vec<_>>().join(", ")),
+    }
+}

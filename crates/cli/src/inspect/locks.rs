@@ -1,0 +1,146 @@
+//! `leasehold locks`: joins each row's lock with its holder's lease, which another shard may keep.
+
+use super::survey::Survey;
+use crate::output;
+use crate::spelling::{self, spell};
+use crate::target::Target;
+use anyhow::{Result, ensure};
+use leasehold_proto::{GroupId, Key, LeaseInfo, LockInfo, Request, Response, TxnId};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::ExitCode;
+
+/// Show who holds which rows, who waits, and how much of each lease is left
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only keys that start with this
+    #[arg(value_parser = spelling::parse)]
+    prefix: Option<Key>,
+    /// The same as PREFIX
+    #[arg(long = "prefix", value_parser = spelling::parse, conflicts_with = "prefix", hide = true)]
+    prefix_flag: Option<Key>,
+    /// Show at most this many, in key order
+    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    limit: u32,
+    /// Print one line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Serialize)]
+struct Report {
+    locks: Vec<Lock>,
+    /// There are more than the limit.
+    truncated: bool,
+    /// Their locks are missing from the list.
+    unavailable_shards: Vec<GroupId>,
+}
+
+#[derive(Serialize)]
+pub struct Lock {
+    key: String,
+    shard: GroupId,
+    holder: String,
+    /// This and the lease are `None` once the holder has a verdict, or if its primary does not answer.
+    name: Option<String>,
+    primary: GroupId,
+    lease_ms: Option<u32>,
+    lease_left_ms: Option<u64>,
+    committing: bool,
+    waiting: u32,
+    /// The first few in line.
+    waiters: Vec<Waiter>,
+}
+
+#[derive(Serialize)]
+struct Waiter {
+    id: String,
+    name: Option<String>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let mut survey = Survey::take(&args.target.dialler()?)?;
+    let shards = 0..survey.map.shards.len() as GroupId;
+    let request =
+        Request::Locks { prefix: args.prefix.or(args.prefix_flag).unwrap_or_default(), limit: args.limit + 1 };
+    let mut answers = survey.ask_leaders(shards.clone().map(|shard| (shard, request.clone())));
+
+    let (mut found, mut unavailable_shards) = (Vec::new(), Vec::new());
+    for shard in shards {
+        match answers.remove(&shard) {
+            Some(Response::Locks(locks)) => found.extend(locks),
+            _ => unavailable_shards.push(shard),
+        }
+    }
+    found.sort_by(|one, other| one.key.cmp(&other.key));
+    let truncated = found.len() > args.limit as usize;
+    found.truncate(args.limit as usize);
+
+    let report = Report { locks: describe(&mut survey, found), truncated, unavailable_shards };
+    if args.json {
+        output::json(&report)?;
+    } else {
+        print(&report)?;
+    }
+    let missing = &report.unavailable_shards;
+    ensure!(
+        missing.is_empty(),
+        "shards {missing:?} did not answer, so their locks are missing: see `leasehold status`"
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Adds names and leases. A waiter's primary is not known, so every shard is asked about the waiters.
+pub fn describe(survey: &mut Survey, locks: Vec<LockInfo>) -> Vec<Lock> {
+    const NAMED_WAITERS: usize = 1_000;
+    let waiters: BTreeSet<TxnId> = locks.iter().flat_map(|lock| &lock.waiters).copied().take(NAMED_WAITERS).collect();
+    let mut asked = vec![waiters; survey.map.shards.len()];
+    for lock in &locks {
+        if let Some(txns) = asked.get_mut(lock.primary as usize) {
+            txns.insert(lock.holder);
+        }
+    }
+    let requests = (0..).zip(asked).filter(|(_, txns)| !txns.is_empty());
+    let requests = requests.map(|(shard, txns)| (shard, Request::Leases { txns: txns.into_iter().collect() }));
+    let leases: BTreeMap<TxnId, LeaseInfo> = (survey.ask_leaders(requests).into_values())
+        .flat_map(|answer| if let Response::Leases(leases) = answer { leases } else { vec![] })
+        .map(|lease| (lease.txn, lease))
+        .collect();
+
+    let name = |txn: &TxnId| leases.get(txn).map(|lease| spell(&lease.name));
+    let describe = |lock: LockInfo| Lock {
+        key: spell(&lock.key),
+        shard: survey.map.shard_of(&lock.key),
+        holder: lock.holder.to_string(),
+        name: name(&lock.holder),
+        primary: lock.primary,
+        lease_ms: leases.get(&lock.holder).map(|lease| lease.lease_ms),
+        lease_left_ms: leases.get(&lock.holder).map(|lease| lease.left_ms),
+        committing: lock.prewritten,
+        waiting: lock.waiting,
+        waiters: lock.waiters.iter().map(|txn| Waiter { id: txn.to_string(), name: name(txn) }).collect(),
+    };
+    locks.into_iter().map(describe).collect()
+}
+
+fn print(report: &Report) -> Result<()> {
+    if report.locks.is_empty() {
+        return Ok(output::line("No locks.")?);
+    }
+    let rows = report.locks.iter().map(|lock| {
+        let left = lock.lease_left_ms.map_or("-".into(), |ms| format!("{:.1}s", ms as f64 / 1e3));
+        let first = lock.waiters.iter().map(|one| one.name.as_ref().filter(|name| !name.is_empty()).unwrap_or(&one.id));
+        let mut line: Vec<&str> = first.map(String::as_str).take(3).collect();
+        line.extend((lock.waiting as usize > line.len()).then_some("..."));
+        let waiters = if lock.waiting == 0 { "0".into() } else { format!("{} ({})", lock.waiting, line.join(", ")) };
+        let (name, primary) = (lock.name.clone().unwrap_or_default(), format!("shard {}", lock.primary));
+        [lock.key.clone(), name, lock.holder.clone(), primary, left, waiters]
+    });
+    output::table(["KEY", "HOLDER", "TRANSACTION", "PRIMARY", "LEASE LEFT", "WAITERS"], rows)?;
+    if report.truncated {
+        output::line(format!("These are the first {}. Give a prefix, or raise --limit.", report.locks.len()))?;
+    }
+    Ok(())
+}

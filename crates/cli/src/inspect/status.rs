@@ -1,0 +1,68 @@
+//! `leasehold status`.
+
+use super::health::Health;
+use super::survey::Survey;
+use crate::output::{self, count};
+use crate::target::Target;
+use anyhow::Result;
+use std::process::ExitCode;
+use std::time::Duration;
+
+/// Show the cluster's health and leaders. Exits with 1 if a shard does not serve
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print one line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let health = Health::of(&Survey::take(&args.target.dialler()?)?);
+    if args.json {
+        output::json(&health)?;
+    } else {
+        print(&health)?;
+    }
+    Ok(if health.serving { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn print(health: &Health) -> Result<()> {
+    let nodes = health.nodes.iter().map(|node| {
+        let state = match (node.up, node.draining) {
+            (false, _) => "down",
+            (true, true) => "draining",
+            (true, false) => "up",
+        };
+        let uptime = node.uptime_ms.map(|ms| humantime::format_duration(Duration::from_secs(ms / 1000)).to_string());
+        let (replicas, leads) = (node.replicas.to_string(), node.leads.to_string());
+        [node.address.clone(), state.into(), replicas, leads, uptime.unwrap_or_default(), node.zone.clone()]
+    });
+    output::table(["NODE", "STATE", "REPLICAS", "LEADS", "UPTIME", "ZONE"], nodes)?;
+    output::line("")?;
+
+    let groups = health.shards.iter().chain([&health.meta]).map(|group| {
+        [
+            group.id.map_or("meta".into(), |id| id.to_string()),
+            group.leader.clone().unwrap_or("none".into()),
+            format!("{}/{}", group.ready(), group.replicas.len()),
+            group.open.to_string(),
+            group.locks.to_string(),
+            group.waiters.to_string(),
+        ]
+    });
+    output::table(["SHARD", "LEADER", "READY", "OPEN", "LOCKS", "WAITERS"], groups)?;
+
+    let verdict = match (health.healthy, health.serving) {
+        (true, _) => "is healthy",
+        (false, true) => "serves, but needs attention",
+        (false, false) => "is NOT fully serving",
+    };
+    let (shards, nodes) = (count(health.shards.len(), "shard"), count(health.nodes.len(), "node"));
+    output::line(format!("\nThe cluster of {shards} on {nodes} {verdict}."))?;
+    for problem in &health.problems {
+        output::line(format!("- {}\n  {}", problem.what, problem.advice))?;
+    }
+    Ok(())
+}

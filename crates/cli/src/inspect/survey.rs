@@ -1,0 +1,129 @@
+//! Asks every node at once how it is, and keeps the connections for further questions.
+
+use crate::target::Dialler;
+use anyhow::{Result, bail, ensure};
+use leasehold_net::Session;
+use leasehold_proto::{ClusterMap, GroupId, META, NodeId, NodeStatus, ReplicaStatus, Request, Response, Role};
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+/// A node that takes longer to answer counts as down.
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Survey {
+    /// The newest that an endpoint has.
+    pub map: ClusterMap,
+    /// For each node of the map, what it said or why it did not.
+    pub nodes: BTreeMap<NodeId, Result<NodeStatus, String>>,
+    sessions: BTreeMap<NodeId, Session>,
+}
+
+struct Contact {
+    session: Session,
+    status: NodeStatus,
+    map: Option<ClusterMap>,
+}
+
+impl Survey {
+    pub fn take(dialler: &Dialler) -> Result<Survey> {
+        let mut contacts = contact_all(dialler, dialler.endpoints.clone());
+        let map = newest_map(&contacts)?;
+        let is = |contact: &io::Result<Contact>, id| {
+            contact.as_ref().is_ok_and(|contact| (contact.status.cluster, contact.status.node) == (map.cluster, id))
+        };
+        let unasked = (map.nodes.iter())
+            .filter(|node| !contacts.contains_key(&node.address) && !contacts.values().any(|one| is(one, node.id)));
+        contacts.extend(contact_all(dialler, unasked.map(|node| node.address.clone()).collect()));
+
+        let (mut nodes, mut sessions) = (BTreeMap::new(), BTreeMap::new());
+        for node in &map.nodes {
+            let address = contacts.iter().find(|(_, one)| is(one, node.id)).map_or(&node.address, |(key, _)| key);
+            let status = match contacts.remove(&address.clone()) {
+                Some(Ok(contact)) if (contact.status.cluster, contact.status.node) == (map.cluster, node.id) => {
+                    sessions.insert(node.id, contact.session);
+                    Ok(contact.status)
+                }
+                Some(Ok(contact)) if contact.status.cluster == 0 => Err("it is empty and has not joined yet".into()),
+                Some(Err(error)) => Err(error.to_string()),
+                _ => Err("another node answers at its address".into()),
+            };
+            nodes.insert(node.id, status);
+        }
+        Ok(Survey { map, nodes, sessions })
+    }
+
+    pub fn replica(&self, node: NodeId, group: GroupId) -> Option<&ReplicaStatus> {
+        self.nodes.get(&node)?.as_ref().ok()?.replicas.iter().find(|replica| replica.group == group)
+    }
+
+    /// Of the nodes that say they lead the group, the one elected last.
+    pub fn leader(&self, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
+        let replicas = self.nodes.keys().filter_map(|&node| Some((node, self.replica(node, group)?)));
+        replicas.filter(|(_, replica)| replica.role == Role::Leader).max_by_key(|(_, replica)| replica.term)
+    }
+
+    pub fn address(&self, node: NodeId) -> &str {
+        self.map.node(node).map_or("", |node| &node.address)
+    }
+
+    /// Sends each request to its group's leader. A group that does not answer is missing from the result.
+    pub fn ask_leaders(
+        &mut self,
+        requests: impl IntoIterator<Item = (GroupId, Request)>,
+    ) -> BTreeMap<GroupId, Response> {
+        let mut by_node: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+        for (group, request) in requests {
+            if let Some((node, _)) = self.leader(group) {
+                by_node.entry(node).or_default().push((group, request));
+            }
+        }
+        let work = self.sessions.iter_mut().filter_map(|(node, session)| Some((session, by_node.remove(node)?)));
+        let answers = in_parallel(work, |(session, requests)| -> Vec<_> {
+            requests
+                .into_iter()
+                .map_while(|(group, request)| Some((group, session.call(group, request).ok()?)))
+                .collect()
+        });
+        answers.into_iter().flatten().collect()
+    }
+}
+
+fn contact_all(dialler: &Dialler, addresses: Vec<String>) -> BTreeMap<String, io::Result<Contact>> {
+    let contact = |address: &str| {
+        let mut session = dialler.open(address, TIMEOUT)?;
+        Ok(Contact { status: node_status(&mut session)?, map: session.map()?, session })
+    };
+    in_parallel(addresses, |address| (address.clone(), contact(&address))).into_iter().collect()
+}
+
+pub fn node_status(session: &mut Session) -> io::Result<NodeStatus> {
+    match session.call(META, Request::Status)? {
+        Response::Status(status) => Ok(*status),
+        _ => Err(io::Error::other("it did not answer with its status")),
+    }
+}
+
+fn newest_map(contacts: &BTreeMap<String, io::Result<Contact>>) -> Result<ClusterMap> {
+    let maps = || contacts.values().flatten().filter_map(|contact| contact.map.as_ref());
+    if let Some(newest) = maps().max_by_key(|map| map.epoch) {
+        ensure!(maps().all(|map| map.cluster == newest.cluster), "the endpoints belong to different clusters");
+        return Ok(newest.clone());
+    }
+    if contacts.values().any(Result::is_ok) {
+        bail!("the nodes that answer are in no cluster yet: create one with `leasehold init`");
+    }
+    let reasons = contacts.iter().filter_map(|(address, one)| Some(format!("{address}: {}", one.as_ref().err()?)));
+    bail!(
+        "no node answers ({}). Start a cluster with `leasehold up --dir DIR`, or check --endpoints and --tls",
+        reasons.collect::<Vec<_>>().join("; ")
+    )
+}
+
+/// One thread for each node, so that all the timeouts run together.
+fn in_parallel<T: Send, R: Send>(items: impl IntoIterator<Item = T>, work: impl Fn(T) -> R + Sync) -> Vec<R> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("asking a node does not panic")).collect()
+    })
+}

@@ -1,0 +1,55 @@
+//! Tables and JSON lines on standard output. A closed pipe is an error to return, not a panic.
+
+use crate::spelling::printable;
+use serde::Serialize;
+use std::io::{self, Write};
+
+pub fn line(text: impl std::fmt::Display) -> io::Result<()> {
+    writeln!(io::stdout(), "{text}")
+}
+
+pub fn json(report: &impl Serialize) -> io::Result<()> {
+    line(serde_json::to_string(report)?)
+}
+
+/// Whoever read the output has had enough, as after `| head`.
+pub fn is_unread(error: &anyhow::Error) -> bool {
+    let closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    error.chain().len() == 1 && error.downcast_ref().is_some_and(closed)
+}
+
+/// An error with its causes, on one line.
+pub fn message(error: &anyhow::Error) -> String {
+    printable(&format!("{error:#}"))
+}
+
+/// The JSON for a failure. `kind` is the client's name for the error, or `invalid` for bad input.
+pub fn failure(error: &anyhow::Error) -> serde_json::Value {
+    let cause = error.downcast_ref::<leasehold::Error>();
+    let kind = cause.map_or("invalid", leasehold::Error::kind);
+    let mut failure = serde_json::json!({ "ok": false, "error": message(error), "kind": kind });
+    if let Some(leasehold::Error::Unknown { token }) = cause {
+        failure["token"] = token.to_string().into();
+    }
+    failure
+}
+
+pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> io::Result<()> {
+    /// One very long key does not widen every line.
+    const WIDEST: usize = 60;
+    let rows: Vec<[String; N]> = [header.map(str::to_owned)].into_iter().chain(rows).collect();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count().min(WIDEST)).max().unwrap_or_default()
+    });
+    let mut out = io::BufWriter::new(io::stdout().lock());
+    for row in &rows {
+        let text: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        writeln!(out, "{}", text.trim_end())?;
+    }
+    out.flush()
+}
+
+/// "1 shard", "2 shards".
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}

@@ -1,0 +1,133 @@
+//! `leasehold shell`: reads statements from a terminal or a pipe, and answers each at once.
+
+mod input;
+mod session;
+mod syntax;
+
+use crate::data::{Common, LockWait};
+use crate::interrupt::{Interrupt, Interrupts};
+use crate::output;
+use crate::spelling::spell;
+use anyhow::{Result, anyhow};
+use input::{Input, Line};
+use leasehold::{Client, Value};
+use serde_json::json;
+use session::{Answer, Session};
+use std::io::{IsTerminal, stdin};
+use std::process::ExitCode;
+use std::time::Duration;
+use syntax::{Statement, word};
+
+/// Run transactions from a terminal or a pipe. From a pipe, exits with 1 if any line failed
+#[derive(clap::Args)]
+#[command(after_help = syntax::HELP)]
+pub struct Args {
+    /// How long locks outlive this shell's last sign of life
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    lease: Duration,
+    #[command(flatten)]
+    wait: LockWait,
+    /// The name that `leasehold locks` shows
+    #[arg(long, default_value = "leasehold shell")]
+    name: String,
+    #[command(flatten)]
+    common: Common,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let builder = Client::builder().name(args.name).lease(args.lease).lock_wait(args.wait.lock_wait);
+    args.common.target.with_client(builder, async |db| {
+        let mut session = Session::new(db.clone());
+        let result = converse(&mut session, args.common.json).await;
+        if session.in_transaction() {
+            eprintln!("The open transaction was rolled back.");
+        }
+        result
+    })
+}
+
+async fn converse(session: &mut Session, json: bool) -> Result<ExitCode> {
+    let terminal = stdin().is_terminal();
+    let (input, mut interrupts) = (Input::start(terminal)?, Interrupts::catch()?);
+    if terminal {
+        eprintln!("Type help for the statements, and Ctrl-D to leave.");
+    }
+    let mut failed = false;
+    loop {
+        let line = tokio::select! {
+            line = input.line(if session.in_transaction() { "leasehold*> " } else { "leasehold> " }) => line?,
+            interrupt = interrupts.next() => return Ok(interrupt.exit_code()),
+        };
+        let statement = match line {
+            Line::Text(text) => syntax::parse(&text),
+            Line::Bad(error) => Err(error),
+            Line::End => break,
+        };
+        let answer = match statement {
+            Ok(None) => continue,
+            Ok(Some(Statement::Exit)) => break,
+            Ok(Some(statement)) => {
+                let may_commit = statement == Statement::Commit
+                    || !session.in_transaction() && matches!(statement, Statement::Put(..) | Statement::Delete(_));
+                tokio::select! {
+                    answer = session.execute(statement) => answer,
+                    interrupt = interrupts.next() => {
+                        let error = anyhow!("interrupted{}", if may_commit { ": it may have committed" } else { "" });
+                        if !terminal || interrupt != Interrupt::CtrlC {
+                            print(&Err(error), json)?;
+                            return Ok(interrupt.exit_code());
+                        }
+                        Err(error)
+                    }
+                }
+            }
+            Err(error) => Err(error),
+        };
+        if !terminal && let Err(error) = &answer {
+            failed = true;
+            if matches!(error.downcast_ref(), None | Some(leasehold::Error::Invalid(_))) {
+                session.mark_incomplete();
+            }
+        }
+        print(&answer, json)?;
+    }
+    Ok(if failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+fn print(answer: &Result<Answer>, json: bool) -> std::io::Result<()> {
+    match answer {
+        Ok(answer) if json => output::json(&as_json(answer)),
+        Ok(answer) => output::line(as_text(answer)),
+        Err(error) if json => output::json(&output::failure(error)),
+        Err(error) => output::line(format!("error: {}", output::message(error))),
+    }
+}
+
+fn as_json(answer: &Answer) -> serde_json::Value {
+    match answer {
+        Answer::Done => json!({ "ok": true }),
+        Answer::Begun(at) => json!({ "ok": true, "start_ts": at }),
+        Answer::Committed(at) => json!({ "ok": true, "commit_ts": at }),
+        Answer::Value(value) => json!({ "ok": true, "value": value.as_ref().map(spell) }),
+        Answer::Rows(rows) => {
+            let (keys, values): (Vec<_>, Vec<_>) =
+                rows.iter().map(|(key, value)| (spell(key), value.as_ref().map(spell))).unzip();
+            json!({ "ok": true, "keys": keys, "values": values })
+        }
+        Answer::Help(text) => json!({ "ok": true, "value": text }),
+    }
+}
+
+fn as_text(answer: &Answer) -> String {
+    let shown = |value: &Option<Value>| value.as_deref().map_or("(absent)".into(), word);
+    match answer {
+        Answer::Done | Answer::Begun(_) => "ok".into(),
+        Answer::Committed(_) => "committed".into(),
+        Answer::Value(value) => shown(value),
+        Answer::Rows(rows) if rows.is_empty() => "(no rows)".into(),
+        Answer::Rows(rows) => {
+            rows.iter().map(|(key, value)| format!("{} {}", word(key), shown(value))).collect::<Vec<_>>().join("\n")
+        }
+        Answer::Help(text) => (*text).into(),
+    }
+}

@@ -1,0 +1,128 @@
+//! Runs statements against the shell's transaction.
+//!
+//! Invariant: what a script puts between `begin` and `commit` is written whole or not at all.
+//!
+//! A script cannot see its errors. So after a failed `begin` its writes do not commit one by one,
+//! and a transaction that has had a line refused as bad input does not commit without it.
+
+use super::syntax::{HELP, Statement};
+use crate::data::{PAGE_ROWS, write_one};
+use anyhow::{Result, bail, ensure};
+use leasehold::{Client, Key, Range, Timestamp, Transaction, TxnOptions, Value};
+
+/// A scan's answer is held in memory.
+const MAX_SCAN_BYTES: usize = 64 << 20;
+
+pub enum Answer {
+    Done,
+    Begun(Option<Timestamp>),
+    Committed(Timestamp),
+    Value(Option<Value>),
+    Rows(Vec<(Key, Option<Value>)>),
+    Help(&'static str),
+}
+
+enum State {
+    Idle,
+    Open(Box<Transaction>),
+    BeginFailed,
+}
+
+pub struct Session {
+    db: Client,
+    state: State,
+    /// A line of the open transaction was bad input.
+    incomplete: bool,
+}
+
+impl Session {
+    pub fn new(db: Client) -> Session {
+        Session { db, state: State::Idle, incomplete: false }
+    }
+
+    pub fn in_transaction(&self) -> bool {
+        !matches!(self.state, State::Idle)
+    }
+
+    /// Keeps the open transaction, if there is one, from committing.
+    pub fn mark_incomplete(&mut self) {
+        self.incomplete = self.in_transaction();
+    }
+
+    pub async fn execute(&mut self, statement: Statement) -> Result<Answer> {
+        match (statement, &mut self.state) {
+            (Statement::Help, _) => Ok(Answer::Help(HELP)),
+            (Statement::Begin, State::Open(_)) => bail!("a transaction is open already: commit or roll back first"),
+            (Statement::Begin, _) => self.begin().await,
+            (Statement::Commit | Statement::Rollback | Statement::Lock(_), State::Idle) => {
+                bail!("no transaction is open: begin one first")
+            }
+            (Statement::Commit, _) => self.commit().await,
+            (Statement::Rollback | Statement::Exit, _) => {
+                if let Some(txn) = self.take() {
+                    txn.rollback().await?;
+                }
+                Ok(Answer::Done)
+            }
+            (_, State::BeginFailed) => bail!("the transaction did not begin: begin again, or roll back"),
+
+            (Statement::Put(key, value), State::Idle) => self.write_alone(key, Some(value)).await,
+            (Statement::Delete(key), State::Idle) => self.write_alone(key, None).await,
+            (Statement::Get(key), State::Idle) => Ok(Answer::Value(self.db.begin().await?.get(key).await?)),
+            (Statement::Scan(start, end), State::Idle) => scan(&mut self.db.begin().await?, Range { start, end }).await,
+
+            (Statement::Put(key, value), State::Open(txn)) => Ok(txn.try_put(key, value).map(|()| Answer::Done)?),
+            (Statement::Delete(key), State::Open(txn)) => Ok(txn.try_delete(key).map(|()| Answer::Done)?),
+            (Statement::Get(key), State::Open(txn)) => Ok(Answer::Value(txn.get(key).await?)),
+            (Statement::Scan(start, end), State::Open(txn)) => scan(txn, Range { start, end }).await,
+            (Statement::Lock(keys), State::Open(txn)) => {
+                let values = txn.lock(&keys).await?;
+                Ok(Answer::Rows(keys.into_iter().zip(values).collect()))
+            }
+        }
+    }
+
+    async fn begin(&mut self) -> Result<Answer> {
+        (self.state, self.incomplete) = (State::BeginFailed, false);
+        let txn = self.db.begin_with(TxnOptions::default().start_now()).await?;
+        let start_ts = txn.start_ts();
+        self.state = State::Open(Box::new(txn));
+        Ok(Answer::Begun(start_ts))
+    }
+
+    async fn commit(&mut self) -> Result<Answer> {
+        let Some(txn) = self.take() else { bail!("nothing was committed, because the transaction did not begin") };
+        if self.incomplete {
+            txn.rollback().await?;
+            bail!("the transaction was rolled back, because one of its lines was refused");
+        }
+        Ok(Answer::Committed(txn.commit().await?))
+    }
+
+    async fn write_alone(&self, key: Key, value: Option<Value>) -> Result<Answer> {
+        Ok(Answer::Committed(write_one(&self.db, &key, value.as_ref()).await?))
+    }
+
+    fn take(&mut self) -> Option<Transaction> {
+        match std::mem::replace(&mut self.state, State::Idle) {
+            State::Open(txn) => Some(*txn),
+            _ => None,
+        }
+    }
+}
+
+async fn scan(txn: &mut Transaction, mut range: Range) -> Result<Answer> {
+    let (mut rows, mut bytes) = (Vec::new(), 0);
+    loop {
+        let page = txn.scan(range.clone(), PAGE_ROWS).await?;
+        let rest = page.get(PAGE_ROWS - 1).map(|(last, _)| range.after(last));
+        bytes += page.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
+        ensure!(
+            bytes <= MAX_SCAN_BYTES,
+            "the rows are over {MAX_SCAN_BYTES} bytes: narrow the range, or use `leasehold scan`"
+        );
+        rows.extend(page.into_iter().map(|(key, value)| (key, Some(value))));
+        let Some(rest) = rest else { return Ok(Answer::Rows(rows)) };
+        range = rest;
+    }
+}

@@ -1,0 +1,129 @@
+//! Turns one line of input into a statement.
+
+use crate::spelling::{self, spell};
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+
+pub const HELP: &str = r#"begin              start a transaction, which reads the state as of now
+lock KEY...        lock the keys, wait in line if need be, and show their values
+get KEY            show a value
+put KEY VALUE      write a value
+delete KEY         delete a row
+scan START [END]   show the rows from START up to, but not including, END
+commit             commit the transaction
+rollback           undo the transaction and free its locks
+help               show this
+exit               leave, rolling back an open transaction
+
+Outside a transaction, put and delete commit at once.
+Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslash as \\."#;
+
+#[derive(Debug, PartialEq)]
+pub enum Statement {
+    Begin,
+    Lock(Vec<Bytes>),
+    Get(Bytes),
+    Put(Bytes, Bytes),
+    Delete(Bytes),
+    Scan(Bytes, Option<Bytes>),
+    Commit,
+    Rollback,
+    Help,
+    Exit,
+}
+
+/// `None` for a blank line or a comment.
+pub fn parse(line: &str) -> Result<Option<Statement>> {
+    let line = line.trim_start_matches('\u{feff}').trim_ascii();
+    if line.starts_with('#') {
+        return Ok(None);
+    }
+    let words = split(line)?;
+    let Some((verb, arguments)) = words.split_first() else { return Ok(None) };
+    let verb = spell(verb.to_ascii_lowercase());
+    Ok(Some(match (verb.as_str(), arguments) {
+        ("begin", []) => Statement::Begin,
+        ("lock", [_, ..]) => Statement::Lock(arguments.to_vec()),
+        ("get", [key]) => Statement::Get(key.clone()),
+        ("put", [key, value]) => Statement::Put(key.clone(), value.clone()),
+        ("delete", [key]) => Statement::Delete(key.clone()),
+        ("scan", [start]) => Statement::Scan(start.clone(), None),
+        ("scan", [start, end]) => Statement::Scan(start.clone(), Some(end.clone())),
+        ("commit", []) => Statement::Commit,
+        ("rollback", []) => Statement::Rollback,
+        ("help" | "?", _) => Statement::Help,
+        ("exit" | "quit", []) => Statement::Exit,
+        ("begin" | "commit" | "rollback" | "exit" | "quit", _) => bail!("{verb} takes no arguments"),
+        ("lock", _) => bail!("usage: lock KEY..."),
+        ("get" | "delete", _) => bail!("usage: {verb} KEY"),
+        ("put", _) => bail!("usage: put KEY VALUE (quote a value that has spaces)"),
+        ("scan", _) => bail!("usage: scan START [END]"),
+        _ => bail!("unknown statement \"{verb:.40}\": try help"),
+    }))
+}
+
+/// A quote counts only at the start of a word, so `{"a":1}` and `o'clock` need none.
+fn split(mut line: &str) -> Result<Vec<Bytes>> {
+    let mut words = Vec::new();
+    while let Some(first) = line.bytes().next() {
+        let (word, rest) = if first == b'"' || first == b'\'' {
+            let mut escaped = false;
+            let closing = line.bytes().skip(1).position(|byte| {
+                let closes = byte == first && !escaped;
+                escaped = byte == b'\\' && !escaped;
+                closes
+            });
+            let Some(length) = closing else { bail!("a quote is not closed") };
+            let rest = &line[length + 2..];
+            ensure!(rest.bytes().next().is_none_or(|byte| byte.is_ascii_whitespace()), "a space must follow a quote");
+            (&line[1..=length], rest)
+        } else {
+            line.split_once(|character: char| character.is_ascii_whitespace()).unwrap_or((line, ""))
+        };
+        words.push(spelling::parse(word)?);
+        line = rest.trim_ascii_start();
+    }
+    Ok(words)
+}
+
+/// The bytes as a word that [`parse`] reads back, and that cannot be taken for a remark in brackets.
+pub fn word(bytes: &[u8]) -> String {
+    let text = spell(bytes);
+    if text.is_empty() || text.contains(' ') || text.starts_with(['"', '\'', '(']) {
+        format!("\"{}\"", text.replace('"', "\\\""))
+    } else {
+        text
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn put(key: &'static [u8], value: &'static [u8]) -> Option<Statement> {
+        Some(Statement::Put(Bytes::from_static(key), Bytes::from_static(value)))
+    }
+
+    #[test]
+    fn quotes_escapes_and_files_from_windows() {
+        assert_eq!(parse("\u{feff}PUT  k\t'two words'\r\n").unwrap(), put(b"k", b"two words"));
+        assert_eq!(parse(r#"put "" {"a":"o'clock"}"#).unwrap(), put(b"", br#"{"a":"o'clock"}"#));
+        assert_eq!(parse(r#"put \x00\xff "say \"hi\" \\""#).unwrap(), put(b"\x00\xff", br#"say "hi" \"#));
+        assert_eq!(parse(" \r\n").unwrap(), None);
+        assert_eq!(parse("# it's a comment").unwrap(), None);
+    }
+
+    #[test]
+    fn a_line_that_could_mean_two_things_is_refused() {
+        for line in ["put k two words", "put k \"open", "put k 'a'b", r"put k C:\dir", "commit now", "lock", "frob"] {
+            assert!(parse(line).is_err(), "{line}");
+        }
+    }
+
+    #[test]
+    fn a_printed_word_reads_back() {
+        for bytes in [&b""[..], b"a b", b"\"a\"", b"'", b"(absent)", b"\\ \"", b"\xff\n", "é\u{a0}".as_bytes()] {
+            assert_eq!(split(&word(bytes)).unwrap(), [bytes]);
+        }
+    }
+}

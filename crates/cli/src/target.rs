@@ -1,0 +1,64 @@
+//! The flags that say which cluster a command talks to.
+
+use anyhow::{Context, Result};
+use leasehold::{Client, ClientBuilder, Error};
+use leasehold_net::{Routes, Session, TLS_VARIABLE, Tls};
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Target {
+    /// Addresses of any of the cluster's nodes, separated by commas
+    #[arg(long, env = "LEASEHOLD_ENDPOINTS", default_value = "127.0.0.1:7400", value_delimiter = ',')]
+    #[arg(value_name = "HOST:PORT", value_parser = address)]
+    pub endpoints: Vec<String>,
+    /// Folder with a certificate from `leasehold certs`
+    #[arg(long, env = TLS_VARIABLE, value_name = "DIR")]
+    pub tls: Option<PathBuf>,
+}
+
+impl Target {
+    /// Runs `work` with a client, and lets its last rollbacks and verdicts out before the process ends.
+    pub fn with_client<T>(&self, builder: ClientBuilder, work: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
+            let db = match builder.connect(&self.endpoints).await {
+                unreachable @ Err(Error::Unavailable(_)) => unreachable.context(
+                    "cannot reach a cluster (start one with `leasehold up --dir DIR`, or check --endpoints)",
+                )?,
+                other => other?,
+            };
+            let result = work(&db).await;
+            db.close().await;
+            result
+        })
+    }
+
+    pub fn dialler(&self) -> Result<Dialler> {
+        let tls = self.tls.as_ref().map(Tls::load).transpose()?;
+        Ok(Dialler { endpoints: self.endpoints.clone(), tls, routes: Routes::from_env()? })
+    }
+}
+
+/// Opens plain connections to single nodes, which work even when no shard does.
+#[derive(Clone)]
+pub struct Dialler {
+    pub endpoints: Vec<String>,
+    tls: Option<Tls>,
+    routes: Routes,
+}
+
+impl Dialler {
+    pub fn open(&self, address: &str, timeout: Duration) -> io::Result<Session> {
+        Session::open(self.routes.resolve(address), self.tls.as_ref(), timeout)
+    }
+}
+
+pub fn address(text: &str) -> Result<String, &'static str> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+            Ok(text.trim().to_owned())
+        }
+        _ => Err("expected HOST:PORT, such as 127.0.0.1:7400"),
+    }
+}
