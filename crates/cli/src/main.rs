@@ -34,6 +34,7 @@ enum Command {
     Locks(inspect::locks::Args),
     Backup(backup::save::Args),
     Restore(backup::restore::Args),
+    Check(leasehold_check::command::Args),
     #[command(flatten)]
     Admin(admin::Admin),
 }
@@ -47,6 +48,7 @@ fn main() -> ExitCode {
         Command::Locks(args) => inspect::locks::run(args),
         Command::Backup(args) => backup::save::run(args),
         Command::Restore(args) => backup::restore::run(args),
+        Command::Check(args) => leasehold_check::command::run(args),
         Command::Admin(command) => admin::run(command),
     };
     result.unwrap_or_else(|error| {
