@@ -1,1 +1,175 @@
-//! The meta group.
+//! The meta group: timestamps, the cluster map, the history horizon and deadlock detection.
+//!
+//! Only the map and the oracle's bound are replicated. The rest is rebuilt by each leader from what
+//! the shards and coordinators keep telling it.
+
+mod deadlock;
+mod horizon;
+mod oracle;
+
+use crate::format;
+use crate::machine::*;
+use crate::rows::{Put, StoreError};
+use deadlock::Detector;
+use horizon::Horizon;
+use leasehold_proto::*;
+use oracle::Oracle;
+use serde::{Deserialize, Serialize};
+
+type Result<T = ()> = std::result::Result<T, StoreError>;
+
+#[derive(Serialize, Deserialize)]
+struct State {
+    map: ClusterMap,
+    /// No tick at or above this has been issued.
+    bound: u64,
+    clock: LeaseTime,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Effect {
+    Bound(u64),
+}
+
+struct Leader {
+    oracle: Oracle,
+    horizon: Horizon,
+    deadlocks: Detector,
+    effects: Vec<Effect>,
+    batch: Batch,
+}
+
+pub struct Meta {
+    applied: State,
+    leader: Option<Leader>,
+}
+
+impl Meta {
+    pub fn new(map: ClusterMap) -> Meta {
+        Meta { applied: State { map, bound: 1, clock: 0 }, leader: None }
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        &self.applied.map
+    }
+}
+
+impl Leader {
+    fn timestamp(&mut self, micros: u64) -> Timestamp {
+        let (at, bound) = self.oracle.issue(micros);
+        self.effects.extend(bound.map(Effect::Bound));
+        at
+    }
+}
+
+impl Machine for Meta {
+    fn apply(&mut self, entry: &[u8], _: &mut Vec<Put>) -> Result {
+        let (clock, effects): (LeaseTime, Vec<Effect>) = format::decode(entry)?;
+        self.applied.clock = self.applied.clock.max(clock);
+        for effect in effects {
+            match effect {
+                Effect::Bound(bound) => self.applied.bound = self.applied.bound.max(bound),
+            }
+        }
+        Ok(())
+    }
+
+    fn checkpoint(&self) -> Vec<u8> {
+        format::encode(&self.applied)
+    }
+
+    fn restore(&mut self, checkpoint: &[u8]) -> Result {
+        self.follow();
+        self.applied = format::decode(checkpoint)?;
+        Ok(())
+    }
+
+    fn logged_clock(&self) -> LeaseTime {
+        self.applied.clock
+    }
+
+    fn horizon(&self) -> Timestamp {
+        Timestamp::NONE
+    }
+
+    fn activity(&self, _: LeaseTime) -> Activity {
+        Activity::default()
+    }
+
+    fn lead(&mut self, cx: &Context) {
+        self.leader = Some(Leader {
+            oracle: Oracle::new(self.applied.bound, cx.micros),
+            horizon: Horizon::new(cx.micros / 1000),
+            deadlocks: Detector::default(),
+            effects: Vec::new(),
+            batch: Batch::default(),
+        });
+    }
+
+    fn follow(&mut self) {
+        self.leader = None;
+    }
+
+    fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result {
+        let Some(leader) = &mut self.leader else { return Ok(()) };
+        let response = match request {
+            Request::Timestamp => Response::Timestamp(leader.timestamp(cx.micros)),
+            Request::Pin { coordinator, oldest } => {
+                if leader.horizon.pin(coordinator, oldest, cx.micros / 1000) { Response::Done } else { Response::Overloaded }
+            }
+            _ => Response::Invalid("the meta group does not take this request".into()),
+        };
+        if from.id != 0 {
+            leader.batch.certain.push(Output::Reply(from, response));
+        }
+        Ok(())
+    }
+
+    fn heartbeat(&mut self, cx: &Context, from: ReplyTo, beat: Heartbeat, _: LeaseTime) -> Result {
+        self.request(cx, from, Request::Heartbeat(beat))
+    }
+
+    fn message(&mut self, cx: &Context, message: GroupMessage) -> Result {
+        let Some(leader) = &mut self.leader else { return Ok(()) };
+        let shards = self.applied.map.shards.len();
+        match message {
+            GroupMessage::Oldest { from, oldest } if (from as usize) < shards => {
+                leader.horizon.report(from, oldest);
+                let latest = leader.timestamp(cx.micros);
+                if let Some(horizon) = leader.horizon.horizon(&self.applied.map, latest, cx.micros / 1000) {
+                    leader.batch.certain.push(Output::Group(from, Route::Leader, GroupMessage::Horizon(horizon)));
+                }
+            }
+            GroupMessage::Waits { from, waits } if (from as usize) < shards => {
+                leader.deadlocks.report(from, waits, cx.micros / 1000);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn stamp(&mut self, _: &Context, _: u64, _: Timestamp) -> Result {
+        Ok(())
+    }
+
+    fn tick(&mut self, cx: &Context) -> Result {
+        let Some(leader) = &mut self.leader else { return Ok(()) };
+        for (shard, txn, seq) in leader.deadlocks.victims(cx.micros / 1000) {
+            leader.batch.advice.push(Output::Group(shard, Route::Leader, GroupMessage::Deadlocked { txn, seq }));
+        }
+        Ok(())
+    }
+
+    fn leader_changed(&mut self, _: GroupId) {}
+
+    fn disconnected(&mut self, _: &Context, _: Caller) -> Result {
+        Ok(())
+    }
+
+    fn flush(&mut self, cx: &Context) -> Batch {
+        let Some(leader) = &mut self.leader else { return Batch::default() };
+        let effects = std::mem::take(&mut leader.effects);
+        let entry = (!effects.is_empty()).then(|| format::encode(&(cx.now, effects)));
+        Batch { entry, ..std::mem::take(&mut leader.batch) }
+    }
+}

@@ -1,0 +1,200 @@
+//! A shard's leader: the state ahead of the log, and the dispatch of its inputs.
+//!
+//! The sibling modules each add one job to [`Leader`]. All of it is dropped when the term ends.
+
+use super::Result;
+use super::effect::{self, Effect, Record};
+use super::lease::Leases;
+use super::lines::Lines;
+use super::outbox::Outbox;
+use super::overlay::{Overlay, View};
+use super::read::Readers;
+use super::stamp::Stamps;
+use super::state::{Holder, State};
+use super::report::Reports;
+use super::watch::Watches;
+use super::{inspect, validate};
+use crate::machine::*;
+use crate::rows::Put;
+use leasehold_proto::*;
+
+/// Past any of these a shard opens no more transactions.
+const MAX_TXNS: usize = 500_000;
+const MAX_HELD_LOCKS: usize = 4_000_000;
+const MAX_WAITERS: usize = 100_000;
+const MAX_STAGED_TOTAL: usize = 512 << 20;
+
+pub struct Leader {
+    pub id: GroupId,
+    /// The state once all of this leader's effects are applied.
+    pub tip: State,
+    /// The highest timestamp that has been read at here, or seen in a verdict. Commits land above it.
+    pub mark: Timestamp,
+    pub out: Outbox,
+    pub lines: Lines,
+    pub leases: Leases,
+    pub watches: Watches,
+    pub readers: Readers,
+    pub stamps: Stamps,
+    pub reports: Reports,
+    pub handoffs: inspect::Handoffs,
+    pub counters: Counters,
+    overlay: Overlay,
+    puts: Vec<Put>,
+}
+
+impl Leader {
+    pub fn new(cx: &Context, id: GroupId, tip: State, counters: Counters) -> Leader {
+        Leader {
+            id,
+            mark: tip.high,
+            out: Outbox::default(),
+            lines: Lines::default(),
+            leases: Leases::new(cx.now),
+            watches: Watches::default(),
+            readers: Readers::new(&tip),
+            stamps: Stamps::new(),
+            reports: Reports::new(cx.now),
+            handoffs: inspect::Handoffs::default(),
+            counters,
+            overlay: Overlay::default(),
+            puts: Vec::new(),
+            tip,
+        }
+    }
+
+    pub fn view<'a>(&'a self, cx: &Context<'a>) -> View<'a> {
+        self.overlay.over(cx.rows)
+    }
+
+    /// Logs an effect and applies it to the tip.
+    pub fn emit(&mut self, effect: Effect) -> Option<Holder> {
+        self.out.log(&effect);
+        let cleared = self.tip.apply(effect, &mut self.puts);
+        self.puts.drain(..).for_each(|put| self.overlay.put(put));
+        self.out.wrote(self.overlay.count());
+        cleared
+    }
+
+    pub fn raise_mark(&mut self, to: Timestamp) {
+        self.mark = self.mark.max(to);
+    }
+
+    /// Makes room for another primary's transaction, unless it is here already.
+    pub fn enter(&mut self, txn: Txn, since: LeaseTime) {
+        if !self.tip.txns.contains_key(&txn.id) {
+            self.emit(Effect::Enter { txn, since, oldest: self.mark, record: None });
+        }
+    }
+
+    /// Creates the record of a transaction whose primary this is.
+    pub fn open(&mut self, cx: &Context, txn: Txn, start_ts: Timestamp, record: Record) {
+        self.leases.expect(record.deadline);
+        self.emit(Effect::Enter { txn, since: cx.now, oldest: start_ts, record: Some(record) });
+    }
+
+    pub fn is_full(&self, cx: &Context) -> bool {
+        cx.overloaded
+            || self.stamps.is_full()
+            || self.tip.txns.len() >= MAX_TXNS
+            || self.tip.locks.len() >= MAX_HELD_LOCKS
+            || self.lines.waiting() >= MAX_WAITERS
+            || self.tip.staged_bytes >= MAX_STAGED_TOTAL
+    }
+
+    pub fn refuse_as_overloaded(&mut self, from: ReplyTo) -> Result {
+        self.counters.overloaded += 1;
+        self.out.reply_now(from, Response::Overloaded);
+        Ok(())
+    }
+
+    pub fn answer(&mut self, from: ReplyTo, response: Response) -> Result {
+        self.out.reply(from, response);
+        Ok(())
+    }
+
+    pub fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result {
+        if let Err(problem) = validate::request(&request, self.id, cx.map) {
+            self.out.reply_now(from, Response::Invalid(problem));
+            return Ok(());
+        }
+        self.serve(cx, from, request, None)
+    }
+
+    /// `fresh` is a timestamp that the oracle issued after the request arrived, if it has waited for one.
+    pub fn serve(&mut self, cx: &Context, from: ReplyTo, request: Request, fresh: Option<Timestamp>) -> Result {
+        if let Some(txn) = validate::txn_of(&request)
+            && self.tip.txns.get(&txn.id).is_some_and(|holder| holder.txn != txn)
+        {
+            return self.answer(from, Response::Invalid("a transaction cannot change its primary or lease".into()));
+        }
+        if self.is_far_ahead(validate::highest_timestamp(&request)) {
+            return match fresh {
+                None => self.wait_for_stamp(from, request),
+                Some(_) => self.answer(from, Response::Invalid("this cluster never issued that timestamp".into())),
+            };
+        }
+        match request {
+            Request::Lock(lock) => self.lock(cx, from, lock, fresh),
+            Request::Release(release) => self.release(cx, from, release),
+            Request::Prewrite(prewrite) => self.prewrite(cx, from, prewrite),
+            Request::Commit(commit) => self.commit(cx, from, commit),
+            Request::Rollback { txn, start_ts } => self.rollback(cx, from, txn, start_ts),
+            Request::Resolve { txn, verdict } => {
+                self.resolve(cx, txn, verdict)?;
+                self.answer(from, Response::Done)
+            }
+            Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now),
+            Request::Outcome { txn } => self.outcome(cx, from, txn),
+            Request::Get(_) | Request::Scan(_) => self.read(cx, from, request, fresh),
+            Request::Locks { prefix, limit } => self.answer(from, Response::Locks(self.list_locks(&prefix, limit))),
+            Request::Leases { txns } => self.answer(from, Response::Leases(self.list_leases(cx.now, &txns))),
+            Request::Activity => self.answer(from, Response::Activity(Box::new(self.activity(cx.now)))),
+            _ => self.answer(from, Response::Invalid("a shard does not take this request".into())),
+        }
+    }
+
+    pub fn message(&mut self, cx: &Context, message: GroupMessage) -> Result {
+        match message {
+            GroupMessage::Watch { from, txns, route } => self.watched(cx, from, txns, route),
+            GroupMessage::Verdicts(verdicts) => {
+                verdicts.into_iter().try_for_each(|(txn, verdict)| self.resolve(cx, txn, verdict))
+            }
+            GroupMessage::Peek { from, txns, at, route } => self.peeked(cx, from, txns, at, route),
+            GroupMessage::CommitsAbove { txns, at } => self.commits_above(cx, txns, at),
+            GroupMessage::Horizon(horizon) => {
+                if horizon > self.tip.horizon {
+                    self.emit(Effect::Horizon { horizon, mark: self.mark });
+                }
+                Ok(())
+            }
+            GroupMessage::Deadlocked { txn, seq } => {
+                self.deadlocked(txn, seq);
+                Ok(())
+            }
+            GroupMessage::Oldest { .. } | GroupMessage::Waits { .. } => Ok(()),
+        }
+    }
+
+    pub fn tick(&mut self, cx: &Context) -> Result {
+        self.expire(cx)?;
+        self.watch(cx.now);
+        self.peek(cx.now);
+        self.report(cx.now);
+        Ok(())
+    }
+
+    pub fn flush(&mut self, cx: &Context) -> Batch {
+        self.overlay.retire(cx.rows);
+        self.log_renewals(cx.now);
+        self.send_verdicts();
+        let (mut draft, more) = self.out.take();
+        if let Some(entry) = &mut draft.entry {
+            effect::set_clock(entry, cx.now);
+            self.overlay.logged(cx.next_index, draft.writes);
+            self.counters.entries += 1;
+        }
+        let advice = std::mem::take(&mut self.out.advice);
+        Batch { entry: draft.entry, certain: draft.certain, advice, stamp: self.stamps.take_request(), more }
+    }
+}

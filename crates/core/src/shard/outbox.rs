@@ -1,0 +1,67 @@
+//! Gathers a leader's effects into log entries, each with the outputs that depend on it.
+//!
+//! Invariant: an output is never in an earlier batch than an effect that came before it.
+
+use super::effect::{self, Effect};
+use crate::format;
+use crate::machine::{Output, ReplyTo};
+use leasehold_proto::{Response, limits::CHUNK_BYTES};
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub struct Draft {
+    pub entry: Option<Vec<u8>>,
+    pub certain: Vec<Output>,
+    /// The overlay's count of writes once the entry's effects were applied.
+    pub writes: u64,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    full: VecDeque<Draft>,
+    open: Draft,
+    pub advice: Vec<Output>,
+}
+
+impl Outbox {
+    pub fn log(&mut self, effect: &Effect) {
+        if self.open.entry.as_ref().is_some_and(|entry| entry.len() >= CHUNK_BYTES) {
+            self.full.push_back(std::mem::take(&mut self.open));
+        }
+        format::append(effect, self.open.entry.get_or_insert_with(effect::new_entry));
+    }
+
+    pub fn wrote(&mut self, writes: u64) {
+        self.open.writes = writes;
+    }
+
+    pub fn has_entry(&self) -> bool {
+        self.open.entry.is_some()
+    }
+
+    /// Sent once everything decided so far is certain.
+    pub fn send(&mut self, output: Output) {
+        self.open.certain.push(output);
+    }
+
+    pub fn reply(&mut self, to: ReplyTo, response: Response) {
+        if to.id != 0 {
+            self.send(Output::Reply(to, response));
+        }
+    }
+
+    /// For an answer that would be harmless from a deposed leader.
+    pub fn reply_now(&mut self, to: ReplyTo, response: Response) {
+        if to.id != 0 {
+            self.advice.push(Output::Reply(to, response));
+        }
+    }
+
+    /// The next draft, and whether another follows.
+    pub fn take(&mut self) -> (Draft, bool) {
+        match self.full.pop_front() {
+            Some(draft) => (draft, true),
+            None => (std::mem::take(&mut self.open), false),
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Snapshot reads.
+//!
+//! Invariant: what a read returns at a timestamp stays true.
+//!
+//! The read raises the mark, so whatever is staged here later commits above it. A value that was
+//! staged earlier may still commit below it. If this shard is its primary, the raised mark settles
+//! that too. Otherwise the reader waits a moment for the verdict, and then asks the primary for it or
+//! for a promise to commit above the read. No reader waits out a lease, and none aborts a writer.
+
+use super::Result;
+use super::effect::Staged;
+use super::leader::Leader;
+use super::lease::Standing;
+use super::overlay::{View, bounds};
+use super::state::State;
+use super::versions::Row;
+use crate::machine::{Context, GroupMessage, Output, ReplyTo, Route};
+use crate::rows::Space;
+use leasehold_proto::limits::CHUNK_BYTES;
+use leasehold_proto::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How long a reader waits for the verdict before it asks.
+const PATIENCE_MS: u64 = 10;
+const ASK_AGAIN_MS: u64 = 100;
+/// Past this many, blocked reads are dropped, to be sent again.
+const MAX_BLOCKED: usize = 10_000;
+/// One request looks at no more rows than this, so that it cannot hold up the node.
+const ROWS_PER_STEP: usize = 2_048;
+
+pub struct Readers {
+    /// The keys that have a value staged by another primary's transaction.
+    in_doubt: BTreeSet<Key>,
+    /// By the first transaction that each waits for.
+    blocked: BTreeMap<TxnId, Vec<Blocked>>,
+    count: usize,
+}
+
+struct Blocked {
+    from: ReplyTo,
+    request: Request,
+    at: Timestamp,
+    writers: Vec<Txn>,
+    ask_at: LeaseTime,
+    route: Route,
+}
+
+impl Readers {
+    pub fn new(state: &State) -> Readers {
+        let guests = state.txns.values().filter(|holder| holder.record.is_none());
+        let in_doubt = guests.flat_map(|holder| &holder.staged).map(|write| write.key.clone()).collect();
+        Readers { in_doubt, blocked: BTreeMap::new(), count: 0 }
+    }
+
+    pub fn staged(&mut self, writes: &[Staged]) {
+        self.in_doubt.extend(writes.iter().map(|write| write.key.clone()));
+    }
+
+    pub fn cleared(&mut self, writes: &[Staged]) {
+        writes.iter().for_each(|write| _ = self.in_doubt.remove(&write.key));
+    }
+}
+
+impl Leader {
+    /// Serves a [`Request::Get`] or a [`Request::Scan`].
+    pub fn read(&mut self, cx: &Context, from: ReplyTo, mut request: Request, fresh: Option<Timestamp>) -> Result {
+        let (Request::Get(Get { at, .. }) | Request::Scan(Scan { at, .. })) = &mut request else { return Ok(()) };
+        if *at == Timestamp::NONE {
+            match fresh {
+                Some(fresh) => *at = fresh,
+                None if self.is_full(cx) => return self.refuse_as_overloaded(from),
+                None => return self.wait_for_stamp(from, request),
+            }
+        }
+        let at = *at;
+        if at < self.tip.horizon {
+            return self.answer(from, Response::TooOld);
+        }
+        self.raise_mark(at);
+        let in_doubt = &self.readers.in_doubt;
+        let (response, writers) = match &request {
+            Request::Get(get) => {
+                let values = values(&self.view(cx), &get.keys, at)?;
+                let keys = get.keys[..values.len()].iter().filter(|key| in_doubt.contains(*key));
+                (Response::Values { at, values }, self.writers(keys, at))
+            }
+            Request::Scan(scan) if scan.end.as_ref().is_none_or(|end| scan.start < end) => {
+                let (rows, resume) = rows(&self.view(cx), scan)?;
+                let covered = bounds(&scan.start, resume.as_deref().or(scan.end.as_deref()));
+                let writers = self.writers(in_doubt.range::<[u8], _>(covered), at);
+                (Response::Rows { at, rows, resume }, writers)
+            }
+            _ => (Response::Rows { at, rows: Vec::new(), resume: None }, Vec::new()),
+        };
+        let Some(first) = writers.first().map(|txn| txn.id) else {
+            self.counters.reads += 1;
+            return self.answer(from, response);
+        };
+        if self.readers.count < MAX_BLOCKED {
+            self.readers.count += 1;
+            let blocked = Blocked { from, request, at, writers, ask_at: cx.now + PATIENCE_MS, route: Route::Leader };
+            self.readers.blocked.entry(first).or_default().push(blocked);
+        }
+        Ok(())
+    }
+
+    /// The transactions that have staged these keys and may commit at or below `at`.
+    fn writers<'a>(&self, keys: impl Iterator<Item = &'a Key>, at: Timestamp) -> Vec<Txn> {
+        let holders = keys.filter_map(|key| self.tip.txns.get(&self.tip.locks.get(key)?.holder));
+        let mut writers: Vec<_> = holders.filter(|holder| holder.may_commit_by(at)).map(|holder| holder.txn).collect();
+        writers.sort_unstable_by_key(|txn| txn.id);
+        writers.dedup();
+        writers
+    }
+
+    pub fn wake_readers(&mut self, cx: &Context, txn: TxnId) -> Result {
+        for mut blocked in self.readers.blocked.remove(&txn).unwrap_or_default() {
+            // The rows are read again only once, when the last of its writers is out of the way.
+            let in_the_way = |txn: &Txn| self.tip.txns.get(&txn.id).is_some_and(|holder| holder.may_commit_by(blocked.at));
+            while blocked.writers.pop_if(|txn| !in_the_way(txn)).is_some() {}
+            if let Some(next) = blocked.writers.last() {
+                self.readers.blocked.entry(next.id).or_default().push(blocked);
+            } else {
+                self.readers.count -= 1;
+                self.read(cx, blocked.from, blocked.request, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks the primaries about the writers that readers have waited for long enough.
+    pub fn peek(&mut self, now: LeaseTime) {
+        let mut asks = BTreeMap::<GroupId, (BTreeSet<TxnId>, Timestamp, Route)>::new();
+        for blocked in self.readers.blocked.values_mut().flatten().filter(|blocked| blocked.ask_at <= now) {
+            for writer in &blocked.writers {
+                let (txns, at, route) = asks.entry(writer.primary).or_insert((BTreeSet::new(), blocked.at, blocked.route));
+                txns.insert(writer.id);
+                *at = blocked.at.max(*at);
+                if blocked.route == Route::AllReplicas {
+                    *route = blocked.route;
+                }
+            }
+            (blocked.ask_at, blocked.route) = (now + ASK_AGAIN_MS, Route::AllReplicas);
+        }
+        for (primary, (txns, at, route)) in asks {
+            let peek = GroupMessage::Peek { from: self.id, txns: txns.into_iter().collect(), at, route };
+            self.out.advice.push(Output::Group(primary, route, peek));
+        }
+    }
+
+    /// As the primary. A transaction with no record gets none: if it ever commits, it is above the mark.
+    pub fn peeked(&mut self, cx: &Context, from: GroupId, txns: Vec<TxnId>, at: Timestamp, route: Route) -> Result {
+        self.raise_mark(at);
+        let mut undecided = Vec::new();
+        for txn in txns {
+            match self.standing(cx, txn)? {
+                Standing::Decided(verdict) => self.watches.tell(from, route, txn, verdict),
+                Standing::Open { .. } | Standing::Overdue | Standing::Unknown => undecided.push(txn),
+            }
+        }
+        if !undecided.is_empty() {
+            self.out.send(Output::Group(from, route, GroupMessage::CommitsAbove { txns: undecided, at }));
+        }
+        Ok(())
+    }
+
+    pub fn commits_above(&mut self, cx: &Context, txns: Vec<TxnId>, at: Timestamp) -> Result {
+        for txn in txns {
+            if let Some(holder) = self.tip.txns.get_mut(&txn) {
+                holder.commits_above = holder.commits_above.max(at);
+            }
+            self.wake_readers(cx, txn)?;
+        }
+        Ok(())
+    }
+}
+
+fn values(view: &View, keys: &[Key], at: Timestamp) -> Result<Vec<Option<Value>>> {
+    let (mut values, mut bytes) = (Vec::new(), 0);
+    for key in keys.iter().take(ROWS_PER_STEP) {
+        let value = view.newest(key)?.map(|row| view.value_at(key, &row, at)).transpose()?.flatten();
+        bytes += value.as_ref().map_or(0, Value::len);
+        values.push(value);
+        if bytes >= CHUNK_BYTES {
+            break;
+        }
+    }
+    Ok(values)
+}
+
+/// Some rows of the range, and the key to go on from.
+type Page = (Vec<(Key, Value)>, Option<Key>);
+
+fn rows(view: &View, scan: &Scan) -> Result<Page> {
+    // One buffer for the whole page, cut up afterwards.
+    let (mut buffer, mut lengths, mut live, mut resume) = (Vec::new(), Vec::new(), 0, None);
+    view.scan(Space::Rows, &scan.start, scan.end.as_deref(), &mut |key, stored| {
+        if live >= scan.limit || lengths.len() >= ROWS_PER_STEP || buffer.len() >= CHUNK_BYTES {
+            resume = Some(Key::copy_from_slice(key));
+            return false;
+        }
+        live += u32::from(super::versions::may_show(stored, scan.at));
+        buffer.extend_from_slice(key);
+        buffer.extend_from_slice(stored);
+        lengths.push((key.len(), stored.len()));
+        true
+    })?;
+    let mut buffer = Bytes::from(buffer);
+    let (mut rows, mut bytes) = (Vec::with_capacity(live as usize), 0);
+    for (key_length, stored_length) in lengths {
+        let key = buffer.split_to(key_length);
+        // Replaced values can be far larger than the rows that were counted above.
+        if bytes >= CHUNK_BYTES {
+            return Ok((rows, Some(key)));
+        }
+        if let Some(value) = view.value_at(&key, &Row::parse(buffer.split_to(stored_length))?, scan.at)? {
+            bytes += key.len() + value.len();
+            rows.push((key, value));
+        }
+    }
+    Ok((rows, resume))
+}

@@ -1,0 +1,74 @@
+//! What a shard tells the meta group: its long waits, and the oldest history that it needs.
+
+use super::leader::Leader;
+use super::lines::Waiter;
+use crate::machine::{GroupMessage, Output, Route, WaitEdge};
+use leasehold_proto::*;
+
+/// A wait is reported once it is this old, and again this often.
+const WAITS_MS: u64 = 100;
+
+/// Longer than any request that opens a record stays fresh.
+const OLDEST_MS: u64 = 2_500;
+
+pub struct Reports {
+    next_waits: LeaseTime,
+    had_waits: bool,
+    next_oldest: LeaseTime,
+    /// The mark one period ago. Holding the horizon under it keeps each new verdict until a delayed
+    /// request could no longer open its transaction.
+    earlier_mark: Timestamp,
+}
+
+impl Reports {
+    pub fn new(now: LeaseTime) -> Reports {
+        Reports { next_waits: now, had_waits: false, next_oldest: now, earlier_mark: Timestamp::NONE }
+    }
+}
+
+impl Leader {
+    pub fn report(&mut self, now: LeaseTime) {
+        if now >= self.reports.next_waits {
+            self.reports.next_waits = now + WAITS_MS;
+            let long = self.lines.waiters().filter(|waiter| now >= waiter.since + WAITS_MS);
+            let waits: Vec<_> = long.filter_map(|waiter| self.edge(waiter)).collect();
+            if std::mem::replace(&mut self.reports.had_waits, !waits.is_empty()) || !waits.is_empty() {
+                self.out.advice.push(Output::Group(META, Route::Leader, GroupMessage::Waits { from: self.id, waits }));
+            }
+        }
+        if now >= self.reports.next_oldest {
+            self.reports.next_oldest = now + OLDEST_MS;
+            let earlier_mark = std::mem::replace(&mut self.reports.earlier_mark, self.mark);
+            let oldest = self.tip.txns.values().map(|holder| holder.oldest).fold(earlier_mark, Ord::min);
+            if oldest != Timestamp::NONE {
+                self.out.send(Output::Group(META, Route::Leader, GroupMessage::Oldest { from: self.id, oldest }));
+            }
+            self.stamps.refresh();
+        }
+    }
+
+    /// `None` for a waiter that cannot be part of a lasting cycle.
+    fn edge(&self, waiter: &Waiter) -> Option<WaitEdge> {
+        let Lock { txn, seq, keys, wait, .. } = &waiter.request;
+        let in_the_way = match wait {
+            Wait::InLine(Holding::InOrder | Holding::Earlier) => true,
+            Wait::InLine(Holding::Nothing) => keys.iter().any(|(key, _)| self.lines.kept_for(key) == Some(txn.id)),
+            _ => false,
+        };
+        in_the_way.then(|| {
+            let mut blockers: Vec<_> = keys.iter().filter_map(|(key, _)| self.blocker(key, txn.id)).collect();
+            blockers.sort_unstable();
+            blockers.dedup();
+            WaitEdge { txn: txn.id, seq: *seq, may_fail: *wait == Wait::InLine(Holding::Earlier), blockers }
+        })
+    }
+
+    pub fn deadlocked(&mut self, txn: TxnId, seq: u32) {
+        if self.lines.waiter(txn).is_some_and(|waiter| waiter.request.seq == seq)
+            && let Some(waiter) = self.lines.leave(txn)
+        {
+            self.counters.deadlocks += 1;
+            self.out.reply(waiter.reply, Response::Deadlock);
+        }
+    }
+}

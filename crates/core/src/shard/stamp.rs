@@ -1,0 +1,78 @@
+//! Requests that wait for a timestamp from the oracle.
+//!
+//! Invariant: a commit timestamp is above every read that any leader of this shard has served.
+//!
+//! Earlier leaders' reads were at timestamps issued before this leader took over, so its first stamp
+//! is above them all. Until that arrives it chooses no commit timestamp, but still grants, renews,
+//! expires and resolves.
+
+use super::Result;
+use super::leader::Leader;
+use crate::machine::{Context, ReplyTo};
+use leasehold_proto::*;
+use std::collections::VecDeque;
+
+/// New work is refused past this many. Past twice as many, requests are dropped, to be sent again.
+const MAX_PARKED: usize = 20_000;
+
+/// The mark is refreshed every few seconds, so a timestamp this far above it must be checked.
+const FAR_AHEAD_MICROS: u64 = 60_000_000;
+
+pub struct Stamps {
+    parked: VecDeque<(u64, ReplyTo, Request)>,
+    /// The ticket that has not been asked for yet.
+    ticket: u64,
+    wanted: bool,
+    /// A stamp has arrived in this term.
+    marked: bool,
+}
+
+impl Stamps {
+    pub fn new() -> Stamps {
+        Stamps { parked: VecDeque::new(), ticket: 1, wanted: true, marked: false }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.parked.len() >= MAX_PARKED
+    }
+
+    pub fn refresh(&mut self) {
+        self.wanted = true;
+    }
+
+    pub fn take_request(&mut self) -> Option<u64> {
+        std::mem::take(&mut self.wanted).then(|| {
+            self.ticket += 1;
+            self.ticket - 1
+        })
+    }
+}
+
+impl Leader {
+    pub fn wait_for_stamp(&mut self, from: ReplyTo, request: Request) -> Result {
+        if self.stamps.parked.len() < 2 * MAX_PARKED {
+            self.stamps.parked.push_back((self.stamps.ticket, from, request));
+        }
+        self.stamps.refresh();
+        Ok(())
+    }
+
+    pub fn stamped(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
+        self.raise_mark(at);
+        self.stamps.marked = true;
+        let ticket = ticket.min(self.stamps.ticket - 1);
+        while let Some((_, from, request)) = self.stamps.parked.pop_front_if(|(parked, ..)| *parked <= ticket) {
+            self.serve(cx, from, request, Some(at))?;
+        }
+        Ok(())
+    }
+
+    pub fn is_far_ahead(&self, at: Timestamp) -> bool {
+        at.tick() > self.mark.tick() + FAR_AHEAD_MICROS
+    }
+
+    /// The lowest timestamp that a transaction may commit at here, or `None` if that needs a stamp first.
+    pub fn lowest_commit(&self, start_ts: Timestamp) -> Option<Timestamp> {
+        self.mark.max(start_ts).step().filter(|_| self.stamps.marked)
+    }
+}

@@ -1,0 +1,172 @@
+//! The part of a shard that lives in memory, and how effects change it.
+//!
+//! Invariant: the state and the rows written are a function of the log alone.
+//!
+//! Nothing here reads a clock or the store. Locks that come and go between two checkpoints never
+//! reach the state store.
+
+use super::effect::{Effect, Record, Staged};
+use super::versions;
+use crate::machine::Caller;
+use crate::rows::Put;
+use leasehold_proto::*;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct State {
+    pub clock: LeaseTime,
+    /// Nothing may be read below this.
+    pub horizon: Timestamp,
+    /// At least the confirmed start timestamp of every transaction whose primary this is.
+    pub high: Timestamp,
+    pub txns: FxHashMap<TxnId, Holder>,
+    pub locks: FxHashMap<Key, RowLock>,
+    pub staged_bytes: usize,
+}
+
+/// All that one undecided transaction has on this shard.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Holder {
+    pub txn: Txn,
+    /// `Some` exactly when this shard is the primary.
+    pub record: Option<Record>,
+    /// When its first request arrived.
+    pub since: LeaseTime,
+    /// The horizon may not pass this. At the primary it is the first start timestamp; elsewhere it is
+    /// below any timestamp that the transaction can commit at.
+    pub oldest: Timestamp,
+    /// The highest sequence number granted or released.
+    pub seq: u32,
+    pub keys: Vec<Key>,
+    pub staged: Vec<Staged>,
+    pub staged_bytes: usize,
+    /// From its first staged values: a floor that the coordinator is sure to have heard of.
+    pub min_commit: Timestamp,
+    /// In a leader's copy: the primary has promised to commit above this.
+    #[serde(skip)]
+    pub commits_above: Timestamp,
+    /// In a leader's copy: who wants to hear that somebody waits for these locks.
+    #[serde(skip)]
+    pub yields_to: Option<Caller>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RowLock {
+    pub holder: TxnId,
+    pub seq: u32,
+    /// The row's commit timestamp, or `NONE` if nothing is stored.
+    pub version: Timestamp,
+    /// In a leader's copy: the stored row, if it is small.
+    #[serde(skip)]
+    pub stored: Option<Bytes>,
+}
+
+impl RowLock {
+    /// Above the sequence number of any release.
+    const STAGED: u32 = u32::MAX;
+
+    pub fn is_staged(&self) -> bool {
+        self.seq == Self::STAGED
+    }
+}
+
+impl State {
+    /// Returns the holder that the effect cleared away, if any.
+    pub fn apply(&mut self, effect: Effect, puts: &mut Vec<Put>) -> Option<Holder> {
+        match effect {
+            Effect::Enter { txn, since, oldest, record } => {
+                self.high = self.high.max(oldest);
+                self.txns.insert(txn.id, Holder::new(txn, since, oldest, record));
+            }
+            Effect::Renew { coordinator, numbers, from } => {
+                for number in numbers {
+                    if let Some(Holder { txn, record: Some(record), .. }) =
+                        self.txns.get_mut(&TxnId { coordinator, number })
+                    {
+                        record.deadline = record.deadline.max(from.saturating_add(txn.lease_ms.into()));
+                    }
+                }
+            }
+            Effect::Grant { txn, seq, start_ts, keys } => {
+                let holder = self.txns.get_mut(&txn)?;
+                self.high = self.high.max(start_ts);
+                holder.seq = holder.seq.max(seq);
+                for (key, version) in keys {
+                    holder.take(&mut self.locks, key, seq, version);
+                }
+            }
+            Effect::Release { txn, seq, keys } => {
+                let holder = self.txns.get_mut(&txn)?;
+                holder.seq = holder.seq.max(seq);
+                if !keys.is_empty() {
+                    keys.iter().for_each(|key| _ = self.locks.remove(key));
+                    holder.keys.retain(|key| self.locks.contains_key(key));
+                }
+            }
+            Effect::Stage { txn, min_commit, writes } => {
+                let holder = self.txns.get_mut(&txn)?;
+                if holder.staged.is_empty() {
+                    holder.min_commit = min_commit;
+                }
+                for write in writes {
+                    holder.take(&mut self.locks, write.key.clone(), RowLock::STAGED, Timestamp::NONE);
+                    holder.staged_bytes += write.bytes();
+                    self.staged_bytes += write.bytes();
+                    holder.staged.push(write);
+                }
+            }
+            Effect::Finish { txn, verdict, primary } => return self.finish(txn, verdict, primary, puts),
+            Effect::Horizon { horizon, mark } => {
+                self.horizon = self.horizon.max(horizon);
+                self.high = self.high.max(mark);
+            }
+        }
+        None
+    }
+
+    fn finish(&mut self, txn: TxnId, verdict: Verdict, primary: bool, puts: &mut Vec<Put>) -> Option<Holder> {
+        self.high = self.high.max(verdict.timestamp());
+        if primary {
+            puts.push(versions::verdict_put(txn, verdict));
+        }
+        let holder = self.txns.remove(&txn)?;
+        self.staged_bytes -= holder.staged_bytes;
+        holder.keys.iter().for_each(|key| _ = self.locks.remove(key));
+        if let Verdict::Committed(at) = verdict {
+            holder.staged.iter().for_each(|write| versions::commit_puts(write, at, puts));
+        }
+        Some(holder)
+    }
+}
+
+impl Holder {
+    fn new(txn: Txn, since: LeaseTime, oldest: Timestamp, record: Option<Record>) -> Holder {
+        Holder {
+            txn,
+            record,
+            since,
+            oldest,
+            seq: 0,
+            keys: Vec::new(),
+            staged: Vec::new(),
+            staged_bytes: 0,
+            min_commit: Timestamp::NONE,
+            commits_above: Timestamp::NONE,
+            yields_to: None,
+        }
+    }
+
+    pub fn may_commit_by(&self, at: Timestamp) -> bool {
+        self.min_commit <= at && self.commits_above < at
+    }
+
+    /// The key is free, or this holder's already.
+    fn take(&mut self, locks: &mut FxHashMap<Key, RowLock>, key: Key, seq: u32, version: Timestamp) {
+        let lock = locks.entry(key).or_insert_with_key(|key| {
+            self.keys.push(key.clone());
+            RowLock { holder: self.txn.id, seq, version, stored: None }
+        });
+        lock.seq = lock.seq.max(seq);
+    }
+}

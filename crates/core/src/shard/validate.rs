@@ -1,0 +1,84 @@
+//! Checks a request against the limits, before it can change anything.
+
+use leasehold_proto::limits::*;
+use leasehold_proto::*;
+
+type Checked = Result<(), String>;
+
+pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
+    let key = |key: &Key| {
+        require(!key.is_empty(), "a key cannot be empty")?;
+        at_most("bytes in a key", key.len(), MAX_KEY_BYTES)?;
+        require(map.shard_of(key) == shard, "the key belongs to another shard")
+    };
+    let writes = |start_ts: Timestamp, writes: &[Mutation]| {
+        require(start_ts != Timestamp::NONE, "a write needs a start timestamp")?;
+        at_most("writes", writes.len(), MAX_LOCKS)?;
+        writes.iter().try_for_each(|write| {
+            key(&write.key)?;
+            at_most("bytes in a value", write.value.as_ref().map_or(0, Value::len), MAX_VALUE_BYTES)
+        })
+    };
+    if let Some(txn) = txn_of(request) {
+        require((txn.primary as usize) < map.shards.len(), "the primary is not a shard")?;
+        require((MIN_LEASE_MS..=MAX_LEASE_MS).contains(&txn.lease_ms), "the lease must be from 2 s to 10 min")?;
+    }
+    match request {
+        Request::Lock(lock) => {
+            sequence(lock.seq)?;
+            at_most("locks", lock.keys.len(), MAX_LOCKS)?;
+            at_most("bytes in a name", lock.open.as_ref().map_or(0, |open| open.name.len()), MAX_NAME_BYTES)?;
+            require(!lock.pinned || lock.start_ts != Timestamp::NONE, "a pinned lock needs a start timestamp")?;
+            lock.keys.iter().try_for_each(|(wanted, _)| key(wanted))
+        }
+        Request::Release(release) => sequence(release.seq),
+        Request::Prewrite(prewrite) => writes(prewrite.start_ts, &prewrite.writes),
+        Request::Commit(commit) => {
+            require(commit.txn.primary == shard, "only the primary takes a commit")?;
+            writes(commit.start_ts, &commit.writes)
+        }
+        Request::Get(get) => get.keys.iter().try_for_each(key),
+        Request::Scan(scan) => {
+            let longest = scan.start.len().max(scan.end.as_ref().map_or(0, Key::len));
+            // The key that follows the longest key is one byte longer.
+            at_most("bytes in a scan's bound", longest, MAX_KEY_BYTES + 1)
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn txn_of(request: &Request) -> Option<Txn> {
+    match request {
+        Request::Lock(Lock { txn, .. })
+        | Request::Release(Release { txn, .. })
+        | Request::Prewrite(Prewrite { txn, .. })
+        | Request::Commit(Commit { txn, .. }) => Some(*txn),
+        _ => None,
+    }
+}
+
+/// The highest timestamp that the request could raise the mark to.
+pub fn highest_timestamp(request: &Request) -> Timestamp {
+    match request {
+        Request::Lock(Lock { start_ts: at, .. })
+        | Request::Prewrite(Prewrite { start_ts: at, .. })
+        | Request::Rollback { start_ts: at, .. }
+        | Request::Get(Get { at, .. })
+        | Request::Scan(Scan { at, .. }) => *at,
+        Request::Commit(commit) => commit.start_ts.max(commit.min_commit),
+        Request::Resolve { verdict, .. } => verdict.timestamp(),
+        _ => Timestamp::NONE,
+    }
+}
+
+pub fn at_most(what: &str, count: usize, limit: usize) -> Checked {
+    if count <= limit { Ok(()) } else { Err(format!("{count} {what} is over the limit of {limit}")) }
+}
+
+fn sequence(seq: u32) -> Checked {
+    require((1..u32::MAX).contains(&seq), "the sequence number is out of range")
+}
+
+fn require(holds: bool, problem: &str) -> Checked {
+    if holds { Ok(()) } else { Err(problem.into()) }
+}

@@ -1,0 +1,116 @@
+//! How versions and verdicts are spelled in the state store.
+//!
+//! | Space | Key | Timestamp in the header | Rest of the value |
+//! |---|---|---|---|
+//! | `Rows` | the row's key | when it was committed | the value; a deletion has none, and expires |
+//! | `History` | key length, key, when it was replaced | when it was replaced | the old `Rows` value |
+//! | `Verdicts` | coordinator, number | the verdict's | the reason for a rollback |
+//!
+//! So the newest version costs one point read however often the row has changed, and a row that is
+//! written once has no history at all.
+
+use super::Result;
+use super::effect::Staged;
+use super::overlay::View;
+use crate::format;
+use crate::rows::{self, EXPIRES, HEADER_BYTES, Put, Space};
+use leasehold_proto::*;
+
+/// The row replaced another, so an older snapshot may find something in `History`.
+const REPLACED: u8 = 2;
+
+/// A value of the `Rows` space.
+#[derive(Clone)]
+pub struct Row {
+    flags: u8,
+    pub version: Timestamp,
+    pub stored: Bytes,
+}
+
+impl Row {
+    pub fn parse(stored: Bytes) -> Result<Row> {
+        let (flags, version) = header(&stored)?;
+        Ok(Row { flags, version, stored })
+    }
+
+    pub fn value(&self) -> Option<Value> {
+        (self.flags & EXPIRES == 0).then(|| self.stored.slice(HEADER_BYTES..))
+    }
+}
+
+fn header(stored: &[u8]) -> Result<(u8, Timestamp)> {
+    rows::header(stored).ok_or_else(|| format::malformed("a value is too short"))
+}
+
+fn with_header(flags: u8, at: Timestamp, rest: &[u8]) -> Bytes {
+    [&[flags][..], &at.0.to_be_bytes(), rest].concat().into()
+}
+
+fn history_key(key: &[u8], replaced_at: u64) -> Vec<u8> {
+    [&(key.len() as u16).to_be_bytes()[..], key, &replaced_at.to_be_bytes()].concat()
+}
+
+fn verdict_key(txn: TxnId) -> [u8; 16] {
+    (u128::from(txn.coordinator) << 64 | u128::from(txn.number)).to_be_bytes()
+}
+
+/// Whether a snapshot at `at` can find a value for this stored row, in it or in its history.
+pub fn may_show(stored: &[u8], at: Timestamp) -> bool {
+    rows::header(stored).is_some_and(|(flags, version)| if version <= at { flags & EXPIRES == 0 } else { flags & REPLACED != 0 })
+}
+
+pub fn commit_puts(write: &Staged, at: Timestamp, puts: &mut Vec<Put>) {
+    let mut flags = if write.value.is_some() { 0 } else { EXPIRES };
+    if let Some(old) = &write.replaces {
+        flags |= REPLACED;
+        // A gap in the history reads as absent, so a replaced deletion needs no entry.
+        if rows::header(old).is_some_and(|(flags, _)| flags & EXPIRES == 0) {
+            let key = history_key(&write.key, at.0).into();
+            puts.push(Put { space: Space::History, key, value: with_header(EXPIRES, at, old) });
+        }
+    }
+    let value = with_header(flags, at, write.value.as_deref().unwrap_or_default());
+    puts.push(Put { space: Space::Rows, key: write.key.clone(), value });
+}
+
+pub fn verdict_put(txn: TxnId, verdict: Verdict) -> Put {
+    let mut reason = Vec::new();
+    if let Verdict::RolledBack { reason: why, .. } = verdict {
+        format::append(&why, &mut reason);
+    }
+    let value = with_header(EXPIRES, verdict.timestamp(), &reason);
+    Put { space: Space::Verdicts, key: Bytes::copy_from_slice(&verdict_key(txn)), value }
+}
+
+impl View<'_> {
+    pub fn newest(&self, key: &[u8]) -> Result<Option<Row>> {
+        self.get(Space::Rows, key)?.map(Row::parse).transpose()
+    }
+
+    /// The value that the key had at `at`, given its newest row.
+    pub fn value_at(&self, key: &[u8], newest: &Row, at: Timestamp) -> Result<Option<Value>> {
+        if newest.version <= at {
+            return Ok(newest.value());
+        }
+        if newest.flags & REPLACED == 0 {
+            return Ok(None);
+        }
+        let mut first_replaced = None;
+        let (start, end) = (history_key(key, at.0 + 1), history_key(key, u64::MAX));
+        self.scan(Space::History, &start, Some(&end), &mut |_, entry| {
+            first_replaced = Some(Bytes::copy_from_slice(entry.get(HEADER_BYTES..).unwrap_or_default()));
+            false
+        })?;
+        let old = first_replaced.map(Row::parse).transpose()?;
+        Ok(old.filter(|old| old.version <= at).and_then(|old| old.value()))
+    }
+
+    pub fn verdict(&self, txn: TxnId) -> Result<Option<Verdict>> {
+        let Some(stored) = self.get(Space::Verdicts, &verdict_key(txn))? else { return Ok(None) };
+        let (_, at) = header(&stored)?;
+        Ok(Some(match &stored[HEADER_BYTES..] {
+            [] => Verdict::Committed(at),
+            reason => Verdict::RolledBack { reason: postcard::from_bytes(reason).map_err(format::malformed)?, floor: at },
+        }))
+    }
+}

@@ -1,0 +1,165 @@
+//! Brings verdicts from primaries to the shards that hold their locks.
+//!
+//! Invariant: whatever another primary's transaction has here is watched within a lease of its request.
+//!
+//! The coordinator usually brings the verdict itself, so a watch starts only when a transaction has
+//! been in somebody's way for a moment, or has been here for a whole lease. There is one watch for
+//! each such transaction however many wait for it, and one message for each pair of shards.
+
+use super::Result;
+use super::leader::Leader;
+use super::lease::Standing;
+use crate::machine::{Context, GroupMessage, Output, Route};
+use leasehold_proto::*;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, VecDeque};
+
+/// How long a transaction may be in somebody's way before it is watched.
+const PATIENCE_MS: u64 = 50;
+const SWEEP_MS: u64 = 100;
+/// Watches are sent again this often if somebody is blocked, by every route.
+const URGENT_REPEAT_MS: u64 = 250;
+const REPEAT_MS: u64 = 1_000;
+
+#[derive(Default)]
+pub struct Watches {
+    /// Transactions that were in somebody's way, and when to look at them again.
+    suspects: VecDeque<(LeaseTime, TxnId)>,
+    watching: FxHashMap<TxnId, Watch>,
+    next_sweep: LeaseTime,
+    next_urgent_repeat: LeaseTime,
+    next_repeat: LeaseTime,
+    /// As a primary: who waits for each verdict, and the verdicts to send.
+    watchers: FxHashMap<TxnId, Vec<(GroupId, Route)>>,
+    verdicts: BTreeMap<GroupId, (Route, Vec<(TxnId, Verdict)>)>,
+}
+
+#[derive(Clone, Copy)]
+struct Watch {
+    primary: GroupId,
+    urgent: bool,
+}
+
+/// Transactions by primary.
+type Asks = BTreeMap<GroupId, Vec<TxnId>>;
+
+impl Watches {
+    pub fn forget(&mut self, txn: TxnId) {
+        self.watching.remove(&txn);
+    }
+
+    pub fn decided(&mut self, txn: TxnId, verdict: Verdict) {
+        for (shard, route) in self.watchers.remove(&txn).unwrap_or_default() {
+            self.tell(shard, route, txn, verdict);
+        }
+    }
+
+    pub fn tell(&mut self, shard: GroupId, route: Route, txn: TxnId, verdict: Verdict) {
+        let (widest, verdicts) = self.verdicts.entry(shard).or_insert((route, Vec::new()));
+        if route == Route::AllReplicas {
+            *widest = route;
+        }
+        verdicts.push((txn, verdict));
+    }
+
+    fn start(&mut self, txn: Txn, urgent: bool, asks: &mut Asks) {
+        let watch = self.watching.entry(txn.id).or_insert_with(|| {
+            asks.entry(txn.primary).or_default().push(txn.id);
+            Watch { primary: txn.primary, urgent }
+        });
+        watch.urgent |= urgent;
+    }
+
+    fn asks(&self, wanted: impl Fn(Watch) -> bool) -> Asks {
+        let mut asks = Asks::new();
+        for (&txn, watch) in self.watching.iter().filter(|(_, watch)| wanted(**watch)) {
+            asks.entry(watch.primary).or_default().push(txn);
+        }
+        asks
+    }
+}
+
+impl Leader {
+    /// The transaction, if it holds or waits here and its primary is another shard.
+    fn guest(&self, txn: TxnId) -> Option<Txn> {
+        let holder = self.tip.txns.get(&txn).map(|holder| holder.txn);
+        holder.or_else(|| Some(self.lines.waiter(txn)?.request.txn)).filter(|txn| txn.primary != self.id)
+    }
+
+    /// Notes that a transaction is in somebody's way.
+    pub fn suspect(&mut self, txn: TxnId, now: LeaseTime) {
+        if self.guest(txn).is_some() && self.watches.suspects.back().is_none_or(|&(_, last)| last != txn) {
+            self.watches.suspects.push_back((now + PATIENCE_MS, txn));
+        }
+    }
+
+    pub fn watch(&mut self, now: LeaseTime) {
+        if now >= self.watches.next_repeat {
+            self.watches.next_repeat = now + REPEAT_MS;
+            let (txns, lines) = (&self.tip.txns, &self.lines);
+            self.watches.watching.retain(|txn, _| txns.contains_key(txn) || lines.waiter(*txn).is_some());
+            self.ask(self.watches.asks(|watch| !watch.urgent), Route::Leader);
+        }
+        if now >= self.watches.next_urgent_repeat {
+            self.watches.next_urgent_repeat = now + URGENT_REPEAT_MS;
+            self.ask(self.watches.asks(|watch| watch.urgent), Route::AllReplicas);
+        }
+        let mut asks = Asks::new();
+        while let Some((_, txn)) = self.watches.suspects.pop_front_if(|(due, _)| *due <= now) {
+            if let Some(txn) = self.guest(txn) {
+                self.watches.start(txn, true, &mut asks);
+            }
+        }
+        if now >= self.watches.next_sweep {
+            self.watches.next_sweep = now + SWEEP_MS;
+            let holders = self.tip.txns.values().map(|holder| (holder.txn, holder.since));
+            for (txn, since) in holders.chain(self.lines.waiters().map(|waiter| (waiter.request.txn, waiter.since))) {
+                // One sweep early, so that the watch is in place when the lease ends.
+                if txn.primary != self.id && now + SWEEP_MS >= since + u64::from(txn.lease_ms) {
+                    self.watches.start(txn, false, &mut asks);
+                }
+            }
+        }
+        self.ask(asks, Route::Leader);
+    }
+
+    pub fn watch_again(&mut self, primary: GroupId) {
+        self.ask(self.watches.asks(|watch| watch.primary == primary), Route::Leader);
+    }
+
+    fn ask(&mut self, asks: Asks, route: Route) {
+        for (primary, txns) in asks {
+            self.out.advice.push(Output::Group(primary, route, GroupMessage::Watch { from: self.id, txns, route }));
+        }
+    }
+
+    /// Another shard wants these transactions' verdicts.
+    pub fn watched(&mut self, cx: &Context, from: GroupId, txns: Vec<TxnId>, route: Route) -> Result {
+        self.counters.watch_messages += 1;
+        for txn in txns {
+            let verdict = match self.standing(cx, txn)? {
+                Standing::Decided(verdict) => verdict,
+                Standing::Open { .. } | Standing::Overdue => {
+                    let watchers = self.watches.watchers.entry(txn).or_default();
+                    watchers.retain(|&(shard, _)| shard != from);
+                    watchers.push((from, route));
+                    continue;
+                }
+                Standing::Unknown if self.tip.txns.contains_key(&txn) => continue,
+                Standing::Unknown => {
+                    let verdict = self.rollback_verdict(AbortReason::NeverOpened, Timestamp::NONE);
+                    self.decide(cx, txn, verdict)?;
+                    verdict
+                }
+            };
+            self.watches.tell(from, route, txn, verdict);
+        }
+        Ok(())
+    }
+
+    pub fn send_verdicts(&mut self) {
+        while let Some((shard, (route, verdicts))) = self.watches.verdicts.pop_first() {
+            self.out.send(Output::Group(shard, route, GroupMessage::Verdicts(verdicts)));
+        }
+    }
+}

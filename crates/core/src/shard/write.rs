@@ -1,0 +1,135 @@
+//! Stages a transaction's values, and commits it at its primary.
+//!
+//! Invariant: a row's versions rise, and none lands at or below a timestamp that it was read at.
+//!
+//! A value is staged only under its lock, and only if the row is no newer than the start timestamp.
+//! The commit lands above that timestamp and above the mark of every shard written. A repeated prewrite
+//! stages nothing new. One that comes after the commit finds the transaction's own version, and
+//! conflicts. A repeated commit finds the verdict.
+
+use super::Result;
+use super::effect::{Effect, Record, Staged};
+use super::leader::Leader;
+use super::lease::Standing;
+use super::validate;
+use crate::machine::{Context, ReplyTo};
+use leasehold_proto::limits::{CHUNK_BYTES, MAX_LOCKS, MAX_STAGED_BYTES};
+use leasehold_proto::*;
+
+impl Leader {
+    pub fn prewrite(&mut self, cx: &Context, from: ReplyTo, prewrite: Prewrite) -> Result {
+        let txn = prewrite.txn;
+        if txn.primary == self.id {
+            match self.standing(cx, txn.id)? {
+                Standing::Open { .. } => {}
+                Standing::Overdue => return self.wait_for_grace(from, Request::Prewrite(prewrite)),
+                Standing::Decided(verdict) => return self.answer(from, Response::Decided(verdict)),
+                Standing::Unknown => return self.answer(from, Response::TooOld),
+            }
+        }
+        if prewrite.start_ts < self.tip.horizon {
+            return self.answer(from, Response::TooOld);
+        }
+        let Some(min_commit) = self.lowest_commit(prewrite.start_ts) else {
+            return self.wait_for_stamp(from, Request::Prewrite(prewrite));
+        };
+        let writes = match self.check_writes(cx, txn.id, prewrite.start_ts, prewrite.writes)? {
+            Ok(writes) => writes,
+            Err(refusal) => return self.answer(from, refusal),
+        };
+        self.enter(txn, cx.now);
+        if txn.primary != self.id {
+            self.readers.staged(&writes);
+        }
+        self.stage(txn.id, min_commit, writes);
+        self.answer(from, Response::Prewritten { min_commit })
+    }
+
+    pub fn commit(&mut self, cx: &Context, from: ReplyTo, commit: Commit) -> Result {
+        let (txn, start_ts) = (commit.txn, commit.start_ts);
+        let is_open = match self.standing(cx, txn.id)? {
+            Standing::Open { .. } => true,
+            Standing::Overdue => return self.wait_for_grace(from, Request::Commit(commit)),
+            Standing::Unknown if commit.one_shot && start_ts >= self.tip.horizon => false,
+            Standing::Unknown | Standing::Decided(_) => return self.rollback(cx, from, txn.id, start_ts),
+        };
+        let Some(lowest) = self.lowest_commit(start_ts) else {
+            return self.wait_for_stamp(from, Request::Commit(commit));
+        };
+        let verdict = match self.check_writes(cx, txn.id, start_ts, commit.writes)? {
+            Ok(writes) => {
+                if !is_open {
+                    // The log may end between the staging and the verdict, and then this lease ends it.
+                    let record = Record { deadline: cx.now + u64::from(txn.lease_ms), name: String::new() };
+                    self.open(cx, txn, start_ts, record);
+                }
+                self.stage(txn.id, lowest, writes);
+                Verdict::Committed(lowest.max(commit.min_commit))
+            }
+            Err(Response::Conflict { .. }) => self.rollback_verdict(AbortReason::Conflict, start_ts),
+            Err(Response::Blocked { .. }) if commit.one_shot => self.rollback_verdict(AbortReason::Blocked, start_ts),
+            Err(blocked @ Response::Blocked { .. }) => return self.answer(from, blocked),
+            Err(refusal) => {
+                // So that a copy of this request cannot commit after the coordinator has heard no.
+                self.decide(cx, txn.id, self.rollback_verdict(AbortReason::Requested, start_ts))?;
+                return self.answer(from, refusal);
+            }
+        };
+        self.decide(cx, txn.id, verdict)?;
+        self.answer(from, Response::Decided(verdict))
+    }
+
+    /// The writes that are not staged yet, or the reason why none of them can be.
+    fn check_writes(
+        &mut self,
+        cx: &Context,
+        txn: TxnId,
+        start_ts: Timestamp,
+        mutations: Vec<Mutation>,
+    ) -> Result<std::result::Result<Vec<Staged>, Response>> {
+        let holder = self.tip.txns.get(&txn);
+        let (mut locks, mut bytes) = holder.map_or((0, 0), |holder| (holder.keys.len(), holder.staged_bytes));
+        let mut writes = Vec::with_capacity(mutations.len());
+        for Mutation { key, value, held } in mutations {
+            match self.tip.locks.get(&key).filter(|lock| lock.holder == txn) {
+                Some(lock) if lock.is_staged() => continue,
+                Some(_) => {}
+                None if held => return Ok(Err(Response::LockLost)),
+                None => {
+                    if let Some(blocker) = self.blocker(&key, txn) {
+                        self.suspect(blocker, cx.now);
+                        return Ok(Err(Response::Blocked { key }));
+                    }
+                    locks += 1;
+                }
+            }
+            let row = self.row(cx, &key)?;
+            if row.as_ref().is_some_and(|row| row.version > start_ts) {
+                return Ok(Err(Response::Conflict { key }));
+            }
+            let write = Staged { key, value, replaces: row.map(|row| row.stored) };
+            bytes += write.bytes();
+            let within = validate::at_most("locks", locks, MAX_LOCKS)
+                .and_then(|()| validate::at_most("bytes written and replaced on one shard", bytes, MAX_STAGED_BYTES));
+            if let Err(problem) = within {
+                return Ok(Err(Response::Invalid(problem)));
+            }
+            writes.push(write);
+        }
+        Ok(Ok(writes))
+    }
+
+    /// In effects of about a chunk each, since the rows replaced may be far larger than the request.
+    fn stage(&mut self, txn: TxnId, min_commit: Timestamp, writes: Vec<Staged>) {
+        let mut rest = writes.into_iter().peekable();
+        while rest.peek().is_some() {
+            let (mut writes, mut bytes) = (Vec::with_capacity(rest.len().min(64)), 0);
+            while let Some(write) = rest.next_if(|_| bytes < CHUNK_BYTES) {
+                bytes += write.bytes();
+                self.lines.taken(&write.key);
+                writes.push(write);
+            }
+            self.emit(Effect::Stage { txn, min_commit, writes });
+        }
+    }
+}
