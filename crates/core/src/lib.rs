@@ -1,6 +1,7 @@
 //! A node as a state machine with no sockets, threads, clocks or randomness of its own. The server
 //! and the simulator drive the same code.
 
+mod format;
 pub mod machine;
 pub mod meta;
 pub mod node;

@@ -49,12 +49,15 @@ impl Detector {
         }
         self.next_search = now_ms + SEARCH_MS;
         self.shards.retain(|_, report| now_ms <= report.at + REPORT_LASTS_MS);
-        let waits = || self.shards.iter().flat_map(|(&shard, report)| report.waits.values().map(move |wait| (shard, wait)));
-        let mut candidates: Vec<_> = waits().filter(|(_, (edge, _))| edge.may_fail).map(|(_, (edge, _))| edge.txn).collect();
+        let waits =
+            || self.shards.iter().flat_map(|(&shard, report)| report.waits.values().map(move |wait| (shard, wait)));
+        let mut candidates: Vec<_> =
+            waits().filter(|(_, (edge, _))| edge.may_fail).map(|(_, (edge, _))| edge.txn).collect();
         if candidates.is_empty() {
             return Vec::new();
         }
-        let mut graph: Graph = waits().map(|(shard, (edge, lasting))| (edge.txn, (shard, edge, &lasting[..]))).collect();
+        let mut graph: Graph =
+            waits().map(|(shard, (edge, lasting))| (edge.txn, (shard, edge, &lasting[..]))).collect();
         // Always the same order, so that a cycle seen again before its victim has gone loses no second request.
         candidates.sort_unstable_by_key(|txn| std::cmp::Reverse((txn.number, txn.coordinator)));
         let mut victims = Vec::new();

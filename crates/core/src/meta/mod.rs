@@ -115,7 +115,11 @@ impl Machine for Meta {
         let response = match request {
             Request::Timestamp => Response::Timestamp(leader.timestamp(cx.micros)),
             Request::Pin { coordinator, oldest } => {
-                if leader.horizon.pin(coordinator, oldest, cx.micros / 1000) { Response::Done } else { Response::Overloaded }
+                if leader.horizon.pin(coordinator, oldest, cx.micros / 1000) {
+                    Response::Done
+                } else {
+                    Response::Overloaded
+                }
             }
             _ => Response::Invalid("the meta group does not take this request".into()),
         };

@@ -58,7 +58,8 @@ impl Leader {
         let held = self.lines.lines().filter(|(key, _)| self.tip.locks.contains_key(*key));
         let mut lines: Vec<_> = held.map(|(key, line)| (Reverse(line.waiters().len()), key)).collect();
         lines.sort_unstable();
-        let aged = |(at, handoff): &(LeaseTime, Handoff)| Handoff { ago_ms: now.saturating_sub(*at), ..handoff.clone() };
+        let aged =
+            |(at, handoff): &(LeaseTime, Handoff)| Handoff { ago_ms: now.saturating_sub(*at), ..handoff.clone() };
         Activity {
             counters: self.counters,
             open: self.tip.txns.values().filter(|holder| holder.record.is_some()).count() as u64,

@@ -27,7 +27,9 @@ const SWEEP_MS: u64 = 20;
 const MAX_HELD_REQUESTS: usize = 10_000;
 
 pub enum Standing {
-    Open { start_ts: Timestamp },
+    Open {
+        start_ts: Timestamp,
+    },
     /// Past its deadline, during a grace.
     Overdue,
     Decided(Verdict),
@@ -171,6 +173,8 @@ impl Leader {
                 self.standing(cx, txn)?;
             }
         }
-        std::mem::take(&mut self.leases.held).into_iter().try_for_each(|(from, request)| self.serve(cx, from, request, None))
+        std::mem::take(&mut self.leases.held)
+            .into_iter()
+            .try_for_each(|(from, request)| self.serve(cx, from, request, None))
     }
 }

@@ -95,7 +95,8 @@ impl Leader {
         if self.lines.leave(txn.id).is_some() {
             self.hand_off(cx)?;
         }
-        let most = if let Wait::Skip { limit } = lock.wait { lock.keys.len().min(limit as usize) } else { lock.keys.len() };
+        let most =
+            if let Wait::Skip { limit } = lock.wait { lock.keys.len().min(limit as usize) } else { lock.keys.len() };
         if let Err(problem) = validate::at_most("locks", held + most, MAX_LOCKS) {
             return self.answer(from, Response::Invalid(problem));
         }

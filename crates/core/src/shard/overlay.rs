@@ -31,14 +31,19 @@ impl Overlay {
     }
 
     pub fn logged(&mut self, index: u64, count: u64) {
-        self.logged.push_back((index, count));
+        if count > self.logged.back().map_or(self.retired(), |&(_, before)| before) {
+            self.logged.push_back((index, count));
+        }
+    }
+
+    fn retired(&self) -> u64 {
+        self.count - self.writes.len() as u64
     }
 
     /// Forgets what the store now shows.
     pub fn retire(&mut self, rows: &dyn Rows) {
         while let Some((_, count)) = self.logged.pop_front_if(|(index, _)| *index <= rows.visible()) {
-            let retired = self.count - self.writes.len() as u64;
-            for (space, key) in self.writes.drain(..(count - retired) as usize) {
+            for (space, key) in self.writes.drain(..(count - self.retired()) as usize) {
                 if let std::collections::btree_map::Entry::Occupied(entry) = self.spaces[space as usize].entry(key)
                     && entry.get().0 <= count
                 {

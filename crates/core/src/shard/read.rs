@@ -116,7 +116,8 @@ impl Leader {
     pub fn wake_readers(&mut self, cx: &Context, txn: TxnId) -> Result {
         for mut blocked in self.readers.blocked.remove(&txn).unwrap_or_default() {
             // The rows are read again only once, when the last of its writers is out of the way.
-            let in_the_way = |txn: &Txn| self.tip.txns.get(&txn.id).is_some_and(|holder| holder.may_commit_by(blocked.at));
+            let in_the_way =
+                |txn: &Txn| self.tip.txns.get(&txn.id).is_some_and(|holder| holder.may_commit_by(blocked.at));
             while blocked.writers.pop_if(|txn| !in_the_way(txn)).is_some() {}
             if let Some(next) = blocked.writers.last() {
                 self.readers.blocked.entry(next.id).or_default().push(blocked);
@@ -133,7 +134,8 @@ impl Leader {
         let mut asks = BTreeMap::<GroupId, (BTreeSet<TxnId>, Timestamp, Route)>::new();
         for blocked in self.readers.blocked.values_mut().flatten().filter(|blocked| blocked.ask_at <= now) {
             for writer in &blocked.writers {
-                let (txns, at, route) = asks.entry(writer.primary).or_insert((BTreeSet::new(), blocked.at, blocked.route));
+                let (txns, at, route) =
+                    asks.entry(writer.primary).or_insert((BTreeSet::new(), blocked.at, blocked.route));
                 txns.insert(writer.id);
                 *at = blocked.at.max(*at);
                 if blocked.route == Route::AllReplicas {

@@ -1,0 +1,194 @@
+//! What a shard's work costs, counted in messages and log entries. The simulator checks the promises.
+
+use super::*;
+use crate::rows::{Rows, Space};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+struct Memory {
+    entries: BTreeMap<(Space, Bytes), Bytes>,
+    index: u64,
+}
+
+impl Rows for Memory {
+    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
+        Ok(self.entries.get(&(space, Bytes::copy_from_slice(key))).cloned())
+    }
+
+    fn scan(
+        &self,
+        space: Space,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result {
+        let inside = |(of, key): &(Space, Bytes)| *of == space && key >= start && end.is_none_or(|end| key < end);
+        self.entries.iter().filter(|(key, _)| inside(key)).all(|((_, key), value)| visit(key, value));
+        Ok(())
+    }
+
+    fn visible(&self) -> u64 {
+        self.index
+    }
+}
+
+/// Shard 0, which has every key, as the only replica of its group. Shard 1 is somebody's primary.
+struct Rig {
+    shard: Shard,
+    rows: Memory,
+    map: ClusterMap,
+    now: LeaseTime,
+    entries: usize,
+}
+
+const SEAT: Key = Key::from_static(b"seat");
+
+fn txn(number: u64, primary: GroupId) -> Txn {
+    Txn { id: TxnId { coordinator: 1, number }, primary, lease_ms: 5_000 }
+}
+
+fn reply_to(id: u64) -> ReplyTo {
+    ReplyTo { caller: Caller { node: 1, connection: 1 }, id }
+}
+
+fn replies(outputs: &[Output]) -> Vec<(u64, &Response)> {
+    outputs
+        .iter()
+        .filter_map(|output| if let Output::Reply(to, r) = output { Some((to.id, r)) } else { None })
+        .collect()
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let mut map = ClusterMap::new(1, vec![("a:1".to_string(), String::new())], 2, 1, 600_000).unwrap();
+        map.slots.fill(0);
+        let mut rig = Rig { shard: Shard::new(0), rows: Memory::default(), map, now: 1_000_000, entries: 0 };
+        rig.with(|shard, cx| shard.lead(cx));
+        rig.settle();
+        rig
+    }
+
+    fn with<T>(&mut self, step: impl FnOnce(&mut Shard, &Context) -> T) -> T {
+        let (now, next_index) = (self.now, self.rows.index + 1);
+        let cx = Context { now, micros: now * 1000, next_index, rows: &self.rows, map: &self.map, overloaded: false };
+        step(&mut self.shard, &cx)
+    }
+
+    /// Commits and stamps until the shard is idle, and returns what it sent.
+    fn settle(&mut self) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        loop {
+            let batch = self.with(|shard, cx| shard.flush(cx));
+            outputs.extend(batch.advice.into_iter().chain(batch.certain));
+            if let Some(entry) = batch.entry {
+                let mut puts = Vec::new();
+                self.shard.apply(&entry, &mut puts).unwrap();
+                self.rows.entries.extend(puts.into_iter().map(|put| ((put.space, put.key), put.value)));
+                self.rows.index += 1;
+                self.entries += 1;
+            }
+            if let Some(ticket) = batch.stamp {
+                self.now += 1;
+                self.with(|shard, cx| shard.stamp(cx, ticket, Timestamp::from_tick(cx.micros))).unwrap();
+            } else if !batch.more {
+                return outputs;
+            }
+        }
+    }
+
+    fn send(&mut self, id: u64, request: Request) {
+        self.with(|shard, cx| shard.request(cx, reply_to(id), request)).unwrap();
+    }
+
+    fn lock(&mut self, txn: Txn, expect: Expect) {
+        let open = (txn.primary == 0).then(|| Open { reading: self.now, name: String::new() });
+        let (keys, wait) = (vec![(SEAT, expect)], Wait::InLine(Holding::Nothing));
+        let lock = Lock { txn, seq: 1, open, start_ts: self.timestamp(), pinned: false, keys, wait, yielding: false };
+        self.send(txn.id.number, Request::Lock(lock));
+    }
+
+    fn commit(&mut self, txn: Txn, value: Option<&'static str>, one_shot: bool) {
+        let writes = vec![Mutation { key: SEAT, value: value.map(Value::from), held: !one_shot }];
+        let commit = Commit { txn, start_ts: self.timestamp(), min_commit: Timestamp::NONE, writes, one_shot };
+        self.send(txn.id.number, Request::Commit(commit));
+    }
+
+    fn timestamp(&self) -> Timestamp {
+        Timestamp::from_tick(self.now * 1000)
+    }
+
+    fn advance(&mut self, ms: u64) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        for _ in 0..ms / TICK_MS {
+            self.now += TICK_MS;
+            self.with(|shard, cx| shard.tick(cx)).unwrap();
+            outputs.extend(self.settle());
+        }
+        outputs
+    }
+}
+
+#[test]
+fn a_sale_turns_a_thousand_buyers_away_in_one_entry() {
+    let mut rig = Rig::new();
+    (1..=1001).for_each(|buyer| rig.lock(txn(buyer, 0), Expect::Absent));
+    rig.settle();
+    let before = rig.entries;
+    rig.commit(txn(1, 0), Some("ann"), false);
+    let outputs = rig.settle();
+    let refused = replies(&outputs).iter().filter(|(_, reply)| matches!(reply, Response::Unexpected { .. })).count();
+    assert_eq!((refused, rig.entries - before), (1000, 1));
+}
+
+#[test]
+fn a_thousand_waiters_cost_one_watch_and_the_first_gets_the_row() {
+    let mut rig = Rig::new();
+    let holder = txn(1, 1);
+    rig.lock(holder, Expect::Any);
+    (2..=1001).for_each(|buyer| rig.lock(txn(buyer, 0), Expect::Any));
+    let mut watches = rig.advance(200);
+    watches.retain(|output| matches!(output, Output::Group(1, ..)));
+    let watch = GroupMessage::Watch { from: 0, txns: vec![holder.id], route: Route::Leader };
+    assert_eq!(watches, [Output::Group(1, Route::Leader, watch)]);
+
+    let before = rig.entries;
+    let verdict = Verdict::RolledBack { reason: AbortReason::Expired, floor: rig.timestamp() };
+    rig.with(|shard, cx| shard.message(cx, GroupMessage::Verdicts(vec![(holder.id, verdict)]))).unwrap();
+    assert!(matches!(replies(&rig.settle())[..], [(2, Response::Granted(_))]));
+    assert_eq!(rig.entries - before, 1);
+}
+
+#[test]
+fn renewals_take_ten_entries_a_second_however_many_heartbeats_come() {
+    let mut rig = Rig::new();
+    rig.lock(txn(1, 0), Expect::Any);
+    rig.settle();
+    let before = rig.entries;
+    for _ in 0..1000 {
+        rig.send(9, Request::Heartbeat(Heartbeat { coordinator: 1, reading: rig.now, numbers: vec![1] }));
+        rig.advance(10);
+    }
+    assert!((90..=101).contains(&(rig.entries - before)), "{} entries in 10 s", rig.entries - before);
+    rig.commit(txn(1, 0), Some("ann"), false);
+    assert!(matches!(replies(&rig.settle())[..], [.., (1, Response::Decided(Verdict::Committed(_)))]));
+}
+
+#[test]
+fn every_snapshot_sees_its_own_version_after_a_restore() {
+    let mut rig = Rig::new();
+    let mut expected = vec![(rig.timestamp(), None)];
+    for (number, value) in (1..).zip([Some("a"), Some("b"), None, None, Some("c"), None]) {
+        rig.commit(txn(number, 0), value, true);
+        rig.advance(10);
+        expected.push((rig.timestamp(), value.map(Value::from)));
+    }
+    let checkpoint = rig.shard.checkpoint();
+    rig.shard.restore(&checkpoint).unwrap();
+    rig.with(|shard, cx| shard.lead(cx));
+    for (at, value) in expected {
+        rig.send(1, Request::Get(Get { at, keys: vec![SEAT] }));
+        rig.send(2, Request::Scan(Scan { at, start: Key::new(), end: None, limit: 1 }));
+        let rows = Response::Rows { at, rows: value.iter().map(|value| (SEAT, value.clone())).collect(), resume: None };
+        assert_eq!(replies(&rig.settle()), [(1, &Response::Values { at, values: vec![value] }), (2, &rows)]);
+    }
+}

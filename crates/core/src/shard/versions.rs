@@ -56,7 +56,8 @@ fn verdict_key(txn: TxnId) -> [u8; 16] {
 
 /// Whether a snapshot at `at` can find a value for this stored row, in it or in its history.
 pub fn may_show(stored: &[u8], at: Timestamp) -> bool {
-    rows::header(stored).is_some_and(|(flags, version)| if version <= at { flags & EXPIRES == 0 } else { flags & REPLACED != 0 })
+    rows::header(stored)
+        .is_some_and(|(flags, version)| if version <= at { flags & EXPIRES == 0 } else { flags & REPLACED != 0 })
 }
 
 pub fn commit_puts(write: &Staged, at: Timestamp, puts: &mut Vec<Put>) {
@@ -110,7 +111,9 @@ impl View<'_> {
         let (_, at) = header(&stored)?;
         Ok(Some(match &stored[HEADER_BYTES..] {
             [] => Verdict::Committed(at),
-            reason => Verdict::RolledBack { reason: postcard::from_bytes(reason).map_err(format::malformed)?, floor: at },
+            reason => {
+                Verdict::RolledBack { reason: postcard::from_bytes(reason).map_err(format::malformed)?, floor: at }
+            }
         }))
     }
 }
