@@ -32,6 +32,7 @@ use crate::rows::{Put, StoreError};
 use leader::Leader;
 use leasehold_proto::*;
 use state::State;
+pub use versions::verdict_in;
 
 type Result<T = ()> = std::result::Result<T, StoreError>;
 

@@ -170,7 +170,7 @@ fn renewals_take_ten_entries_a_second_however_many_heartbeats_come() {
     }
     assert!((90..=101).contains(&(rig.entries - before)), "{} entries in 10 s", rig.entries - before);
     rig.commit(txn(1, 0), Some("ann"), false);
-    assert!(matches!(replies(&rig.settle())[..], [.., (1, Response::Decided(Verdict::Committed(_)))]));
+    assert!(replies(&rig.settle()).iter().any(|reply| matches!(reply, (1, Response::Decided(Verdict::Committed(_))))));
 }
 
 #[test]

@@ -83,6 +83,20 @@ pub fn verdict_put(txn: TxnId, verdict: Verdict) -> Put {
     Put { space: Space::Verdicts, key: Bytes::copy_from_slice(&verdict_key(txn)), value }
 }
 
+fn parse_verdict(stored: &[u8]) -> Result<Verdict> {
+    let (_, at) = header(stored)?;
+    Ok(match &stored[HEADER_BYTES..] {
+        [] => Verdict::Committed(at),
+        reason => Verdict::RolledBack { reason: postcard::from_bytes(reason).map_err(format::malformed)?, floor: at },
+    })
+}
+
+/// The verdict that a write stores, if it stores one.
+pub fn verdict_in(put: &Put) -> Option<(TxnId, Verdict)> {
+    let key = u128::from_be_bytes(*put.key.first_chunk().filter(|_| put.space == Space::Verdicts)?);
+    Some((TxnId { coordinator: (key >> 64) as u64, number: key as u64 }, parse_verdict(&put.value).ok()?))
+}
+
 impl View<'_> {
     pub fn newest(&self, key: &[u8]) -> Result<Option<Row>> {
         self.get(Space::Rows, key)?.map(Row::parse).transpose()
@@ -107,13 +121,6 @@ impl View<'_> {
     }
 
     pub fn verdict(&self, txn: TxnId) -> Result<Option<Verdict>> {
-        let Some(stored) = self.get(Space::Verdicts, &verdict_key(txn))? else { return Ok(None) };
-        let (_, at) = header(&stored)?;
-        Ok(Some(match &stored[HEADER_BYTES..] {
-            [] => Verdict::Committed(at),
-            reason => {
-                Verdict::RolledBack { reason: postcard::from_bytes(reason).map_err(format::malformed)?, floor: at }
-            }
-        }))
+        self.get(Space::Verdicts, &verdict_key(txn))?.map(|stored| parse_verdict(&stored)).transpose()
     }
 }
