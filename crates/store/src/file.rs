@@ -1,0 +1,52 @@
+//! Small files that are written whole and checked when read.
+//!
+//! Invariant: a read returns exactly what some write stored, or an error. A file is a checksum and
+//! then its contents, and is renamed into place only once it is durable.
+
+use crate::error::{At, Result, damaged};
+use serde::{Serialize, de::DeserializeOwned};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub fn write<T: Serialize + ?Sized>(path: &Path, value: &T) -> Result<()> {
+    let contents = postcard::to_stdvec(value).expect("serialising into memory cannot fail");
+    replace(path, &[&xxh3_64(&contents).to_le_bytes(), &contents])
+}
+
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let bytes = fs::read(path).reading(path)?;
+    match bytes.split_first_chunk() {
+        Some((sum, contents)) if u64::from_le_bytes(*sum) == xxh3_64(contents) => {
+            postcard::from_bytes(contents).map_err(|error| damaged(path, error))
+        }
+        _ => Err(damaged(path, "it fails its checksum")),
+    }
+}
+
+/// Atomically and durably gives `path` these contents.
+pub fn replace(path: &Path, parts: &[&[u8]]) -> Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft).writing(&draft)?;
+    parts.iter().try_for_each(|part| file.write_all(part)).and_then(|()| file.sync_data()).writing(&draft)?;
+    fs::rename(&draft, path).writing(path)?;
+    sync_parent(path)
+}
+
+/// Makes the creation, renaming or removal of `path` durable.
+pub fn sync_parent(path: &Path) -> Result<()> {
+    let folder = path.parent().expect("paths in a data folder are absolute");
+    File::open(folder).and_then(|folder| folder.sync_all()).writing(folder)
+}
+
+pub fn create_folder(path: &Path) -> Result<()> {
+    fs::create_dir_all(path).writing(path)?;
+    sync_parent(path)
+}
+
+pub fn list(folder: &Path) -> Result<Vec<PathBuf>> {
+    fs::read_dir(folder)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<std::io::Result<_>>())
+        .reading(folder)
+}

@@ -1,0 +1,66 @@
+//! Claims a data folder.
+//!
+//! Invariant: one process at a time uses a folder, and only one that is empty or in this format.
+
+use crate::error::Fault;
+use crate::file;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+/// The format is in a file's name, where no damage to contents can change it.
+const FORMAT_PREFIX: &str = "leasehold-format-";
+const FORMAT: &str = "1";
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("the data folder {0} is in use by another process")]
+    InUse(PathBuf),
+    #[error("{0} is not empty and is not a Leasehold data folder")]
+    Foreign(PathBuf),
+    #[error("the data folder {0} has format {1:?}, and this version reads only format {FORMAT}")]
+    Format(PathBuf, String),
+    #[error("cannot use {0} as a data folder: {1}")]
+    Unusable(PathBuf, io::Error),
+    #[error(transparent)]
+    Fault(#[from] Fault),
+}
+
+pub struct Folder {
+    pub path: PathBuf,
+    /// The lock lasts as long as this is open.
+    _lock: File,
+}
+
+impl Folder {
+    pub fn claim(path: &Path) -> Result<Folder, OpenError> {
+        let unusable = |error| OpenError::Unusable(path.into(), error);
+        fs::create_dir_all(path)
+            .map_err(
+                |error| if error.kind() == ErrorKind::AlreadyExists { ErrorKind::NotADirectory.into() } else { error },
+            )
+            .map_err(unusable)?;
+        let path = path.canonicalize().map_err(unusable)?;
+        let lock = File::open(&path).map_err(unusable)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => OpenError::InUse(path.clone()),
+            TryLockError::Error(error) => unusable(error),
+        })?;
+
+        let entries = file::list(&path)?;
+        let names: Vec<_> =
+            entries.iter().filter_map(|entry| entry.file_name()).map(|name| name.to_string_lossy()).collect();
+        match names.iter().find_map(|name| name.strip_prefix(FORMAT_PREFIX)) {
+            Some(FORMAT) => {}
+            Some(other) => return Err(OpenError::Format(path, other.into())),
+            None if names.iter().any(|name| name != "lost+found") => return Err(OpenError::Foreign(path)),
+            None => {
+                File::create(path.join(format!("{FORMAT_PREFIX}{FORMAT}")))
+                    .and_then(|_| lock.sync_all())
+                    .map_err(unusable)?;
+                file::sync_parent(&path)?;
+            }
+        }
+        Ok(Folder { path, _lock: lock })
+    }
+}

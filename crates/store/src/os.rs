@@ -1,0 +1,43 @@
+//! The system calls that the standard library lacks.
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io;
+
+/// Lets the event loop and the log go first whenever they want this thread's core.
+pub fn lower_thread_priority() {
+    // SAFETY: takes no pointer. On Linux it affects the calling thread alone, and raising the value cannot fail.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::nice(10)
+    };
+}
+
+/// Waits for the writes started by the last call, and starts those made since. A file written this
+/// way never has more than a little waiting for the disk, so a log write never queues behind much.
+#[cfg(target_os = "linux")]
+pub fn write_back(file: &File) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+    // SAFETY: takes no pointer, and the descriptor is open.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn write_back(_: &File) -> io::Result<()> {
+    Ok(())
+}
+
+/// How many files this process may have open.
+pub fn open_file_limit() -> usize {
+    // SAFETY: takes no pointer.
+    usize::try_from(unsafe { libc::sysconf(libc::_SC_OPEN_MAX) }).unwrap_or(usize::MAX)
+}
+
+pub fn user() -> u32 {
+    // SAFETY: takes no argument, and cannot fail.
+    unsafe { libc::geteuid() }
+}

@@ -1,0 +1,51 @@
+//! Tells the node's driver what the disk has done.
+//!
+//! Invariant: after a failure no sync is reported. A failed sync may have lost earlier writes too,
+//! and trying again would hide that.
+
+use crate::error::{Fault, Result};
+use leasehold_core::rows::StoreError;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Every log write up to this sequence number is durable.
+    Synced(u64),
+    /// The node must stop, with this message. Nothing more will be synced.
+    Failed(String),
+}
+
+pub(crate) struct Reporter {
+    failed: AtomicBool,
+    notify: Box<dyn Fn(Event) + Send + Sync>,
+}
+
+impl Reporter {
+    pub fn new(notify: impl Fn(Event) + Send + Sync + 'static) -> Reporter {
+        Reporter { failed: AtomicBool::new(false), notify: Box::new(notify) }
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failed.load(Ordering::SeqCst)
+    }
+
+    pub fn synced(&self, sequence: u64) {
+        if !self.has_failed() {
+            (self.notify)(Event::Synced(sequence));
+        }
+    }
+
+    pub fn fail(&self, fault: &Fault) {
+        if !self.failed.swap(true, Ordering::SeqCst) {
+            (self.notify)(Event::Failed(fault.to_string()));
+        }
+    }
+
+    /// The node takes any error for damage. If it is not, this stops the node before it can act on that.
+    pub fn check<T>(&self, result: Result<T>) -> std::result::Result<T, StoreError> {
+        if let Err(fault @ Fault::Failed(_)) = &result {
+            self.fail(fault);
+        }
+        Ok(result?)
+    }
+}

@@ -1,0 +1,137 @@
+//! Where a store's event loop and its background work meet.
+//!
+//! Invariant: the event loop never waits for the disk here. The locks that it takes are held only
+//! to move a pointer, and the tree has a lock of its own.
+
+use super::memtable::{Memtable, Writes};
+use super::tree::{Runs, Tree};
+use super::workers::Queue;
+use crate::error::{Fault, Result};
+use crate::report::Reporter;
+use bytes::Bytes;
+use leasehold_core::rows::Space;
+use leasehold_proto::Timestamp;
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+pub enum Order {
+    Create,
+    /// With the checkpoint's log index and contents, if there is one.
+    Flush([Arc<Writes>; 3], Option<(u64, Bytes)>),
+    Sweep(Space),
+    /// Freeing a large index takes a while.
+    Free(#[expect(dead_code, reason = "it is here to be dropped")] Vec<Memtable>),
+    /// Look for something to merge or drop.
+    Tidy,
+}
+
+pub struct Keeper {
+    tree: Mutex<Tree>,
+    /// The orders, and whether a task is queued or running for them.
+    orders: Mutex<(VecDeque<Order>, bool)>,
+    runs: Mutex<Arc<Runs>>,
+    queue: Arc<Queue>,
+    pub reporter: Arc<Reporter>,
+    /// How many flushes [`Keeper::runs`] includes.
+    pub flushed: AtomicU64,
+    pub checkpointed: AtomicU64,
+    pub horizon: AtomicU64,
+    /// Tidying has something new to look at once the horizon passes this.
+    pub next_expiry: AtomicU64,
+    pub closed: AtomicBool,
+    pub fault: OnceLock<Fault>,
+}
+
+impl Keeper {
+    pub fn new(tree: Tree, queue: Arc<Queue>, reporter: Arc<Reporter>) -> Keeper {
+        Keeper {
+            runs: Mutex::new(Arc::new(tree.runs().clone())),
+            tree: Mutex::new(tree),
+            orders: Mutex::default(),
+            queue,
+            reporter,
+            flushed: AtomicU64::new(0),
+            checkpointed: AtomicU64::new(0),
+            horizon: AtomicU64::new(0),
+            next_expiry: AtomicU64::new(0),
+            closed: AtomicBool::new(false),
+            fault: OnceLock::new(),
+        }
+    }
+
+    pub fn runs(&self) -> Arc<Runs> {
+        self.runs.lock().unwrap().clone()
+    }
+
+    pub fn order(self: &Arc<Self>, order: Order) {
+        let mut orders = self.orders.lock().unwrap();
+        orders.0.push_back(order);
+        let running = std::mem::replace(&mut orders.1, true);
+        drop(orders);
+        if !running {
+            let keeper = self.clone();
+            self.queue.push(Box::new(move || keeper.take_turn()));
+        }
+    }
+
+    /// Returns once a closed store has stopped touching its folder.
+    pub fn wait_until_still(&self) {
+        drop(self.tree.lock());
+    }
+
+    fn take_turn(&self) -> bool {
+        let mut tree = self.tree.lock().unwrap();
+        let stopped = self.closed.load(SeqCst) || self.fault.get().is_some() || self.reporter.has_failed();
+        let more = !stopped
+            && self.work(&mut tree).unwrap_or_else(|fault| {
+                let _ = self.reporter.check::<()>(Err(self.fault.get_or_init(|| fault).clone()));
+                false
+            });
+        let mut orders = self.orders.lock().unwrap();
+        if stopped {
+            orders.0.clear();
+        }
+        orders.1 = more || !orders.0.is_empty();
+        orders.1
+    }
+
+    fn work(&self, tree: &mut Tree) -> Result<bool> {
+        let order = if tree.crowded() { None } else { self.orders.lock().unwrap().0.pop_front() };
+        match order {
+            Some(Order::Create) => tree.create()?,
+            Some(Order::Flush(writes, checkpoint)) => {
+                let (index, contents) = checkpoint.unzip();
+                tree.flush(&writes, contents)?;
+                self.publish(tree);
+                self.flushed.fetch_add(1, SeqCst);
+                self.checkpointed.fetch_max(index.unwrap_or(0), SeqCst);
+            }
+            Some(Order::Sweep(space)) => tree.sweep(space)?,
+            Some(Order::Free(_) | Order::Tidy) => {}
+            None => return self.tidy(tree),
+        }
+        Ok(true)
+    }
+
+    fn tidy(&self, tree: &mut Tree) -> Result<bool> {
+        let horizon = Timestamp(self.horizon.load(SeqCst));
+        let changed = tree.tidy(horizon)?;
+        if changed {
+            self.publish(tree);
+        }
+        self.next_expiry.store(tree.next_expiry(horizon).0, SeqCst);
+        let in_use = tree.remove_retired();
+        if in_use && !changed {
+            // Only a read in progress can be using them.
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(changed || in_use)
+    }
+
+    fn publish(&self, tree: &Tree) {
+        let runs = Arc::new(tree.runs().clone());
+        let _freed_after_unlocking = std::mem::replace(&mut *self.runs.lock().unwrap(), runs);
+    }
+}

@@ -1,0 +1,112 @@
+//! The replicas' state stores: log-structured merge trees with no journal of their own.
+
+mod keeper;
+mod memtable;
+mod policy;
+mod run;
+mod store;
+mod table;
+mod tree;
+mod workers;
+
+use crate::error::{At, Result};
+use crate::report::Reporter;
+use crate::{Options, file, os};
+use keeper::{Keeper, Order};
+use leasehold_core::node::disk::{Opened, StoreId};
+use lsm_tree::{Cache, DescriptorTable};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use store::{MemtableLimit, TableStore};
+use table::Caches;
+use tree::Tree;
+use workers::Workers;
+
+/// However many stores share the memory.
+const MIN_MEMTABLE_BYTES: usize = 256 << 10;
+
+/// All the stores of a node, each in a folder of its own.
+pub struct Stores {
+    folder: PathBuf,
+    options: Options,
+    caches: Arc<Caches>,
+    limit: MemtableLimit,
+    opened: BTreeMap<StoreId, Weak<Keeper>>,
+    reporter: Arc<Reporter>,
+    workers: Workers,
+}
+
+impl Stores {
+    pub fn open(folder: PathBuf, options: &Options, reporter: Arc<Reporter>) -> Result<Stores> {
+        file::create_folder(&folder)?;
+        let blocks = Arc::new(Cache::with_capacity_bytes(options.memory_bytes as u64 / 2));
+        let files = Arc::new(DescriptorTable::new((os::open_file_limit() / 4).clamp(16, 1 << 16)));
+        let workers = Workers::start(options.background_threads.max(1)).writing(&folder)?;
+        let stores = Stores {
+            folder,
+            options: options.clone(),
+            caches: Arc::new(Caches { blocks, files }),
+            limit: MemtableLimit::default(),
+            opened: BTreeMap::new(),
+            reporter,
+            workers,
+        };
+        for path in file::list(&stores.folder)?.iter().filter(|path| path.extension() == Some("old".as_ref())) {
+            std::fs::remove_dir_all(path).writing(path)?;
+        }
+        Ok(stores)
+    }
+
+    pub fn list(&self) -> Result<Vec<StoreId>> {
+        let parse = |path: &PathBuf| {
+            let (group, generation) = path.file_name()?.to_str()?.split_once('-')?;
+            Some(StoreId { group: group.parse().ok()?, generation: generation.parse().ok()? })
+        };
+        let mut ids: Vec<_> = file::list(&self.folder)?.iter().filter_map(parse).collect();
+        ids.sort();
+        Ok(ids)
+    }
+
+    pub fn open_store(&mut self, id: StoreId) -> Result<Opened> {
+        if let Some(earlier) = self.opened.get(&id).and_then(Weak::upgrade) {
+            earlier.wait_until_still();
+        }
+        let mut tree = Tree::new(self.path(id), self.caches.clone(), self.options.table_bytes as u64);
+        let (checkpoint, order) = if tree.exists()? { (tree.load()?, Order::Tidy) } else { (None, Order::Create) };
+        let keeper = Arc::new(Keeper::new(tree, self.workers.queue.clone(), self.reporter.clone()));
+        keeper.order(order);
+        self.opened.insert(id, Arc::downgrade(&keeper));
+        self.share_memory();
+        Ok(Opened { store: Box::new(TableStore::new(keeper, self.limit.clone())), checkpoint })
+    }
+
+    pub fn destroy(&mut self, id: StoreId) {
+        let (keeper, path, reporter) = (self.opened.remove(&id), self.path(id), self.reporter.clone());
+        self.share_memory();
+        self.workers.queue.push(Box::new(move || {
+            if let Some(keeper) = keeper.as_ref().and_then(Weak::upgrade) {
+                keeper.wait_until_still();
+            }
+            // After a failure the node may take a sound store for a damaged one.
+            if !reporter.has_failed() && path.exists() {
+                // Renamed first, so that a crash leaves no half of a store under its name.
+                let old = path.with_extension("old");
+                let removed = std::fs::rename(&path, &old).and_then(|()| std::fs::remove_dir_all(&old));
+                let _ = reporter.check(removed.writing(&path));
+            }
+            false
+        }));
+    }
+
+    /// A quarter of the memory is for the memtables that take writes, and as much for those being flushed.
+    fn share_memory(&self) {
+        let share = (self.options.memory_bytes / 4 / self.opened.len().max(1)).max(MIN_MEMTABLE_BYTES);
+        self.limit.store(share.min(self.options.memtable_bytes), Ordering::Relaxed);
+    }
+
+    fn path(&self, id: StoreId) -> PathBuf {
+        self.folder.join(format!("{}-{}", id.group, id.generation))
+    }
+}

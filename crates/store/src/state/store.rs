@@ -1,0 +1,223 @@
+//! One replica's store, as its event loop sees it.
+//!
+//! Invariant: a write is visible as soon as it is made. It stays in a memtable until the runs that
+//! include it are published, and reads look at memtables first, newest first.
+
+use super::keeper::{Keeper, Order};
+use super::memtable::Memtable;
+use super::run::{Cursor, Merge};
+use super::table::{Probe, plain_key};
+use crate::error::Result;
+use bytes::Bytes;
+use leasehold_core::node::disk::Store;
+use leasehold_core::rows::{Put, Rows, Space, StoreError, expired};
+use leasehold_proto::Timestamp;
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
+
+/// Scans step over at least this many expired entries before they ask for a sweep.
+const MIN_WASTE: u64 = 10_000;
+
+/// How large a memtable may grow. It shrinks as a node takes on more stores.
+pub type MemtableLimit = Arc<AtomicUsize>;
+
+pub struct TableStore {
+    keeper: Arc<Keeper>,
+    /// For each space, newest first. The first takes the writes, and the others are being flushed.
+    memtables: [RefCell<VecDeque<Memtable>>; 3],
+    limit: MemtableLimit,
+    active_bytes: usize,
+    /// The sizes of the flushes whose memtables are still here, oldest first.
+    sealed_bytes: RefCell<VecDeque<usize>>,
+    flushes: u64,
+    visible: u64,
+    horizon: Timestamp,
+    /// The expired rows that scans have stepped over since the last sweep.
+    waste: Cell<u64>,
+}
+
+impl TableStore {
+    pub fn new(keeper: Arc<Keeper>, limit: MemtableLimit) -> TableStore {
+        TableStore {
+            keeper,
+            memtables: std::array::from_fn(|_| RefCell::new([Memtable::default()].into())),
+            limit,
+            active_bytes: 0,
+            sealed_bytes: RefCell::default(),
+            flushes: 0,
+            visible: 0,
+            horizon: Timestamp::NONE,
+            waste: Cell::new(0),
+        }
+    }
+
+    fn flush(&mut self, checkpoint: Option<(u64, Bytes)>) {
+        let writes = self.memtables.each_mut().map(|memtables| {
+            memtables.get_mut().push_front(Memtable::default());
+            memtables.get_mut()[1].share()
+        });
+        self.sealed_bytes.get_mut().push_back(std::mem::take(&mut self.active_bytes));
+        self.flushes += 1;
+        self.keeper.order(Order::Flush(writes, checkpoint));
+    }
+
+    fn free_flushed(&self) {
+        let mut sealed = self.sealed_bytes.borrow_mut();
+        while sealed.len() as u64 > self.flushes - self.keeper.flushed.load(SeqCst) {
+            sealed.pop_front();
+            let flushed = self.memtables.iter().filter_map(|memtables| memtables.borrow_mut().pop_back());
+            self.keeper.order(Order::Free(flushed.collect()));
+        }
+    }
+
+    /// Sweeps once scans have wasted about as much work as the sweep would take.
+    fn sweep_if_wasteful(&mut self) {
+        if self.waste.get() < MIN_WASTE {
+            return;
+        }
+        let runs = self.keeper.runs();
+        let tables = runs[Space::Rows as usize].iter().flat_map(|run| &run.tables);
+        if self.waste.get() * 4 > tables.map(|table| table.summary.entries).sum() {
+            self.waste.set(0);
+            self.flush(None);
+            self.keeper.order(Order::Sweep(Space::Rows));
+        }
+    }
+
+    fn indexed(&self, space: Space) -> Ref<'_, VecDeque<Memtable>> {
+        let memtables = &self.memtables[space as usize];
+        // A read from inside a scan finds them indexed, and so needs no second, mutable borrow.
+        if !memtables.borrow().iter().all(Memtable::is_indexed) {
+            memtables.borrow_mut().iter_mut().for_each(Memtable::update_index);
+        }
+        memtables.borrow()
+    }
+
+    fn try_get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
+        if let Some(value) = self.indexed(space).iter().find_map(|memtable| memtable.get(key)) {
+            return Ok(Some(Bytes::copy_from_slice(value)));
+        }
+        let probe = Probe::new(key);
+        for run in &self.keeper.runs()[space as usize] {
+            if let Some(value) = run.get(key, &probe)? {
+                // A copy, so that a value that is kept does not keep its whole block.
+                return Ok(Some(Bytes::copy_from_slice(&value)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn try_scan(
+        &self,
+        space: Space,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<()> {
+        let memtables = self.indexed(space);
+        let mut fresh: Vec<_> = memtables.iter().map(|memtable| memtable.range(start).peekable()).collect();
+        let mut stored =
+            Merge::new(self.keeper.runs()[space as usize].iter().map(|run| Cursor::seek(run, start, end)))?;
+        loop {
+            // Of equal keys this takes the first, which is the newest.
+            let newest = fresh.iter_mut().filter_map(|entries| entries.peek().copied()).min_by_key(|&(key, _)| key);
+            let from_table;
+            let (key, value) = match newest.filter(|&(key, _)| stored.key().is_none_or(|other| key <= other)) {
+                Some((key, value)) => {
+                    for entries in &mut fresh {
+                        entries.next_if(|&(other, _)| other == key);
+                    }
+                    if stored.key() == Some(key) {
+                        stored.advance()?;
+                    }
+                    (key, value)
+                }
+                None => {
+                    let Some(entry) = stored.advance()? else { return Ok(()) };
+                    from_table = entry;
+                    (plain_key(&from_table.0), &*from_table.1)
+                }
+            };
+            if end.is_some_and(|end| key >= end) || !visit(key, value) {
+                return Ok(());
+            }
+            if space == Space::Rows && expired(value, self.horizon) {
+                self.waste.set(self.waste.get() + 1);
+            }
+        }
+    }
+}
+
+impl Rows for TableStore {
+    fn get(&self, space: Space, key: &[u8]) -> std::result::Result<Option<Bytes>, StoreError> {
+        self.keeper.reporter.check(self.try_get(space, key))
+    }
+
+    fn scan(
+        &self,
+        space: Space,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> std::result::Result<(), StoreError> {
+        self.keeper.reporter.check(self.try_scan(space, start, end, visit))
+    }
+
+    fn visible(&self) -> u64 {
+        self.visible
+    }
+}
+
+impl Store for TableStore {
+    fn write(&mut self, index: u64, puts: Vec<Put>) {
+        self.free_flushed();
+        let limit = self.limit.load(Relaxed);
+        for put in &puts {
+            self.active_bytes += self.memtables[put.space as usize].get_mut()[0].put(&put.key, &put.value);
+            if self.active_bytes >= limit {
+                self.flush(None);
+            }
+        }
+        self.visible = self.visible.max(index);
+    }
+
+    fn checkpoint(&mut self, index: u64, blob: Vec<u8>) {
+        self.flush(Some((index, blob.into())));
+    }
+
+    fn checkpointed(&self) -> std::result::Result<u64, StoreError> {
+        self.free_flushed();
+        match self.keeper.fault.get() {
+            Some(fault) => Err(fault.clone().into()),
+            None => Ok(self.keeper.checkpointed.load(SeqCst)),
+        }
+    }
+
+    fn set_horizon(&mut self, horizon: Timestamp) {
+        self.free_flushed();
+        self.sweep_if_wasteful();
+        if horizon <= self.horizon {
+            return;
+        }
+        self.horizon = horizon;
+        self.keeper.horizon.store(horizon.0, SeqCst);
+        if horizon.0 > self.keeper.next_expiry.load(SeqCst) {
+            self.keeper.next_expiry.store(u64::MAX, SeqCst);
+            self.keeper.order(Order::Tidy);
+        }
+    }
+
+    /// Reads see every write, so this counts what waits behind the flush that is running.
+    fn backlog(&self) -> usize {
+        let waiting = (self.flushes - self.keeper.flushed.load(SeqCst)).saturating_sub(1);
+        self.sealed_bytes.borrow().iter().rev().take(waiting as usize).sum()
+    }
+}
+
+impl Drop for TableStore {
+    fn drop(&mut self) {
+        self.keeper.closed.store(true, SeqCst);
+    }
+}

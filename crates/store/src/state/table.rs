@@ -1,0 +1,192 @@
+//! One immutable sorted file, in `lsm-tree`'s table format.
+//!
+//! Invariant: no byte of a table is used unchecked. Every block has a checksum. The footer, which
+//! the library parses before it checks, is first checked against the manifest.
+
+use crate::error::{At, Result, damaged};
+use crate::os;
+use leasehold_core::rows::{EXPIRES, header};
+use leasehold_proto::Timestamp;
+use lsm_tree::config::BloomConstructionPolicy;
+use lsm_tree::table::{Writer, filter::standard_bloom};
+use lsm_tree::{Cache, Checksum, DescriptorTable, GlobalTableId, InternalValue, SeqNo, Slice, ValueType};
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+const FOOTER_BYTES: u64 = 1024;
+const WRITE_BACK_BYTES: u64 = 512 << 10;
+
+/// What all the tables of a node share.
+pub struct Caches {
+    pub blocks: Arc<Cache>,
+    pub files: Arc<DescriptorTable>,
+}
+
+/// A table's line in the manifest.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    pub number: u64,
+    pub bytes: u64,
+    footer_sum: u64,
+    pub entries: u64,
+    /// How many entries will expire, and the timestamps of the first and last to do so.
+    pub expiring: u64,
+    pub first_expiry: Timestamp,
+    pub last_expiry: Timestamp,
+}
+
+pub struct Table {
+    pub summary: Summary,
+    inner: lsm_tree::Table,
+    files: Arc<DescriptorTable>,
+    cached_as: GlobalTableId,
+}
+
+impl Drop for Table {
+    /// An open descriptor would keep a deleted file's space.
+    fn drop(&mut self) {
+        self.files.remove_for_table(&self.cached_as);
+    }
+}
+
+/// The library refuses an empty key, so every key is stored behind one byte.
+pub fn stored_key(key: &[u8]) -> Slice {
+    Slice::new(&[&[0], key].concat())
+}
+
+pub fn plain_key(stored: &[u8]) -> &[u8] {
+    &stored[1..]
+}
+
+/// A key made ready for looking up in many tables.
+pub struct Probe {
+    stored: Slice,
+    hash: u64,
+}
+
+impl Probe {
+    pub fn new(key: &[u8]) -> Probe {
+        let stored = stored_key(key);
+        Probe { hash: standard_bloom::Builder::get_hash(&stored), stored }
+    }
+}
+
+pub fn path(folder: &Path, number: u64) -> PathBuf {
+    folder.join(format!("{number}.table"))
+}
+
+/// The file's length, and the checksum of its end.
+fn measure(path: &Path) -> Result<(u64, u64)> {
+    let file = File::open(path).reading(path)?;
+    let bytes = file.metadata().reading(path)?.len();
+    let mut footer = vec![0; bytes.min(FOOTER_BYTES) as usize];
+    file.read_exact_at(&mut footer, bytes.saturating_sub(FOOTER_BYTES)).reading(path)?;
+    Ok((bytes, xxhash_rust::xxh3::xxh3_64(&footer)))
+}
+
+impl Table {
+    pub fn open(folder: &Path, summary: Summary, caches: &Caches) -> Result<Table> {
+        /// Tells the blocks of tables with equal numbers apart in the caches.
+        static OPENED: AtomicU64 = AtomicU64::new(0);
+
+        let path = path(folder, summary.number);
+        if measure(&path)? != (summary.bytes, summary.footer_sum) {
+            return Err(damaged(&path, "its length or footer is not what the manifest says"));
+        }
+        let (id, unused) = (OPENED.fetch_add(1, Ordering::Relaxed), Checksum::from_raw(0));
+        let (blocks, files) = (caches.blocks.clone(), Some(caches.files.clone()));
+        let inner = lsm_tree::Table::recover(path.clone(), unused, 0, id, blocks, files, true, true).reading(&path)?;
+        Ok(Table { cached_as: (id, summary.number).into(), summary, inner, files: caches.files.clone() })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.inner.path
+    }
+
+    pub fn first_key(&self) -> &[u8] {
+        plain_key(self.inner.metadata.key_range.min())
+    }
+
+    pub fn last_key(&self) -> &[u8] {
+        plain_key(self.inner.metadata.key_range.max())
+    }
+
+    pub fn get(&self, probe: &Probe) -> Result<Option<Slice>> {
+        Ok(self.inner.get(&probe.stored, SeqNo::MAX, probe.hash).reading(self.path())?.map(|entry| entry.value))
+    }
+
+    /// Reads through the block cache.
+    pub fn seek(&self, start: &[u8]) -> Entries {
+        Box::new(self.inner.range(stored_key(start)..))
+    }
+
+    /// Reads past the block cache, in large pieces.
+    pub fn stream(&self) -> Result<Entries> {
+        Ok(Box::new(self.inner.scan().reading(self.path())?))
+    }
+
+    /// The file goes when the table is dropped.
+    pub fn condemn(&self) {
+        self.inner.is_deleted.store(true, Ordering::Release);
+    }
+}
+
+pub type Entries = Box<dyn Iterator<Item = lsm_tree::Result<InternalValue>> + Send>;
+
+/// Where a table's filter and index live while it is open.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Residence {
+    /// In memory, whole. For the small new runs that every read passes through.
+    Pinned,
+    /// In the block cache, in partitions, so that memory does not grow with the data.
+    Cached,
+}
+
+pub struct TableWriter {
+    writer: Writer,
+    path: PathBuf,
+    file: File,
+    summary: Summary,
+    written_back: u64,
+}
+
+impl TableWriter {
+    pub fn create(folder: &Path, number: u64, residence: Residence) -> Result<TableWriter> {
+        let path = path(folder, number);
+        let writer = Writer::new(path.clone(), number, 0).writing(&path)?;
+        let writer = match residence {
+            Residence::Pinned => writer.use_bloom_policy(BloomConstructionPolicy::BitsPerKey(12.0)),
+            Residence::Cached => writer.use_partitioned_filter().use_partitioned_index(),
+        };
+        let summary = Summary { number, first_expiry: Timestamp(u64::MAX), ..Summary::default() };
+        Ok(TableWriter { writer, file: File::open(&path).writing(&path)?, path, summary, written_back: 0 })
+    }
+
+    /// Keys must come in order, once each.
+    pub fn add(&mut self, stored_key: Slice, value: Slice) -> Result<()> {
+        let summary = &mut self.summary;
+        summary.entries += 1;
+        summary.bytes += (stored_key.len() + value.len()) as u64;
+        if let Some((_, at)) = header(&value).filter(|(flags, _)| flags & EXPIRES != 0) {
+            summary.expiring += 1;
+            summary.first_expiry = summary.first_expiry.min(at);
+            summary.last_expiry = summary.last_expiry.max(at);
+        }
+        if summary.bytes >= self.written_back + WRITE_BACK_BYTES {
+            self.written_back = summary.bytes;
+            os::write_back(&self.file).writing(&self.path)?;
+        }
+        self.writer.write(InternalValue::from_components(stored_key, value, 0, ValueType::Value)).writing(&self.path)
+    }
+
+    /// Makes the table durable. It must have an entry.
+    pub fn finish(mut self, caches: &Caches) -> Result<Table> {
+        self.writer.finish().writing(&self.path)?;
+        (self.summary.bytes, self.summary.footer_sum) = measure(&self.path)?;
+        Table::open(self.path.parent().expect("a table is in a folder"), self.summary, caches)
+    }
+}

@@ -1,0 +1,73 @@
+use crate::harness::*;
+use leasehold_core::node::disk::{Disk, Position};
+use leasehold_store::{Event, OpenError};
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+const AT: Position = Position { lineage: 7, sequence: 9 };
+
+#[test]
+fn a_folder_in_use_is_refused_until_it_is_released() {
+    let root = tempfile::tempdir().unwrap();
+    let first = Node::open(root.path());
+    assert!(matches!(Node::try_open(root.path()), Err(OpenError::InUse(_))));
+    drop(first);
+    Node::open(root.path());
+}
+
+#[test]
+fn somebody_elses_folder_is_refused_and_left_alone() {
+    let root = tempfile::tempdir().unwrap();
+    let data = root.path().join("data");
+    fs::write(&data, "a file").unwrap();
+    assert!(matches!(Node::try_open(root.path()), Err(OpenError::Unusable(..))));
+    fs::remove_file(&data).unwrap();
+    fs::create_dir(&data).unwrap();
+    fs::write(data.join("thesis.tex"), "words").unwrap();
+    assert!(matches!(Node::try_open(root.path()), Err(OpenError::Foreign(_))));
+    assert_eq!(fs::read_dir(&data).unwrap().count(), 1);
+    fs::write(data.join("leasehold-format-99"), "").unwrap();
+    assert!(matches!(Node::try_open(root.path()), Err(OpenError::Format(_, format)) if format == "99"));
+}
+
+#[test]
+fn a_mark_follows_the_node_and_not_its_folder() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    assert_eq!(node.disk.mark(1, 2), None);
+    node.disk.set_mark(1, 2, AT);
+    drop(node);
+    fs::remove_dir_all(root.path().join("data")).unwrap();
+    let mut node = Node::open(root.path());
+    assert_eq!([node.disk.mark(1, 2), node.disk.mark(1, 3), node.disk.mark(2, 2)], [Some(AT), None, None]);
+}
+
+#[test]
+fn a_copy_of_a_running_node_is_stopped() {
+    let root = tempfile::tempdir().unwrap();
+    let mut original = Node::open(root.path());
+    original.disk.set_mark(1, 2, AT);
+    fs::rename(root.path().join("data"), root.path().join("original")).unwrap();
+    let mut copy = Node::open(root.path());
+    assert_eq!(copy.disk.mark(1, 2), None);
+    assert!(matches!(copy.events.try_recv(), Ok(Event::Failed(why)) if why.contains("another process")));
+}
+
+#[test]
+fn an_old_mark_goes_only_when_its_folder_has() {
+    let root = tempfile::tempdir().unwrap();
+    Node::open(root.path()).disk.set_mark(1, 2, AT);
+    let (mark, _) = files(root.path()).into_iter().find(|(path, _)| path.ends_with("0000000000000001-2")).unwrap();
+    fs::File::open(&mark).unwrap().set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
+    Node::open(root.path());
+    assert!(mark.exists());
+
+    let mut bytes = fs::read(&mark).unwrap();
+    bytes.extend(b"-deleted");
+    fs::write(&mark, bytes).unwrap();
+    Node::open(root.path());
+    assert!(mark.exists(), "it is too recent to go");
+    fs::File::open(&mark).unwrap().set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
+    Node::open(root.path());
+    assert!(!mark.exists());
+}

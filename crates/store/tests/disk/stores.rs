@@ -1,0 +1,178 @@
+use crate::harness::*;
+use bytes::Bytes;
+use leasehold_core::node::disk::{Disk, Store, StoreId};
+use leasehold_core::rows::{Put, Space, expired};
+use leasehold_proto::Timestamp;
+use rand::prelude::*;
+use std::collections::BTreeMap;
+
+/// Some keys repeat, some only ascend, and one is empty.
+fn draw_key(rng: &mut SmallRng, index: u64) -> Bytes {
+    match rng.random_range(0..100) {
+        0 => Bytes::new(),
+        1..50 => format!("order/{:08}", index * 10 + rng.random_range(0..10)).into(),
+        _ => format!("seat/{}", rng.random_range(0..600)).into(),
+    }
+}
+
+/// The writes of one log entry, which depend on nothing else, so that they can be replayed.
+pub fn entry(seed: u64, index: u64) -> Vec<Put> {
+    let mut rng = SmallRng::seed_from_u64(seed << 32 | index);
+    let put = |_| {
+        let space = *[Space::Rows, Space::Rows, Space::History, Space::Verdicts].choose(&mut rng).unwrap();
+        let key = draw_key(&mut rng, index);
+        let expires = space != Space::Rows || key.starts_with(b"seat") && rng.random_ratio(1, 3);
+        let bytes = if rng.random_ratio(1, 2000) { 70_000 } else { rng.random_range(0..200) };
+        Put { space, key, value: value(expires, index, &noise(&mut rng, bytes)) }
+    };
+    (0..8).map(put).collect()
+}
+
+#[derive(Default)]
+pub struct Model {
+    spaces: [BTreeMap<Bytes, Bytes>; 3],
+    pub horizon: Timestamp,
+}
+
+impl Model {
+    pub fn apply(&mut self, puts: Vec<Put>) {
+        for put in puts {
+            self.spaces[put.space as usize].insert(put.key, put.value);
+        }
+    }
+
+    /// An expired value may be absent. Panics at a wrong answer, and returns `false` at a refusal.
+    fn check_range(&self, store: &dyn Store, space: Space, start: &[u8], end: Option<&[u8]>) -> bool {
+        let Ok(found) = scan(store, space, start, end) else { return false };
+        let mut found = found.into_iter().peekable();
+        let wanted = self.spaces[space as usize].range(Bytes::copy_from_slice(start)..);
+        for (key, value) in wanted.take_while(|(key, _)| end.is_none_or(|end| ***key < *end)) {
+            let Ok(got) = store.get(space, key) else { return false };
+            for seen in [got, found.next_if(|(other, _)| other == key).map(|(_, value)| value)] {
+                assert!(seen.map_or(expired(value, self.horizon), |seen| seen == value), "{space:?} {key:?} is wrong");
+            }
+        }
+        assert_eq!(found.next(), None);
+        true
+    }
+
+    pub fn check_all(&self, store: &dyn Store) -> bool {
+        Space::ALL.into_iter().all(|space| self.check_range(store, space, b"", None))
+    }
+}
+
+fn write_patiently(store: &mut dyn Store, index: u64, puts: Vec<Put>) {
+    store.write(index, puts);
+    eventually("the backlog clears", || store.backlog() == 0);
+}
+
+#[test]
+fn reads_match_a_model_through_merges_expiry_and_restarts() {
+    for seed in 0..3 {
+        let root = tempfile::tempdir().unwrap();
+        let (mut rng, mut model, mut last) = (SmallRng::seed_from_u64(seed), Model::default(), 0);
+        let mut checkpointed = 0;
+        for _ in 0..6 {
+            let mut node = Node::open(root.path());
+            let opened = node.disk.open(STORE).unwrap();
+            assert_eq!(
+                opened.checkpoint.map_or(0, |blob| u64::from_le_bytes(blob[..].try_into().unwrap())),
+                checkpointed
+            );
+            let mut store = opened.store;
+            (checkpointed + 1..=last).for_each(|index| store.write(index, entry(seed, index)));
+            for _ in 0..rng.random_range(100..400) {
+                last += 1;
+                model.apply(entry(seed, last));
+                write_patiently(&mut *store, last, entry(seed, last));
+                assert_eq!(store.visible(), last);
+                model.horizon = Timestamp(last.saturating_sub(150));
+                store.set_horizon(model.horizon);
+                if rng.random_ratio(1, 100) {
+                    checkpoint(&mut *store, last);
+                    checkpointed = last;
+                }
+                if rng.random_ratio(1, 10) {
+                    let (start, end) = (draw_key(&mut rng, last / 2), draw_key(&mut rng, last));
+                    assert!(model.check_range(&*store, *Space::ALL.choose(&mut rng).unwrap(), &start, Some(&end)));
+                    assert_eq!(store.get(Space::Rows, &[&start[..], b"?"].concat()).unwrap(), None);
+                }
+            }
+            assert!(model.check_all(&*store));
+        }
+    }
+}
+
+#[test]
+fn a_scan_can_stop_early_and_read_from_inside() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let mut store = node.disk.open(STORE).unwrap().store;
+    store.write(1, (1..10).flat_map(|index| entry(0, index)).collect());
+    let mut visited = 0;
+    let mut visit = |key: &[u8], value: &[u8]| {
+        assert_eq!(store.get(Space::Rows, key).unwrap().unwrap(), value);
+        scan(&*store, Space::History, key, None).unwrap();
+        visited += 1;
+        visited < 5
+    };
+    store.scan(Space::Rows, b"", None, &mut visit).unwrap();
+    assert_eq!(visited, 5);
+}
+
+#[test]
+fn disk_use_levels_off_under_steady_updates_and_empties_as_history_expires() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut node, mut rng) = (Node::open(root.path()), SmallRng::seed_from_u64(1));
+    let mut store = node.disk.open(STORE).unwrap().store;
+    let (rows, window, row_bytes) = (100, 300, 230);
+    let stores = root.path().join("data/stores");
+    for index in 1..=6_000u64 {
+        let (key, body) = (format!("account/{}", rng.random_range(0..rows)), noise(&mut rng, 200));
+        let old = Put { space: Space::History, key: format!("{key}/{index}").into(), value: value(true, index, &body) };
+        let new = Put { space: Space::Rows, key: key.into(), value: value(false, index, &body) };
+        write_patiently(&mut *store, index, vec![old, new]);
+        store.set_horizon(Timestamp(index.saturating_sub(window)));
+        if index % 1_000 == 0 {
+            eventually("the garbage has gone", || bytes_in(&stores) < 3 * (rows + window) * row_bytes);
+        }
+    }
+    checkpoint(&mut *store, 6_000);
+    store.set_horizon(Timestamp(7_000));
+    eventually("the history has gone", || scan(&*store, Space::History, b"", None).unwrap().is_empty());
+    assert_eq!(scan(&*store, Space::Rows, b"", None).unwrap().len() as u64, rows);
+}
+
+#[test]
+fn a_scan_over_deleted_rows_recovers_even_when_they_are_few() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let mut store = node.disk.open(STORE).unwrap().store;
+    let put = |key: String, deleted| Put { space: Space::Rows, key: key.into(), value: value(deleted, 1, b"") };
+    store.write(1, (0..5_000).map(|row| put(format!("kept/{row}"), false)).collect());
+    store.write(2, (0..200).map(|row| put(format!("queue/{row}"), false)).collect());
+    checkpoint(&mut *store, 2);
+    store.write(3, (0..200).map(|row| put(format!("queue/{row}"), true)).collect());
+    eventually("the scan finds nothing to step over", || {
+        store.set_horizon(Timestamp(2));
+        scan(&*store, Space::Rows, b"queue/", None).unwrap().is_empty()
+    });
+    assert_eq!(scan(&*store, Space::Rows, b"", None).unwrap().len(), 5_000);
+}
+
+#[test]
+fn a_destroyed_store_leaves_nothing_and_spares_its_successor() {
+    let root = tempfile::tempdir().unwrap();
+    let successor = StoreId { generation: 2, ..STORE };
+    let mut node = Node::open(root.path());
+    let (mut old, mut new) = (node.disk.open(STORE).unwrap().store, node.disk.open(successor).unwrap().store);
+    checkpoint(&mut *old, 1);
+    checkpoint(&mut *new, 1);
+    (2..100).for_each(|index| old.write(index, entry(0, index)));
+    drop(old);
+    node.disk.destroy(STORE);
+    eventually("the folder has gone", || std::fs::read_dir(root.path().join("data/stores")).unwrap().count() == 1);
+    assert!(node.events.try_recv().is_err());
+    drop((new, node));
+    assert_eq!(Node::open(root.path()).recovered.stores, [successor]);
+}
