@@ -27,6 +27,9 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Up(leasehold_local::command::Args),
+    Node(leasehold_server::command::node::Args),
+    Init(leasehold_server::command::init::Args),
+    Certs(leasehold_server::command::certs::Args),
     #[command(flatten)]
     Data(data::Data),
     Shell(shell::Args),
@@ -42,6 +45,9 @@ enum Command {
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Up(args) => leasehold_local::command::run(args),
+        Command::Node(args) => leasehold_server::command::node::run(args),
+        Command::Init(args) => leasehold_server::command::init::run(args),
+        Command::Certs(args) => leasehold_server::command::certs::run(args),
         Command::Data(command) => data::run(command),
         Command::Shell(args) => shell::run(args),
         Command::Status(args) => inspect::status::run(args),

@@ -2,7 +2,9 @@
 
 use crate::Tls;
 use leasehold_proto::wire::{self, Hello, Lane};
-use leasehold_proto::{Call, ClusterMap, GroupId, META, NodeId, Notice, Request, Response};
+use leasehold_proto::{
+    Call, ClusterMap, GroupId, META, NodeId, NodeStatus, Notice, ReplicaStatus, Request, Response, Role,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -65,6 +67,13 @@ impl Session {
         }
     }
 
+    pub fn status(&mut self) -> io::Result<NodeStatus> {
+        match self.call(META, Request::Status)? {
+            Response::Status(status) => Ok(*status),
+            _ => Err(io::Error::other("the node did not answer with its status")),
+        }
+    }
+
     /// Who leads `group`, as far as this node knows.
     pub fn leader(&mut self, group: GroupId) -> io::Result<Option<NodeId>> {
         match self.call(group, Request::Probe)? {
@@ -97,13 +106,14 @@ impl Session {
     }
 }
 
-/// Waits until each of these nodes is in a cluster, knows a leader for all its replicas and hands out timestamps.
+/// Waits until these nodes are in one cluster, every replica on them has a leader, and timestamps are handed out.
 pub fn wait_until_serving(addresses: &[String], tls: Option<&Tls>, patience: Duration) -> io::Result<()> {
     let deadline = Instant::now() + patience;
+    let mut first = None;
     for address in addresses {
-        while let Err(error) = check_serving(address, tls) {
-            if Instant::now() >= deadline {
-                return Err(io::Error::new(ErrorKind::TimedOut, format!("{address} does not serve: {error}")));
+        while let Err(error) = check_serving(address, tls, &mut first) {
+            if Instant::now() >= deadline || error.kind() == ErrorKind::InvalidData {
+                return Err(io::Error::new(error.kind(), format!("{address} does not serve: {error}")));
             }
             std::thread::sleep(Duration::from_millis(20));
         }
@@ -111,14 +121,21 @@ pub fn wait_until_serving(addresses: &[String], tls: Option<&Tls>, patience: Dur
     Ok(())
 }
 
-fn check_serving(address: &str, tls: Option<&Tls>) -> io::Result<()> {
+fn check_serving(address: &str, tls: Option<&Tls>, cluster: &mut Option<u64>) -> io::Result<()> {
     let mut session = Session::open(address, tls, Duration::from_secs(1))?;
-    let map = session.map()?.ok_or_else(|| io::Error::other("it is in no cluster"))?;
-    let id = map.nodes.iter().find(|node| node.address == address).map(|node| node.id);
-    for shard in 0..map.shards.len() as GroupId {
-        if id.is_some_and(|id| map.replicas(shard).contains(&id)) && session.leader(shard)?.is_none() {
-            return Err(io::Error::other(format!("shard {shard} has no leader")));
-        }
+    let status = session.status()?;
+    if status.cluster == 0 {
+        return Err(io::Error::other("it is in no cluster"));
+    }
+    if *cluster.get_or_insert(status.cluster) != status.cluster {
+        return Err(io::Error::new(ErrorKind::InvalidData, "its folder belongs to another cluster"));
+    }
+    let leaderless = |replica: &&ReplicaStatus| replica.leader.is_none() || replica.role == Role::Candidate;
+    if let Some(replica) = status.replicas.iter().find(leaderless) {
+        let why = replica.waiting.as_deref().unwrap_or("it has no leader");
+        let group =
+            if replica.group == META { "the meta group".to_owned() } else { format!("shard {}", replica.group) };
+        return Err(io::Error::other(format!("{group}: {why}")));
     }
     match session.call(META, Request::Timestamp)? {
         Response::Timestamp(_) => Ok(()),

@@ -1,0 +1,125 @@
+//! One accepted connection: who is on it, and what they may say.
+//!
+//! Invariant: nothing reaches the node before a matching hello, a peer's message only under a node's certificate, and
+//! an operator's command never under a client's.
+
+use crate::frames::{Limit, invalid};
+use crate::link::{Link, check_hello, hello};
+use crate::stopwatch::Stopwatch;
+use leasehold_core::node::Node;
+use leasehold_net::Role;
+use leasehold_proto::wire::{Hello, Lane};
+use leasehold_proto::{Call, NodeId, Notice, Reply, Response};
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Stranger { since: u64 },
+    Client { operator: bool },
+    Peer(NodeId),
+}
+
+/// The order in which connections are served.
+#[derive(Clone, Copy)]
+pub enum Class {
+    PeerPulse,
+    ClientPulse,
+    Peer,
+    Client,
+    Stranger,
+}
+
+pub struct Connection {
+    pub link: Link,
+    pub from: SocketAddr,
+    pub kind: Kind,
+    class: Class,
+    /// It is in `Callers::ready`.
+    pub ready: bool,
+    /// It is in `Callers::dirty`.
+    pub dirty: bool,
+    /// It waits for its replies to drain.
+    pub paused: bool,
+    /// It has sent something since the last sweep.
+    pub heard: bool,
+    /// Its share of `Callers::buffered`.
+    pub counted: usize,
+}
+
+impl Connection {
+    pub fn new(link: Link, from: SocketAddr, now: u64) -> Connection {
+        let (kind, class) = (Kind::Stranger { since: now }, Class::Stranger);
+        Connection { link, from, kind, class, ready: false, dirty: false, paused: false, heard: false, counted: 0 }
+    }
+
+    /// Hands the node the next frame that has been read, if there is a whole one.
+    pub fn deliver(
+        &mut self,
+        id: u64,
+        now: u64,
+        node: &mut Node,
+        stopwatch: Option<&mut Stopwatch>,
+    ) -> io::Result<bool> {
+        match self.kind {
+            Kind::Stranger { .. } => {
+                let Some(theirs) = self.link.take(Limit::SMALL)? else { return Ok(false) };
+                self.greet(&theirs, node)?;
+            }
+            Kind::Peer(_) => {
+                let Some(message) = self.link.take(Limit::PEER)? else { return Ok(false) };
+                node.peer(now, message);
+            }
+            Kind::Client { operator } => match self.link.take::<Call>(Limit::CALL)? {
+                None => return Ok(false),
+                Some(call) if call.request.needs_operator() && !operator => self.forbid(&call),
+                Some(call) => {
+                    if let Some(stopwatch) = stopwatch {
+                        stopwatch.start(id, &call, now);
+                    }
+                    node.call(now, id, call);
+                }
+            },
+        }
+        Ok(true)
+    }
+
+    fn greet(&mut self, theirs: &Hello, node: &Node) -> io::Result<()> {
+        let ours = hello(node, theirs.lane);
+        self.link.push(&ours);
+        check_hello(theirs, ours.cluster)?;
+        let role = self.link.role().ok_or_else(|| invalid("its certificate names no role".to_owned()))?;
+        let client = Kind::Client { operator: role >= Role::Operator };
+        (self.kind, self.class) = match (theirs.node, theirs.lane) {
+            (None, Lane::Pulse) => (client, Class::ClientPulse),
+            (None, _) => (client, Class::Client),
+            (Some(_), _) if role < Role::Node => return Err(invalid("its certificate is not a node's".to_owned())),
+            (Some(peer), Lane::Pulse) => (Kind::Peer(peer), Class::PeerPulse),
+            (Some(peer), _) => (Kind::Peer(peer), Class::Peer),
+        };
+        Ok(())
+    }
+
+    fn forbid(&mut self, call: &Call) {
+        let response = Response::Invalid("this needs an operator's certificate".to_owned());
+        self.link.push(&Notice::Reply(Reply { id: call.id, group: call.group, term: 0, clock: 0, response }));
+    }
+
+    pub fn mark_ready(&mut self, id: u64, ready: &mut [VecDeque<u64>]) {
+        if !std::mem::replace(&mut self.ready, true) {
+            ready[self.class as usize].push_back(id);
+        }
+    }
+
+    pub fn mark_dirty(&mut self, id: u64, dirty: &mut Vec<u64>) {
+        if !std::mem::replace(&mut self.dirty, true) {
+            dirty.push(id);
+        }
+    }
+
+    pub fn recount(&mut self, total: &mut usize) {
+        let now = self.link.buffered();
+        *total = *total - std::mem::replace(&mut self.counted, now) + now;
+    }
+}

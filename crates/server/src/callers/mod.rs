@@ -1,0 +1,297 @@
+//! The connections that this node has accepted, from clients and from other nodes.
+//!
+//! Invariant: no connection can take more than its turn of the loop's time, or an unbounded share of its memory.
+//!
+//! Pulse connections are served first in every round, then other nodes, then clients in turn until the round's time is
+//! up. A client that does not read its replies is not read from. If the buffers together pass their budget, the
+//! connections that hold the most are closed.
+
+mod connection;
+
+use crate::doorbell::Clock;
+use crate::frames::invalid;
+use crate::link::Link;
+use crate::logging::limited;
+use crate::stopwatch::Stopwatch;
+use connection::{Connection, Kind};
+use leasehold_core::node::Node;
+use leasehold_net::{Tls, rustls};
+use leasehold_proto::{NodeId, Notice, Reply, Response};
+use mio::event::Event;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Registry, Token};
+use rustc_hash::FxHashMap;
+use socket2::{SockRef, TcpKeepalive};
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// Accepted connections have the tokens from this one up, each used once.
+pub const FIRST_TOKEN: u64 = 16;
+
+const HELLO_MICROS: u64 = 10_000_000;
+/// How long each class of connections may be served in one round.
+const ROUND_MICROS: u64 = 2_000;
+/// How long one connection may be served before the next in line.
+const TURN_MICROS: u64 = 500;
+const READ_BYTES: usize = 256 << 10;
+/// A client is not read from while this much waits to be sent to it.
+const PAUSE_BYTES: usize = 4 << 20;
+/// Past this, its reads are refused instead of answered.
+const REFUSE_BYTES: usize = 32 << 20;
+const CLOSE_BYTES: usize = 96 << 20;
+
+pub struct Bounds {
+    pub connections: usize,
+    /// For all clients' buffers together.
+    pub buffer_bytes: usize,
+}
+
+pub struct Callers {
+    listener: TcpListener,
+    registry: Registry,
+    tls: Option<Tls>,
+    bounds: Bounds,
+    clock: Clock,
+    connections: FxHashMap<u64, Connection>,
+    next_id: u64,
+    /// For each class, the connections that may have input.
+    ready: [VecDeque<u64>; 5],
+    dirty: Vec<u64>,
+    buffered: usize,
+    scratch: Vec<u8>,
+    closed: Vec<u64>,
+    /// The peers that have connected, for the driver to drain.
+    pub appeared: Vec<NodeId>,
+    pub stopwatch: Option<Stopwatch>,
+}
+
+impl Callers {
+    pub fn new(listener: TcpListener, registry: Registry, tls: Option<Tls>, bounds: Bounds, clock: Clock) -> Callers {
+        Callers {
+            listener,
+            registry,
+            tls,
+            bounds,
+            clock,
+            connections: FxHashMap::default(),
+            next_id: FIRST_TOKEN,
+            ready: Default::default(),
+            dirty: Vec::new(),
+            buffered: 0,
+            scratch: vec![0; READ_BYTES],
+            closed: Vec::new(),
+            appeared: Vec::new(),
+            stopwatch: None,
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub fn buffered(&self) -> usize {
+        self.buffered
+    }
+
+    /// Whether another round is due without waiting for a socket.
+    pub fn has_work(&self) -> bool {
+        !self.closed.is_empty() || self.ready.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Takes in some new connections, and says whether more may wait. Fails once their numbers have run out.
+    pub fn accept(&mut self) -> io::Result<bool> {
+        for _ in 0..64 {
+            let admitted = match self.listener.accept() {
+                Ok(_) if self.next_id > u64::from(u32::MAX) => {
+                    return Err(io::Error::other("the node has used up its connection numbers, and must restart"));
+                }
+                Ok((socket, from)) => self.admit(socket, from),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Err(error) => {
+                    limited!(warn, %error, "cannot accept a connection");
+                    return Ok(false);
+                }
+            };
+            if let Err(error) = admitted {
+                limited!(warn, %error, "refused a connection");
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        let id = event.token().0 as u64;
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.link.note(event);
+        if connection.link.readable() && !connection.paused {
+            connection.mark_ready(id, &mut self.ready);
+        }
+        connection.mark_dirty(id, &mut self.dirty);
+    }
+
+    /// Gives the node this round's input.
+    pub fn serve(&mut self, node: &mut Node) {
+        for id in self.closed.drain(..) {
+            node.closed(self.clock.now(), id);
+        }
+        for class in 0..self.ready.len() {
+            if self.ready[class].is_empty() {
+                continue;
+            }
+            let deadline = self.clock.now() + ROUND_MICROS;
+            while let Some(id) = self.ready[class].pop_front() {
+                if let Err(error) = self.turn(id, node) {
+                    self.close(id, &error);
+                }
+                if self.clock.now() > deadline {
+                    break;
+                }
+            }
+        }
+    }
+
+    pub fn notify(&mut self, id: u64, now: u64, mut notice: Notice) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if let Notice::Reply(Reply { id: call, response, .. }) = &mut notice {
+            if let Some(stopwatch) = &mut self.stopwatch {
+                stopwatch.stop(id, *call, response, now);
+            }
+            let crowded = connection.link.unsent() > REFUSE_BYTES || self.buffered > self.bounds.buffer_bytes / 2;
+            if crowded
+                && connection.link.unsent() > PAUSE_BYTES
+                && matches!(response, Response::Values { .. } | Response::Rows { .. })
+            {
+                *response = Response::Overloaded;
+            }
+        }
+        connection.link.push(&notice);
+        connection.mark_dirty(id, &mut self.dirty);
+        connection.recount(&mut self.buffered);
+        if connection.link.unsent() > CLOSE_BYTES {
+            self.close(id, &invalid("it does not read its replies".to_owned()));
+        }
+        self.enforce_budget();
+    }
+
+    pub fn broadcast(&mut self, notice: &Notice) {
+        for (&id, connection) in &mut self.connections {
+            if matches!(connection.kind, Kind::Client { .. }) {
+                connection.link.push(notice);
+                connection.mark_dirty(id, &mut self.dirty);
+            }
+        }
+    }
+
+    pub fn flush(&mut self) {
+        let mut dirty = std::mem::take(&mut self.dirty);
+        for id in dirty.drain(..) {
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            connection.dirty = false;
+            let flushed = connection.link.flush();
+            connection.recount(&mut self.buffered);
+            if connection.paused && connection.link.unsent() <= PAUSE_BYTES {
+                connection.paused = false;
+                connection.mark_ready(id, &mut self.ready);
+            }
+            if let Err(error) = flushed {
+                self.close(id, &error);
+            }
+        }
+        self.dirty = dirty;
+        self.enforce_budget();
+    }
+
+    /// Sends receipts to the peers that were heard, and closes the connections that never said hello.
+    pub fn sweep(&mut self, now: u64) {
+        let mut silent = Vec::new();
+        for (&id, connection) in &mut self.connections {
+            match (connection.kind, std::mem::take(&mut connection.heard)) {
+                (Kind::Peer(_), true) if connection.link.unsent() == 0 => {
+                    connection.link.push(&());
+                    connection.mark_dirty(id, &mut self.dirty);
+                }
+                (Kind::Stranger { since }, _) if now > since + HELLO_MICROS => silent.push(id),
+                _ => {}
+            }
+            connection.link.shrink();
+        }
+        silent.into_iter().for_each(|id| self.close(id, &invalid("it never said hello".to_owned())));
+        if let Some(stopwatch) = &mut self.stopwatch {
+            stopwatch.sweep(now);
+        }
+    }
+
+    fn admit(&mut self, socket: TcpStream, from: SocketAddr) -> io::Result<()> {
+        if self.connections.len() >= self.bounds.connections {
+            // Connections that say nothing must not be able to keep everybody else out.
+            let strangers = self.connections.iter().filter(|(_, other)| matches!(other.kind, Kind::Stranger { .. }));
+            let full = invalid(format!("the limit of {} connections has been reached", self.bounds.connections));
+            let Some(oldest) = strangers.map(|(&id, _)| id).min() else { return Err(full) };
+            self.close(oldest, &full);
+        }
+        let probe = Duration::from_secs(10);
+        SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))?;
+        let tls = self.tls.as_ref().map(|tls| rustls::ServerConnection::new(tls.server_config()));
+        let tls = tls.transpose().map_err(io::Error::other)?.map(Into::into);
+        let id = self.next_id;
+        self.next_id += 1;
+        let link = Link::new(socket, tls, &self.registry, Token(id as usize))?;
+        self.connections.insert(id, Connection::new(link, from, self.clock.now()));
+        Ok(())
+    }
+
+    /// Hands the node what one connection has sent, from at most one read.
+    fn turn(&mut self, id: u64, node: &mut Node) -> io::Result<()> {
+        let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
+        connection.ready = false;
+        connection.paused = connection.link.unsent() > PAUSE_BYTES;
+        if connection.paused {
+            return Ok(());
+        }
+        let (start, was, mut filled) = (self.clock.now(), connection.kind, false);
+        let mut now = start;
+        let unfinished = loop {
+            if connection.deliver(id, now, node, self.stopwatch.as_mut())? {
+                now = self.clock.now();
+                if now > start + TURN_MICROS {
+                    break true;
+                }
+            } else if filled || connection.link.fill(&mut self.scratch)? == 0 {
+                break connection.link.readable();
+            } else {
+                (filled, connection.heard, now) = (true, true, self.clock.now());
+            }
+        };
+        if let (Kind::Stranger { .. }, Kind::Peer(peer)) = (was, connection.kind) {
+            self.appeared.push(peer);
+        }
+        if unfinished {
+            connection.mark_ready(id, &mut self.ready);
+        }
+        connection.mark_dirty(id, &mut self.dirty);
+        Ok(())
+    }
+
+    fn enforce_budget(&mut self) {
+        while self.buffered > self.bounds.buffer_bytes {
+            let (&largest, _) = self.connections.iter().max_by_key(|(_, other)| other.counted).expect("one holds them");
+            self.close(largest, &invalid("it holds the most of the node's buffers, which are full".to_owned()));
+        }
+    }
+
+    fn close(&mut self, id: u64, error: &io::Error) {
+        let Some(mut connection) = self.connections.remove(&id) else { return };
+        self.buffered -= connection.counted;
+        if error.kind() == ErrorKind::InvalidData {
+            limited!(warn, from = %connection.from, %error, "closed a connection");
+        }
+        if matches!(connection.kind, Kind::Client { .. }) {
+            self.closed.push(id);
+        } else {
+            // Our hello, or a TLS alert, tells the other side what was wrong.
+            let _ = connection.link.flush();
+        }
+    }
+}

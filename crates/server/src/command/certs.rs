@@ -1,0 +1,132 @@
+//! `leasehold certs`.
+//!
+//! Invariant: a certificate names exactly one role, and no file that exists is ever replaced.
+
+use anyhow::{Context, Result, ensure};
+use leasehold_net::{Role, Tls};
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime};
+
+const AUTHORITY: &str = "authority";
+const AUTHORITY_DAYS: u32 = 30 * 365;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Holder {
+    /// Stores data and replicates it
+    Node,
+    /// Creates and changes the cluster, and runs transactions
+    Operator,
+    /// Runs transactions
+    Client,
+    /// A client that also accepts connections, under its --host names
+    Gateway,
+}
+
+/// Issue TLS certificates, creating the cluster's authority if the folder has none
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Folder for the authority, and for one folder per certificate
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// Issue one certificate with this role [default: one for each role]
+    #[arg(long)]
+    pub role: Option<Holder>,
+    /// The certificate's name, and its folder's [default: its role]
+    #[arg(long, requires = "role")]
+    pub name: Option<String>,
+    /// Names or IP addresses under which a gateway, or a node's metrics, will be reached
+    #[arg(long = "host", value_delimiter = ',', default_value = "localhost,127.0.0.1")]
+    pub hosts: Vec<String>,
+    /// How long the certificates are valid
+    #[arg(long, default_value_t = 730, value_parser = clap::value_parser!(u32).range(1..=i64::from(AUTHORITY_DAYS)))]
+    pub days: u32,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let reserved = |host: &String| host.trim_end_matches('.').to_ascii_lowercase().ends_with(Role::DOMAIN);
+    ensure!(!args.hosts.iter().any(reserved), "names under {} are reserved for roles", Role::DOMAIN);
+    let plain = |name: &String| name.chars().all(|char| char.is_ascii_alphanumeric() || "-_".contains(char));
+    ensure!(args.name.iter().all(|name| plain(name) && !name.is_empty()), "a name is letters, digits, - and _");
+
+    let home = args.dir.join(AUTHORITY);
+    if !home.exists() {
+        let key = KeyPair::generate()?;
+        let certificate = authority().self_signed(&key)?.pem();
+        write_folder(&home, &[(Tls::AUTHORITY_FILE, &certificate), (Tls::KEY_FILE, &key.serialize_pem())])?;
+        println!("{}: the authority. Whoever has its key can issue certificates.", home.display());
+    }
+    let read =
+        |file| fs::read_to_string(home.join(file)).with_context(|| format!("cannot read {file} in {}", home.display()));
+    let (trusted, issuer) =
+        (read(Tls::AUTHORITY_FILE)?, Issuer::new(authority(), KeyPair::from_pem(&read(Tls::KEY_FILE)?)?));
+
+    let all = [Holder::Node, Holder::Operator, Holder::Client, Holder::Gateway];
+    for holder in all.into_iter().filter(|&holder| args.role.is_none_or(|role| role == holder)) {
+        let role = format!("{holder:?}").to_lowercase();
+        let name = args.name.as_ref().unwrap_or(&role);
+        let key = KeyPair::generate()?;
+        let certificate = leaf(holder, name, &args)?.signed_by(&key, &issuer)?.pem();
+        let folder = args.dir.join(name);
+        let key = key.serialize_pem();
+        write_folder(
+            &folder,
+            &[(Tls::AUTHORITY_FILE, &trusted), (Tls::CERTIFICATE_FILE, &certificate), (Tls::KEY_FILE, &key)],
+        )?;
+        println!("{}: {role}, valid for {} days. Pass this folder as --tls.", folder.display(), args.days);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn authority() -> CertificateParams {
+    let mut params = named(CertificateParams::default(), "Leasehold authority", AUTHORITY_DAYS);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+fn leaf(holder: Holder, name: &str, args: &Args) -> Result<CertificateParams> {
+    let (role, listens) = match holder {
+        Holder::Node => (Role::Node, true),
+        Holder::Operator => (Role::Operator, false),
+        Holder::Client => (Role::Client, false),
+        Holder::Gateway => (Role::Client, true),
+    };
+    let mut names = vec![role.dns_name().to_owned()];
+    names.extend(args.hosts.iter().filter(|_| listens).cloned());
+    let mut params = named(CertificateParams::new(names)?, name, args.days);
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = if listens { vec![ClientAuth, ServerAuth] } else { vec![ClientAuth] };
+    params.use_authority_key_identifier_extension = true;
+    Ok(params)
+}
+
+fn named(mut params: CertificateParams, name: &str, days: u32) -> CertificateParams {
+    params.distinguished_name.push(DnType::CommonName, name);
+    // Machines' clocks differ.
+    params.not_before = (SystemTime::now() - DAY).into();
+    params.not_after = (SystemTime::now() + DAY * days).into();
+    params
+}
+
+fn write_folder(folder: &Path, files: &[(&str, &str)]) -> Result<()> {
+    ensure!(
+        !folder.exists(),
+        "{} already exists; give --role and a new --name for another certificate",
+        folder.display()
+    );
+    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    for &(name, text) in files {
+        let mode = if name == Tls::KEY_FILE { 0o600 } else { 0o644 };
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(folder.join(name))?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+    }
+    Ok(())
+}

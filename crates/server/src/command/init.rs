@@ -1,0 +1,101 @@
+//! `leasehold init`.
+//!
+//! Invariant: a node that is in a cluster is never put into another, and no node is told that a cluster is new
+//! unless this run has just drawn that cluster's id.
+
+use anyhow::{Context, Result, bail, ensure};
+use leasehold_net::{Routes, Session, TLS_VARIABLE, Tls};
+use leasehold_proto::{ClusterMap, Command, DEFAULT_HISTORY_MS, Founding, META, NodeStatus, Request, Response};
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_HISTORY: Duration = Duration::from_secs(1);
+const MAX_HISTORY: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// Create a cluster from running, empty nodes
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The nodes' addresses, separated by commas
+    #[arg(long, required = true, value_delimiter = ',', value_name = "ADDRESSES", alias = "endpoints")]
+    pub nodes: Vec<String>,
+    /// Number of shards. It cannot be changed later
+    #[arg(long, default_value_t = 12)]
+    pub shards: u32,
+    /// Copies of each shard: 3, or 1 for a cluster that survives no lost disk
+    #[arg(long, default_value_t = 3)]
+    pub replicas: usize,
+    /// How long old versions and verdicts are kept
+    #[arg(long, default_value_t = Duration::from_millis(DEFAULT_HISTORY_MS).into())]
+    pub history: humantime::Duration,
+    /// How long to wait for the nodes to start, and then for the cluster to serve
+    #[arg(long, default_value = "30s")]
+    pub wait: humantime::Duration,
+    /// Folder with an operator's certificate
+    #[arg(long, env = TLS_VARIABLE, value_name = "DIR")]
+    pub tls: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    ensure!((MIN_HISTORY..=MAX_HISTORY).contains(&*args.history), "--history must be between a second and a year");
+    let (tls, routes) = (args.tls.as_ref().map(Tls::load).transpose()?, Routes::from_env()?);
+    let map_of = |nodes| {
+        ClusterMap::new(
+            rand::random_range(1..=u64::MAX),
+            nodes,
+            args.shards,
+            args.replicas,
+            args.history.as_millis() as u64,
+        )
+    };
+    // Finds a wrong flag before waiting for any node.
+    map_of(args.nodes.iter().map(|address| (address.clone(), String::new())).collect())?;
+
+    let targets: Vec<String> = args.nodes.iter().map(|address| routes.resolve(address).to_owned()).collect();
+    let deadline = Instant::now() + *args.wait;
+    let mut nodes = Vec::new();
+    for address in &targets {
+        let (session, status) =
+            reach(address, tls.as_ref(), deadline).with_context(|| format!("cannot reach {address}"))?;
+        ensure!(
+            status.cluster == 0,
+            "{address} already belongs to cluster {:016x}; nothing was changed",
+            status.cluster
+        );
+        nodes.push((address, session, status));
+    }
+
+    let map = map_of(nodes.iter().map(|(_, _, status)| (status.address.clone(), status.zone.clone())).collect())?;
+    let founding = Founding { starts: nodes.iter().map(|(_, _, status)| status.start).collect(), map };
+    for (address, session, _) in &mut nodes {
+        let request = Request::Command(Box::new(Command::Init(founding.clone())));
+        match session.call(META, request).with_context(|| format!("{address} did not join"))? {
+            Response::Done => {}
+            Response::Invalid(why) => bail!("{address} refused to join: {why}"),
+            other => bail!("{address} did not join, and answered {other:?}"),
+        }
+    }
+    leasehold_net::wait_until_serving(&targets, tls.as_ref(), *args.wait)
+        .context("the cluster was created, but its nodes may not be able to reach each other")?;
+    println!("Created cluster {:016x}: {} shards on {} nodes.", founding.map.cluster, args.shards, nodes.len());
+    Ok(ExitCode::SUCCESS)
+}
+
+fn reach(address: &str, tls: Option<&Tls>, deadline: Instant) -> Result<(Session, NodeStatus)> {
+    let mut announced = false;
+    let mut session = loop {
+        match Session::open(address, tls, CALL_TIMEOUT) {
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused && Instant::now() < deadline => {
+                if !std::mem::replace(&mut announced, true) {
+                    eprintln!("Waiting for {address} to start...");
+                }
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            opened => break opened?,
+        }
+    };
+    let status = session.status()?;
+    Ok((session, status))
+}

@@ -1,0 +1,152 @@
+//! `leasehold node`.
+
+use crate::callers::Bounds;
+use crate::driver::Driver;
+use crate::metrics::Endpoints;
+use crate::stopwatch::Stopwatch;
+use crate::{http, logging, security};
+use anyhow::{Context, Result, ensure};
+use leasehold_core::node::{Config, Node, Tuning};
+use leasehold_net::{Role, Routes, Tls};
+use leasehold_store::DataFolder;
+use socket2::{Domain, Socket, Type};
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+const MAX_CONNECTIONS: u64 = 50_000;
+
+/// Run one storage node until SIGTERM
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The node's data folder. It is created if need be
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// IP address and port to listen on
+    #[arg(long, default_value = "127.0.0.1:7400", value_name = "ADDRESS")]
+    pub listen: SocketAddr,
+    /// Host and port under which clients and other nodes reach this one [default: as --listen]
+    #[arg(long, value_name = "ADDRESS", value_parser = host_and_port)]
+    pub advertise: Option<String>,
+    /// Its rack or availability zone. A shard's replicas are kept in different zones
+    #[arg(long)]
+    pub zone: Option<String>,
+    /// Memory for cached rows and recent writes. Connections' buffers may take a quarter as much again
+    #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = clap::value_parser!(u64).range(16..1 << 24))]
+    pub memory_mib: u64,
+    /// How long another node may be silent before its replicas are rebuilt elsewhere
+    #[arg(long, default_value_t = Duration::from_millis(Tuning::default().dead_after_ms).into(), value_name = "TIME")]
+    pub dead_after: humantime::Duration,
+    /// How fast this node copies replicas to others, in MiB a second
+    #[arg(long, default_value_t = Tuning::default().snapshot_bytes_per_sec >> 20, value_name = "MIB")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 20))]
+    pub copy_rate_mib: u64,
+    /// How much log each replica writes between checkpoints. It keeps twice as much for peers that were away
+    #[arg(long, default_value_t = Tuning::default().checkpoint_bytes >> 10, value_name = "KIB")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 30))]
+    pub checkpoint_kib: u64,
+    /// Serve /metrics, /health and /ready over HTTP on this IP address and port
+    #[arg(long, value_name = "ADDRESS")]
+    pub metrics: Option<SocketAddr>,
+    #[command(flatten)]
+    pub security: security::Args,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let tls = args.security.for_listener(args.listen)?;
+    ensure!(tls.as_ref().is_none_or(|tls| tls.role() == Role::Node), "--tls must name a node's certificate");
+    ensure!(
+        args.advertise.is_some() || !args.listen.ip().is_unspecified(),
+        "nobody can dial {}: give --advertise",
+        args.listen
+    );
+    ensure!(*args.dead_after >= Duration::from_secs(1), "--dead-after must be at least a second");
+    let metrics =
+        args.metrics.map(|address| args.security.for_listener(address).map(|tls| (address, tls))).transpose()?;
+
+    let _log = logging::start();
+    let listener = listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
+    let bound = listener.local_addr()?;
+    let address = args.advertise.clone().unwrap_or_else(|| bound.to_string());
+    let memory_bytes = (args.memory_mib << 20) as usize;
+    // The other half of the descriptors is for the store's files.
+    let connections = (rlimit::increase_nofile_limit(u64::MAX)? / 2).min(MAX_CONNECTIONS) as usize;
+    let bounds = Bounds { connections, buffer_bytes: (memory_bytes / 4).max(128 << 20) };
+    let mut driver = Driver::new(mio::net::TcpListener::from_std(listener), tls, Routes::from_env()?, bounds)?;
+
+    let syncs = driver.syncs.clone();
+    let options = leasehold_store::Options { memory_bytes, ..Default::default() };
+    let disk = DataFolder::open(&args.dir, options, move |event| syncs.report(event))?;
+    let started = Node::start(config(&args, &address), Box::new(disk), driver.clock.now());
+    driver.syncs.check()?;
+    let mut node = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
+    check_address(&node, &address, &args)?;
+    if let Some((address, tls)) = metrics {
+        observe(&mut driver, address, tls, args.dir.clone())?;
+    }
+
+    tracing::info!(%bound, dir = ?args.dir, connections, "started");
+    // Whoever started the node may wait for this line, or may be gone.
+    let _ = writeln!(std::io::stdout(), "Listening on {bound}.");
+    driver.run(&mut node)?;
+    tracing::info!("stopped");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn config(args: &Args, address: &str) -> Config {
+    let tuning = Tuning {
+        dead_after_ms: args.dead_after.as_millis().min(u32::MAX.into()) as u64,
+        snapshot_bytes_per_sec: args.copy_rate_mib << 20,
+        checkpoint_bytes: args.checkpoint_kib << 10,
+        retained_bytes: args.checkpoint_kib << 11,
+        ..Tuning::default()
+    };
+    Config { address: address.to_owned(), zone: args.zone.clone().unwrap_or_default(), seed: rand::random(), tuning }
+}
+
+fn host_and_port(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0) => Ok(text.to_owned()),
+        _ => Err("expected HOST:PORT"),
+    }
+}
+
+/// With a queue long enough for a whole fleet of coordinators that reconnect at once.
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(4096)?;
+    socket.set_nonblocking(true)?;
+    Ok(socket.into())
+}
+
+/// A folder that another node wrote must not answer in this one's place.
+fn check_address(node: &Node, address: &str, args: &Args) -> Result<()> {
+    let Some((cluster, id)) = node.identity() else { return Ok(()) };
+    let Some(known) = node.map().and_then(|map| map.node(id)) else { return Ok(()) };
+    ensure!(
+        known.address == address,
+        "{} belongs to node {id} of cluster {cluster:016x}, whose address is {}, not {address}: \
+         check --dir, --listen and --advertise",
+        args.dir.display(),
+        known.address,
+    );
+    Ok(())
+}
+
+fn observe(driver: &mut Driver, address: SocketAddr, tls: Option<Tls>, dir: PathBuf) -> Result<()> {
+    let (stopwatch, (probes, asked)) = (Stopwatch::new()?, std::sync::mpsc::sync_channel(64));
+    let histograms = stopwatch.histograms.clone();
+    let endpoints = Arc::new(Endpoints { probes, doorbell: driver.doorbell.clone(), histograms, dir });
+    let bound = http::serve(address, tls, move |path| {
+        let endpoints = endpoints.clone();
+        async move { endpoints.get(&path).await }
+    })?;
+    tracing::info!(%bound, "serving metrics");
+    driver.observe(asked, stopwatch);
+    Ok(())
+}

@@ -1,0 +1,95 @@
+//! A small HTTP listener for metrics and health checks, on a thread of its own.
+
+use anyhow::{Context, Result};
+use http_body_util::Full;
+pub use hyper::StatusCode;
+use hyper::body::{Bytes, Incoming};
+use hyper::header::CONTENT_TYPE;
+use hyper::{Request, Response};
+use hyper_util::rt::TokioIo;
+use leasehold_net::Tls;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+const MAX_CONNECTIONS: usize = 64;
+/// For a connection, which carries one request.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Page {
+    pub status: StatusCode,
+    pub content_type: &'static str,
+    pub body: String,
+}
+
+impl Page {
+    pub fn text(status: StatusCode, line: &str) -> Page {
+        Page { status, content_type: "text/plain; charset=utf-8", body: format!("{line}\n") }
+    }
+
+    pub fn metrics(registry: &prometheus::Registry) -> Page {
+        let body = prometheus::TextEncoder::new().encode_to_string(&registry.gather()).expect("metrics are text");
+        Page { status: StatusCode::OK, content_type: prometheus::TEXT_FORMAT, body }
+    }
+}
+
+/// Answers each request with `page(path)` until the process ends. Returns the address that it listens on.
+pub fn serve<F>(
+    address: SocketAddr,
+    tls: Option<Tls>,
+    page: impl Fn(String) -> F + Send + Sync + 'static,
+) -> Result<SocketAddr>
+where
+    F: Future<Output = Page> + Send + 'static,
+{
+    let listener = std::net::TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    listener.set_nonblocking(true)?;
+    let bound = listener.local_addr()?;
+    let (page, room) = (Arc::new(page), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = {
+        let _inside = runtime.enter();
+        TcpListener::from_std(listener)?
+    };
+    let accept = async move {
+        while let Ok(place) = room.clone().acquire_owned().await {
+            let Ok((socket, _)) = listener.accept().await else {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            let exchange = tokio::time::timeout(PATIENCE, secure(socket, tls.clone(), page.clone()));
+            tokio::spawn(async move { drop((exchange.await, place)) });
+        }
+    };
+    std::thread::Builder::new().name("http".to_owned()).spawn(move || runtime.block_on(accept))?;
+    Ok(bound)
+}
+
+async fn secure<F: Future<Output = Page>>(
+    socket: TcpStream,
+    tls: Option<Tls>,
+    page: Arc<impl Fn(String) -> F>,
+) -> Result<()> {
+    match tls {
+        Some(tls) => answer(tokio_rustls::TlsAcceptor::from(tls.server_config()).accept(socket).await?, page).await,
+        None => answer(socket, page).await,
+    }
+}
+
+async fn answer<F: Future<Output = Page>>(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    page: Arc<impl Fn(String) -> F>,
+) -> Result<()> {
+    let service = hyper::service::service_fn(|request: Request<Incoming>| {
+        let page = page(request.uri().path().to_owned());
+        async {
+            let Page { status, content_type, body } = page.await;
+            Response::builder().status(status).header(CONTENT_TYPE, content_type).body(Full::new(Bytes::from(body)))
+        }
+    });
+    let mut http = hyper::server::conn::http1::Builder::new();
+    Ok(http.keep_alive(false).serve_connection(TokioIo::new(stream), service).await?)
+}

@@ -1,0 +1,17 @@
+//! A node on real sockets, disks and clocks.
+//!
+//! One thread runs the node. In each round it reads the sockets that are ready, steps the node, and writes each
+//! socket once, so the busier it is, the less each request costs.
+
+mod callers;
+pub mod command;
+mod doorbell;
+mod driver;
+mod frames;
+pub mod http;
+mod link;
+pub mod logging;
+mod metrics;
+mod peers;
+pub mod security;
+mod stopwatch;

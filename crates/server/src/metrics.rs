@@ -1,0 +1,139 @@
+//! A node's `/metrics`, `/health` and `/ready`. Each asks the loop, so a stuck loop shows.
+
+use crate::doorbell::Doorbell;
+use crate::http::{Page, StatusCode};
+use crate::stopwatch::Histograms;
+use leasehold_proto::{META, NodeStatus, ReplicaStatus, Role};
+use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
+use tokio::sync::oneshot;
+
+pub type Probe = oneshot::Sender<Report>;
+
+pub struct Report {
+    pub status: NodeStatus,
+    pub connections: usize,
+    pub buffered: usize,
+    pub stopping: bool,
+}
+
+pub struct Endpoints {
+    pub probes: SyncSender<Probe>,
+    pub doorbell: Arc<Doorbell>,
+    pub histograms: Histograms,
+    pub dir: PathBuf,
+}
+
+impl Endpoints {
+    pub async fn get(&self, path: &str) -> Page {
+        if !["/metrics", "/health", "/ready"].contains(&path) {
+            return Page::text(StatusCode::NOT_FOUND, "try /metrics, /health or /ready");
+        }
+        let Some(report) = self.ask().await else {
+            return Page::text(StatusCode::SERVICE_UNAVAILABLE, "the node does not answer");
+        };
+        match (path, not_ready(&report)) {
+            ("/metrics", _) => Page::metrics(&self.registry(&report).expect("the metrics are well named")),
+            ("/ready", Some(why)) => Page::text(StatusCode::SERVICE_UNAVAILABLE, &why),
+            _ => Page::text(StatusCode::OK, "ok"),
+        }
+    }
+
+    async fn ask(&self) -> Option<Report> {
+        let (probe, report) = oneshot::channel();
+        self.probes.try_send(probe).ok()?;
+        self.doorbell.ring();
+        tokio::time::timeout(Duration::from_secs(2), report).await.ok()?.ok()
+    }
+
+    fn registry(&self, report: &Report) -> prometheus::Result<Registry> {
+        let registry = Registry::new_custom(Some("leasehold".to_owned()), None)?;
+        registry.register(Box::new(self.histograms.commits.clone()))?;
+        registry.register(Box::new(self.histograms.lock_waits.clone()))?;
+
+        let (status, traffic) = (&report.status, report.status.traffic);
+        let mut whole = vec![
+            ("uptime_seconds", "Time since the node started", status.uptime_ms / 1000),
+            ("overloaded", "1 while new transactions are refused", status.overloaded.into()),
+            ("connections", "Accepted connections", report.connections as u64),
+            ("buffered_bytes", "Requests and replies in connections' buffers", report.buffered as u64),
+            ("calls_total", "Calls from clients", traffic.calls),
+            ("heartbeats_total", "Heartbeat messages from coordinators", traffic.heartbeats),
+            ("peer_messages_total", "Messages to other nodes", traffic.peer_messages_sent),
+            ("log_writes_total", "Writes to the node's log", traffic.log_writes),
+            ("snapshots_sent_total", "Replicas copied to other nodes", traffic.snapshots_sent),
+            ("snapshots_installed_total", "Replicas copied from other nodes", traffic.snapshots_installed),
+        ];
+        if let Ok(disk) = rustix::fs::statvfs(&self.dir) {
+            whole.push(("disk_free_bytes", "Room on the data folder's disk", disk.f_bavail * disk.f_frsize));
+            whole.push(("disk_size_bytes", "Size of the data folder's disk", disk.f_blocks * disk.f_frsize));
+        }
+        for (name, help, value) in whole {
+            if name.ends_with("_total") {
+                let counter = IntCounter::new(name, help)?;
+                counter.inc_by(value);
+                registry.register(Box::new(counter))?;
+            } else {
+                let gauge = IntGauge::new(name, help)?;
+                gauge.set(value as i64);
+                registry.register(Box::new(gauge))?;
+            }
+        }
+        for &(name, help, read) in BY_GROUP {
+            let values = status.replicas.iter().map(|replica| ([label(replica)], read(replica)));
+            if name.ends_with("_total") {
+                let counters = IntCounterVec::new(Opts::new(name, help), &["group"])?;
+                values.for_each(|(group, value)| counters.with_label_values(&group).inc_by(value));
+                registry.register(Box::new(counters))?;
+            } else {
+                let gauges = IntGaugeVec::new(Opts::new(name, help), &["group"])?;
+                values.for_each(|(group, value)| gauges.with_label_values(&group).set(value as i64));
+                registry.register(Box::new(gauges))?;
+            }
+        }
+        Ok(registry)
+    }
+}
+
+type Reading = fn(&ReplicaStatus) -> u64;
+
+const BY_GROUP: &[(&str, &str, Reading)] = &[
+    ("leader", "1 if this replica leads", |replica| (replica.role == Role::Leader).into()),
+    ("has_leader", "1 if this replica knows a leader", |replica| replica.leader.is_some().into()),
+    ("recovering", "1 until this replica has caught up and may vote", |replica| replica.waiting.is_some().into()),
+    ("applied_index", "The last log entry applied", |replica| replica.applied),
+    ("log_entries", "Entries kept in the log", |replica| (replica.last_index + 1).saturating_sub(replica.first_index)),
+    ("open_transactions", "Open transactions whose primary this is", |replica| replica.activity.open),
+    ("locks", "Rows that are locked", |replica| replica.activity.locks),
+    ("waiters", "Lock requests that wait in line", |replica| replica.activity.waiters),
+    ("elections_total", "Leaders that took office", |replica| replica.elections),
+    ("commits_total", "Commit verdicts", |replica| replica.activity.counters.commits),
+    ("rollbacks_total", "Rollback verdicts, expiries included", |replica| replica.activity.counters.rollbacks),
+    ("expiries_total", "Leases that ran out", |replica| replica.activity.counters.expiries),
+    ("grants_total", "Lock requests granted", |replica| replica.activity.counters.grants),
+    ("lock_waits_total", "Lock requests that had to wait", |replica| replica.activity.counters.lock_waits),
+    ("deadlocks_total", "Lock requests failed to break a cycle", |replica| replica.activity.counters.deadlocks),
+    ("reads_total", "Gets and scans", |replica| replica.activity.counters.reads),
+    ("refusals_total", "Requests refused under overload", |replica| replica.activity.counters.overloaded),
+];
+
+fn label(replica: &ReplicaStatus) -> String {
+    if replica.group == META { "meta".to_owned() } else { replica.group.to_string() }
+}
+
+/// A node is ready when every replica on it is a full member of a group that has a leader.
+fn not_ready(report: &Report) -> Option<String> {
+    if report.stopping {
+        return Some("the node is stopping".to_owned());
+    }
+    if report.status.cluster == 0 {
+        return Some("the node is in no cluster".to_owned());
+    }
+    report.status.replicas.iter().find_map(|replica| {
+        let why = replica.waiting.as_deref().or(replica.leader.is_none().then_some("it has no leader"))?;
+        Some(format!("group {}: {why}", label(replica)))
+    })
+}

@@ -1,0 +1,73 @@
+//! Times commits and lock waits, from a call's arrival to its last reply.
+
+use leasehold_proto::{Call, Request, Response, Verdict};
+use prometheus::{Histogram, HistogramOpts, exponential_buckets};
+use rustc_hash::FxHashMap;
+
+const MAX_TIMED: usize = 50_000;
+/// Some calls never get a reply.
+const FORGET_MICROS: u64 = 60_000_000;
+const SWEEP_MICROS: u64 = 10_000_000;
+
+#[derive(Clone)]
+pub struct Histograms {
+    pub commits: Histogram,
+    pub lock_waits: Histogram,
+}
+
+#[derive(PartialEq)]
+enum Stage {
+    Commit,
+    Lock,
+    InLine,
+}
+
+pub struct Stopwatch {
+    /// By connection and call.
+    running: FxHashMap<(u64, u64), (Stage, u64)>,
+    next_sweep: u64,
+    pub histograms: Histograms,
+}
+
+impl Stopwatch {
+    pub fn new() -> prometheus::Result<Stopwatch> {
+        let histogram = |name, help| {
+            Histogram::with_opts(HistogramOpts::new(name, help).buckets(exponential_buckets(25e-5, 2.0, 18)?))
+        };
+        let histograms = Histograms {
+            commits: histogram("commit_seconds", "From a commit's arrival at its primary to its acknowledgement")?,
+            lock_waits: histogram("lock_wait_seconds", "From the arrival of a lock request that queued to its answer")?,
+        };
+        Ok(Stopwatch { running: FxHashMap::default(), next_sweep: 0, histograms })
+    }
+
+    pub fn start(&mut self, connection: u64, call: &Call, now: u64) {
+        let stage = match call.request {
+            Request::Commit(_) => Stage::Commit,
+            Request::Lock(_) => Stage::Lock,
+            _ => return,
+        };
+        if self.running.len() < MAX_TIMED {
+            self.running.entry((connection, call.id)).or_insert((stage, now));
+        }
+    }
+
+    pub fn stop(&mut self, connection: u64, call: u64, response: &Response, now: u64) {
+        let Some((stage, since)) = self.running.remove(&(connection, call)) else { return };
+        let seconds = now.saturating_sub(since) as f64 / 1e6;
+        match (stage, response) {
+            (_, Response::Queued { .. }) => drop(self.running.insert((connection, call), (Stage::InLine, since))),
+            (Stage::Commit, Response::Decided(Verdict::Committed(_))) => self.histograms.commits.observe(seconds),
+            (Stage::InLine, _) => self.histograms.lock_waits.observe(seconds),
+            (_, Response::Granted(granted)) if granted.waited => self.histograms.lock_waits.observe(seconds),
+            _ => {}
+        }
+    }
+
+    pub fn sweep(&mut self, now: u64) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_MICROS;
+            self.running.retain(|_, (_, since)| now < *since + FORGET_MICROS);
+        }
+    }
+}
