@@ -15,7 +15,7 @@ pub struct Config {
     pub id: u64,
     /// How long an operation may go without an answer, apart from waiting in line for a lock.
     pub timeout: Micros,
-    /// Rolls back instead of committing when the lease must have run out. The shard would refuse anyway.
+    /// Acts on a heartbeat's word that a lease is lost. Without it the commit is sent, for the shard to refuse.
     pub check_lease: bool,
 }
 

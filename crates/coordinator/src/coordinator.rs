@@ -1,57 +1,325 @@
-#![allow(unused)]
+//! Routes input to transactions, and keeps their timers.
+//!
+//! Invariant: after any input, every transaction that it concerns has been advanced, unless it is frozen.
+
+use crate::contention::Contention;
+use crate::heartbeats::Heartbeats;
+use crate::ops::{Progress, Running};
+use crate::router::{Owner, Router, Target};
+use crate::txn::{Transaction, World};
 use crate::*;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-pub struct Coordinator(Arc<ClusterMap>);
+/// The coordinator's own time starts here, so that zero means "long ago".
+const EPOCH: Micros = 3_600_000 * MS;
+
+struct Entry {
+    txn: Transaction,
+    running: Option<Running>,
+    /// An operation that was submitted while the transaction was frozen.
+    deferred: Option<Op>,
+    timer: Option<Micros>,
+    /// The handle has been given back, and the entry lives only to settle a commit.
+    ended: bool,
+}
+
+pub struct Coordinator {
+    world: World,
+    entries: FxHashMap<Handle, Box<Entry>>,
+    last_handle: u64,
+    timers: BTreeSet<(Micros, Handle)>,
+    /// The last time given. The coordinator's own time follows it forward, and never back.
+    given: Micros,
+    pin_at: Option<Micros>,
+}
 
 impl Coordinator {
+    /// The map must be valid.
     pub fn new(config: Config, map: Arc<ClusterMap>, now: Micros) -> Coordinator {
-        Coordinator(map)
+        let world = World {
+            heartbeats: Heartbeats::new(config.id, map.shards.len()),
+            router: Router::new(map, config.id, EPOCH),
+            contention: Contention::default(),
+            last_number: 0,
+            config,
+        };
+        Coordinator {
+            world,
+            entries: FxHashMap::default(),
+            last_handle: 0,
+            timers: BTreeSet::new(),
+            given: now,
+            pin_at: None,
+        }
     }
+
     pub fn map(&self) -> &Arc<ClusterMap> {
-        &self.0
+        &self.world.router.map
     }
+
     pub fn stats(&self) -> Stats {
-        Stats::default()
+        self.world.router.stats
     }
+
+    fn own_time(&self, now: Micros) -> Micros {
+        self.world.now() + now.saturating_sub(self.given)
+    }
+
+    fn set_time(&mut self, now: Micros) {
+        (self.world.router.now, self.given) = (self.own_time(now), now);
+    }
+
     /// Sends nothing. Every handle must be given back with [`Coordinator::end`].
     pub fn begin(&mut self, options: Options) -> Result<Handle, Error> {
-        Ok(Handle(0))
+        options.check()?;
+        self.last_handle += 1;
+        let handle = Handle(self.last_handle);
+        let txn = Transaction::new(handle, options, self.world.now());
+        self.entries.insert(handle, Box::new(Entry { txn, running: None, deferred: None, timer: None, ended: false }));
+        Ok(handle)
     }
+
     /// Buffers a write. `None` deletes.
     pub fn write(&mut self, handle: Handle, key: Key, value: Option<Value>) -> Result<(), Error> {
-        Ok(())
+        self.entries.get_mut(&handle).ok_or_else(forgotten)?.txn.write(key, value)
     }
-    /// Starts an operation, which ends with one [`Output::Done`] unless it is cancelled.
-    pub fn submit(&mut self, now: Micros, handle: Handle, op: Op) {}
-    /// Gives up the running operation. A lock call gives back what it got.
-    pub fn cancel(&mut self, now: Micros, handle: Handle) {}
-    /// Forgets the handle. A transaction without a verdict is rolled back.
-    pub fn end(&mut self, now: Micros, handle: Handle) {}
+
+    /// Starts an operation, which ends with one [`Output::Done`] unless it is cancelled. One that is
+    /// still running is cancelled.
+    pub fn submit(&mut self, now: Micros, handle: Handle, op: Op) {
+        self.cancel(now, handle);
+        let Some(entry) = self.entries.get_mut(&handle) else {
+            return self.world.router.outputs.push_back(Output::Done { handle, result: Err(forgotten()) });
+        };
+        entry.deferred = Some(op);
+        self.pin_at = self.pin_at.or(Some(self.world.now() + self.pin_period()));
+        self.advance(handle);
+    }
+
+    /// Gives up the running operation. A lock call gives back what it got, and a commit that has not
+    /// been sent is rolled back.
+    pub fn cancel(&mut self, now: Micros, handle: Handle) {
+        self.set_time(now);
+        let Some(entry) = self.entries.get_mut(&handle) else { return };
+        entry.deferred = None;
+        if let Some(running) = entry.running.take() {
+            running.give_up(&mut entry.txn, &mut self.world);
+            self.advance(handle);
+        }
+    }
+
+    /// Forgets the handle. A transaction without a verdict is rolled back, unless its commit ended as unknown.
+    pub fn end(&mut self, now: Micros, handle: Handle) {
+        self.cancel(now, handle);
+        let Some(entry) = self.entries.get_mut(&handle) else { return };
+        if entry.txn.commit_sent() && entry.txn.verdict().is_none() && !entry.txn.unknown {
+            (entry.ended, entry.deferred) = (true, Some(Op::Rollback));
+            return self.thaw(now, handle);
+        }
+        entry.txn.abort(&mut self.world);
+        self.forget(handle);
+    }
+
+    fn forget(&mut self, handle: Handle) -> Option<Box<Entry>> {
+        let entry = self.entries.remove(&handle)?;
+        self.world.router.frozen.remove(&handle);
+        if let Some(at) = entry.timer {
+            self.timers.remove(&(at, handle));
+        }
+        Some(entry)
+    }
+
     pub fn status(&self, now: Micros, handle: Handle) -> Option<Status> {
-        None
+        let txn = &self.entries.get(&handle)?.txn;
+        Some(Status {
+            identity: txn.identity.as_ref().map(|identity| identity.txn),
+            start_ts: txn.start_ts,
+            lease: txn.lease(&self.world, self.own_time(now)),
+            met_holder: txn.met_holder,
+        })
     }
-    pub fn receive(&mut self, now: Micros, from: NodeId, notice: Notice) {}
+
+    pub fn receive(&mut self, now: Micros, from: NodeId, notice: Notice) {
+        self.set_time(now);
+        let world = &mut self.world;
+        world.router.heard(from);
+        match notice {
+            Notice::Reply(reply) => self.reply(from, reply),
+            Notice::Leader { group, term, leader } if world.router.has_group(group) => {
+                world.router.hint(from, group, term, leader);
+            }
+            Notice::Wanted { group, txn } if txn.coordinator == world.config.id => {
+                let Some(handle) = world.heartbeats.find(txn.number) else { return };
+                if let Some(running) = self.entries.get_mut(&handle).and_then(|entry| entry.running.as_mut()) {
+                    running.wanted(world, group);
+                    self.advance(handle);
+                }
+            }
+            Notice::Leader { .. } | Notice::Wanted { .. } => {}
+        }
+    }
+
+    fn reply(&mut self, from: NodeId, reply: Reply) {
+        let world = &mut self.world;
+        if let Some(handle) = world.router.reply(from, &reply) {
+            let Some(entry) = self.entries.get_mut(&handle) else { return };
+            if let (true, Some(running)) = (entry.txn.observe(&reply), &mut entry.running) {
+                running.reply(&mut entry.txn, world, reply);
+            }
+            self.advance(handle);
+        } else if let Response::Noted | Response::Renewed { .. } = reply.response {
+            world.heartbeats.reply(&mut world.router, &reply);
+            if let Response::Renewed { ended } = reply.response {
+                ended.into_iter().for_each(|(number, verdict)| self.lease_ended(reply.group, number, verdict));
+            }
+        }
+    }
+
+    fn lease_ended(&mut self, primary: GroupId, number: u64, verdict: Verdict) {
+        let Some(handle) = self.world.heartbeats.member(primary, number) else { return };
+        let Some(Entry { txn, .. }) = self.entries.get_mut(&handle).map(Box::as_mut) else { return };
+        txn.lost = matches!(verdict, Verdict::RolledBack { .. });
+        self.world.heartbeats.leave(txn.identity().txn);
+        if self.world.config.check_lease {
+            txn.identity().verdict = Some(verdict);
+            self.advance(handle);
+        }
+    }
+
     /// The connection broke, or could not be made.
-    pub fn disconnected(&mut self, now: Micros, node: NodeId, lane: Lane) {}
-    pub fn tick(&mut self, now: Micros) {}
+    pub fn disconnected(&mut self, now: Micros, node: NodeId, lane: Lane) {
+        self.set_time(now);
+        for handle in self.world.router.disconnected(node, lane) {
+            self.cancel(now, handle);
+            let result = Err(Error::Unavailable(format!("node {node} cannot be reached")));
+            self.world.router.outputs.push_back(Output::Done { handle, result });
+        }
+    }
+
+    fn advance(&mut self, handle: Handle) {
+        let world = &mut self.world;
+        let Some(entry) = self.entries.get_mut(&handle) else { return };
+        let txn = &mut entry.txn;
+        let (mut timer, mut result) = (None, None);
+        if !txn.frozen {
+            if let Some(op) = entry.deferred.take() {
+                match Running::start(op, txn, world) {
+                    Ok(running) => entry.running = Some(running),
+                    Err(error) => result = Some(Err(error)),
+                }
+            }
+            match entry.running.as_mut().map(|running| running.advance(txn, world)) {
+                None => {}
+                Some(Ok(Progress::Until(at))) => timer = Some(at).filter(|&at| at != Micros::MAX),
+                Some(Ok(Progress::Done(answer))) => {
+                    txn.close_calls(world);
+                    (entry.running, result) = (None, Some(Ok(answer)));
+                }
+                Some(Err(error)) => {
+                    txn.unknown |= !error.is_retry_safe();
+                    entry.running.take().expect("it has just run").give_up(txn, world);
+                    result = Some(Err(error));
+                }
+            }
+            if let (Some(verdict), None) = (txn.verdict(), &entry.running) {
+                txn.resolve(world, verdict);
+            }
+        }
+        if timer != entry.timer {
+            if let Some(at) = std::mem::replace(&mut entry.timer, timer) {
+                self.timers.remove(&(at, handle));
+            }
+            self.timers.extend(timer.map(|at| (at, handle)));
+        }
+        match result {
+            Some(_) if entry.ended => drop(self.forget(handle)),
+            Some(result) => world.router.outputs.push_back(Output::Done { handle, result }),
+            None => {}
+        }
+    }
+
+    pub fn tick(&mut self, now: Micros) {
+        self.set_time(now);
+        let now = self.world.now();
+        self.world.heartbeats.tick(&mut self.world.router);
+        self.world.router.tick();
+        let due: Vec<Handle> = self.timers.range(..=(now, Handle(u64::MAX))).map(|&(_, handle)| handle).collect();
+        due.into_iter().for_each(|handle| self.advance(handle));
+        if self.pin_at.is_some_and(|at| at <= now) {
+            self.pin_history();
+        }
+    }
+
     pub fn next_tick(&self) -> Option<Micros> {
-        None
+        let timer = self.timers.first().map(|&(at, _)| at);
+        let due = [timer, self.pin_at, self.world.router.next_tick(), self.world.heartbeats.next_tick()];
+        due.into_iter().flatten().min().map(|at| self.given.saturating_add(at.saturating_sub(self.world.now())))
     }
+
+    fn pin_period(&self) -> Micros {
+        (self.map().history_ms / 4).clamp(50, PIN_MS / 6) * MS
+    }
+
+    /// Keeps the oldest snapshot readable, once it has used up a quarter of the history window.
+    fn pin_history(&mut self) {
+        let (now, period) = (self.world.now(), self.pin_period());
+        self.pin_at = (!self.entries.is_empty()).then_some(now + period);
+        let age = (self.map().history_ms / 4).saturating_mul(MS);
+        let txns = self.entries.values().map(|entry| &entry.txn);
+        let old = txns.filter(|txn| !txn.frozen && txn.start_ts != Timestamp::NONE && now - txn.stamped_at >= age);
+        if let Some(oldest) = old.map(|txn| txn.start_ts).min() {
+            let pin = Request::Pin { coordinator: self.world.config.id, oldest };
+            self.world.router.open(Owner::Until(now + period), Target::Leader(META), pin);
+        }
+    }
+
     pub fn poll(&mut self) -> Option<Output> {
-        None
+        self.world.router.outputs.pop_front()
     }
+
     /// No ended transaction is still being rolled back.
     pub fn is_settled(&self) -> bool {
-        true
+        !self.world.router.has_unowned_calls() && self.entries.values().all(|entry| !entry.ended)
     }
+
     /// Stops the transaction's messages and renewals, as if its coordinator were paused.
-    pub fn freeze(&mut self, handle: Handle) {}
-    pub fn thaw(&mut self, now: Micros, handle: Handle) {}
+    pub fn freeze(&mut self, handle: Handle) {
+        if let Some(entry) = self.entries.get_mut(&handle) {
+            entry.txn.freeze(&mut self.world);
+        }
+    }
+
+    pub fn thaw(&mut self, now: Micros, handle: Handle) {
+        self.set_time(now);
+        if let Some(entry) = self.entries.get_mut(&handle) {
+            entry.txn.thaw(&mut self.world);
+            self.advance(handle);
+        }
+    }
+
     /// Freezes the transaction when it next reaches `step`.
-    pub fn stop_at(&mut self, handle: Handle, step: Step) {}
-    /// Forgets the handle and sends nothing, as if its coordinator had died.
-    pub fn abandon(&mut self, handle: Handle) {}
+    pub fn stop_at(&mut self, handle: Handle, step: Step) {
+        if let Some(entry) = self.entries.get_mut(&handle) {
+            entry.txn.stop_at = Some(step);
+        }
+    }
+
+    /// Forgets the handle and sends nothing, as if its coordinator had died. A running operation fails.
+    pub fn abandon(&mut self, handle: Handle) {
+        let Some(mut entry) = self.forget(handle) else { return };
+        entry.txn.close_calls(&mut self.world);
+        entry.txn.let_go(&mut self.world);
+        if entry.running.is_some() || entry.deferred.is_some() {
+            let error = if entry.txn.commit_sent() { Error::Unknown { token: entry.txn.token() } } else { forgotten() };
+            self.world.router.outputs.push_back(Output::Done { handle, result: Err(error) });
+        }
+    }
+}
+
+fn forgotten() -> Error {
+    Error::Invalid("the transaction has been abandoned".into())
 }

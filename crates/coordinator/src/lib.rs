@@ -4,9 +4,15 @@
 //! [`Coordinator::tick`] by [`Coordinator::next_tick`].
 
 mod api;
+mod chunk;
+mod contention;
 mod coordinator;
 mod error;
+mod heartbeats;
+mod ops;
+mod router;
 mod token;
+mod txn;
 
 pub use api::*;
 pub use coordinator::Coordinator;

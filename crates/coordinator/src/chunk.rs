@@ -1,0 +1,51 @@
+//! Splits long requests into messages of about [`CHUNK_BYTES`].
+
+use leasehold_proto::limits::CHUNK_BYTES;
+use leasehold_proto::{Expect, Key, Mutation};
+
+/// What each row costs beyond its bytes. It also bounds the rows, and so the work, of one message.
+const ROW_BYTES: usize = 256;
+
+pub(crate) trait Weigh {
+    fn bytes(&self) -> usize;
+}
+
+impl Weigh for Key {
+    fn bytes(&self) -> usize {
+        self.len()
+    }
+}
+
+impl Weigh for (Key, Expect) {
+    fn bytes(&self) -> usize {
+        self.0.len() + if let Expect::Equals(value) = &self.1 { value.len() } else { 0 }
+    }
+}
+
+impl Weigh for Mutation {
+    fn bytes(&self) -> usize {
+        self.key.len() + self.value.as_ref().map_or(0, |value| value.len())
+    }
+}
+
+pub(crate) fn weight(rows: &[impl Weigh]) -> usize {
+    rows.iter().map(|row| row.bytes() + ROW_BYTES).sum()
+}
+
+/// The first rows that fit in one message: at least one, if there is one.
+pub(crate) fn first<T: Weigh>(rows: &[T]) -> &[T] {
+    let mut total = 0;
+    let fitting = rows.iter().take_while(|row| {
+        total += row.bytes() + ROW_BYTES;
+        total <= CHUNK_BYTES
+    });
+    &rows[..fitting.count().max(1).min(rows.len())]
+}
+
+pub(crate) fn all<T: Weigh>(mut rows: &[T]) -> impl Iterator<Item = &[T]> {
+    std::iter::from_fn(move || {
+        let chunk = first(rows);
+        rows = &rows[chunk.len()..];
+        (!chunk.is_empty()).then_some(chunk)
+    })
+}

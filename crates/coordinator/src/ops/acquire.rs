@@ -1,0 +1,273 @@
+//! A lock call, from choosing the primary to handing over the values.
+//!
+//! Invariant: the application sees a grant only once the primary has confirmed a start timestamp that
+//! covers every granted row. The primary confirms only an undecided transaction, so the rows that it
+//! locked earlier were still its own then, and all that it has read is the state at that timestamp.
+//!
+//! A call is all or nothing. A failed first call takes its identity with it, and a later one gives
+//! back each key that it asked for.
+
+use super::in_order::InOrder;
+use super::read::{Read, Reading};
+use super::skip::Skip;
+use super::{Advance, Progress, check_keys, ended, pending};
+use crate::txn::{Phase, Transaction, World};
+use crate::*;
+use leasehold_proto::limits::*;
+use leasehold_proto::*;
+
+/// The timestamps of one call.
+#[derive(Clone, Copy)]
+pub(super) struct Stamps {
+    /// The start timestamp, raised to the newest row granted so far.
+    pub raised: Timestamp,
+    /// The highest that the primary has confirmed.
+    confirmed: Option<Timestamp>,
+    pub pinned: bool,
+}
+
+impl Stamps {
+    fn of(txn: &Transaction, pinned: bool) -> Stamps {
+        let opened = txn.identity.as_ref().is_some_and(|identity| identity.opened);
+        Stamps { raised: txn.start_ts, confirmed: opened.then_some(txn.start_ts), pinned }
+    }
+
+    /// The next lock request to `shard`. Until the primary has taken a timestamp, it is asked for one.
+    pub fn request(&self, txn: &mut Transaction, shard: GroupId) -> Lock {
+        let unstamped = self.confirmed.is_none() && txn.start_ts == Timestamp::NONE;
+        txn.lock_request(shard, if unstamped { Timestamp::NONE } else { self.raised }, self.pinned)
+    }
+}
+
+enum Plan {
+    InOrder(InOrder),
+    Skip(Skip),
+}
+
+enum Stage {
+    Taking,
+    Confirming,
+    /// Reading the values that did not fit in the grants.
+    Fetching(Read),
+}
+
+pub(crate) struct Acquire {
+    plan: Plan,
+    stage: Stage,
+    stamps: Stamps,
+    reading: Reading,
+    /// The identity may be replaced.
+    first: bool,
+    /// The primary to choose if there are no keys. Without one, such a call does nothing.
+    opens: Option<GroupId>,
+    wants_values: bool,
+}
+
+impl Acquire {
+    fn new(txn: &Transaction, world: &World, plan: Plan, pinned: bool) -> Acquire {
+        Acquire {
+            plan,
+            stage: Stage::Taking,
+            stamps: Stamps::of(txn, pinned),
+            reading: Reading::new(world, Timestamp::NONE),
+            first: txn.identity.is_none(),
+            opens: None,
+            wants_values: true,
+        }
+    }
+
+    pub fn lock(txn: &Transaction, world: &World, keys: Vec<(Key, Expect)>, wait: Micros) -> Result<Acquire, Error> {
+        check(&keys)?;
+        let mut wanted: Vec<(Key, Expect)> = Vec::with_capacity(keys.len());
+        for (key, expect) in keys {
+            match txn.known(&key) {
+                Some(value) if !expect.allows(value.as_deref()) => return Err(Error::Unexpected { key }),
+                Some(_) if txn.held.contains_key(&key) => {}
+                Some(_) => wanted.push((key, Expect::Any)),
+                None => wanted.push((key, expect)),
+            }
+        }
+        wanted.sort_by(|a, b| (&a.0, a.1 == Expect::Any).cmp(&(&b.0, b.1 == Expect::Any)));
+        wanted.dedup_by(|next, kept| next.0 == kept.0 && (next.1 == kept.1 || next.1 == Expect::Any));
+        if let Some(pair) = wanted.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            return Err(Error::Invalid(format!("\"{}\" is expected to have two values", pair[0].0.escape_ascii())));
+        }
+        txn.has_room_for(wanted.iter().filter(|(key, _)| !txn.writes.contains_key(key)).count())?;
+        let plan = InOrder::new(world, wanted, wait, !txn.held.is_empty());
+        Ok(Acquire::new(txn, world, Plan::InOrder(plan), txn.pinned))
+    }
+
+    /// Locks written keys, in key order, for a commit that met a holder.
+    pub fn for_commit(txn: &Transaction, world: &World, keys: Vec<Key>, wait: Micros, pinned: bool) -> Acquire {
+        let keys = keys.into_iter().map(|key| (key, Expect::Any)).collect();
+        let plan = InOrder::new(world, keys, wait, txn.identity.is_some());
+        Acquire { wants_values: false, ..Acquire::new(txn, world, Plan::InOrder(plan), pinned) }
+    }
+
+    pub fn skip(txn: &Transaction, world: &World, keys: Vec<(Key, Expect)>, limit: usize) -> Result<Acquire, Error> {
+        check(&keys)?;
+        txn.has_room_for(limit.min(keys.len()))?;
+        Ok(Acquire::new(txn, world, Plan::Skip(Skip::new(txn, world, keys, limit)), txn.pinned))
+    }
+
+    /// Only opens the record.
+    pub fn open(txn: &Transaction, world: &World) -> Acquire {
+        let shards = world.router.map.shards.len() as u64;
+        let spread = (world.config.id.wrapping_add(world.last_number) % shards) as GroupId;
+        let opens = Some(txn.writes.keys().next().map_or(spread, |key| world.shard_of(key)));
+        let plan = InOrder::new(world, Vec::new(), 0, false);
+        Acquire { opens, ..Acquire::new(txn, world, Plan::InOrder(plan), txn.pinned) }
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.first
+    }
+
+    pub fn wanted(&mut self, world: &mut World, shard: GroupId) {
+        if let Plan::InOrder(plan) = &mut self.plan {
+            plan.wanted(world, shard);
+        }
+    }
+
+    pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
+        if let Stage::Fetching(read) = &mut self.stage {
+            return read.reply(txn, world, reply);
+        }
+        let from_primary = txn.identity.as_ref().is_some_and(|identity| identity.txn.primary == reply.group);
+        match (reply.response, &mut self.plan) {
+            (Response::Leader { .. }, _) => {}
+            (Response::Granted(granted), plan) => {
+                self.reading.give_up_at = world.give_up_at();
+                self.stamps.raised = self.stamps.raised.max(granted.start_ts);
+                if from_primary {
+                    self.stamps.confirmed = self.stamps.confirmed.max(Some(granted.start_ts));
+                }
+                txn.met_holder |= granted.waited;
+                match (&self.stage, plan) {
+                    (Stage::Taking, Plan::InOrder(plan)) => plan.granted(world, reply.group, granted),
+                    (Stage::Taking, Plan::Skip(plan)) => txn.met_holder |= plan.granted(reply.group, granted),
+                    _ => self.stage = Stage::Taking,
+                }
+                txn.stops_at(world, Step::Granted);
+            }
+            (Response::Queued { .. }, Plan::InOrder(plan)) => {
+                txn.met_holder = true;
+                plan.queued(world, reply.group);
+            }
+            (Response::Blocked { key }, Plan::InOrder(plan)) => {
+                txn.met_holder = true;
+                self.reading.give_up_at = world.give_up_at();
+                self.reading.failure = self.reading.failure.take().or(plan.missed(world, reply.group, key).err());
+            }
+            (response, _) => self.reading.other(txn, world, response),
+        }
+    }
+
+    pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<()> {
+        match txn.verdict().map(ended).or(self.reading.failure.take()) {
+            Some(Error::RolledBack(_)) if self.first => self.start_over(txn, world),
+            Some(error) => {
+                if matches!(error, Error::RolledBack(_)) && !txn.commit_sent() {
+                    txn.abort(world);
+                }
+                return Err(error);
+            }
+            None => {}
+        }
+        if txn.identity.is_none() {
+            let primary = match &self.plan {
+                Plan::InOrder(plan) => plan.primary(world),
+                Plan::Skip(plan) => plan.primary(),
+            };
+            let Some(primary) = primary.or(self.opens) else { return Ok(Progress::Done(())) };
+            // A timestamp that cannot move must be known to every shard.
+            let stamped = !self.stamps.pinned || self.reading.at(txn, world, usize::MAX).is_some();
+            if !stamped || !txn.identify_with_lease(world, primary) {
+                return pending(world, self.reading.give_up_at);
+            }
+            self.stamps = Stamps::of(txn, self.stamps.pinned);
+        }
+        if let Stage::Taking = self.stage {
+            let give_up_at = self.reading.give_up_at;
+            let taking = match &mut self.plan {
+                Plan::InOrder(plan) => plan.advance(txn, world, &self.stamps, give_up_at)?,
+                Plan::Skip(plan) => plan.advance(txn, world, &self.stamps, give_up_at)?,
+            };
+            if let Progress::Until(at) = taking {
+                return Ok(Progress::Until(at));
+            }
+            self.confirm_or_fetch(txn, world);
+        }
+        let Stage::Fetching(read) = &mut self.stage else { return pending(world, self.reading.give_up_at) };
+        Ok(read.advance(txn, world)?.map(|fetched| self.hand_over(txn, world, fetched)))
+    }
+
+    fn start_over(&mut self, txn: &mut Transaction, world: &mut World) {
+        txn.discard_identity(world);
+        (self.stage, self.reading.failure) = (Stage::Taking, None);
+        match &mut self.plan {
+            Plan::InOrder(plan) => {
+                if plan.reset() {
+                    self.reading.give_up_at = world.give_up_at();
+                }
+            }
+            Plan::Skip(plan) => plan.reset(),
+        }
+    }
+
+    fn confirm_or_fetch(&mut self, txn: &mut Transaction, world: &mut World) {
+        let primary = txn.identity().txn.primary;
+        if self.stamps.confirmed >= Some(self.stamps.raised) {
+            let omitted = self.granted().filter(|(_, found)| self.wants_values && **found == Found::Omitted);
+            let omitted = omitted.map(|(key, _)| key.clone()).collect();
+            self.stage = Stage::Fetching(Read::committed(world, omitted, self.stamps.raised));
+        } else if !txn.is_releasing(primary) {
+            let request = self.stamps.request(txn, primary);
+            txn.call_shard(world, primary, Request::Lock(request));
+            self.stage = Stage::Confirming;
+        }
+    }
+
+    /// The keys taken, with their committed values. Those of a `skip_locked` are in the order offered.
+    pub fn granted(&self) -> Box<dyn Iterator<Item = (&Key, &Found)> + '_> {
+        match &self.plan {
+            Plan::InOrder(plan) => Box::new(plan.rows()),
+            Plan::Skip(plan) => Box::new(plan.rows()),
+        }
+    }
+
+    fn hand_over(&self, txn: &mut Transaction, world: &World, fetched: Vec<Option<Value>>) {
+        let mut fetched = fetched.into_iter();
+        for (key, found) in self.granted() {
+            let value = match found {
+                Found::Absent => None,
+                Found::Value(value) => Some(value.clone()),
+                Found::Omitted => fetched.next().flatten(),
+            };
+            txn.hold(key.clone(), value);
+        }
+        txn.stamp(world, self.stamps.raised);
+        if txn.phase == Phase::Fresh {
+            txn.phase = Phase::Established;
+        }
+    }
+
+    pub fn undo(self, txn: &mut Transaction, world: &mut World) {
+        if self.first {
+            txn.discard_identity(world);
+        } else if txn.verdict().is_none() {
+            match self.plan {
+                Plan::InOrder(plan) => plan.undo(txn, world),
+                Plan::Skip(plan) => plan.undo(txn, world),
+            }
+        }
+    }
+}
+
+fn check(keys: &[(Key, Expect)]) -> Result<(), Error> {
+    check_keys(keys.iter().map(|(key, _)| key))?;
+    keys.iter().try_for_each(|(_, expect)| match expect {
+        Expect::Equals(value) => within("a value", value.len(), MAX_VALUE_BYTES),
+        Expect::Any | Expect::Absent => Ok(()),
+    })
+}

@@ -1,0 +1,258 @@
+//! Commits: prewrites on the other shards, then one request to the primary.
+//!
+//! Invariant: once a commit request has been sent, only the primary's verdict ends the transaction.
+//! Whatever goes wrong after that, a copy of the request may still commit it, so the coordinator asks
+//! the primary to roll back and reports what it hears. If it hears nothing the outcome is unknown, and
+//! nothing is touched.
+//!
+//! Written keys that are not held are locked as they are written. If one has a holder, a transaction
+//! that has shown no identity starts again and locks all its keys in order. Any other keeps what it
+//! has, and waits for the keys that it lacks.
+
+use super::acquire::Acquire;
+use super::read::Reading;
+use super::stage::{self, Staging};
+use super::{Advance, Progress, pending, refusal};
+use crate::router::Target;
+use crate::txn::{Phase, Transaction, World};
+use crate::*;
+use leasehold_proto::*;
+
+enum Stage {
+    Starting,
+    /// The record is being opened, if there is none, while the prewrites are on their way.
+    Prewriting,
+    Locking(Box<Acquire>),
+    Committing,
+    /// The commit request met a holder.
+    Blocked,
+    /// Asking the primary to roll back, because of this.
+    Settling(Error),
+}
+
+pub(crate) struct Committing {
+    stage: Stage,
+    staging: Staging,
+    reading: Reading,
+    wait_until: Micros,
+    one_shot: bool,
+    /// It may go on under a new identity, once.
+    may_restart: bool,
+    /// It has read nothing, so any start timestamp will do.
+    blind: bool,
+}
+
+impl Committing {
+    pub fn new(txn: &mut Transaction, world: &World, wait: Micros) -> Committing {
+        let mut commit = Committing {
+            stage: Stage::Starting,
+            staging: Staging::default(),
+            reading: Reading::new(world, Timestamp::NONE),
+            wait_until: world.now().saturating_add(wait),
+            one_shot: false,
+            may_restart: txn.phase == Phase::Fresh,
+            blind: txn.start_ts == Timestamp::NONE && !txn.pinned,
+        };
+        if std::mem::replace(&mut txn.phase, Phase::Ending) == Phase::Ending {
+            commit.reading.failure = Some(Error::RolledBack(AbortReason::Requested));
+        }
+        commit
+    }
+
+    pub fn wanted(&mut self, world: &mut World, shard: GroupId) {
+        if let Stage::Locking(acquire) = &mut self.stage {
+            acquire.wanted(world, shard);
+        }
+    }
+
+    pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
+        match (&mut self.stage, reply.response) {
+            (Stage::Locking(acquire), response) => return acquire.reply(txn, world, Reply { response, ..reply }),
+            (_, Response::Leader { .. } | Response::Decided(_)) => return,
+            (Stage::Prewriting, Response::Granted(_)) => {}
+            (Stage::Prewriting, Response::Prewritten { min_commit }) => self.staging.prewritten(reply.id, min_commit),
+            (stage @ (Stage::Prewriting | Stage::Committing), Response::Blocked { key }) => {
+                txn.met_holder = true;
+                world.contention.note(&key);
+                match stage {
+                    _ if self.may_restart => self.reading.failure = Some(Error::Locked { key }),
+                    Stage::Prewriting => self.staging.blocked(reply.id),
+                    _ => *stage = Stage::Blocked,
+                }
+            }
+            (Stage::Starting, response) => self.reading.other(txn, world, response),
+            (_, response) => self.reading.failure = Some(refusal(response)),
+        }
+        self.reading.give_up_at = world.give_up_at();
+    }
+
+    pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<Timestamp> {
+        loop {
+            // A lock call that may replace its identity deals with that identity's verdict itself.
+            let verdict = txn.verdict().filter(|_| !matches!(&self.stage, Stage::Locking(lock) if lock.is_first()));
+            let cause = match verdict {
+                Some(_) if txn.stops_at(world, Step::BeforeResolve) => return Ok(Progress::Until(Micros::MAX)),
+                Some(verdict @ Verdict::Committed(at)) => {
+                    txn.resolve(world, verdict);
+                    return Ok(Progress::Done(at));
+                }
+                Some(Verdict::RolledBack { reason, .. }) => self.explain(txn, reason),
+                None => match self.step(txn, world) {
+                    Ok(Some(progress)) => return Ok(progress),
+                    Ok(None) => continue,
+                    Err(_) if matches!(self.stage, Stage::Settling(_)) => {
+                        return Err(Error::Unknown { token: txn.token() });
+                    }
+                    Err(cause) if txn.commit_sent() => {
+                        self.settle(txn, world, cause);
+                        continue;
+                    }
+                    Err(cause) => cause,
+                },
+            };
+            self.restart(txn, world, cause)?;
+        }
+    }
+
+    fn explain(&self, txn: &Transaction, reason: AbortReason) -> Error {
+        match (reason, &self.stage) {
+            (AbortReason::Conflict, _) => Error::Conflict { keys: unheld(txn, &self.staging.last) },
+            (AbortReason::Requested, Stage::Settling(cause)) => cause.clone(),
+            _ => Error::RolledBack(reason),
+        }
+    }
+
+    fn settle(&mut self, txn: &mut Transaction, world: &mut World, cause: Error) {
+        txn.close_calls(world);
+        let (request, primary) = (txn.start_rollback(world), txn.identity().txn.primary);
+        txn.call(world, Target::Leader(primary), request);
+        if matches!(cause, Error::Unavailable(_)) {
+            // The primary has had the whole timeout already.
+            self.reading.give_up_at = world.now().saturating_add(world.config.timeout / 5);
+        } else {
+            self.reading.give_up_at = world.give_up_at();
+        }
+        self.stage = Stage::Settling(cause);
+    }
+
+    /// Goes on under a new identity if that can help. The old one is known never to commit.
+    fn restart(&mut self, txn: &mut Transaction, world: &mut World, cause: Error) -> Result<(), Error> {
+        let helps = match cause {
+            Error::Locked { .. } | Error::RolledBack(AbortReason::Blocked | AbortReason::NeverOpened) => true,
+            Error::Conflict { .. } => self.blind,
+            _ => false,
+        };
+        if !(helps && std::mem::take(&mut self.may_restart)) {
+            return Err(cause);
+        }
+        txn.met_holder |= cause == Error::RolledBack(AbortReason::Blocked);
+        txn.discard_identity(world);
+        (self.one_shot, self.reading.failure, self.staging) = (false, None, Staging::default());
+        self.lock(txn, world, txn.writes.keys().cloned().collect());
+        Ok(())
+    }
+
+    fn lock(&mut self, txn: &Transaction, world: &World, keys: Vec<Key>) {
+        let wait = self.wait_until.saturating_sub(world.now());
+        let pinned = !self.blind || txn.identity.is_some();
+        self.stage = Stage::Locking(Box::new(Acquire::for_commit(txn, world, keys, wait, pinned)));
+    }
+
+    /// Does what the stage allows. `None` asks to be called again.
+    fn step(&mut self, txn: &mut Transaction, world: &mut World) -> Result<Option<Progress<Timestamp>>, Error> {
+        const FROZEN: Option<Progress<Timestamp>> = Some(Progress::Until(Micros::MAX));
+        if let Some(error) = self.reading.failure.take() {
+            return Err(error);
+        }
+        match &mut self.stage {
+            Stage::Starting if txn.stops_at(world, Step::BeforePrewrite) => return Ok(FROZEN),
+            Stage::Starting if self.reading.at(txn, world, usize::MAX).is_none() => {}
+            Stage::Starting if txn.writes.is_empty() && txn.identity.is_none() => {
+                return Ok(Some(Progress::Done(txn.start_ts)));
+            }
+            Stage::Starting => {
+                if self.start(txn, world) {
+                    return Ok(None);
+                }
+            }
+            Stage::Locking(acquire) => {
+                let Progress::Until(at) = acquire.advance(txn, world)? else {
+                    self.reading.give_up_at = world.give_up_at();
+                    self.stage = if acquire.is_first() { Stage::Starting } else { Stage::Prewriting };
+                    return Ok(None);
+                };
+                return Ok(Some(Progress::Until(at)));
+            }
+            Stage::Blocked => {
+                self.lock(txn, world, unheld(txn, &self.staging.last));
+                return Ok(None);
+            }
+            Stage::Prewriting => {
+                self.staging.send(txn, world);
+                if txn.stops_at(world, Step::PrewriteSent) {
+                    return Ok(FROZEN);
+                }
+                let (primary, opened) = (txn.identity().txn.primary, txn.identity().opened);
+                if !self.staging.is_busy() && (opened || self.one_shot) && !txn.is_releasing(primary) {
+                    let blocked = self.staging.retry_blocked();
+                    if !blocked.is_empty() {
+                        self.lock(txn, world, unheld(txn, &blocked));
+                        return Ok(None);
+                    }
+                    if txn.stops_at(world, Step::BeforeCommit) {
+                        return Ok(FROZEN);
+                    }
+                    self.send_commit(txn, world);
+                    if txn.stops_at(world, Step::CommitSent) {
+                        return Ok(FROZEN);
+                    }
+                }
+            }
+            Stage::Committing | Stage::Settling(_) => {}
+        }
+        pending(world, self.reading.give_up_at).map(Some)
+    }
+
+    /// Plans the writes, and takes an identity if there is none. Returns false while that needs a reading.
+    fn start(&mut self, txn: &mut Transaction, world: &mut World) -> bool {
+        let shards = stage::writes(txn, world);
+        if txn.identity.is_none() {
+            let keys = shards.iter().map(|(shard, writes)| (*shard, writes.iter().map(|write| &write.key)));
+            let primary = world.contention.primary(keys).expect("a commit without an identity has writes");
+            self.one_shot = matches!(&shards[..], [(_, writes)] if chunk::first(writes).len() == writes.len());
+            if self.one_shot {
+                txn.identify(world, primary);
+            } else if txn.identify_with_lease(world, primary) {
+                let open = txn.lock_request(primary, txn.start_ts, true);
+                txn.call_shard(world, primary, Request::Lock(open));
+            } else {
+                return false;
+            }
+        }
+        self.staging = Staging::new(shards, txn.identity().txn.primary);
+        self.stage = Stage::Prewriting;
+        true
+    }
+
+    fn send_commit(&mut self, txn: &mut Transaction, world: &mut World) {
+        txn.identity().commit_sent = true;
+        let commit = Commit {
+            txn: txn.identity().txn,
+            start_ts: txn.start_ts,
+            min_commit: self.staging.min_commit,
+            writes: stage::marked(txn, &self.staging.last),
+            one_shot: self.one_shot,
+        };
+        txn.call_shard(world, commit.txn.primary, Request::Commit(commit));
+        self.reading.give_up_at = world.give_up_at();
+        self.stage = Stage::Committing;
+    }
+}
+
+/// The keys of `writes` that have not been granted, in order.
+fn unheld(txn: &Transaction, writes: &[Mutation]) -> Vec<Key> {
+    let mut keys: Vec<Key> = writes.iter().map(|write| write.key.clone()).collect();
+    keys.retain(|key| !txn.held.contains_key(key));
+    keys.sort();
+    keys
+}

@@ -1,0 +1,250 @@
+//! Takes all of a call's keys, on all their shards.
+//!
+//! Invariant: a call stands in line at one shard at a time, and while it does, whatever it holds on
+//! higher shards is given back as soon as somebody wants it. So a lasting wait always points from a
+//! lower shard to a higher one, and two calls cannot deadlock. What it holds below its lowest missing
+//! shard is never given back, so that prefix only grows, and the call ends.
+//!
+//! Every shard is tried at once, which is a single round when nobody is in the way. Within a shard,
+//! keys that do not fit in one request are taken in key order.
+
+use super::acquire::Stamps;
+use super::{Advance, Progress, by_shard, pending};
+use crate::txn::{Transaction, World};
+use crate::*;
+use leasehold_proto::*;
+
+/// Keys are held out of order for at most this long, since word that they are wanted can be lost.
+const OUT_OF_ORDER: Micros = 150 * MS;
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Idle,
+    Asking {
+        call: u64,
+        wait: Wait,
+        queued: bool,
+    },
+    /// It was refused or given back, and is not tried again until the prefix grows.
+    Missed,
+}
+
+/// The keys of one shard.
+struct Part {
+    shard: GroupId,
+    keys: Vec<(Key, Expect)>,
+    /// The values of the keys granted so far, which are the first.
+    found: Vec<Found>,
+    /// How many of the keys the shard may have granted.
+    asked: usize,
+    state: State,
+    wanted: bool,
+}
+
+impl Part {
+    fn is_complete(&self) -> bool {
+        self.found.len() == self.keys.len()
+    }
+
+    fn is_blocked(&self) -> bool {
+        matches!(self.state, State::Missed | State::Asking { queued: true, .. })
+    }
+
+    fn give_back(&mut self, txn: &mut Transaction, world: &mut World) {
+        if let State::Asking { call, .. } = self.state {
+            txn.close_call(world, call);
+        }
+        if self.asked > 0 {
+            let keys: Vec<Key> = self.keys[..self.asked].iter().map(|(key, _)| key.clone()).collect();
+            txn.release(world, self.shard, &keys);
+        }
+        self.clear(State::Missed);
+    }
+
+    fn clear(&mut self, state: State) {
+        self.found.clear();
+        (self.asked, self.state, self.wanted) = (0, state, false);
+    }
+
+    /// A queue says that one of the keys is contended, and only a short request says which.
+    fn note_contention(&self, world: &mut World) {
+        self.keys.iter().take(4).for_each(|(key, _)| world.contention.note(key));
+    }
+}
+
+pub(super) struct InOrder {
+    /// By shard.
+    parts: Vec<Part>,
+    /// How many of the first parts are complete.
+    prefix: usize,
+    /// `None` for a call that does not wait.
+    wait_until: Option<Micros>,
+    /// The transaction holds keys from before this call.
+    earlier: bool,
+    /// When the first part after the prefix was found to be held by another.
+    blocked_at: Option<Micros>,
+}
+
+impl InOrder {
+    /// `keys` are distinct and in order.
+    pub fn new(world: &World, keys: Vec<(Key, Expect)>, wait: Micros, earlier: bool) -> InOrder {
+        let part = |(shard, keys)| Part { shard, keys, found: Vec::new(), asked: 0, state: State::Idle, wanted: false };
+        let parts = by_shard(world, keys.into_iter(), |(key, _)| key).into_iter().map(part).collect();
+        let wait_until = (wait > 0).then(|| world.now().saturating_add(wait));
+        InOrder { parts, prefix: 0, wait_until, earlier, blocked_at: None }
+    }
+
+    pub fn primary(&self, world: &World) -> Option<GroupId> {
+        world.contention.primary(self.parts.iter().map(|part| (part.shard, part.keys.iter().map(|(key, _)| key))))
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = (&Key, &Found)> {
+        self.parts.iter().flat_map(|part| part.keys.iter().map(|(key, _)| key).zip(&part.found))
+    }
+
+    fn part(&mut self, shard: GroupId) -> Option<&mut Part> {
+        self.parts.iter_mut().find(|part| part.shard == shard)
+    }
+
+    pub fn granted(&mut self, world: &mut World, shard: GroupId, granted: Granted) {
+        let Some(part) = self.part(shard) else { return };
+        part.found.extend(granted.rows.into_iter().map(|row| row.value).take(part.asked - part.found.len()));
+        part.state = State::Idle;
+        if granted.wanted {
+            self.wanted(world, shard);
+        }
+    }
+
+    pub fn wanted(&mut self, world: &mut World, shard: GroupId) {
+        if let Some(part) = self.part(shard) {
+            part.wanted = true;
+            part.note_contention(world);
+        }
+    }
+
+    pub fn queued(&mut self, world: &mut World, shard: GroupId) {
+        if let Some(part @ Part { state: State::Asking { queued: false, .. }, .. }) = self.part(shard) {
+            part.note_contention(world);
+            if let State::Asking { queued, .. } = &mut part.state {
+                *queued = true;
+            }
+        }
+    }
+
+    pub fn missed(&mut self, world: &mut World, shard: GroupId, key: Key) -> Result<(), Error> {
+        world.contention.note(&key);
+        if let Some(part) = self.part(shard) {
+            part.state = State::Missed;
+        }
+        self.wait_until.map(drop).ok_or(Error::Locked { key })
+    }
+
+    /// Forgets every grant, for a new identity. Returns whether the call was standing in line.
+    pub fn reset(&mut self) -> bool {
+        let waiting = self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. }));
+        self.parts.iter_mut().for_each(|part| part.clear(State::Idle));
+        (self.prefix, self.blocked_at) = (0, None);
+        waiting
+    }
+
+    pub fn undo(mut self, txn: &mut Transaction, world: &mut World) {
+        self.parts.iter_mut().for_each(|part| part.give_back(txn, world));
+    }
+
+    pub fn advance(
+        &mut self,
+        txn: &mut Transaction,
+        world: &mut World,
+        stamps: &Stamps,
+        give_up_at: Micros,
+    ) -> Advance<()> {
+        let now = world.now();
+        let prefix = self.parts.iter().take_while(|part| part.is_complete()).count();
+        if prefix == self.parts.len() {
+            return Ok(Progress::Done(()));
+        }
+        if prefix > self.prefix {
+            (self.prefix, self.blocked_at) = (prefix, None);
+            let missed = self.parts[prefix + 1..].iter_mut().filter(|part| part.state == State::Missed);
+            missed.for_each(|part| part.state = State::Idle);
+        }
+        let blocked = self.parts.iter().any(Part::is_blocked);
+        if blocked && self.wait_until.is_some_and(|end| now >= end) {
+            return Err(Error::LockTimeout);
+        }
+        let mut wake = self.wait_until.filter(|_| blocked).unwrap_or(Micros::MAX);
+        if self.parts[prefix].is_blocked() && txn.identity().opened {
+            self.blocked_at.get_or_insert(now);
+        }
+        if let Some(since) = self.blocked_at {
+            let patient = !self.earlier && now < since + OUT_OF_ORDER;
+            self.make_way(txn, world, patient);
+            if patient && self.parts[prefix + 1..].iter().any(|part| part.asked > 0) {
+                wake = wake.min(since + OUT_OF_ORDER);
+            }
+        }
+        for index in prefix..self.parts.len() {
+            self.ask(txn, world, stamps, index);
+        }
+        if self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. })) {
+            return Ok(Progress::Until(wake));
+        }
+        pending::<()>(world, give_up_at).map(|_| Progress::Until(wake.min(give_up_at)))
+    }
+
+    /// Before waiting at the lowest missing shard: leaves any other line, and gives back what should
+    /// not be held meanwhile.
+    fn make_way(&mut self, txn: &mut Transaction, world: &mut World, patient: bool) {
+        for part in &mut self.parts[self.prefix + 1..] {
+            let in_line = matches!(part.state, State::Asking { wait: Wait::InLine(_), .. });
+            let may_hold = !part.found.is_empty() || matches!(part.state, State::Asking { .. });
+            if in_line || (may_hold && (part.wanted || !patient)) {
+                world.router.stats.yields += 1;
+                part.give_back(txn, world);
+            } else if !patient {
+                part.state = State::Missed;
+            }
+        }
+    }
+
+    /// What the call holds while it waits at `index`.
+    fn holding(&self, index: usize) -> Holding {
+        let may_hold = |part: &Part| !part.found.is_empty() || part.state != State::Missed;
+        if self.earlier {
+            Holding::Earlier
+        } else if self.parts[index + 1..].iter().any(may_hold) {
+            Holding::OutOfOrder
+        } else if index > 0 || !self.parts[index].found.is_empty() {
+            Holding::InOrder
+        } else {
+            Holding::Nothing
+        }
+    }
+
+    fn ask(&mut self, txn: &mut Transaction, world: &mut World, stamps: &Stamps, index: usize) {
+        let part = &self.parts[index];
+        if part.is_complete() || txn.is_releasing(part.shard) {
+            return;
+        }
+        let in_line = |part: &Part| matches!(part.state, State::Asking { wait: Wait::InLine(_), .. });
+        let identity = txn.identity();
+        // Until the record is durable only the primary may queue.
+        let turn = if identity.opened { index == self.prefix } else { part.shard == identity.txn.primary };
+        let may_wait = turn && self.wait_until.is_some() && (in_line(part) || !self.parts.iter().any(in_line));
+        let wait = if may_wait { Wait::InLine(self.holding(index)) } else { Wait::No };
+        match part.state {
+            State::Idle => {}
+            State::Missed if may_wait => {}
+            // The search for cycles must know what the waiter holds. The same keys keep their place.
+            State::Asking { call, wait: sent, queued: true } if may_wait && sent != wait => txn.close_call(world, call),
+            State::Missed | State::Asking { .. } => return,
+        }
+        let yielding = index > self.prefix && !self.earlier && self.wait_until.is_some();
+        let part = &mut self.parts[index];
+        let keys = chunk::first(&part.keys[part.found.len()..]).to_vec();
+        part.asked = part.asked.max(part.found.len() + keys.len());
+        let lock = Lock { keys, wait, yielding, ..stamps.request(txn, part.shard) };
+        let queued = matches!(part.state, State::Asking { queued: true, .. });
+        part.state = State::Asking { call: txn.call_shard(world, part.shard, Request::Lock(lock)), wait, queued };
+    }
+}

@@ -1,0 +1,185 @@
+//! The operations of a transaction, each a small state machine.
+//!
+//! `reply` only records what was heard. `advance` looks at all that is known, sends what is missing,
+//! and may be called at any time. So replies can come in any order, and a frozen transaction is one
+//! that is not advanced.
+
+mod acquire;
+mod ask;
+mod commit;
+mod in_order;
+mod read;
+mod scan;
+mod skip;
+mod stage;
+
+use crate::txn::{Phase, Transaction, World};
+use crate::*;
+use acquire::Acquire;
+use ask::Ask;
+use commit::Committing;
+use leasehold_proto::limits::*;
+use leasehold_proto::*;
+use read::Read;
+use scan::Merge;
+
+pub(crate) enum Progress<T> {
+    Done(T),
+    /// Advance it again after a reply, or at this time.
+    Until(Micros),
+}
+
+pub(crate) type Advance<T> = Result<Progress<T>, Error>;
+
+impl<T> Progress<T> {
+    fn map<U>(self, f: impl FnOnce(T) -> U) -> Progress<U> {
+        match self {
+            Progress::Done(value) => Progress::Done(f(value)),
+            Progress::Until(at) => Progress::Until(at),
+        }
+    }
+}
+
+/// Waits for a reply, unless it is time to give up.
+fn pending<T>(world: &World, give_up_at: Micros) -> Advance<T> {
+    if world.now() >= give_up_at {
+        return Err(Error::Unavailable(format!("no answer within {} ms", world.config.timeout / MS)));
+    }
+    Ok(Progress::Until(give_up_at))
+}
+
+/// The error for a response that is not the answer hoped for.
+fn refusal(response: Response) -> Error {
+    match response {
+        Response::Invalid(why) => Error::Invalid(why),
+        Response::Overloaded => Error::Overloaded,
+        Response::TooOld => Error::TooOld,
+        Response::Blocked { key } => Error::Locked { key },
+        Response::Unexpected { key } => Error::Unexpected { key },
+        Response::Conflict { key } => Error::Conflict { keys: vec![key] },
+        Response::Deadlock => Error::Deadlock,
+        Response::Stale => Error::RolledBack(AbortReason::NeverOpened),
+        Response::LockLost => Error::RolledBack(AbortReason::Expired),
+        Response::Decided(verdict) => ended(verdict),
+        _ => Error::Unavailable("a node gave an answer that does not fit the request".into()),
+    }
+}
+
+fn ended(verdict: Verdict) -> Error {
+    match verdict {
+        Verdict::RolledBack { reason, .. } => Error::RolledBack(reason),
+        Verdict::Committed(_) => Error::Invalid("the transaction has already committed".into()),
+    }
+}
+
+/// Sorts rows by shard, keeping their order within each.
+fn by_shard<T>(world: &World, rows: impl Iterator<Item = T>, key: impl Fn(&T) -> &Key) -> Vec<(GroupId, Vec<T>)> {
+    let mut shards: Vec<(GroupId, Vec<T>)> = Vec::new();
+    for row in rows {
+        let shard = world.shard_of(key(&row));
+        match shards.binary_search_by_key(&shard, |&(shard, _)| shard) {
+            Ok(index) => shards[index].1.push(row),
+            Err(index) => shards.insert(index, (shard, vec![row])),
+        }
+    }
+    shards
+}
+
+fn check_keys<'a>(mut keys: impl Iterator<Item = &'a Key>) -> Result<(), Error> {
+    keys.try_for_each(|key| within("a key", key.len(), MAX_KEY_BYTES))
+}
+
+pub(crate) enum Running {
+    Ask(Ask),
+    Read(Read),
+    Scan(Merge),
+    /// With the keys as they were asked for.
+    Lock(Acquire, Vec<Key>),
+    Skip(Acquire),
+    Token(Acquire),
+    Commit(Committing),
+}
+
+impl Running {
+    pub fn start(op: Op, txn: &mut Transaction, world: &mut World) -> Result<Running, Error> {
+        if !matches!(op, Op::Commit { .. } | Op::Rollback) {
+            if let Some(verdict) = txn.verdict() {
+                return Err(ended(verdict));
+            } else if txn.phase == Phase::Ending {
+                return Err(Error::Invalid("the transaction has ended".into()));
+            }
+        }
+        Ok(match op {
+            Op::Stamp => Running::Ask(Ask::stamp(txn, world)),
+            Op::Get(keys) => Running::Read(Read::new(txn, world, keys)?),
+            Op::Scan { start, end, limit } => Running::Scan(Merge::new(world, start, end, limit)?),
+            Op::Lock { keys, wait } => {
+                let asked = keys.iter().map(|(key, _)| key.clone()).collect();
+                Running::Lock(Acquire::lock(txn, world, keys, wait)?, asked)
+            }
+            Op::SkipLocked { keys, limit } => Running::Skip(Acquire::skip(txn, world, keys, limit)?),
+            Op::Token => Running::Token(Acquire::open(txn, world)),
+            Op::Commit { wait } => Running::Commit(Committing::new(txn, world, wait)),
+            Op::Rollback => Running::Ask(Ask::rollback(txn, world)),
+            Op::Outcome(token) => Running::Ask(Ask::outcome(txn, world, token, !token.opened)?),
+            Op::Settle(token) => Running::Ask(Ask::outcome(txn, world, token, true)?),
+            Op::Raw { node, group, request } => Running::Ask(Ask::raw(txn, world, node, group, request)?),
+        })
+    }
+
+    pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
+        // An `Ask` may be about another transaction.
+        if let (Response::Decided(verdict), false) = (&reply.response, matches!(self, Running::Ask(_))) {
+            txn.identity().verdict = Some(*verdict);
+        }
+        match self {
+            Running::Ask(ask) => ask.reply(reply),
+            Running::Read(read) => read.reply(txn, world, reply),
+            Running::Scan(merge) => merge.reply(txn, world, reply),
+            Running::Lock(acquire, _) | Running::Skip(acquire) | Running::Token(acquire) => {
+                acquire.reply(txn, world, reply)
+            }
+            Running::Commit(commit) => commit.reply(txn, world, reply),
+        }
+    }
+
+    /// Somebody waits for what the transaction was granted on `shard`.
+    pub fn wanted(&mut self, world: &mut World, shard: GroupId) {
+        match self {
+            Running::Lock(acquire, _) => acquire.wanted(world, shard),
+            Running::Commit(commit) => commit.wanted(world, shard),
+            _ => {}
+        }
+    }
+
+    pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<Answer> {
+        let value = |txn: &Transaction, key: &Key| txn.known(key).cloned().flatten();
+        Ok(match self {
+            Running::Ask(ask) => ask.advance(txn, world)?,
+            Running::Read(read) => read.advance(txn, world)?.map(|values| {
+                txn.pinned |= read.is_remote();
+                Answer::Values(values)
+            }),
+            Running::Scan(merge) => merge.advance(txn, world)?.map(Answer::Rows),
+            Running::Lock(acquire, keys) => {
+                acquire.advance(txn, world)?.map(|()| Answer::Values(keys.iter().map(|key| value(txn, key)).collect()))
+            }
+            Running::Skip(acquire) => acquire
+                .advance(txn, world)?
+                .map(|()| Answer::Taken(acquire.granted().map(|(key, _)| (key.clone(), value(txn, key))).collect())),
+            Running::Token(acquire) => acquire.advance(txn, world)?.map(|()| Answer::Token(txn.token())),
+            Running::Commit(commit) => commit.advance(txn, world)?.map(Answer::Timestamp),
+        })
+    }
+
+    /// Undoes what a failed or cancelled operation did.
+    pub fn give_up(self, txn: &mut Transaction, world: &mut World) {
+        txn.close_calls(world);
+        match self {
+            Running::Lock(acquire, _) | Running::Skip(acquire) | Running::Token(acquire) => acquire.undo(txn, world),
+            Running::Commit(_) => txn.abort(world),
+            Running::Ask(ask) if ask.is_rollback() => txn.abort(world),
+            Running::Ask(_) | Running::Read(_) | Running::Scan(_) => {}
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Scans a range by merging its shards and the transaction's own writes.
+//!
+//! Invariant: a row is passed on only once every shard has been read past its key.
+
+use super::read::Reading;
+use super::{Advance, Progress, pending};
+use crate::router::Target;
+use crate::txn::{Transaction, World};
+use crate::*;
+use leasehold_proto::limits::MAX_KEY_BYTES;
+use leasehold_proto::*;
+use std::ops::Bound;
+
+struct Cursor {
+    shard: GroupId,
+    rows: Vec<(Key, Value)>,
+    /// Where to go on, unless the shard has been read to the end.
+    resume: Option<Key>,
+    asking: bool,
+}
+
+pub(crate) struct Merge {
+    reading: Reading,
+    cursors: Vec<Cursor>,
+    /// `rows` has all of the range below this.
+    merged_to: Key,
+    end: Option<Key>,
+    limit: usize,
+    rows: Vec<(Key, Value)>,
+}
+
+impl Merge {
+    pub fn new(world: &World, start: Key, end: Option<Key>, limit: usize) -> Result<Merge, Error> {
+        // One byte more than a key, so that a page can start after the longest.
+        [&start].into_iter().chain(&end).try_for_each(|key| within("a scan's bound", key.len(), MAX_KEY_BYTES + 1))?;
+        let map = &world.router.map;
+        let shards = match map.shard_of_range(&start, end.as_deref()) {
+            _ if limit == 0 || end.as_ref().is_some_and(|end| *end <= start) => 0..0,
+            Some(shard) => shard..shard + 1,
+            None => 0..map.shards.len() as GroupId,
+        };
+        let cursors =
+            shards.map(|shard| Cursor { shard, rows: Vec::new(), resume: Some(start.clone()), asking: false });
+        let (reading, cursors) = (Reading::new(world, Timestamp::NONE), cursors.collect());
+        Ok(Merge { reading, cursors, merged_to: start, end, limit, rows: Vec::new() })
+    }
+
+    pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
+        match (reply.response, self.cursors.iter_mut().find(|cursor| cursor.shard == reply.group)) {
+            (Response::Rows { at, mut rows, resume }, Some(cursor)) => {
+                self.reading.answered(txn, world, at);
+                cursor.rows.append(&mut rows);
+                (cursor.resume, cursor.asking) = (resume, false);
+            }
+            (response, _) => self.reading.other(txn, world, response),
+        }
+    }
+
+    pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<Vec<(Key, Value)>> {
+        if let Some(error) = self.reading.failure.take() {
+            return Err(error);
+        }
+        if self.cursors.is_empty() {
+            return Ok(Progress::Done(Vec::new()));
+        }
+        if self.cursors.iter().all(|cursor| !cursor.asking) {
+            let bound = self.cursors.iter().filter_map(|cursor| cursor.resume.clone()).min();
+            self.merge_below(txn, bound.as_ref());
+            if bound.is_none() || self.rows.len() >= self.limit {
+                self.rows.truncate(self.limit);
+                txn.pinned = true;
+                return Ok(Progress::Done(std::mem::take(&mut self.rows)));
+            }
+            self.ask(txn, world);
+        }
+        pending(world, self.reading.give_up_at)
+    }
+
+    fn merge_below(&mut self, txn: &Transaction, bound: Option<&Key>) {
+        let merged = self.rows.len();
+        for cursor in &mut self.cursors {
+            let ready = cursor.rows.partition_point(|(key, _)| bound.is_none_or(|bound| key < bound));
+            self.rows.extend(cursor.rows.drain(..ready).filter(|(key, _)| !txn.writes.contains_key(key)));
+        }
+        let end = bound.into_iter().chain(&self.end).min().map(|end| end.max(&self.merged_to).clone());
+        let span = (Bound::Included(&self.merged_to), end.as_ref().map_or(Bound::Unbounded, Bound::Excluded));
+        let own = txn.writes.range::<Key, _>(span).filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
+        self.rows.extend(own.take(self.limit));
+        self.rows[merged..].sort_by(|a, b| a.0.cmp(&b.0));
+        self.merged_to = end.unwrap_or_default();
+    }
+
+    /// Asks the shards that have run low for a little more than their share of the missing rows.
+    fn ask(&mut self, txn: &mut Transaction, world: &mut World) {
+        let Some(at) = self.reading.at(txn, world, self.cursors.len()) else { return };
+        let missing = self.limit - self.rows.len();
+        let share = missing / self.cursors.iter().filter(|cursor| cursor.resume.is_some()).count();
+        // Rows that the transaction has deleted do not count, and would otherwise be fetched one by one.
+        let limit = missing.min(share.saturating_add(share / 4 + 16)).saturating_add(txn.writes.len().min(64));
+        for cursor in &mut self.cursors {
+            let buffered: usize = cursor.rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+            let low = cursor.rows.len() <= limit / 2 && buffered < limits::CHUNK_BYTES / 2;
+            if let (Some(start), true) = (cursor.resume.clone(), low) {
+                let scan = Scan { at, start, end: self.end.clone(), limit: limit.try_into().unwrap_or(u32::MAX) };
+                txn.call(world, Target::Leader(cursor.shard), Request::Scan(scan));
+                cursor.asking = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Prewrites all that does not travel in the commit request.
+//!
+//! Invariant: each chunk is waiting, on its way, or acknowledged, so the commit request is sent only
+//! when every other write is durable under its lock.
+
+use super::by_shard;
+use crate::txn::{Transaction, World};
+use crate::*;
+use leasehold_proto::limits::CHUNK_BYTES;
+use leasehold_proto::*;
+use std::collections::VecDeque;
+
+/// The most that one transaction has on its way, so that a large one does not crowd out the others.
+const WINDOW_BYTES: usize = 8 * CHUNK_BYTES;
+
+type Chunk = (GroupId, Vec<Mutation>);
+
+#[derive(Default)]
+pub(super) struct Staging {
+    waiting: VecDeque<Chunk>,
+    sent: Vec<(u64, usize, Chunk)>,
+    /// Chunks that met a holder.
+    blocked: Vec<Chunk>,
+    /// The writes of the commit request.
+    pub last: Vec<Mutation>,
+    pub min_commit: Timestamp,
+}
+
+/// The transaction's writes, by shard.
+pub(super) fn writes(txn: &Transaction, world: &World) -> Vec<Chunk> {
+    let mutation =
+        |(key, value): (&Key, &Option<Value>)| Mutation { key: key.clone(), value: value.clone(), held: false };
+    by_shard(world, txn.writes.iter().map(mutation), |write| &write.key)
+}
+
+/// `writes` as they are sent, saying which keys have been granted by now.
+pub(super) fn marked(txn: &Transaction, writes: &[Mutation]) -> Vec<Mutation> {
+    writes.iter().map(|write| Mutation { held: txn.held.contains_key(&write.key), ..write.clone() }).collect()
+}
+
+impl Staging {
+    pub fn new(shards: Vec<Chunk>, primary: GroupId) -> Staging {
+        let (mut chunks, mut last) = (Vec::new(), Vec::new());
+        for (shard, mut writes) in shards {
+            if shard == primary {
+                let rest = writes.split_off(chunk::first(&writes).len());
+                last = std::mem::replace(&mut writes, rest);
+            }
+            chunks.extend(chunk::all(&writes).enumerate().map(|(turn, chunk)| (turn, (shard, chunk.to_vec()))));
+        }
+        // Shards take turns, so that the window is spread over them.
+        chunks.sort_by_key(|&(turn, _)| turn);
+        Staging { waiting: chunks.into_iter().map(|(_, chunk)| chunk).collect(), last, ..Staging::default() }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.waiting.is_empty() || !self.sent.is_empty()
+    }
+
+    pub fn send(&mut self, txn: &mut Transaction, world: &mut World) {
+        let mut on_its_way: usize = self.sent.iter().map(|(_, weight, _)| weight).sum();
+        let (id, opened) = (txn.identity().txn, txn.identity().opened);
+        while on_its_way < WINDOW_BYTES {
+            let ready = |(shard, _): &mut Chunk| !txn.is_releasing(*shard) && (opened || *shard != id.primary);
+            let Some(chunk) = self.waiting.pop_front_if(ready) else { return };
+            let prewrite = Prewrite { txn: id, start_ts: txn.start_ts, writes: marked(txn, &chunk.1) };
+            let weight = chunk::weight(&chunk.1);
+            on_its_way += weight;
+            self.sent.push((txn.call_shard(world, chunk.0, Request::Prewrite(prewrite)), weight, chunk));
+        }
+    }
+
+    fn answered(&mut self, call: u64) -> Option<Chunk> {
+        let position = self.sent.iter().position(|&(id, ..)| id == call)?;
+        Some(self.sent.swap_remove(position).2)
+    }
+
+    pub fn prewritten(&mut self, call: u64, min_commit: Timestamp) {
+        self.answered(call);
+        self.min_commit = self.min_commit.max(min_commit);
+    }
+
+    pub fn blocked(&mut self, call: u64) {
+        let chunk = self.answered(call);
+        self.blocked.extend(chunk);
+    }
+
+    /// Queues the blocked chunks again, and returns their writes, whose keys must be locked first.
+    pub fn retry_blocked(&mut self) -> Vec<Mutation> {
+        let writes = self.blocked.iter().flat_map(|(_, writes)| writes.iter().cloned()).collect();
+        self.waiting.extend(self.blocked.drain(..));
+        writes
+    }
+}

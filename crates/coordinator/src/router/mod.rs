@@ -1,0 +1,231 @@
+//! Delivers calls to leaders.
+//!
+//! Invariant: an open call is sent again until it is answered or closed: at once when its group has a
+//! new term or a new path, and otherwise now and then. Calls go out again in the order they were made,
+//! so waiters rejoin a new leader's queues in their old order.
+
+mod paths;
+
+use crate::{Handle, MS, Micros, Output, Stats};
+use leasehold_proto::wire::Lane;
+use leasehold_proto::*;
+use paths::{Peer, Route};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+const TICK: Micros = 50 * MS;
+const FIRST_RESEND: Micros = 500 * MS;
+const LONGEST_RESEND: Micros = 2_000 * MS;
+/// A waiter repeats itself this often, in case its grant was lost.
+const QUEUED_RESEND: Micros = 1_000 * MS;
+
+/// The id of the router's own probes and map requests, whose replies speak for themselves.
+const OWN_ID: u64 = 1;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Target {
+    Leader(GroupId),
+    Node(NodeId, GroupId),
+    AnyNode,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Owner {
+    Txn(Handle),
+    /// Nobody waits for the reply, and the call is given up at this time.
+    Until(Micros),
+}
+
+struct OpenCall {
+    owner: Owner,
+    target: Target,
+    request: Request,
+    /// `None` while it waits for a path.
+    node: Option<NodeId>,
+    term: u64,
+    /// Zero until it is first sent.
+    sent_at: Micros,
+    patience: Micros,
+}
+
+pub(crate) struct Router {
+    pub map: Arc<ClusterMap>,
+    pub now: Micros,
+    pub outputs: VecDeque<Output>,
+    pub stats: Stats,
+    /// Transactions whose calls are not sent again.
+    pub frozen: FxHashSet<Handle>,
+    calls: BTreeMap<u64, OpenCall>,
+    last_id: u64,
+    /// The shards', then the meta group's.
+    routes: Vec<Route>,
+    peers: FxHashMap<NodeId, Peer>,
+    /// Which of the map's nodes takes the calls that any node can answer.
+    any_node: usize,
+    map_asked_at: Micros,
+    tick_at: Option<Micros>,
+}
+
+impl Router {
+    pub fn new(map: Arc<ClusterMap>, seed: u64, now: Micros) -> Router {
+        Router {
+            routes: map.groups().map(|group| Route::new(map.replicas(group)[0])).collect(),
+            any_node: (seed % map.nodes.len() as u64) as usize,
+            map,
+            now,
+            outputs: VecDeque::new(),
+            stats: Stats::default(),
+            frozen: FxHashSet::default(),
+            calls: BTreeMap::new(),
+            last_id: OWN_ID,
+            peers: FxHashMap::default(),
+            map_asked_at: 0,
+            tick_at: None,
+        }
+    }
+
+    pub fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn open(&mut self, owner: Owner, target: Target, request: Request) -> u64 {
+        let id = self.next_id();
+        let patience = if is_bulky(&request) { LONGEST_RESEND } else { FIRST_RESEND };
+        let mut call = OpenCall { owner, target, request, node: None, term: 0, sent_at: 0, patience };
+        self.transmit(id, &mut call);
+        self.calls.insert(id, call);
+        self.keep_ticking();
+        id
+    }
+
+    pub fn close(&mut self, id: u64) {
+        self.calls.remove(&id);
+    }
+
+    /// Sends a request once, and wants no reply.
+    pub fn tell(&mut self, group: GroupId, request: Request) {
+        let Route { via, leader, .. } = *self.route(group);
+        self.send(via, Lane::Work, Call { id: 0, group, relay: via != leader, request });
+    }
+
+    pub fn has_unowned_calls(&self) -> bool {
+        self.calls.values().any(|call| matches!(call.owner, Owner::Until(_)))
+    }
+
+    pub fn send(&mut self, node: NodeId, lane: Lane, call: Call) {
+        self.stats.messages += 1;
+        self.stats.relayed += u64::from(call.relay);
+        self.stats.probes += u64::from(matches!(call.request, Request::Probe));
+        self.outputs.push_back(Output::Send { node, lane, call });
+    }
+
+    fn transmit(&mut self, id: u64, call: &mut OpenCall) {
+        let (group, path) = match call.target {
+            Target::Leader(group) => (group, self.path(group)),
+            Target::Node(node, group) => (group, Some((node, false))),
+            Target::AnyNode => (META, Some((self.pick_any_node(), false))),
+        };
+        call.node = path.map(|(node, _)| node);
+        let Some((node, relay)) = path else { return };
+        self.stats.resends += u64::from(call.sent_at != 0);
+        (call.sent_at, call.term) = (self.now, self.route(group).term);
+        self.send(node, Lane::Work, Call { id, group, relay, request: call.request.clone() });
+    }
+
+    /// Sends again, oldest first, the calls for which `due` says so.
+    fn resend(&mut self, mut due: impl FnMut(&mut OpenCall) -> bool) {
+        let mut calls = std::mem::take(&mut self.calls);
+        for (&id, call) in &mut calls {
+            if !matches!(call.owner, Owner::Txn(handle) if self.frozen.contains(&handle)) && due(call) {
+                self.transmit(id, call);
+            }
+        }
+        self.calls = calls;
+    }
+
+    /// Learns what a reply says about the cluster, and returns the transaction that it answers.
+    pub fn reply(&mut self, from: NodeId, reply: &Reply) -> Option<Handle> {
+        if !self.has_group(reply.group) {
+            return None;
+        }
+        let reached_leader = self.observe(from, reply);
+        let call = self.calls.get_mut(&reply.id)?;
+        if let (Target::Leader(group), false) = (call.target, reached_leader) {
+            if call.node == Some(from) {
+                self.refused(group, from, reply.id);
+            }
+            return None;
+        }
+        let owner = call.owner;
+        if matches!(reply.response, Response::Queued { .. }) {
+            call.patience = QUEUED_RESEND;
+        } else {
+            self.close(reply.id);
+        }
+        if let Owner::Txn(handle) = owner { Some(handle) } else { None }
+    }
+
+    /// Returns the calls that were meant for this node alone, with their transactions. They are closed.
+    pub fn disconnected(&mut self, node: NodeId, lane: Lane) -> Vec<Handle> {
+        let direct = |call: &OpenCall| lane == Lane::Work && matches!(call.target, Target::Node(to, _) if to == node);
+        let failed = self.calls.extract_if(.., |_, call| direct(call));
+        let failed =
+            failed.filter_map(|(_, call)| if let Owner::Txn(handle) = call.owner { Some(handle) } else { None });
+        let failed = failed.collect();
+        self.suspect(node);
+        failed
+    }
+
+    pub fn next_tick(&self) -> Option<Micros> {
+        self.tick_at
+    }
+
+    fn keep_ticking(&mut self) {
+        self.tick_at.get_or_insert(self.now + TICK);
+    }
+
+    pub fn tick(&mut self) {
+        let now = self.now;
+        let Some(due) = self.tick_at.take_if(|due| *due <= now) else { return };
+        self.calls.retain(|_, call| !matches!(call.owner, Owner::Until(end) if end <= now));
+        if now - due > TICK {
+            // This process was stalled, and replies may be waiting to be read.
+            self.peers.values_mut().for_each(|peer| peer.probed_at = None);
+        } else {
+            self.resend_overdue();
+        }
+        self.watch_nodes();
+        if !self.calls.is_empty() {
+            self.keep_ticking();
+        }
+    }
+
+    fn resend_overdue(&mut self) {
+        let now = self.now;
+        let overdue = |call: &OpenCall| call.node.is_none() || now - call.sent_at >= call.patience;
+        if self.calls.values().any(|call| call.target == Target::AnyNode && overdue(call)) {
+            self.any_node += 1;
+        }
+        self.resend(|call| {
+            let due = overdue(call);
+            if due && call.node.is_some() {
+                call.patience = (call.patience * 2).min(LONGEST_RESEND);
+            }
+            due
+        });
+    }
+}
+
+/// Such a request takes long to answer, and costs much to repeat.
+fn is_bulky(request: &Request) -> bool {
+    let weight = match request {
+        Request::Lock(Lock { keys, .. }) => crate::chunk::weight(keys),
+        Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. }) => {
+            crate::chunk::weight(writes)
+        }
+        _ => 0,
+    };
+    weight > limits::CHUNK_BYTES / 4
+}

@@ -1,0 +1,269 @@
+//! Finds a path to each group's leader: straight there, or through a follower.
+//!
+//! All that is kept here is a guess, and a wrong guess costs only time. A node that owes an answer and
+//! has been quiet is probed, and suspected if it stays quiet. The other replicas of its groups are
+//! then asked who leads, until the leader itself answers again.
+
+use super::{OWN_ID, Router, Target};
+use crate::{MS, Micros};
+use leasehold_proto::wire::Lane;
+use leasehold_proto::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+const QUIET: Micros = 100 * MS;
+const PROBE_PATIENCE: Micros = 150 * MS;
+/// A search asks every replica this often at first, and more slowly once it is long.
+const SEARCH_PACE: Micros = 40 * MS;
+const LONG_SEARCH: Micros = 1_500 * MS;
+const LONG_SEARCH_PACE: Micros = 200 * MS;
+const MAP_PACE: Micros = 200 * MS;
+/// A lower reading replaces a higher one only after this long, since it is most likely just late.
+const READING_HOLD: Micros = 200 * MS;
+
+#[derive(Clone, Copy)]
+pub(super) struct Route {
+    pub leader: NodeId,
+    /// Zero until a leader has been named.
+    pub term: u64,
+    /// Where calls are sent: the leader, or a follower that relays them.
+    pub via: NodeId,
+    /// Since when `via` has been of no use.
+    lost: Option<Micros>,
+    asked_at: Micros,
+    reading: Reading,
+}
+
+/// The last reading of a group's lease clock, and when it was heard.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reading {
+    pub clock: LeaseTime,
+    pub heard_at: Micros,
+}
+
+impl Route {
+    pub fn new(leader: NodeId) -> Route {
+        Route { leader, term: 0, via: leader, lost: None, asked_at: 0, reading: Reading::default() }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Peer {
+    heard_at: Micros,
+    pub probed_at: Option<Micros>,
+    suspect: bool,
+}
+
+impl Router {
+    pub fn has_group(&self, group: GroupId) -> bool {
+        group == META || (group as usize) < self.routes.len() - 1
+    }
+
+    pub(super) fn route(&mut self, group: GroupId) -> &mut Route {
+        let meta = self.routes.len() - 1;
+        &mut self.routes[meta.min(group as usize)]
+    }
+
+    pub fn reading(&mut self, group: GroupId) -> Reading {
+        self.route(group).reading
+    }
+
+    /// The node to send to, and whether it must relay. Looks for a better path if there may be one.
+    pub fn path(&mut self, group: GroupId) -> Option<(NodeId, bool)> {
+        let Route { leader, via, lost, .. } = *self.route(group);
+        if lost.is_some() || via != leader {
+            self.search(group);
+        }
+        lost.is_none().then_some((via, via != leader))
+    }
+
+    pub(super) fn pick_any_node(&mut self) -> NodeId {
+        let nodes = &self.map.nodes;
+        let at = |index: usize| nodes[index % nodes.len()].id;
+        let trusted = (self.any_node..self.any_node + nodes.len()).find(|&index| !self.is_suspect(at(index)));
+        self.any_node = trusted.unwrap_or(self.any_node) % nodes.len();
+        at(self.any_node)
+    }
+
+    fn is_suspect(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.suspect)
+    }
+
+    pub fn heard(&mut self, node: NodeId) {
+        self.peers.insert(node, Peer { heard_at: self.now, probed_at: None, suspect: false });
+    }
+
+    /// Asks every replica who leads, unless they have just been asked.
+    pub fn search(&mut self, group: GroupId) {
+        let now = self.now;
+        let route = self.route(group);
+        let long = route.lost.is_some_and(|since| now - since > LONG_SEARCH);
+        let relaying = route.lost.is_none() && route.via != route.leader;
+        if now - route.asked_at < if long || relaying { LONG_SEARCH_PACE } else { SEARCH_PACE } {
+            return;
+        }
+        route.asked_at = now;
+        for &node in self.map.clone().replicas(group) {
+            self.probe(node, group);
+        }
+        if long {
+            // The group may have moved to nodes that this map does not name.
+            self.any_node += 1;
+            let node = self.pick_any_node();
+            self.ask_for_map(node);
+        }
+    }
+
+    fn probe(&mut self, node: NodeId, group: GroupId) {
+        self.send(node, Lane::Pulse, Call { id: OWN_ID, group, relay: false, request: Request::Probe });
+    }
+
+    fn ask_for_map(&mut self, node: NodeId) {
+        if self.now - self.map_asked_at >= MAP_PACE {
+            self.map_asked_at = self.now;
+            self.send(node, Lane::Work, Call { id: OWN_ID, group: META, relay: false, request: Request::Map });
+        }
+    }
+
+    fn adopt_map(&mut self, map: &ClusterMap) {
+        let same_shards = map.cluster == self.map.cluster && map.shards.len() == self.map.shards.len();
+        if map.epoch <= self.map.epoch || !same_shards || !map.is_valid() {
+            return;
+        }
+        self.map = Arc::new(map.clone());
+        for group in map.groups() {
+            if !map.replicas(group).contains(&self.route(group).via) {
+                self.lose(group);
+            }
+        }
+    }
+
+    /// Learns from any reply. Returns whether it is an answer, rather than a sign that the call went astray.
+    pub(super) fn observe(&mut self, from: NodeId, reply: &Reply) -> bool {
+        let (now, &Reply { group, term, clock, .. }) = (self.now, reply);
+        let route = self.route(group);
+        if clock != 0 && (clock >= route.reading.clock || now - route.reading.heard_at > READING_HOLD) {
+            route.reading = Reading { clock, heard_at: now };
+        }
+        match reply.response {
+            Response::Leader { leader, epoch } | Response::NotLeader { leader, epoch } => {
+                let refused = matches!(reply.response, Response::NotLeader { .. });
+                if epoch > self.map.epoch {
+                    self.ask_for_map(from);
+                }
+                self.hint(from, group, term, leader.filter(|&leader| !(refused && leader == from)));
+                !refused && leader.is_some() && clock != 0 && self.route(group).via == from
+            }
+            Response::Map(Some(ref map)) => {
+                self.adopt_map(map);
+                true
+            }
+            Response::Map(None) | Response::Timestamp(_) | Response::Status(_) | Response::Noted => true,
+            _ => {
+                if term > route.term && from == route.leader {
+                    // It may be a follower by now, and passing on its successor's replies.
+                    self.search(group);
+                }
+                true
+            }
+        }
+    }
+
+    /// `from` says who leads `group` in `term`.
+    pub fn hint(&mut self, from: NodeId, group: GroupId, term: u64, leader: Option<NodeId>) {
+        let now = self.now;
+        let Some(leader) = leader.filter(|&leader| self.map.node(leader).is_some()) else {
+            let route = self.route(group);
+            if from == route.via && (term == 0 || term >= route.term) {
+                self.lose(group);
+            }
+            return;
+        };
+        let via = if self.is_suspect(leader) { from } else { leader };
+        let route = self.route(group);
+        // Terms go back only when an operator has accepted the loss of a majority.
+        let last_resort = from == leader && route.lost.is_some_and(|since| now - since > LONG_SEARCH);
+        let better = term > route.term || route.lost.is_some() || (via == leader && route.via != leader);
+        if !better || (term < route.term && !last_resort) {
+            return;
+        }
+        // The first guess was right, so the calls that are on their way will be answered.
+        let guessed = route.term == 0 && route.via == via;
+        *route = Route { leader, term, via, lost: None, ..*route };
+        self.resend(|call| {
+            if guessed && call.target == Target::Leader(group) {
+                call.term = term;
+            }
+            call.target == Target::Leader(group) && (call.node.is_none() || call.term != term)
+        });
+    }
+
+    /// `from` would not take a call that was sent to it.
+    pub(super) fn refused(&mut self, group: GroupId, from: NodeId, id: u64) {
+        let route = self.route(group);
+        if route.via == from && route.lost.is_none() {
+            self.lose(group);
+        } else if let Some(mut call) = self.calls.remove(&id) {
+            self.transmit(id, &mut call);
+            self.calls.insert(id, call);
+        }
+    }
+
+    /// Holds the group's calls back until a replica names a leader.
+    fn lose(&mut self, group: GroupId) {
+        let now = self.now;
+        let route = self.route(group);
+        if route.lost.is_some() {
+            return;
+        }
+        route.lost = Some(now);
+        let calls = self.calls.values_mut().filter(|call| call.target == Target::Leader(group));
+        if calls.map(|call| call.node = None).count() > 0 {
+            self.search(group);
+        }
+    }
+
+    pub(super) fn suspect(&mut self, node: NodeId) {
+        let peer = self.peers.entry(node).or_default();
+        (peer.suspect, peer.probed_at) = (true, None);
+        for call in self.calls.values_mut() {
+            if call.node == Some(node) && !matches!(call.target, Target::Node(..)) {
+                call.node = None;
+            }
+        }
+        for group in self.map.groups() {
+            if self.route(group).via == node {
+                self.lose(group);
+            }
+        }
+    }
+
+    /// Probes the quiet nodes that owe an answer, and goes on with searches.
+    pub(super) fn watch_nodes(&mut self) {
+        let now = self.now;
+        let (mut owing, mut groups) = (BTreeMap::new(), BTreeSet::new());
+        for call in self.calls.values() {
+            let group = match call.target {
+                Target::Leader(group) => group,
+                Target::AnyNode => META,
+                Target::Node(..) => continue,
+            };
+            groups.extend((call.target != Target::AnyNode).then_some(group));
+            owing.extend(call.node.filter(|_| now - call.sent_at >= QUIET).map(|node| (node, group)));
+        }
+        for (node, group) in owing {
+            let peer = self.peers.entry(node).or_default();
+            match peer.probed_at {
+                Some(at) if now - at >= PROBE_PATIENCE => self.suspect(node),
+                None if now - peer.heard_at >= QUIET => {
+                    peer.probed_at = Some(now);
+                    self.probe(node, group);
+                }
+                _ => {}
+            }
+        }
+        for group in groups {
+            self.path(group);
+        }
+    }
+}

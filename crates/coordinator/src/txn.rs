@@ -1,0 +1,365 @@
+//! What a coordinator keeps for one transaction, and the life of its identities.
+//!
+//! Invariant: every shard that an identity has sent anything to is told its verdict, and a coordinator
+//! makes up a verdict (a rollback) only for an identity that has never sent a commit.
+//!
+//! An identity is opened with one reading and never again with a newer one. Until the application has
+//! seen a grant or a token it can be rolled back and replaced, unseen.
+
+use crate::contention::Contention;
+use crate::heartbeats::{self, Heartbeats};
+use crate::router::{Owner, Router, Target};
+use crate::*;
+use leasehold_proto::limits::*;
+use leasehold_proto::*;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+/// What all of a coordinator's transactions share.
+pub(crate) struct World {
+    pub config: Config,
+    pub router: Router,
+    pub heartbeats: Heartbeats,
+    pub contention: Contention,
+    pub last_number: u64,
+}
+
+impl World {
+    pub fn now(&self) -> Micros {
+        self.router.now
+    }
+
+    pub fn shard_of(&self, key: &[u8]) -> GroupId {
+        self.router.map.shard_of(key)
+    }
+
+    /// When an operation that has just made progress gives up.
+    pub fn give_up_at(&self) -> Micros {
+        self.now().saturating_add(self.config.timeout)
+    }
+}
+
+pub(crate) struct Identity {
+    pub txn: Txn,
+    reading: LeaseTime,
+    /// The primary's record is durable.
+    pub opened: bool,
+    seq: u32,
+    /// The other shards that may hold something of it.
+    secondaries: Vec<GroupId>,
+    /// Unacknowledged releases. Nothing else is sent to their shards meanwhile.
+    releases: Vec<(u64, GroupId)>,
+    pub commit_sent: bool,
+    pub verdict: Option<Verdict>,
+    /// Its lease counts from here, for as long as it is not being renewed.
+    pub since: Micros,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// The application has seen nothing of an identity.
+    Fresh,
+    /// The identity is final.
+    Established,
+    /// A commit or a rollback has been asked for.
+    Ending,
+}
+
+pub(crate) struct Transaction {
+    pub handle: Handle,
+    pub options: Options,
+    pub phase: Phase,
+    pub start_ts: Timestamp,
+    pub stamped_at: Micros,
+    pub pinned: bool,
+    pub identity: Option<Identity>,
+    /// The committed value of each locked row.
+    pub held: FxHashMap<Key, Option<Value>>,
+    pub writes: BTreeMap<Key, Option<Value>>,
+    write_bytes: usize,
+    /// Keys that are written and not held.
+    unheld_writes: usize,
+    pub met_holder: bool,
+    /// A heartbeat's reply has said that it was rolled back.
+    pub lost: bool,
+    /// Its commit has been reported as unknown.
+    pub unknown: bool,
+    /// The running operation's open calls.
+    calls: Vec<u64>,
+    pub frozen: bool,
+    pub stop_at: Option<Step>,
+}
+
+impl Transaction {
+    pub fn new(handle: Handle, options: Options, now: Micros) -> Transaction {
+        Transaction {
+            handle,
+            phase: Phase::Fresh,
+            start_ts: options.start_ts,
+            stamped_at: now,
+            pinned: options.pinned,
+            options,
+            identity: None,
+            held: FxHashMap::default(),
+            writes: BTreeMap::new(),
+            write_bytes: 0,
+            unheld_writes: 0,
+            met_holder: false,
+            lost: false,
+            unknown: false,
+            calls: Vec::new(),
+            frozen: false,
+            stop_at: None,
+        }
+    }
+
+    pub fn write(&mut self, key: Key, value: Option<Value>) -> Result<(), Error> {
+        let length = |value: &Option<Value>| value.as_ref().map_or(0, Value::len);
+        within("a key", key.len(), MAX_KEY_BYTES)?;
+        within("a value", length(&value), MAX_VALUE_BYTES)?;
+        let replaced = self.writes.get(&key).map(|old| key.len() + length(old));
+        let write_bytes = self.write_bytes - replaced.unwrap_or(0) + key.len() + length(&value);
+        within("a transaction", write_bytes, MAX_WRITE_BYTES)?;
+        if replaced.is_none() && !self.held.contains_key(&key) {
+            self.has_room_for(1)?;
+            self.unheld_writes += 1;
+        }
+        self.write_bytes = write_bytes;
+        self.writes.insert(key, value);
+        Ok(())
+    }
+
+    /// Checks that it may lock or write this many more keys.
+    pub fn has_room_for(&self, keys: usize) -> Result<(), Error> {
+        if self.held.len() + self.unheld_writes + keys > MAX_LOCKS {
+            return Err(Error::Invalid(format!("a transaction may lock or write at most {MAX_LOCKS} keys")));
+        }
+        Ok(())
+    }
+
+    pub fn hold(&mut self, key: Key, value: Option<Value>) {
+        let written = self.writes.contains_key(&key);
+        if self.held.insert(key, value).is_none() && written {
+            self.unheld_writes -= 1;
+        }
+    }
+
+    /// What the transaction sees at `key` without asking a shard.
+    pub fn known(&self, key: &Key) -> Option<&Option<Value>> {
+        self.writes.get(key).or_else(|| self.held.get(key))
+    }
+
+    pub fn stamp(&mut self, world: &World, at: Timestamp) {
+        if self.start_ts == Timestamp::NONE {
+            self.stamped_at = world.now();
+        }
+        self.start_ts = self.start_ts.max(at);
+    }
+
+    pub fn verdict(&self) -> Option<Verdict> {
+        self.identity.as_ref()?.verdict
+    }
+
+    pub fn commit_sent(&self) -> bool {
+        self.identity.as_ref().is_some_and(|identity| identity.commit_sent)
+    }
+
+    pub fn identity(&mut self) -> &mut Identity {
+        self.identity.as_mut().expect("an identity is chosen before it is used")
+    }
+
+    pub fn token(&mut self) -> Token {
+        let Identity { txn, opened, .. } = *self.identity();
+        Token { txn: txn.id, primary: txn.primary, start_ts: self.start_ts, opened }
+    }
+
+    /// Makes a call for the running operation.
+    pub fn call(&mut self, world: &mut World, target: Target, request: Request) -> u64 {
+        let id = world.router.open(Owner::Txn(self.handle), target, request);
+        self.calls.push(id);
+        id
+    }
+
+    /// Makes a call that may leave something of the identity on `shard`.
+    pub fn call_shard(&mut self, world: &mut World, shard: GroupId, request: Request) -> u64 {
+        let identity = self.identity();
+        if shard != identity.txn.primary && !identity.secondaries.contains(&shard) {
+            identity.secondaries.push(shard);
+        }
+        self.call(world, Target::Leader(shard), request)
+    }
+
+    pub fn close_call(&mut self, world: &mut World, id: u64) {
+        world.router.close(id);
+        self.calls.retain(|&open| open != id);
+    }
+
+    pub fn close_calls(&mut self, world: &mut World) {
+        self.calls.drain(..).for_each(|id| world.router.close(id));
+    }
+
+    /// Notes what a reply says about the identity. Returns whether it is for the running operation.
+    pub fn observe(&mut self, reply: &Reply) -> bool {
+        let position = self.calls.iter().position(|&id| id == reply.id);
+        if let (Some(position), false) = (position, matches!(reply.response, Response::Queued { .. })) {
+            self.calls.swap_remove(position);
+        }
+        if let Some(identity) = &mut self.identity {
+            identity.releases.retain(|&(id, _)| id != reply.id);
+            match reply.response {
+                Response::Granted(_) | Response::Queued { .. } if reply.group == identity.txn.primary => {
+                    identity.opened = true;
+                }
+                _ => {}
+            }
+        }
+        position.is_some()
+    }
+
+    /// Takes a new identity without a lease, for a commit that needs no record.
+    pub fn identify(&mut self, world: &mut World, primary: GroupId) {
+        world.last_number += 1;
+        let id = TxnId { coordinator: world.config.id, number: world.last_number };
+        self.identity = Some(Identity {
+            txn: Txn { id, primary, lease_ms: self.options.lease_ms },
+            reading: world.router.reading(primary).clock,
+            opened: false,
+            seq: 0,
+            secondaries: Vec::new(),
+            releases: Vec::new(),
+            commit_sent: false,
+            verdict: None,
+            since: world.now(),
+        });
+    }
+
+    /// Takes a new identity and starts to renew its lease, or asks for the reading that this needs.
+    /// The operation must have no other call open.
+    pub fn identify_with_lease(&mut self, world: &mut World, primary: GroupId) -> bool {
+        let (now, reading) = (world.now(), world.router.reading(primary));
+        if reading.clock == 0 || now - reading.heard_at > heartbeats::interval(self.options.lease_ms) {
+            if self.calls.is_empty() {
+                self.call(world, Target::Leader(primary), Request::Probe);
+            }
+            return false;
+        }
+        self.close_calls(world);
+        self.identify(world, primary);
+        world.heartbeats.join(now, self.handle, self.identity().txn, now);
+        true
+    }
+
+    /// The next lock request to `shard`. It takes no keys and does not wait until told to.
+    pub fn lock_request(&mut self, shard: GroupId, start_ts: Timestamp, pinned: bool) -> Lock {
+        let identity = self.identity.as_mut().expect("an identity is chosen before it locks");
+        identity.seq += 1;
+        let opens = shard == identity.txn.primary && !identity.opened;
+        let open = opens.then(|| Open { reading: identity.reading, name: self.options.name.clone() });
+        let (txn, seq) = (identity.txn, identity.seq);
+        Lock { txn, seq, open, start_ts, pinned, keys: Vec::new(), wait: Wait::No, yielding: false }
+    }
+
+    /// Gives back keys that were asked for, and any place in line. It goes on after the operation ends.
+    pub fn release(&mut self, world: &mut World, shard: GroupId, keys: &[Key]) {
+        let owner = Owner::Txn(self.handle);
+        let identity = self.identity();
+        identity.seq += 1;
+        for keys in chunk::all(keys) {
+            let release = Release { txn: identity.txn, seq: identity.seq, keys: keys.to_vec() };
+            identity.releases.push((world.router.open(owner, Target::Leader(shard), Request::Release(release)), shard));
+        }
+    }
+
+    pub fn is_releasing(&self, shard: GroupId) -> bool {
+        self.identity.as_ref().is_some_and(|identity| identity.releases.iter().any(|&(_, at)| at == shard))
+    }
+
+    /// Stops renewing and releasing. Sends nothing.
+    pub fn let_go(&mut self, world: &mut World) {
+        if let Some(identity) = &mut self.identity {
+            identity.releases.drain(..).for_each(|(id, _)| world.router.close(id));
+            world.heartbeats.leave(identity.txn);
+        }
+    }
+
+    /// Tells the other shards a verdict, once.
+    pub fn resolve(&mut self, world: &mut World, verdict: Verdict) {
+        self.let_go(world);
+        let identity = self.identity();
+        for shard in identity.secondaries.drain(..) {
+            world.router.tell(shard, Request::Resolve { txn: identity.txn.id, verdict });
+        }
+    }
+
+    /// The request that rolls the identity back. Unless a commit has been sent its answer is certain, so
+    /// the other shards are told at once.
+    pub fn start_rollback(&mut self, world: &mut World) -> Request {
+        self.let_go(world);
+        if !self.commit_sent() {
+            self.resolve(world, Verdict::RolledBack { reason: AbortReason::Requested, floor: self.start_ts });
+        }
+        Request::Rollback { txn: self.identity().txn.id, start_ts: self.start_ts }
+    }
+
+    /// Ends the identity without waiting. If it has sent a commit and has no verdict, nothing is touched.
+    pub fn abort(&mut self, world: &mut World) {
+        self.close_calls(world);
+        let Some(&Identity { txn, verdict, commit_sent, .. }) = self.identity.as_ref() else { return };
+        if let Some(verdict) = verdict {
+            self.resolve(world, verdict);
+        } else if commit_sent {
+            self.let_go(world);
+        } else {
+            let rollback = self.start_rollback(world);
+            world.router.open(Owner::Until(world.give_up_at()), Target::Leader(txn.primary), rollback);
+            self.identity().verdict =
+                Some(Verdict::RolledBack { reason: AbortReason::Requested, floor: self.start_ts });
+        }
+    }
+
+    /// Ends an identity that the application has not seen, so that the next call takes a new one.
+    pub fn discard_identity(&mut self, world: &mut World) {
+        self.abort(world);
+        world.router.stats.restarts += u64::from(self.identity.take().is_some());
+        self.lost = false;
+    }
+
+    pub fn freeze(&mut self, world: &mut World) {
+        self.frozen = true;
+        world.router.frozen.insert(self.handle);
+        let Some(identity) = &mut self.identity else { return };
+        identity.since = world.heartbeats.counts_from(identity.txn).unwrap_or(identity.since);
+        world.heartbeats.leave(identity.txn);
+    }
+
+    pub fn thaw(&mut self, world: &mut World) {
+        world.router.frozen.remove(&self.handle);
+        if let (true, Some(identity @ Identity { verdict: None, .. })) = (self.frozen, &self.identity) {
+            world.heartbeats.join(world.router.now, self.handle, identity.txn, identity.since);
+        }
+        self.frozen = false;
+    }
+
+    /// Freezes the transaction if a test asked for that at this step.
+    pub fn stops_at(&mut self, world: &mut World, step: Step) -> bool {
+        if self.stop_at.take_if(|stop| *stop == step).is_some() {
+            self.freeze(world);
+            world.router.outputs.push_back(Output::Stopped { handle: self.handle, step });
+        }
+        self.frozen
+    }
+
+    pub fn lease(&self, world: &World, now: Micros) -> Lease {
+        let Some(identity) = &self.identity else { return Lease::None };
+        let Txn { lease_ms, .. } = identity.txn;
+        let counts_from = world.heartbeats.counts_from(identity.txn).unwrap_or(identity.since);
+        match identity.verdict {
+            _ if self.phase == Phase::Fresh => Lease::None,
+            Some(Verdict::Committed(_)) => Lease::None,
+            Some(Verdict::RolledBack { .. }) => Lease::Lost,
+            None if self.lost => Lease::Lost,
+            None if now + heartbeats::interval(lease_ms) / 2 < counts_from + Micros::from(lease_ms) * MS => Lease::Held,
+            None => Lease::InDoubt,
+        }
+    }
+}
