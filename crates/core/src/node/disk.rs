@@ -125,9 +125,16 @@ pub trait Store: Rows + Send {
     /// An error once any write or checkpoint has failed.
     fn checkpointed(&self) -> Result<u64, StoreError>;
 
+    /// Asks for a checkpoint sooner than the node would take one. While a snapshot is received the
+    /// node takes none until its end, so the store must bound its memory by itself.
+    fn wants_checkpoint(&self) -> bool {
+        false
+    }
+
     /// The store may drop what [`crate::rows::expired`] says.
     fn set_horizon(&mut self, horizon: Timestamp);
 
-    /// The bytes of queued writes that reads do not see yet.
+    /// The bytes of writes that wait for the disk beyond the usual. The node refuses new work above
+    /// 32 MiB, and stops applying above 128 MiB.
     fn backlog(&self) -> usize;
 }
