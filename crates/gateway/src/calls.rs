@@ -1,0 +1,105 @@
+//! Turns each call into the client's, and its result into an answer.
+
+use crate::api::response::Kind;
+use crate::api::{self, Committed, Empty, Response, Row, Rows, lock_key, request::Call};
+use crate::link::Outbox;
+use leasehold::limits::CHUNK_BYTES;
+use leasehold::{Error, Expect, Key, Range, Result, Transaction, Value};
+use std::time::Duration;
+
+const PAGE_ROWS: usize = 1_024;
+
+/// The last message of the call's answer. Those before it go to `outbox`.
+pub async fn execute(txn: &mut Transaction, call: Call, outbox: &Outbox) -> Result<Response> {
+    let mut rows = Answer { outbox, rows: Vec::new(), bytes: 0 };
+    Ok(match call {
+        Call::Get(api::Get { keys }) => {
+            let values = txn.batch_get(&keys).await?;
+            rows.extend(keys.into_iter().zip(values)).await;
+            rows.finish()
+        }
+        Call::Scan(api::Scan { start, end, limit }) => {
+            let (mut rest, mut left) = (Some(Range { start, end }), limit.unwrap_or(u64::MAX));
+            while let Some(range) = rest.filter(|_| left > 0 && !outbox.is_closed()) {
+                let page = txn.scan(range.clone(), left.min(PAGE_ROWS as u64) as usize).await?;
+                rest = page.get(PAGE_ROWS - 1).map(|(last, _)| range.after(last));
+                left -= page.len() as u64;
+                rows.extend(page.into_iter().map(|(key, value)| (key, Some(value)))).await;
+            }
+            rows.finish()
+        }
+        Call::Lock(call) => {
+            let taken = lock(txn, call).await?;
+            // With a lock held, the token costs no round trip, and saves the application one.
+            let token = if taken.is_empty() { None } else { txn.token().await.ok() };
+            rows.extend(taken).await;
+            Response { token: token.map(|token| token.to_string()).unwrap_or_default(), ..rows.finish() }
+        }
+        Call::StartTs(_) => {
+            if txn.start_ts().is_none() {
+                txn.token().await?;
+            }
+            Kind::StartTs(txn.start_ts().unwrap_or_default().0).into()
+        }
+        Call::Token(_) => Response { token: txn.token().await?.to_string(), ..Kind::Done(Empty {}).into() },
+        Call::Commit(_) => Kind::Committed(Committed { timestamp: txn.commit_in_place().await?.0 }).into(),
+        Call::Rollback(_) => unreachable!("a rollback takes the transaction, so its owner runs it"),
+    })
+}
+
+async fn lock(txn: &mut Transaction, call: api::Lock) -> Result<Vec<(Key, Option<Value>)>> {
+    let keys = call.keys.iter().map(|api::LockKey { key, expect }| {
+        let expect = match expect {
+            None => Expect::Any,
+            Some(lock_key::Expect::Absent(_)) => Expect::Absent,
+            Some(lock_key::Expect::Equals(value)) => Expect::Equals(value.clone()),
+        };
+        (key, expect)
+    });
+    let keys: Vec<_> = keys.collect();
+    let values = match (call.skip_locked, call.wait_ms) {
+        (Some(limit), _) => return txn.skip_locked(keys, limit as usize).await,
+        (None, Some(wait)) => txn.lock_if(keys).wait(Duration::from_millis(wait.into())).await?,
+        (None, None) => txn.lock_if(keys).await?,
+    };
+    Ok(call.keys.into_iter().map(|asked| asked.key).zip(values).collect())
+}
+
+/// Splits rows into messages that any gRPC library accepts by default.
+struct Answer<'a> {
+    outbox: &'a Outbox,
+    rows: Vec<Row>,
+    bytes: usize,
+}
+
+impl Answer<'_> {
+    async fn extend(&mut self, rows: impl IntoIterator<Item = (Key, Option<Value>)>) {
+        for (key, value) in rows {
+            if self.bytes >= CHUNK_BYTES {
+                self.bytes = 0;
+                let rows = std::mem::take(&mut self.rows);
+                _ = self.outbox.send(Ok(Kind::Rows(Rows { rows, more: true }).into())).await;
+            }
+            let row = Row { key, value };
+            self.bytes += prost::encoding::message::encoded_len(1, &row);
+            self.rows.push(row);
+        }
+    }
+
+    fn finish(self) -> Response {
+        Kind::Rows(Rows { rows: self.rows, more: false }).into()
+    }
+}
+
+impl From<Error> for api::Error {
+    fn from(error: Error) -> api::Error {
+        /// A conflict's keys are a hint, so a long list may be cut to fit a message.
+        const MAX_KEYS: usize = 256;
+        let keys = match &error {
+            Error::Locked { key } | Error::Unexpected { key } => vec![key.clone()],
+            Error::Conflict { keys } => keys.iter().take(MAX_KEYS).cloned().collect(),
+            _ => Vec::new(),
+        };
+        api::Error { kind: error.kind().into(), message: error.to_string(), transient: error.is_transient(), keys }
+    }
+}

@@ -1,0 +1,153 @@
+//! `leasehold gateway`.
+
+use crate::api::gateway_server::SERVICE_NAME;
+use crate::metrics::Metrics;
+use crate::worker::{Shared, Worker};
+use anyhow::{Context, Result};
+use leasehold::Client;
+use leasehold_net::Tls;
+use leasehold_server::{http, logging, security};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tonic::service::Routes;
+use tonic_health::ServingStatus;
+use tonic_health::server::{HealthReporter, health_reporter};
+
+/// Serve transactions over gRPC, for applications in any language, until SIGTERM
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// IP address and port to listen on
+    #[arg(long, default_value = "127.0.0.1:7500", value_name = "ADDRESS")]
+    pub listen: SocketAddr,
+    /// Addresses of any of the cluster's nodes, separated by commas
+    #[arg(long, env = "LEASEHOLD_ENDPOINTS", default_value = "127.0.0.1:7400", value_delimiter = ',')]
+    pub endpoints: Vec<String>,
+    /// Threads, each with its share of the connections [default: the cores, up to 4]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    pub threads: Option<u16>,
+    /// How long open transactions may go on after SIGTERM
+    #[arg(long, default_value = "20s", value_name = "TIME")]
+    pub grace: humantime::Duration,
+    /// Serve /metrics, /health and /ready over HTTP on this IP address and port
+    #[arg(long, value_name = "ADDRESS")]
+    pub metrics: Option<SocketAddr>,
+    #[command(flatten)]
+    pub security: security::Args,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let _log = logging::start();
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn serve(args: Args) -> Result<()> {
+    let tls = args.security.for_listener(args.listen)?;
+    let observed =
+        args.metrics.map(|address| args.security.for_listener(address).map(|tls| (address, tls))).transpose()?;
+    let listener = TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
+
+    let (metrics, (health, health_service)) = (Arc::new(Metrics::new()?), health_reporter());
+    let (stop, stopping) = tokio::sync::watch::channel(());
+    let shared = Shared {
+        client: Client::builder(),
+        endpoints: args.endpoints,
+        tls: tls.as_ref().map(acceptor),
+        metrics: metrics.clone(),
+        routes: Routes::new(health_service),
+        stopping,
+    };
+    let mut workers = Vec::new();
+    for _ in 0..args.threads.map_or(std::thread::available_parallelism()?.get().min(4), usize::from) {
+        workers.push(Worker::start(&shared).await.context("cannot reach the cluster")?);
+    }
+    if let Some((address, tls)) = observed {
+        let (metrics, clients): (_, Vec<_>) =
+            (metrics.clone(), workers.iter().map(|worker| worker.db.clone()).collect());
+        // It builds a runtime, which may not be dropped inside this one.
+        let serve = move || http::serve(address, tls, move |path| std::future::ready(metrics.page(&path, &clients)));
+        let bound = tokio::task::spawn_blocking(serve).await??;
+        tracing::info!(%bound, "serving metrics");
+    }
+
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut signalled = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    set_ready(&metrics, &health, true).await;
+    // Whoever started the gateway may wait for this line, or may be gone.
+    _ = writeln!(std::io::stdout(), "Listening on {}.", listener.local_addr()?);
+    tokio::select! {
+        () = accept(listener, &workers) => {}
+        () = watch_cluster(&workers[0].db, &metrics, &health) => {}
+        () = signalled() => {}
+    }
+
+    set_ready(&metrics, &health, false).await;
+    stop.send_replace(());
+    tracing::info!(open = metrics.open.get(), "stopping");
+    tokio::select! {
+        _ = timeout(*args.grace, drain(&workers, &metrics)) => {}
+        () = signalled() => {}
+    }
+    Ok(())
+}
+
+fn acceptor(tls: &Tls) -> TlsAcceptor {
+    let mut config = (*tls.server_config()).clone();
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Arc::new(config).into()
+}
+
+async fn accept(listener: TcpListener, workers: &[Worker]) {
+    for worker in workers.iter().cycle() {
+        match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+            Ok(socket) => worker.admit(socket),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// The gateway is ready while the cluster gives it timestamps.
+async fn watch_cluster(db: &Client, metrics: &Metrics, health: &HealthReporter) {
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        let ready = matches!(timeout(Duration::from_secs(3), db.timestamp()).await, Ok(Ok(_)));
+        if ready != metrics.ready.load(Ordering::Relaxed) {
+            tracing::warn!(ready, "the gateway's readiness has changed");
+            set_ready(metrics, health, ready).await;
+        }
+    }
+}
+
+async fn set_ready(metrics: &Metrics, health: &HealthReporter, ready: bool) {
+    metrics.ready.store(ready, Ordering::Relaxed);
+    for service in ["", SERVICE_NAME] {
+        health
+            .set_service_status(service, if ready { ServingStatus::Serving } else { ServingStatus::NotServing })
+            .await;
+    }
+}
+
+async fn drain(workers: &[Worker], metrics: &Metrics) {
+    /// Lets streams that were on their way arrive, and the last answers leave.
+    const SETTLE: Duration = Duration::from_millis(100);
+    sleep(SETTLE).await;
+    while metrics.open.get() > 0 {
+        sleep(SETTLE).await;
+    }
+    for worker in workers {
+        worker.db.flush().await;
+    }
+    sleep(SETTLE).await;
+}

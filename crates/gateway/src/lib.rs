@@ -1,0 +1,19 @@
+//! The gateway: the Rust client behind a gRPC API. It keeps nothing but its open transactions.
+//!
+//! The API is documented in `proto/leasehold/v1/gateway.proto`.
+
+mod calls;
+pub mod command;
+mod link;
+mod metrics;
+mod service;
+mod transact;
+mod worker;
+
+/// The API's messages, server and client.
+#[allow(clippy::doc_lazy_continuation)]
+pub mod api {
+    tonic::include_proto!("leasehold.v1");
+
+    pub(crate) const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+}

@@ -1,0 +1,163 @@
+//! One application's stream, and the proof that the application is alive.
+//!
+//! Invariant: no request is handed on once a lease has passed since the application's last sign of life.
+//!
+//! The gateway's own heartbeats say nothing about the application, so it sends pings, and only an
+//! echo counts. A ping's number is the time at which it was made, and an echo counts from no later
+//! than one interval after that. So a delayed echo buys no time, and an application that can send
+//! but not hear loses its locks too. HTTP/2's own pings would not do: a proxy answers those.
+
+use crate::api::response::Kind;
+use crate::api::{Ping, Request, Response};
+use leasehold::limits::heartbeat_interval_ms;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+use tokio_stream::{Stream, StreamExt};
+use tonic::Status;
+
+pub type Outbox = mpsc::Sender<Result<Response, Status>>;
+
+#[derive(Debug, PartialEq)]
+pub enum Gone {
+    /// It has not answered a ping for a lease.
+    Silent,
+    /// It has left, or the stream is broken.
+    Closed,
+}
+
+pub struct Link<S> {
+    /// `None` once the application has sent its last request.
+    inbox: Option<S>,
+    outbox: Outbox,
+    /// Read, and not yet handed on. Nothing more is read meanwhile.
+    held: Option<Request>,
+    start: Instant,
+    lease: Duration,
+    interval: Duration,
+    next_ping: Instant,
+    deadline: Instant,
+}
+
+impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
+    pub fn new(first: Request, inbox: S, outbox: Outbox, lease_ms: u32) -> Self {
+        let (start, lease) = (Instant::now(), Duration::from_millis(lease_ms.into()));
+        let interval = Duration::from_millis(heartbeat_interval_ms(lease_ms));
+        let (next_ping, deadline) = (start + interval, start + lease);
+        Link { inbox: Some(inbox), outbox, held: Some(first), start, lease, interval, next_ping, deadline }
+    }
+
+    /// The next request that has a call or writes. Pings sent meanwhile carry `lease_in_doubt()`.
+    pub async fn next(&mut self, lease_in_doubt: impl Fn() -> bool) -> Result<Request, Gone> {
+        loop {
+            self.check()?;
+            if let Some(request) = self.held.take() {
+                return Ok(request);
+            }
+            if self.inbox.is_none() {
+                return Err(Gone::Closed);
+            }
+            self.step(&lease_in_doubt).await?;
+        }
+    }
+
+    /// Runs `work` for as long as the application is alive.
+    pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Gone> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                done = &mut work => return Ok(done),
+                step = self.step(|| false) => step.and_then(|()| self.check())?,
+            }
+        }
+    }
+
+    fn check(&self) -> Result<(), Gone> {
+        if Instant::now() < self.deadline { Ok(()) } else { Err(Gone::Silent) }
+    }
+
+    /// Waits for one thing to happen. Cancelling it loses nothing.
+    async fn step(&mut self, lease_in_doubt: impl Fn() -> bool) -> Result<(), Gone> {
+        let ping_due = Instant::now() >= self.next_ping;
+        let inbox = self.inbox.as_mut().filter(|_| self.held.is_none());
+        tokio::select! {
+            biased;
+            room = self.outbox.reserve(), if ping_due => {
+                let now = Instant::now();
+                let ping = Ping { number: (now - self.start).as_millis() as u64, lease_in_doubt: lease_in_doubt() };
+                room.map_err(|_| Gone::Closed)?.send(Ok(Kind::Ping(ping).into()));
+                self.next_ping = now + self.interval;
+            }
+            Some(received) = async { Some(inbox?.next().await) } => match received {
+                None => self.inbox = None,
+                Some(Err(status)) => {
+                    _ = self.outbox.try_send(Err(status));
+                    return Err(Gone::Closed);
+                }
+                Some(Ok(request)) => {
+                    // An echo that is read after the deadline revives nothing.
+                    self.check()?;
+                    if request.pong != 0 {
+                        let age = (Instant::now() - self.start).min(Duration::from_millis(request.pong) + self.interval);
+                        self.deadline = self.deadline.max(self.start + age + self.lease);
+                    }
+                    self.held = Some(request).filter(|request| request.call.is_some() || !request.writes.is_empty());
+                }
+            },
+            () = self.outbox.closed() => return Err(Gone::Closed),
+            () = sleep_until(if ping_due { self.deadline } else { self.deadline.min(self.next_ping) }) => {}
+        }
+        Ok(())
+    }
+}
+
+impl From<Kind> for Response {
+    fn from(kind: Kind) -> Response {
+        Response { kind: Some(kind), token: String::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::sleep;
+    use tokio_stream::wrappers::ReceiverStream;
+
+    /// How long a 5 s lease lasts, up to a minute, when the pings of the first `answered` seconds are
+    /// echoed one by one, each taking `delay`.
+    async fn survives(answered: u64, delay: Duration) -> Duration {
+        let ((requests, inbox), (outbox, mut responses)) = (mpsc::channel(1), mpsc::channel(1));
+        let mut link = Link::new(Request::default(), ReceiverStream::new(inbox), outbox, 5_000);
+        link.next(|| false).await.unwrap();
+        tokio::spawn(async move {
+            while let Some(Ok(Response { kind: Some(Kind::Ping(ping)), .. })) = responses.recv().await {
+                sleep(delay).await;
+                if ping.number <= answered * 1_000 {
+                    _ = requests.send(Ok(Request { pong: ping.number, ..Request::default() })).await;
+                }
+            }
+        });
+        let start = Instant::now();
+        let result = link.during(sleep(Duration::from_secs(60))).await;
+        assert!(matches!(result, Ok(()) | Err(Gone::Silent)));
+        start.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_application_that_answers_keeps_its_lease() {
+        assert_eq!(survives(60, Duration::from_millis(900)).await.as_secs(), 60);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_lease_runs_from_the_last_echo() {
+        assert_eq!(survives(0, Duration::ZERO).await.as_secs(), 5);
+        assert_eq!(survives(10, Duration::ZERO).await.as_secs(), 15);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_delayed_echo_buys_no_time() {
+        // The ping of second 1 is echoed at 4.5 s, and counts from 2 s.
+        assert_eq!(survives(1, Duration::from_millis(3_500)).await.as_secs(), 7);
+    }
+}

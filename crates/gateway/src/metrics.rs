@@ -1,0 +1,66 @@
+//! The gateway's `/metrics`, `/health` and `/ready`.
+
+use crate::api;
+use leasehold::Client;
+use leasehold_server::http::{Page, StatusCode};
+use prometheus::core::Collector;
+use prometheus::{Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, Opts, Registry, exponential_buckets};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+pub struct Metrics {
+    registry: Registry,
+    pub open: IntGauge,
+    pub commits: Histogram,
+    pub locks: Histogram,
+    pub silent: IntCounter,
+    failures: IntCounterVec,
+    heartbeats: IntCounter,
+    /// It reaches the cluster, and is not stopping.
+    pub ready: AtomicBool,
+}
+
+impl Metrics {
+    pub fn new() -> prometheus::Result<Metrics> {
+        fn add<T: Collector + Clone + 'static>(registry: &Registry, metric: T) -> prometheus::Result<T> {
+            registry.register(Box::new(metric.clone())).map(|()| metric)
+        }
+        let registry = Registry::new_custom(Some("leasehold_gateway".into()), None)?;
+        let counter = |name: &str, help: &str| add(&registry, IntCounter::new(name, help)?);
+        let histogram = |name: &str, help: &str| {
+            let options = HistogramOpts::new(name, help).buckets(exponential_buckets(25e-5, 2.0, 18)?);
+            add(&registry, Histogram::with_opts(options)?)
+        };
+        let failures = IntCounterVec::new(Opts::new("errors_total", "Errors sent to applications"), &["kind"])?;
+        Ok(Metrics {
+            open: add(&registry, IntGauge::new("open_transactions", "Open streams")?)?,
+            commits: histogram("commit_seconds", "From a commit call to its acknowledgement")?,
+            locks: histogram("lock_seconds", "From a lock call to its answer, waiting included")?,
+            silent: counter("expiries_total", "Transactions rolled back because their application fell silent")?,
+            failures: add(&registry, failures)?,
+            heartbeats: counter("heartbeats_total", "Heartbeat messages to nodes")?,
+            ready: AtomicBool::new(true),
+            registry,
+        })
+    }
+
+    /// Counts an error on its way to an application.
+    pub fn failure(&self, error: api::Error) -> api::Error {
+        self.failures.with_label_values(&[&error.kind]).inc();
+        error
+    }
+
+    pub fn page(&self, path: &str, clients: &[Client]) -> Page {
+        match path {
+            "/metrics" => {
+                let heartbeats: u64 = clients.iter().map(|db| db.stats().heartbeats).sum();
+                self.heartbeats.inc_by(heartbeats.saturating_sub(self.heartbeats.get()));
+                Page::metrics(&self.registry)
+            }
+            "/ready" if !self.ready.load(Ordering::Relaxed) => {
+                Page::text(StatusCode::SERVICE_UNAVAILABLE, "the gateway is stopping, or cannot reach the cluster")
+            }
+            "/health" | "/ready" => Page::text(StatusCode::OK, "ok"),
+            _ => Page::text(StatusCode::NOT_FOUND, "try /metrics, /health or /ready"),
+        }
+    }
+}

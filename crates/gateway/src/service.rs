@@ -1,0 +1,66 @@
+//! The gRPC methods.
+
+use crate::api::gateway_server::{Gateway, GatewayServer};
+use crate::api::outcome::State;
+use crate::api::{self, GetOutcomeRequest, Request, Response};
+use crate::metrics::Metrics;
+use crate::transact::transact;
+use leasehold::limits::MAX_FRAME_BYTES;
+use leasehold::{Client, Error, Outcome};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Status, Streaming};
+
+const MAX_OPEN: i64 = 200_000;
+
+pub struct Service {
+    pub db: Client,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Service {
+    pub fn into_server(self) -> GatewayServer<Service> {
+        GatewayServer::new(self).max_decoding_message_size(MAX_FRAME_BYTES)
+    }
+}
+
+#[tonic::async_trait]
+impl Gateway for Service {
+    type TransactStream = ReceiverStream<Result<Response, Status>>;
+
+    async fn transact(
+        &self,
+        request: tonic::Request<Streaming<Request>>,
+    ) -> Result<tonic::Response<Self::TransactStream>, Status> {
+        if self.metrics.open.get() >= MAX_OPEN {
+            return Err(Status::resource_exhausted(format!("the gateway has {MAX_OPEN} transactions open")));
+        }
+        let (outbox, responses) = mpsc::channel(2);
+        let (db, metrics) = (self.db.clone(), self.metrics.clone());
+        metrics.open.inc();
+        tokio::spawn(async move {
+            transact(&db, &metrics, request.into_inner(), outbox).await;
+            metrics.open.dec();
+        });
+        Ok(tonic::Response::new(ReceiverStream::new(responses)))
+    }
+
+    async fn get_outcome(
+        &self,
+        request: tonic::Request<GetOutcomeRequest>,
+    ) -> Result<tonic::Response<api::Outcome>, Status> {
+        let GetOutcomeRequest { token, settle } = request.into_inner();
+        let token = token.parse().map_err(|_| Status::invalid_argument("that is not a transaction's token"))?;
+        let outcome = if settle { self.db.settle(token).await } else { self.db.outcome(token).await };
+        let (state, timestamp) = match outcome {
+            Ok(Outcome::Committed(at)) => (State::Committed, at.0),
+            Ok(Outcome::RolledBack(_)) => (State::RolledBack, 0),
+            Ok(Outcome::Undecided) => (State::Undecided, 0),
+            Err(Error::TooOld) => (State::TooOld, 0),
+            Err(Error::Invalid(reason)) => return Err(Status::invalid_argument(reason)),
+            Err(error) => return Err(Status::unavailable(error.to_string())),
+        };
+        Ok(tonic::Response::new(api::Outcome { state: state.into(), timestamp }))
+    }
+}

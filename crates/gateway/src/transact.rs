@@ -1,0 +1,115 @@
+//! The life of one stream and its transaction.
+//!
+//! Invariant: the application hears that a commit failed only if it can never happen.
+//!
+//! The transaction lives no longer than its stream: returning drops it, which rolls it back. If the
+//! application falls silent during the commit, nobody here knows which came first, so the answer is
+//! `unknown` and not `ended`.
+
+use crate::api::response::Kind;
+use crate::api::{self, Empty, Request, Response, request::Call};
+use crate::calls;
+use crate::link::{Gone, Link, Outbox};
+use crate::metrics::Metrics;
+use leasehold::limits::DEFAULT_LEASE_MS;
+use leasehold::{AbortReason, Client, Error, Transaction, TxnOptions};
+use std::time::{Duration, Instant};
+use tokio::time::timeout;
+use tonic::Streaming;
+
+/// For a stream's first message to arrive, and for room to send its last.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub async fn transact(db: &Client, metrics: &Metrics, mut inbox: Streaming<Request>, outbox: Outbox) {
+    let last = match timeout(PATIENCE, inbox.message()).await {
+        Ok(Ok(Some(first))) => Ok(run(db, metrics, first, inbox, &outbox).await),
+        Ok(Err(status)) => Err(status),
+        Ok(Ok(None)) | Err(_) => Ok(None),
+    };
+    if let Some(last) = last.transpose() {
+        _ = timeout(PATIENCE, outbox.send(last)).await;
+    }
+}
+
+/// Returns the stream's last message, if anyone is there to read it.
+async fn run(
+    db: &Client,
+    metrics: &Metrics,
+    mut first: Request,
+    inbox: Streaming<Request>,
+    outbox: &Outbox,
+) -> Option<Response> {
+    let ended = |error: Error| Some(Kind::Ended(metrics.failure(error.into())).into());
+    let gone = |gone: Gone| {
+        (gone == Gone::Silent)
+            .then(|| metrics.silent.inc())
+            .and_then(|()| ended(Error::RolledBack(AbortReason::Expired)))
+    };
+
+    let api::Options { name, lease_ms, pinned } = first.options.take().unwrap_or_default();
+    let lease_ms = if lease_ms == 0 { DEFAULT_LEASE_MS } else { lease_ms };
+    let options = TxnOptions::default().name(name).lease(Duration::from_millis(lease_ms.into()));
+    let mut txn = match db.begin_with(if pinned { options.pinned() } else { options }).await {
+        Ok(txn) => txn,
+        Err(error) => return ended(error),
+    };
+
+    let mut link = Link::new(first, inbox, outbox.clone(), lease_ms);
+    loop {
+        let shared = &txn;
+        let request = match link.next(|| shared.lease_lost()).await {
+            Ok(request) => request,
+            Err(why) => return gone(why),
+        };
+        let call = match apply_writes(&mut txn, request) {
+            Ok(Some(call)) => call,
+            Ok(None) => continue,
+            Err(error) => return ended(error),
+        };
+        let answer = |result: leasehold::Result<Response>| {
+            result.unwrap_or_else(|error| Kind::Error(metrics.failure(error.into())).into())
+        };
+        let started = Instant::now();
+        match call {
+            Call::Rollback(_) => return Some(answer(txn.rollback().await.map(|()| Kind::Done(Empty {}).into()))),
+            Call::Commit(_) => {
+                let Ok(result) = link.during(calls::execute(&mut txn, call, outbox)).await else {
+                    let message = "the application fell silent during the commit; ask for its outcome".into();
+                    let error = api::Error { kind: "unknown".into(), message, ..api::Error::default() };
+                    return Some(Kind::Error(metrics.failure(error)).into());
+                };
+                if result.is_ok() {
+                    metrics.commits.observe(started.elapsed().as_secs_f64());
+                }
+                return Some(answer(result));
+            }
+            _ => {
+                let is_lock = matches!(call, Call::Lock(_));
+                let work = async {
+                    let result = calls::execute(&mut txn, call, outbox).await;
+                    if is_lock {
+                        metrics.locks.observe(started.elapsed().as_secs_f64());
+                    }
+                    _ = outbox.send(Ok(answer(result))).await;
+                };
+                if let Err(why) = link.during(work).await {
+                    return gone(why);
+                }
+            }
+        }
+    }
+}
+
+/// Returns the request's call.
+fn apply_writes(txn: &mut Transaction, request: Request) -> leasehold::Result<Option<Call>> {
+    if request.options.is_some() {
+        return Err(Error::Invalid("options belong in a stream's first message".into()));
+    }
+    for api::Write { key, value } in request.writes {
+        match value {
+            Some(value) => txn.try_put(key, value)?,
+            None => txn.try_delete(key)?,
+        }
+    }
+    Ok(request.call)
+}

@@ -1,0 +1,108 @@
+//! One thread with its own runtime, client and share of the connections, so that a call crosses no thread.
+
+use crate::api::DESCRIPTORS;
+use crate::metrics::Metrics;
+use crate::service::Service;
+use anyhow::Result;
+use leasehold::{Client, ClientBuilder};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, watch};
+use tokio_rustls::TlsAcceptor;
+use tokio_stream::StreamExt;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::service::Routes;
+use tonic::transport::server::{Connected, Server};
+
+const HANDSHAKE: Duration = Duration::from_secs(10);
+const STREAMS_PER_CONNECTION: u32 = 20_000;
+
+pub struct Worker {
+    pub db: Client,
+    runtime: Handle,
+    door: Door,
+}
+
+#[derive(Clone)]
+enum Door {
+    Plain(mpsc::Sender<TcpStream>),
+    Tls(TlsAcceptor, mpsc::Sender<tokio_rustls::server::TlsStream<TcpStream>>),
+}
+
+/// What the workers have in common.
+pub struct Shared {
+    pub client: ClientBuilder,
+    pub endpoints: Vec<String>,
+    pub tls: Option<TlsAcceptor>,
+    pub metrics: Arc<Metrics>,
+    /// The health service, to which each worker adds the rest.
+    pub routes: Routes,
+    /// Changes once, to tell applications to start their next transactions elsewhere.
+    pub stopping: watch::Receiver<()>,
+}
+
+impl Worker {
+    /// Returns once it has reached the cluster. Its thread runs until the process ends.
+    pub async fn start(shared: &Shared) -> Result<Worker> {
+        let own = Builder::new_current_thread().enable_all().build()?;
+        let runtime = own.handle().clone();
+        std::thread::Builder::new().name("gateway".into()).spawn(move || own.block_on(std::future::pending::<()>()))?;
+        let db = runtime.spawn(shared.client.clone().connect(shared.endpoints.clone())).await??;
+
+        let reflection = || {
+            tonic_reflection::server::Builder::configure()
+                .register_encoded_file_descriptor_set(DESCRIPTORS)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+        };
+        let routes = (shared.routes.clone())
+            .add_service(Service { db: db.clone(), metrics: shared.metrics.clone() }.into_server())
+            .add_service(reflection().build_v1()?)
+            .add_service(reflection().build_v1alpha()?);
+        let door = match &shared.tls {
+            None => Door::Plain(serve(&runtime, routes, shared.stopping.clone())),
+            Some(acceptor) => Door::Tls(acceptor.clone(), serve(&runtime, routes, shared.stopping.clone())),
+        };
+        Ok(Worker { db, runtime, door })
+    }
+
+    pub fn admit(&self, socket: std::net::TcpStream) {
+        let door = self.door.clone();
+        self.runtime.spawn(async move {
+            socket.set_nodelay(true)?;
+            let socket = TcpStream::from_std(socket)?;
+            match door {
+                Door::Plain(server) => _ = server.send(socket).await,
+                Door::Tls(tls, server) => {
+                    _ = server.send(tokio::time::timeout(HANDSHAKE, tls.accept(socket)).await??).await
+                }
+            }
+            std::io::Result::Ok(())
+        });
+    }
+}
+
+/// Serves the connections that are sent to the result.
+fn serve<T>(runtime: &Handle, routes: Routes, mut stopping: watch::Receiver<()>) -> mpsc::Sender<T>
+where
+    T: AsyncRead + AsyncWrite + Connected + Unpin + Send + 'static,
+{
+    let (door, connections) = mpsc::channel(64);
+    let server = Server::builder()
+        .max_concurrent_streams(STREAMS_PER_CONNECTION)
+        // An application that drops all its transactions at once is not an attacker.
+        .http2_max_pending_accept_reset_streams(Some(STREAMS_PER_CONNECTION as usize))
+        // A stream that is not being read must not hold up the pongs of the others.
+        .initial_stream_window_size(1 << 20)
+        .initial_connection_window_size(32 << 20)
+        // Only to free the sockets of applications that have gone. It outlasts the longest lease.
+        .http2_keepalive_interval(Some(Duration::from_secs(60)))
+        .http2_keepalive_timeout(Some(Duration::from_millis(leasehold::limits::MAX_LEASE_MS.into())))
+        .add_routes(routes);
+    let connections = ReceiverStream::new(connections).map(Ok::<T, Infallible>);
+    runtime.spawn(server.serve_with_incoming_shutdown(connections, async move { _ = stopping.changed().await }));
+    door
+}
