@@ -1,0 +1,51 @@
+"""Client for Leasehold, a transactional key-value store whose row locks are leases.
+
+    with leasehold.Client("127.0.0.1:7500") as db, db.transaction() as txn:
+        txn.lock_if({"seat/{show42}/A-17": leasehold.ABSENT})
+        txn.put("seat/{show42}/A-17", "ann")
+
+`leasehold.aio` has the same for asyncio.
+"""
+
+from leasehold import aio
+from leasehold._blocking import Client, Transaction
+from leasehold._values import ABSENT, ANY, Data, Expect, Outcome
+from leasehold.errors import (
+    CommitUnknown,
+    Conflict,
+    Deadlock,
+    Error,
+    Expired,
+    Invalid,
+    Locked,
+    LockTimeout,
+    Overloaded,
+    RolledBack,
+    TooOld,
+    Unavailable,
+    Unexpected,
+)
+
+__all__ = [
+    "ABSENT",
+    "ANY",
+    "Client",
+    "CommitUnknown",
+    "Conflict",
+    "Data",
+    "Deadlock",
+    "Error",
+    "Expect",
+    "Expired",
+    "Invalid",
+    "LockTimeout",
+    "Locked",
+    "Outcome",
+    "Overloaded",
+    "RolledBack",
+    "TooOld",
+    "Transaction",
+    "Unavailable",
+    "Unexpected",
+    "aio",
+]

@@ -1,0 +1,72 @@
+"""What the application passes in and gets back."""
+
+import enum
+import math
+from collections.abc import Iterable, Mapping
+from typing import TypeVar
+
+from leasehold.errors import Invalid
+from leasehold.v1 import gateway_pb2 as pb
+
+Data = bytes | str
+"""A key or a value. Text is stored as UTF-8, and everything comes back as bytes."""
+
+Key = TypeVar("Key", bound=Data)
+Row = tuple[bytes, bytes | None]
+
+
+class Expect(enum.Enum):
+    """What `lock_if` accepts in a row, other than one exact value."""
+
+    ANY = enum.auto()
+    ABSENT = enum.auto()
+
+
+ANY = Expect.ANY
+ABSENT = Expect.ABSENT
+
+
+class Outcome(enum.Enum):
+    """What became of a transaction."""
+
+    COMMITTED = pb.Outcome.COMMITTED
+    ROLLED_BACK = pb.Outcome.ROLLED_BACK
+    UNDECIDED = pb.Outcome.UNDECIDED
+
+
+def encode(data: Data) -> bytes:
+    if isinstance(data, str):
+        return data.encode()
+    if isinstance(data, bytes | bytearray | memoryview):
+        return bytes(data)
+    raise TypeError(f"a key or value must be bytes or str, not {type(data).__name__}")
+
+
+def encode_keys(keys: Iterable[Data]) -> list[bytes]:
+    if isinstance(keys, str | bytes):
+        raise TypeError("expected a list of keys, not one key")
+    return [encode(key) for key in keys]
+
+
+def lock_keys(expected: Mapping[Key, Data | Expect] | Iterable[Data]) -> list[pb.LockKey]:
+    if not isinstance(expected, Mapping):
+        return [pb.LockKey(key=key) for key in encode_keys(expected)]
+    return [_lock_key(encode(key), expect) for key, expect in expected.items()]
+
+
+def _lock_key(key: bytes, expect: Data | Expect) -> pb.LockKey:
+    if isinstance(expect, Expect):
+        return pb.LockKey(key=key, absent=pb.Empty() if expect is ABSENT else None)
+    return pb.LockKey(key=key, equals=encode(expect))
+
+
+def prefix_end(prefix: bytes) -> bytes | None:
+    """The first key after all that start with `prefix`, if there is one."""
+    stem = prefix.rstrip(b"\xff")
+    return stem[:-1] + bytes([stem[-1] + 1]) if stem else None
+
+
+def milliseconds(seconds: float) -> int:
+    if not seconds >= 0:
+        raise Invalid(f"{seconds} is not a length of time")
+    return math.ceil(min(seconds * 1000, 2**32 - 1))

@@ -1,0 +1,105 @@
+"""One exception for each way that a call can fail.
+
+Only `CommitUnknown` leaves it open whether a transaction committed.
+"""
+
+from collections.abc import Iterable
+from typing import ClassVar
+
+from leasehold.v1 import gateway_pb2 as pb
+
+
+class Error(Exception):
+    """The base of all the others."""
+
+    transient: ClassVar[bool] = False
+    """Running the transaction again is safe, and may well succeed."""
+
+    def __init__(self, message: str, keys: Iterable[bytes] = ()) -> None:
+        super().__init__(message)
+        self.keys = list(keys)
+        """The rows that the error is about, for `Locked`, `Unexpected` and `Conflict`."""
+
+
+class Invalid(Error):
+    """The request breaks a limit or makes no sense."""
+
+
+class Locked(Error):
+    """A lock call that would not wait met another holder."""
+
+
+class LockTimeout(Error):
+    """The wait for a lock timed out."""
+
+
+class Unexpected(Error):
+    """A row is not what `lock_if` expected."""
+
+
+class Conflict(Error):
+    """A row changed after a start timestamp that cannot move."""
+
+    transient = True
+
+
+class Deadlock(Error):
+    """The lock call was part of a cycle. The transaction keeps its earlier locks."""
+
+    transient = True
+
+
+class RolledBack(Error):
+    """The transaction has lost its locks and can never commit."""
+
+    transient = True
+
+
+class Expired(RolledBack):
+    """The transaction's lease ran out."""
+
+
+class Overloaded(Error):
+    """The store refuses new work."""
+
+    transient = True
+
+
+class Unavailable(Error):
+    """A gateway or a shard did not answer."""
+
+    transient = True
+
+
+class TooOld(Error):
+    """The timestamp or outcome is older than the history that the store keeps."""
+
+
+class CommitUnknown(Error):
+    """The commit may have happened. Ask `Client.outcome(error.token)` before doing the work again."""
+
+    def __init__(self, token: str) -> None:
+        super().__init__(token)
+        self.token = token
+
+    def __str__(self) -> str:
+        return f"the commit's outcome is unknown; ask for the outcome of {self.token}"
+
+
+_KINDS: dict[str, type[Error]] = {
+    "invalid": Invalid,
+    "locked": Locked,
+    "lock_timeout": LockTimeout,
+    "unexpected": Unexpected,
+    "conflict": Conflict,
+    "deadlock": Deadlock,
+    "rolled_back": RolledBack,
+    "expired": Expired,
+    "overloaded": Overloaded,
+    "unavailable": Unavailable,
+    "too_old": TooOld,
+}
+
+
+def _from_message(error: pb.Error) -> Error:
+    return _KINDS.get(error.kind, Error)(error.message, error.keys)
