@@ -5,6 +5,7 @@ use crate::driver::{Driver, micros};
 use crate::{Client, Error, Result, TxnOptions};
 use leasehold_coordinator::Config;
 use leasehold_proto::{ClusterMap, META, Request, Response, limits};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
@@ -20,6 +21,7 @@ pub struct ClientBuilder {
     pub(crate) timeout: Duration,
     pub(crate) check_lease: bool,
     pub(crate) routes: Vec<(String, String)>,
+    pub(crate) tls: Option<PathBuf>,
 }
 
 impl Default for ClientBuilder {
@@ -31,6 +33,7 @@ impl Default for ClientBuilder {
             timeout: Duration::from_secs(10),
             check_lease: true,
             routes: Vec::new(),
+            tls: None,
         }
     }
 }
@@ -60,6 +63,11 @@ impl ClientBuilder {
     pub fn route(mut self, advertised: impl Into<String>, actual: impl Into<String>) -> Self {
         self.routes.push((advertised.into(), actual.into()));
         self
+    }
+
+    /// Uses mutual TLS, with a folder that `leasehold certs` wrote. This wins over `LEASEHOLD_TLS`.
+    pub fn tls(self, dir: impl Into<PathBuf>) -> Self {
+        ClientBuilder { tls: Some(dir.into()), ..self }
     }
 
     /// Fetches the cluster map from whichever endpoint (`host:port`) answers first.

@@ -1,39 +1,43 @@
-//! Opens connections: routes, then the exchange of hellos.
+//! Opens connections: routes, TLS, then the exchange of hellos.
 
 use crate::{ClientBuilder, Error, Result};
+use leasehold_net::{Routes, TLS_VARIABLE, Tls};
 use leasehold_proto::wire::{self, Hello, Lane};
 use leasehold_proto::{Call, GroupId, Notice, Request, Response};
-use std::collections::HashMap;
 use std::io;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 
 const READ_BYTES: usize = 16 << 10;
 
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
 pub(crate) struct Dialer {
-    routes: HashMap<String, String>,
+    routes: Routes,
+    tls: Option<TlsConnector>,
 }
 
 impl Dialer {
     pub fn new(settings: &ClientBuilder) -> Result<Dialer> {
-        let mut routes = HashMap::new();
-        for route in std::env::var("LEASEHOLD_ROUTES").unwrap_or_default().split(',').filter(|r| !r.is_empty()) {
-            let (advertised, actual) = route
-                .split_once('=')
-                .ok_or_else(|| Error::Invalid(format!("LEASEHOLD_ROUTES: {route:?} is not advertised=actual")))?;
-            routes.insert(advertised.to_owned(), actual.to_owned());
-        }
-        routes.extend(settings.routes.iter().cloned());
-        Ok(Dialer { routes })
+        let mut routes = Routes::from_env().map_err(|error| Error::Invalid(error.to_string()))?;
+        settings.routes.iter().for_each(|(advertised, actual)| routes.insert(advertised, actual));
+        let dir = settings.tls.clone().or(std::env::var_os(TLS_VARIABLE).filter(|dir| !dir.is_empty()).map(Into::into));
+        let tls = dir.map(Tls::load).transpose().map_err(|error| Error::Invalid(error.to_string()))?;
+        Ok(Dialer { routes, tls: tls.map(|tls| tls.client_config().into()) })
     }
 
     /// Connects and says hello. The node's hello is the first frame to read.
-    pub async fn dial(&self, address: &str, cluster: u64, lane: Lane) -> io::Result<TcpStream> {
-        let mut stream = TcpStream::connect(self.routes.get(address).map_or(address, String::as_str)).await?;
-        stream.set_nodelay(true)?;
-        let mut hello = Vec::new();
-        wire::encode(&Hello::new(cluster, None, lane), &mut hello);
-        stream.write_all(&hello).await?;
+    pub async fn dial(&self, address: &str, cluster: u64, lane: Lane) -> io::Result<Box<dyn Stream>> {
+        let socket = TcpStream::connect(self.routes.resolve(address)).await?;
+        socket.set_nodelay(true)?;
+        let mut stream: Box<dyn Stream> = match &self.tls {
+            Some(tls) => Box::new(tls.connect(Tls::server_name(), socket).await?),
+            None => Box::new(socket),
+        };
+        send(&mut stream, &Hello::new(cluster, None, lane)).await?;
         Ok(stream)
     }
 
@@ -41,9 +45,7 @@ impl Dialer {
     pub async fn call(&self, address: &str, group: GroupId, request: Request) -> Result<Response> {
         let exchange = async {
             let mut stream = self.dial(address, 0, Lane::Work).await?;
-            let mut frame = Vec::new();
-            wire::encode(&Call { id: 1, group, relay: false, request }, &mut frame);
-            stream.write_all(&frame).await?;
+            send(&mut stream, &Call { id: 1, group, relay: false, request }).await?;
             let mut frames = Frames::greeted(stream, 0).await?;
             loop {
                 for notice in frames.notices().await? {
@@ -57,6 +59,13 @@ impl Dialer {
     }
 }
 
+async fn send(stream: &mut impl Stream, message: &impl serde::Serialize) -> io::Result<()> {
+    let mut frame = Vec::new();
+    wire::encode(message, &mut frame);
+    stream.write_all(&frame).await?;
+    stream.flush().await
+}
+
 /// What a node sends on one connection.
 pub(crate) struct Frames<R> {
     reader: R,
@@ -67,7 +76,7 @@ impl<R: AsyncRead + Unpin> Frames<R> {
     /// Reads the node's hello. It must be of `cluster`, unless that is zero.
     pub async fn greeted(reader: R, cluster: u64) -> io::Result<Self> {
         let mut frames = Frames { reader, buffer: Vec::new() };
-        let stranger = || io::Error::other("it is not a Leasehold node");
+        let stranger = || io::Error::other("it is not a Leasehold node, or it wants TLS");
         loop {
             if let Some((hello, length)) = wire::decode::<Hello>(&frames.buffer).map_err(|_| stranger())? {
                 frames.buffer.drain(..length);

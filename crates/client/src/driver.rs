@@ -8,7 +8,7 @@
 use crate::Result;
 use crate::dial::Dialer;
 use crate::link::{Link, LinkId};
-use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Step};
+use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
 use leasehold_proto::ClusterMap;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -84,6 +84,11 @@ impl Driver {
             Arc::new(Driver { state: Mutex::new(state), dialer, runtime, stops: Notify::new(), rearm: Notify::new() });
         driver.runtime.spawn(driver.clone().keep_time());
         driver
+    }
+
+    pub fn status(&self, handle: Handle) -> Option<Status> {
+        let state = self.state.lock();
+        state.coordinator.status(state.clock.now(), handle)
     }
 
     /// Gives the coordinator input, and carries out what follows.

@@ -76,7 +76,7 @@ fn stalled(_: Elapsed) -> io::Error {
 
 async fn serve(driver: &Arc<Driver>, id: LinkId, address: &str, cluster: u64) -> io::Result<()> {
     let stream = timeout(STALL, driver.dialer.dial(address, cluster, id.1)).await.map_err(stalled)??;
-    let (reader, writer) = stream.into_split();
+    let (reader, writer) = tokio::io::split(stream);
     tokio::try_join!(biased; read(driver, id, reader, cluster), write(driver, id, writer)).map(drop)
 }
 

@@ -35,8 +35,7 @@ impl Session {
 
     /// `None` once a test has abandoned the transaction.
     pub fn status(&self) -> Option<Status> {
-        let state = self.client.driver().state.lock();
-        state.coordinator.status(state.clock.now(), self.handle)
+        self.client.driver().status(self.handle)
     }
 
     pub async fn run(&mut self, op: Op) -> Result<Answer> {

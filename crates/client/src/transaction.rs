@@ -183,10 +183,15 @@ impl Transaction {
         matches!(self.lease(), Lease::InDoubt | Lease::Lost)
     }
 
-    /// Completes within 100 ms of [`Transaction::lease_lost`] becoming true.
-    pub async fn until_lease_lost(&self) {
-        while !self.lease_lost() {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+    /// Completes within 100 ms of [`Transaction::lease_lost`] becoming true, or of the transaction being
+    /// dropped. It borrows nothing, so it can be awaited beside other calls.
+    pub fn until_lease_lost(&self) -> impl Future<Output = ()> + Send + use<> {
+        let (client, handle) = (self.session.client.clone(), self.session.handle);
+        async move {
+            while client.driver().status(handle).is_some_and(|status| matches!(status.lease, Lease::None | Lease::Held))
+            {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
         }
     }
 

@@ -56,6 +56,13 @@ impl Options {
     }
 }
 
+pub(crate) fn check_key(key: &Key) -> Result<(), Error> {
+    if key.is_empty() {
+        return Err(Error::Invalid("a key must not be empty".into()));
+    }
+    within("a key", key.len(), limits::MAX_KEY_BYTES)
+}
+
 pub(crate) fn within(what: &str, bytes: usize, limit: usize) -> Result<(), Error> {
     if bytes > limit {
         return Err(Error::Invalid(format!("{what} of {bytes} bytes is over the limit of {limit}")));

@@ -165,9 +165,9 @@ impl Coordinator {
 
     fn reply(&mut self, from: NodeId, reply: Reply) {
         let world = &mut self.world;
-        if let Some(handle) = world.router.reply(from, &reply) {
+        if let Some((handle, repeated)) = world.router.reply(from, &reply) {
             let Some(entry) = self.entries.get_mut(&handle) else { return };
-            if let (true, Some(running)) = (entry.txn.observe(&reply), &mut entry.running) {
+            if let (true, Some(running)) = (entry.txn.observe(&reply, repeated), &mut entry.running) {
                 running.reply(&mut entry.txn, world, reply);
             }
             self.advance(handle);

@@ -44,6 +44,8 @@ pub(crate) struct Identity {
     reading: LeaseTime,
     /// The primary's record is durable.
     pub opened: bool,
+    /// The primary refused the only request that would have opened it, so there is nothing to roll back.
+    refused: bool,
     seq: u32,
     /// The other shards that may hold something of it.
     secondaries: Vec<GroupId>,
@@ -115,7 +117,7 @@ impl Transaction {
 
     pub fn write(&mut self, key: Key, value: Option<Value>) -> Result<(), Error> {
         let length = |value: &Option<Value>| value.as_ref().map_or(0, Value::len);
-        within("a key", key.len(), MAX_KEY_BYTES)?;
+        check_key(&key)?;
         within("a value", length(&value), MAX_VALUE_BYTES)?;
         let replaced = self.writes.get(&key).map(|old| key.len() + length(old));
         let write_bytes = self.write_bytes - replaced.unwrap_or(0) + key.len() + length(&value);
@@ -199,7 +201,7 @@ impl Transaction {
     }
 
     /// Notes what a reply says about the identity. Returns whether it is for the running operation.
-    pub fn observe(&mut self, reply: &Reply) -> bool {
+    pub fn observe(&mut self, reply: &Reply, repeated: bool) -> bool {
         let position = self.calls.iter().position(|&id| id == reply.id);
         if let (Some(position), false) = (position, matches!(reply.response, Response::Queued { .. })) {
             self.calls.swap_remove(position);
@@ -207,8 +209,10 @@ impl Transaction {
         if let Some(identity) = &mut self.identity {
             identity.releases.retain(|&(id, _)| id != reply.id);
             match reply.response {
-                Response::Granted(_) | Response::Queued { .. } if reply.group == identity.txn.primary => {
-                    identity.opened = true;
+                _ if reply.group != identity.txn.primary || identity.opened => {}
+                Response::Granted(_) | Response::Queued { .. } => identity.opened = true,
+                Response::Unexpected { .. } | Response::Conflict { .. } | Response::Overloaded | Response::Stale => {
+                    identity.refused = !repeated;
                 }
                 _ => {}
             }
@@ -224,6 +228,7 @@ impl Transaction {
             txn: Txn { id, primary, lease_ms: self.options.lease_ms },
             reading: world.router.reading(primary).clock,
             opened: false,
+            refused: false,
             seq: 0,
             secondaries: Vec::new(),
             releases: Vec::new(),
@@ -304,14 +309,16 @@ impl Transaction {
     /// Ends the identity without waiting. If it has sent a commit and has no verdict, nothing is touched.
     pub fn abort(&mut self, world: &mut World) {
         self.close_calls(world);
-        let Some(&Identity { txn, verdict, commit_sent, .. }) = self.identity.as_ref() else { return };
+        let Some(&Identity { txn, verdict, commit_sent, refused, .. }) = self.identity.as_ref() else { return };
         if let Some(verdict) = verdict {
             self.resolve(world, verdict);
         } else if commit_sent {
             self.let_go(world);
         } else {
             let rollback = self.start_rollback(world);
-            world.router.open(Owner::Until(world.give_up_at()), Target::Leader(txn.primary), rollback);
+            if !refused {
+                world.router.open(Owner::Until(world.give_up_at()), Target::Leader(txn.primary), rollback);
+            }
             self.identity().verdict =
                 Some(Verdict::RolledBack { reason: AbortReason::Requested, floor: self.start_ts });
         }

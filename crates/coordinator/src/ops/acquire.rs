@@ -10,7 +10,7 @@
 use super::in_order::InOrder;
 use super::read::{Read, Reading};
 use super::skip::Skip;
-use super::{Advance, Progress, check_keys, ended, pending};
+use super::{Advance, Progress, ended, pending};
 use crate::txn::{Phase, Transaction, World};
 use crate::*;
 use leasehold_proto::limits::*;
@@ -167,8 +167,9 @@ impl Acquire {
         match txn.verdict().map(ended).or(self.reading.failure.take()) {
             Some(Error::RolledBack(_)) if self.first => self.start_over(txn, world),
             Some(error) => {
-                if matches!(error, Error::RolledBack(_)) && !txn.commit_sent() {
+                if let (&Error::RolledBack(reason), false) = (&error, txn.commit_sent()) {
                     txn.abort(world);
+                    txn.identity().verdict = Some(Verdict::RolledBack { reason, floor: txn.start_ts });
                 }
                 return Err(error);
             }
@@ -265,7 +266,7 @@ impl Acquire {
 }
 
 fn check(keys: &[(Key, Expect)]) -> Result<(), Error> {
-    check_keys(keys.iter().map(|(key, _)| key))?;
+    keys.iter().try_for_each(|(key, _)| check_key(key))?;
     keys.iter().try_for_each(|(_, expect)| match expect {
         Expect::Equals(value) => within("a value", value.len(), MAX_VALUE_BYTES),
         Expect::Any | Expect::Absent => Ok(()),

@@ -117,7 +117,7 @@ impl Committing {
     fn explain(&self, txn: &Transaction, reason: AbortReason) -> Error {
         match (reason, &self.stage) {
             (AbortReason::Conflict, _) => Error::Conflict { keys: unheld(txn, &self.staging.last) },
-            (AbortReason::Requested, Stage::Settling(cause)) => cause.clone(),
+            (AbortReason::Requested | AbortReason::NeverOpened, Stage::Settling(cause)) => cause.clone(),
             _ => Error::RolledBack(reason),
         }
     }

@@ -197,8 +197,8 @@ impl InOrder {
     fn make_way(&mut self, txn: &mut Transaction, world: &mut World, patient: bool) {
         for part in &mut self.parts[self.prefix + 1..] {
             let in_line = matches!(part.state, State::Asking { wait: Wait::InLine(_), .. });
-            let may_hold = !part.found.is_empty() || matches!(part.state, State::Asking { .. });
-            if in_line || (may_hold && (part.wanted || !patient)) {
+            // Even a request that was refused may be granted, if a copy of it is still on its way.
+            if in_line || (part.asked > 0 && (part.wanted || !patient)) {
                 world.router.stats.yields += 1;
                 part.give_back(txn, world);
             } else if !patient {

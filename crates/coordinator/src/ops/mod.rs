@@ -18,7 +18,6 @@ use crate::*;
 use acquire::Acquire;
 use ask::Ask;
 use commit::Committing;
-use leasehold_proto::limits::*;
 use leasehold_proto::*;
 use read::Read;
 use scan::Merge;
@@ -83,10 +82,6 @@ fn by_shard<T>(world: &World, rows: impl Iterator<Item = T>, key: impl Fn(&T) ->
         }
     }
     shards
-}
-
-fn check_keys<'a>(mut keys: impl Iterator<Item = &'a Key>) -> Result<(), Error> {
-    keys.try_for_each(|key| within("a key", key.len(), MAX_KEY_BYTES))
 }
 
 pub(crate) enum Running {

@@ -3,7 +3,7 @@
 //! Invariant: every shard is asked at the same timestamp. A first read of one shard lets that shard
 //! take it, and a first read of several takes it beforehand.
 
-use super::{Advance, Progress, by_shard, check_keys, pending, refusal};
+use super::{Advance, Progress, by_shard, pending, refusal};
 use crate::router::Target;
 use crate::txn::{Transaction, World};
 use crate::*;
@@ -72,7 +72,7 @@ pub(crate) struct Read {
 impl Read {
     /// Reads what the transaction sees.
     pub fn new(txn: &Transaction, world: &World, keys: Vec<Key>) -> Result<Read, Error> {
-        check_keys(keys.iter())?;
+        keys.iter().try_for_each(check_key)?;
         let values = keys.iter().map(|key| txn.known(key).cloned().flatten()).collect();
         let unknown = keys.into_iter().enumerate().filter(|(_, key)| txn.known(key).is_none());
         Ok(Read::of(world, unknown, values, Timestamp::NONE))

@@ -46,6 +46,7 @@ struct OpenCall {
     term: u64,
     /// Zero until it is first sent.
     sent_at: Micros,
+    repeated: bool,
     patience: Micros,
 }
 
@@ -93,7 +94,7 @@ impl Router {
     pub fn open(&mut self, owner: Owner, target: Target, request: Request) -> u64 {
         let id = self.next_id();
         let patience = if is_bulky(&request) { LONGEST_RESEND } else { FIRST_RESEND };
-        let mut call = OpenCall { owner, target, request, node: None, term: 0, sent_at: 0, patience };
+        let mut call = OpenCall { owner, target, request, node: None, term: 0, sent_at: 0, repeated: false, patience };
         self.transmit(id, &mut call);
         self.calls.insert(id, call);
         self.keep_ticking();
@@ -129,7 +130,8 @@ impl Router {
         };
         call.node = path.map(|(node, _)| node);
         let Some((node, relay)) = path else { return };
-        self.stats.resends += u64::from(call.sent_at != 0);
+        call.repeated = call.sent_at != 0;
+        self.stats.resends += u64::from(call.repeated);
         (call.sent_at, call.term) = (self.now, self.route(group).term);
         self.send(node, Lane::Work, Call { id, group, relay, request: call.request.clone() });
     }
@@ -145,8 +147,9 @@ impl Router {
         self.calls = calls;
     }
 
-    /// Learns what a reply says about the cluster, and returns the transaction that it answers.
-    pub fn reply(&mut self, from: NodeId, reply: &Reply) -> Option<Handle> {
+    /// Learns what a reply says about the cluster. Returns the transaction that it answers, and whether
+    /// the call was sent more than once.
+    pub fn reply(&mut self, from: NodeId, reply: &Reply) -> Option<(Handle, bool)> {
         if !self.has_group(reply.group) {
             return None;
         }
@@ -158,13 +161,13 @@ impl Router {
             }
             return None;
         }
-        let owner = call.owner;
+        let (owner, repeated) = (call.owner, call.repeated);
         if matches!(reply.response, Response::Queued { .. }) {
             call.patience = QUEUED_RESEND;
         } else {
             self.close(reply.id);
         }
-        if let Owner::Txn(handle) = owner { Some(handle) } else { None }
+        if let Owner::Txn(handle) = owner { Some((handle, repeated)) } else { None }
     }
 
     /// Returns the calls that were meant for this node alone, with their transactions. They are closed.

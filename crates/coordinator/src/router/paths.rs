@@ -159,11 +159,14 @@ impl Router {
                 true
             }
             Response::Map(None) | Response::Timestamp(_) | Response::Status(_) | Response::Noted => true,
+            _ if term <= route.term || from != route.leader => true,
+            // It may be a follower by now, and passing on its successor's reply.
+            Response::Renewed { .. } => {
+                self.search(group);
+                true
+            }
             _ => {
-                if term > route.term && from == route.leader {
-                    // It may be a follower by now, and passing on its successor's replies.
-                    self.search(group);
-                }
+                self.hint(from, group, term, Some(from));
                 true
             }
         }
