@@ -1,0 +1,83 @@
+//! Judges a finished run against the promises. Nothing here shares logic with the store.
+
+mod leases;
+mod outcomes;
+mod snapshots;
+
+pub use leases::HANDOFF;
+
+use crate::history::{History, TxnRecord};
+use crate::time::At;
+use crate::trouble::Timeline;
+use leasehold_proto::ClusterMap;
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    Durable,
+    OneOutcome,
+    Snapshots,
+    Freed,
+    Kept,
+    NoZombies,
+    /// A row has one holder, and nobody writes past a lock or over an unseen version.
+    Exclusion,
+    /// The cluster serves again once faults stop, and no lock is left.
+    Recovery,
+    NoPanic,
+}
+
+impl fmt::Display for Promise {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Promise::Durable => "P1 durable",
+            Promise::OneOutcome => "P2 one outcome",
+            Promise::Snapshots => "P3 snapshots",
+            Promise::Freed => "P4 freed",
+            Promise::Kept => "P5 kept",
+            Promise::NoZombies => "P6 no zombies",
+            Promise::Exclusion => "exclusion",
+            Promise::Recovery => "recovery",
+            Promise::NoPanic => "panic",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub evidence: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{}: {}", self.promise, self.evidence))
+    }
+}
+
+/// What the checks found, and how often each had something to judge.
+#[derive(Debug, Default)]
+pub struct Findings {
+    pub violations: Vec<Violation>,
+    pub tally: crate::tally::Tally,
+}
+
+impl Findings {
+    pub fn broken(&mut self, promise: Promise, evidence: String) {
+        self.violations.push(Violation { promise, evidence });
+    }
+}
+
+pub fn judge(history: &History, timeline: &Timeline, map: &ClusterMap, findings: &mut Findings) {
+    outcomes::check(history, findings);
+    snapshots::check(history, findings);
+    leases::check(history, timeline, map, findings);
+}
+
+/// Names a transaction so that it can be found in a trace.
+fn name(txn: &TxnRecord) -> String {
+    match txn.identities.last() {
+        Some((id, _)) => id.to_string(),
+        None => format!("the reader that c{} began at {}", txn.app, At(txn.began)),
+    }
+}

@@ -1,0 +1,60 @@
+//! P1 and P2: what anybody was told is the verdict. And a row has one holder at a time.
+//!
+//! That the rows show the verdict is left to the snapshot check, since every run ends by reading them all.
+
+use super::{Findings, Promise, name};
+use crate::history::{History, Told, TxnRecord};
+use crate::time::{At, Micros, NEVER};
+use leasehold_proto::{Key, Verdict};
+use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
+
+pub fn check(history: &History, findings: &mut Findings) {
+    for txn in &history.txns {
+        told_the_verdict(history, txn, findings);
+    }
+    let known: FxHashSet<_> = history.txns.iter().filter_map(|txn| Some(txn.identities.last()?.0)).collect();
+    let commits = history.verdicts.iter().filter(|(_, (verdict, _))| matches!(verdict, Verdict::Committed(_)));
+    if let Some(id) = commits.map(|(id, _)| id).filter(|id| !known.contains(id)).min() {
+        findings.broken(Promise::OneOutcome, format!("{id} committed, though its transaction had left that identity"));
+    }
+    one_holder(history, findings);
+}
+
+fn told_the_verdict(history: &History, txn: &TxnRecord, findings: &mut Findings) {
+    let committed = history.committed_at(txn);
+    // With nothing to write there is nothing to decide.
+    for &(told, when) in txn.told.iter().filter(|_| !txn.writes.is_empty()) {
+        findings.tally.count("judged: outcomes");
+        let promise = match (told, committed) {
+            (Told::Committed(at), Some(truth)) if at == truth => continue,
+            (Told::RolledBack, None) => continue,
+            (Told::Committed(_), _) => Promise::Durable,
+            (Told::RolledBack, _) => Promise::OneOutcome,
+        };
+        let verdict = history.verdict(txn);
+        findings.broken(promise, format!("{} was reported {told:?} at {}, but has {verdict:?}", name(txn), At(when)));
+    }
+}
+
+/// A holder has its row from when it hears so until it has a verdict or, if it never commits, lets go.
+fn one_holder(history: &History, findings: &mut Findings) {
+    let mut tenures: BTreeMap<&Key, Vec<(Micros, Micros, &TxnRecord)>> = BTreeMap::new();
+    for txn in &history.txns {
+        let decided = history.verdict(txn).map_or(NEVER, |(_, when)| when);
+        let until = decided.min(txn.let_go.filter(|_| history.commit_arrived(txn).is_none()).unwrap_or(NEVER));
+        for (key, from) in txn.locks.iter().filter(|(_, from)| *from < until) {
+            tenures.entry(key).or_default().push((*from, until, txn));
+        }
+    }
+    for (key, mut tenures) in tenures {
+        tenures.sort_by_key(|tenure| tenure.0);
+        for &[(_, until, first), (from, _, second)] in tenures.array_windows() {
+            findings.tally.count("judged: handoffs");
+            if from < until && !std::ptr::eq(first, second) {
+                let evidence = format!("{} got {key:?} at {}, which {} held", name(second), At(from), name(first));
+                findings.broken(Promise::Exclusion, evidence);
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! P3: every read is the committed state at its transaction's start timestamp, whether or not that
+//! transaction went on to commit, and that timestamp is past every commit acknowledged before.
+
+use super::{Findings, Promise, name};
+use crate::history::{History, Read, Refusal, Seen, TxnRecord};
+use crate::time::{At, Micros};
+use leasehold_proto::{Key, Timestamp, Value};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+/// The committed versions of every row, oldest first.
+struct Versions<'a>(BTreeMap<&'a Key, Vec<Version<'a>>>);
+
+struct Version<'a> {
+    at: Timestamp,
+    value: Option<&'a Value>,
+    writer: &'a TxnRecord,
+}
+
+impl<'a> Versions<'a> {
+    fn new(history: &'a History) -> Self {
+        let mut rows: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for writer in &history.txns {
+            let Some(at) = history.committed_at(writer) else { continue };
+            for (key, value) in &writer.writes {
+                rows.entry(key).or_default().push(Version { at, value: value.as_ref(), writer });
+            }
+        }
+        rows.values_mut().for_each(|versions| versions.sort_by_key(|version| version.at));
+        Versions(rows)
+    }
+
+    fn of(&self, key: &Key) -> &[Version<'a>] {
+        self.0.get(key).map_or(&[], Vec::as_slice)
+    }
+
+    /// What `read` should have shown of this row.
+    fn expected(&self, key: &Key, at: Timestamp, read: &'a Read) -> Option<&'a Value> {
+        match read.own.get(key) {
+            Some(own) => own.as_ref(),
+            None => self.of(key).iter().rfind(|version| version.at <= at)?.value,
+        }
+    }
+}
+
+pub fn check(history: &History, findings: &mut Findings) {
+    let versions = Versions::new(history);
+    let acknowledged = acknowledgements(history);
+    for txn in &history.txns {
+        txn.refusals.iter().for_each(|refusal| refused_rightly(history, &versions, txn, refusal, findings));
+        if let Some(committed) = history.committed_at(txn) {
+            wrote_past_nobody(&versions, txn, committed, findings);
+        }
+        let Some(start) = txn.start_ts() else { continue };
+        for read in &txn.reads {
+            // A start timestamp may move, but only to where the earlier reads still hold.
+            BTreeSet::from([read.at, start])
+                .into_iter()
+                .for_each(|at| read_rightly(&versions, txn, read, at, findings));
+        }
+        let earlier = acknowledged.partition_point(|&(when, ..)| when < txn.began && !txn.historic);
+        if let Some(&(_, at, writer)) = acknowledged[..earlier].last().filter(|newest| newest.1 > txn.reads[0].at) {
+            let (reader, writer, start) = (name(txn), name(writer), txn.reads[0].at);
+            let evidence = format!("{reader} read at {start}, though {writer} had been acknowledged at {at}");
+            findings.broken(Promise::Snapshots, evidence);
+        }
+    }
+}
+
+/// The acknowledgements that set a new highest timestamp, in order of time.
+fn acknowledgements(history: &History) -> Vec<(Micros, Timestamp, &TxnRecord)> {
+    let writers = history.txns.iter().filter(|txn| !txn.writes.is_empty());
+    let mut all: Vec<_> =
+        writers.filter_map(|txn| Some((txn.acknowledged()?, history.committed_at(txn)?, txn))).collect();
+    all.sort_by_key(|acknowledgement| acknowledgement.0);
+    all.dedup_by(|later, highest| later.1 <= highest.1);
+    all
+}
+
+fn read_rightly<'a>(versions: &Versions<'a>, txn: &TxnRecord, read: &'a Read, at: Timestamp, findings: &mut Findings) {
+    findings.tally.count("judged: reads");
+    let wrong = match &read.seen {
+        Seen::Nothing => None,
+        Seen::Value(key, value) => {
+            let expected = versions.expected(key, at, read);
+            (expected != value.as_ref()).then(|| format!("{key:?} as {value:?}, not {expected:?}"))
+        }
+        Seen::Range { start, end, limit, rows } => {
+            let range = (Bound::Included(start), end.as_ref().map_or(Bound::Unbounded, Bound::Excluded));
+            let committed = versions.0.range::<&Key, _>(range).map(|(&key, _)| key);
+            let keys: BTreeSet<_> = committed.chain(read.own.range::<Key, _>(range).map(|(key, _)| key)).collect();
+            let present =
+                keys.into_iter().filter_map(|key| Some((key.clone(), versions.expected(key, at, read)?.clone())));
+            let expected: Vec<_> = present.take(*limit).collect();
+            (expected != *rows).then(|| {
+                let same = expected.iter().zip(rows).take_while(|(expected, row)| expected == row).count();
+                format!("row {same} from {start:?} as {:?}, not {:?}", rows.get(same), expected.get(same))
+            })
+        }
+    };
+    if let Some(wrong) = wrong {
+        findings.broken(Promise::Snapshots, format!("at {at}, {} read {wrong}", name(txn)));
+    }
+}
+
+/// No other commit touches a row that this one wrote or held, between its start and its commit.
+fn wrote_past_nobody(versions: &Versions, txn: &TxnRecord, committed: Timestamp, findings: &mut Findings) {
+    let start = txn.start_ts();
+    if start.is_some_and(|start| start >= committed) && !txn.writes.is_empty() {
+        findings.broken(Promise::Snapshots, format!("{} committed at {committed}, not above its start", name(txn)));
+    }
+    for key in txn.writes.keys().chain(txn.locks.iter().map(|(key, _)| key)) {
+        let between = |at| at == committed || start.is_some_and(|start| start < at && at < committed);
+        if let Some(rival) = versions.of(key).iter().find(|it| between(it.at) && !std::ptr::eq(it.writer, txn)) {
+            let (rival, at, loser) = (name(rival.writer), rival.at, name(txn));
+            let evidence = format!("{rival} wrote {key:?} at {at}, inside {loser}'s {start:?}..={committed}");
+            findings.broken(Promise::Exclusion, evidence);
+        }
+    }
+}
+
+/// A refused expectation was false of some version that the transaction could have seen.
+fn refused_rightly(
+    history: &History,
+    versions: &Versions,
+    txn: &TxnRecord,
+    refusal: &Refusal,
+    findings: &mut Findings,
+) {
+    findings.tally.count("judged: refusals");
+    let versions = versions.of(&refusal.key);
+    let oldest = versions.iter().rposition(|it| it.writer.acknowledged().is_some_and(|when| when < txn.began));
+    let decided = |it: &&Version| history.verdict(it.writer).is_some_and(|(_, when)| when <= refusal.answered);
+    let candidates = versions[oldest.unwrap_or(0)..].iter().filter(decided).map(|version| version.value);
+    if candidates.chain(oldest.is_none().then_some(None)).all(|value| refusal.expected.allows(value.map(|it| &it[..])))
+    {
+        let Refusal { key, expected, answered } = refusal;
+        let evidence = format!("{} was told at {} that {key:?} is not {expected:?}", name(txn), At(*answered));
+        findings.broken(Promise::Snapshots, evidence);
+    }
+}

@@ -1,0 +1,185 @@
+//! A disk in memory that does the least that [`Disk`] allows.
+//!
+//! Log writes wait for a sync that the simulator schedules, and a crash keeps only some first few of
+//! those that still wait.
+
+mod store;
+
+use crate::time::Micros;
+use leasehold_core::node::disk::*;
+use leasehold_core::rows::{Put, StoreError};
+use leasehold_proto::{Bytes, GroupId, NodeId};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+use store::{Files, MemoryStore};
+
+/// The node holds one handle on the medium, and the simulator another.
+#[derive(Clone)]
+pub struct MemoryDisk(Arc<Mutex<Medium>>);
+
+pub struct Medium {
+    pub folder: Folder,
+    unsynced: VecDeque<LogWrite>,
+    /// Stands for the file on tmpfs.
+    pub mark: Option<(u64, NodeId, Position)>,
+    /// The writes of applied entries, until the simulator takes them.
+    pub applied: Vec<Put>,
+    /// The most that a store's writes take to become visible.
+    store_lag: Micros,
+    pub stores_stalled: bool,
+    now: Micros,
+    rng: SmallRng,
+}
+
+/// A node's data folder. A clone of it is a backup.
+#[derive(Clone, Default)]
+pub struct Folder {
+    pub log: Log,
+    pub stores: BTreeMap<StoreId, Files>,
+}
+
+/// What has been synced.
+#[derive(Clone, Default)]
+pub struct Log {
+    position: Option<Position>,
+    node: Option<Bytes>,
+    records: BTreeMap<GroupId, Bytes>,
+    entries: BTreeMap<GroupId, VecDeque<Entry>>,
+}
+
+impl Log {
+    fn apply(&mut self, write: LogWrite) {
+        self.position = Some(write.position);
+        for change in write.changes {
+            match change {
+                Change::Node(record) => self.node = Some(record),
+                Change::Replica(group, record) => drop(self.records.insert(group, record)),
+                Change::Append(group, new) => {
+                    let entries = self.entries.entry(group).or_default();
+                    entries.truncate(entries.partition_point(|entry| entry.index < new[0].index));
+                    assert!(entries.back().is_none_or(|last| last.index + 1 == new[0].index), "a gap in the log");
+                    entries.extend(new);
+                }
+                Change::Trim(group, below) => {
+                    let entries = self.entries.entry(group).or_default();
+                    entries.drain(..entries.partition_point(|entry| entry.index < below));
+                }
+                Change::Remove(group) => {
+                    self.records.remove(&group);
+                    self.entries.remove(&group);
+                }
+            }
+        }
+    }
+}
+
+impl Medium {
+    /// The sequence of the last write, if it has not been synced.
+    pub fn unsynced(&self) -> Option<u64> {
+        self.unsynced.back().map(|write| write.position.sequence)
+    }
+
+    pub fn sync(&mut self, sequence: u64) {
+        while let Some(write) = self.unsynced.pop_front_if(|write| write.position.sequence <= sequence) {
+            self.folder.log.apply(write);
+        }
+    }
+
+    /// Lets the stores do the work that is due.
+    pub fn advance(&mut self, now: Micros) {
+        self.now = now;
+        if !self.stores_stalled {
+            self.folder.stores.values_mut().for_each(|files| files.advance(now));
+        }
+    }
+
+    /// The process has gone. Stores lose their part when they are next opened.
+    pub fn crash(&mut self) {
+        let kept = if self.rng.random() { 0 } else { self.rng.random_range(0..=self.unsynced.len()) };
+        self.unsynced.drain(..).take(kept).for_each(|write| self.folder.log.apply(write));
+    }
+
+    /// From now on one of the stores fails every read, and cannot be opened.
+    pub fn damage_a_store(&mut self) {
+        let chosen = self.rng.random_range(0..self.folder.stores.len().max(1));
+        self.folder.stores.values_mut().skip(chosen).take(1).for_each(|files| files.damaged = true);
+    }
+
+    /// The entries of a group's stores that never expire.
+    pub fn rows(&self, group: GroupId) -> Vec<(Bytes, Bytes)> {
+        self.folder.stores.iter().filter(|(id, _)| id.group == group).flat_map(|(_, files)| files.lasting()).collect()
+    }
+
+    pub fn has_damaged_store(&self) -> bool {
+        self.folder.stores.values().any(|files| files.damaged)
+    }
+}
+
+impl MemoryDisk {
+    pub fn new(seed: u64, store_lag: Micros) -> MemoryDisk {
+        MemoryDisk(Arc::new(Mutex::new(Medium {
+            folder: Folder::default(),
+            unsynced: VecDeque::new(),
+            mark: None,
+            applied: Vec::new(),
+            store_lag,
+            stores_stalled: false,
+            now: 0,
+            rng: SmallRng::seed_from_u64(seed),
+        })))
+    }
+
+    pub fn medium(&self) -> MutexGuard<'_, Medium> {
+        self.0.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn recover(&mut self) -> Result<Recovered, StoreError> {
+        let Folder { log, stores } = &self.medium().folder;
+        let replicas = log.records.iter().map(|(&group, record)| RecoveredReplica {
+            group,
+            record: record.clone(),
+            last_index: log.entries.get(&group).and_then(VecDeque::back).map(|entry| entry.index),
+        });
+        let (replicas, stores) = (replicas.collect(), stores.keys().copied().collect());
+        Ok(Recovered { position: log.position, node: log.node.clone(), replicas, stores })
+    }
+
+    fn write(&mut self, write: LogWrite) {
+        self.medium().unsynced.push_back(write);
+    }
+
+    fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
+        let medium = self.medium();
+        let missing = || StoreError(format!("the log has no entries {low}..{high} of group {group}"));
+        let entries = medium.folder.log.entries.get(&group).ok_or_else(missing)?;
+        let first = entries.binary_search_by_key(&low, |entry| entry.index).map_err(|_| missing())?;
+        entries.back().filter(|last| high <= last.index + 1).ok_or_else(missing)?;
+        let mut bytes = 0;
+        let fitting = entries.range(first..).take_while(|entry| {
+            bytes += entry.data.len();
+            entry.index < high && (entry.index == low || bytes <= max_bytes)
+        });
+        Ok(fitting.cloned().collect())
+    }
+
+    fn mark(&mut self, cluster: u64, node: NodeId) -> Option<Position> {
+        self.medium().mark.filter(|mark| (mark.0, mark.1) == (cluster, node)).map(|mark| mark.2)
+    }
+
+    fn set_mark(&mut self, cluster: u64, node: NodeId, position: Position) {
+        self.medium().mark = Some((cluster, node, position));
+    }
+
+    fn open(&mut self, id: StoreId) -> Result<Opened, StoreError> {
+        let Medium { folder, rng, .. } = &mut *self.medium();
+        let checkpoint = folder.stores.entry(id).or_default().reopen(rng)?;
+        Ok(Opened { store: Box::new(MemoryStore { disk: self.clone(), id }), checkpoint })
+    }
+
+    fn destroy(&mut self, id: StoreId) {
+        self.medium().folder.stores.remove(&id);
+    }
+}

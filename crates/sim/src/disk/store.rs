@@ -1,0 +1,175 @@
+//! A replica's store: writes become visible late, a crash keeps any subset of those since the last
+//! checkpoint, and what may expire really goes.
+
+use super::{Medium, MemoryDisk};
+use crate::time::Micros;
+use leasehold_core::node::disk::{Store, StoreId};
+use leasehold_core::rows::{Put, Rows, Space, StoreError, expired};
+use leasehold_proto::{Bytes, Timestamp};
+use rand::{Rng, rngs::SmallRng};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+#[derive(Clone, Default)]
+struct Spaces([BTreeMap<Bytes, Bytes>; Space::ALL.len()]);
+
+impl Extend<Put> for Spaces {
+    fn extend<T: IntoIterator<Item = Put>>(&mut self, puts: T) {
+        puts.into_iter().for_each(|put| drop(self.0[put.space as usize].insert(put.key, put.value)));
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Files {
+    durable: Spaces,
+    checkpoint: Option<Bytes>,
+    /// Visible, and not yet durable.
+    fragile: Vec<Put>,
+    pub(super) damaged: bool,
+    open: Memory,
+}
+
+/// What closing the store forgets.
+#[derive(Clone, Default)]
+struct Memory {
+    rows: Spaces,
+    visible: u64,
+    checkpointed: u64,
+    horizon: Timestamp,
+    jobs: VecDeque<(Micros, u64, Job)>,
+}
+
+#[derive(Clone)]
+enum Job {
+    Write(Vec<Put>),
+    Checkpoint(Bytes),
+}
+
+impl Files {
+    fn sound(&self) -> Result<(), StoreError> {
+        if self.damaged { Err(StoreError("a checksum does not match".into())) } else { Ok(()) }
+    }
+
+    pub(super) fn reopen(&mut self, rng: &mut SmallRng) -> Result<Option<Bytes>, StoreError> {
+        self.sound()?;
+        let share = [0.0, 0.5, 1.0][rng.random_range(0..3)];
+        self.durable.extend(self.fragile.drain(..).filter(|_| rng.random_bool(share)));
+        self.open = Memory { rows: self.durable.clone(), ..Memory::default() };
+        Ok(self.checkpoint.clone())
+    }
+
+    pub(super) fn lasting(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
+        let entries = self.open.rows.0.iter().flatten().filter(|(_, value)| !expired(value, Timestamp(u64::MAX)));
+        entries.map(|(key, value)| (key.clone(), value.clone()))
+    }
+
+    pub(super) fn advance(&mut self, now: Micros) {
+        while let Some((_, index, job)) = self.open.jobs.pop_front_if(|job| job.0 <= now) {
+            match job {
+                Job::Write(puts) => {
+                    self.fragile.extend_from_slice(&puts);
+                    self.open.rows.extend(puts);
+                    self.open.visible = self.open.visible.max(index);
+                }
+                Job::Checkpoint(blob) => {
+                    self.durable.extend(self.fragile.drain(..));
+                    (self.checkpoint, self.open.checkpointed) = (Some(blob), index);
+                }
+            }
+        }
+    }
+}
+
+pub(super) struct MemoryStore {
+    pub disk: MemoryDisk,
+    pub id: StoreId,
+}
+
+impl MemoryStore {
+    fn with<T>(&self, work: impl FnOnce(&mut Files, &mut SmallRng) -> T) -> T {
+        let Medium { folder, rng, .. } = &mut *self.disk.medium();
+        work(folder.stores.get_mut(&self.id).expect("an open store was destroyed"), rng)
+    }
+
+    fn queue(&self, index: u64, job: Job, slowest: Micros) {
+        let now = self.disk.medium().now;
+        self.with(|files, rng| files.open.jobs.push_back((now + rng.random_range(0..=slowest), index, job)));
+        self.disk.medium().advance(now);
+    }
+}
+
+impl Rows for MemoryStore {
+    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.with(|files, _| files.sound().map(|()| files.open.rows.0[space as usize].get(key).cloned()))
+    }
+
+    fn scan(
+        &self,
+        space: Space,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        // One row at a time, since `visit` may read the store too.
+        let mut last: Option<Bytes> = None;
+        loop {
+            let from = last.as_deref().map_or(Bound::Included(start), Bound::Excluded);
+            let next = self.with(|files, _| {
+                let mut rest = files.open.rows.0[space as usize].range::<[u8], _>((from, Bound::Unbounded));
+                files.sound().map(|()| rest.next().map(|(key, value)| (key.clone(), value.clone())))
+            })?;
+            match next {
+                Some((key, value)) if end.is_none_or(|end| &key[..] < end) && visit(&key, &value) => last = Some(key),
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    fn visible(&self) -> u64 {
+        self.with(|files, _| files.open.visible)
+    }
+}
+
+impl Store for MemoryStore {
+    fn write(&mut self, index: u64, puts: Vec<Put>) {
+        if index > 0 {
+            self.disk.medium().applied.extend(puts.iter().filter(|put| put.space == Space::Verdicts).cloned());
+        }
+        let lag = self.disk.medium().store_lag;
+        self.queue(index, Job::Write(puts), lag);
+    }
+
+    fn checkpoint(&mut self, index: u64, blob: Vec<u8>) {
+        let lag = self.disk.medium().store_lag;
+        self.queue(index, Job::Checkpoint(blob.into()), 4 * lag);
+    }
+
+    fn checkpointed(&self) -> Result<u64, StoreError> {
+        self.with(|files, _| files.sound().map(|()| files.open.checkpointed))
+    }
+
+    fn set_horizon(&mut self, horizon: Timestamp) {
+        self.with(|files, rng| {
+            if std::mem::replace(&mut files.open.horizon, horizon) == horizon {
+                return;
+            }
+            // Compaction reaches entries in no particular order, and replicas at different times.
+            let share = if rng.random() { 1.0 } else { 0.5 };
+            for (rows, durable) in files.open.rows.0.iter_mut().zip(&mut files.durable.0) {
+                for (key, value) in rows.extract_if(.., |_, value| expired(value, horizon) && rng.random_bool(share)) {
+                    if durable.get(&key) == Some(&value) {
+                        durable.remove(&key);
+                    }
+                }
+            }
+        });
+    }
+
+    fn backlog(&self) -> usize {
+        let bytes = |(.., job): &(Micros, u64, Job)| match job {
+            Job::Write(puts) => puts.iter().map(|put| put.key.len() + put.value.len()).sum(),
+            Job::Checkpoint(_) => 0,
+        };
+        self.with(|files, _| files.open.jobs.iter().map(bytes).sum())
+    }
+}

@@ -1,0 +1,16 @@
+//! A whole cluster in one thread: the real nodes and coordinators, on a simulated network, disks and
+//! clocks. A seed replays exactly.
+//!
+//! [`swarm`] draws a load and faults from a seed. [`story`] runs a script instead. Both are judged by
+//! the same [`check`]s.
+
+pub mod check;
+mod disk;
+mod history;
+mod net;
+pub mod story;
+pub mod swarm;
+pub mod tally;
+mod time;
+mod trouble;
+mod world;

@@ -1,0 +1,98 @@
+//! Decides when, and how many times, a message arrives.
+//!
+//! An undisturbed link behaves like TCP: each lane delivers everything once and in order. Noise and
+//! cuts take those guarantees away, since a connection that is dropped and made again has none.
+
+use crate::time::{MS, Micros};
+use leasehold_proto::{NodeId, wire::Lane};
+use rand::{Rng, rngs::SmallRng};
+use rustc_hash::FxHashMap;
+use std::fmt;
+
+/// A process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Host {
+    Node(NodeId),
+    /// An application with its coordinator.
+    App(usize),
+}
+
+impl fmt::Display for Host {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Host::Node(id) => write!(f, "n{id}"),
+            Host::App(index) => write!(f, "c{index}"),
+        }
+    }
+}
+
+/// What may befall any message, as chances from 0 to 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Noise {
+    pub lose: f64,
+    /// The message is overtaken, by up to `delay`.
+    pub hold: f64,
+    /// A second copy arrives up to `delay` later.
+    pub repeat: f64,
+    pub delay: Micros,
+}
+
+impl Noise {
+    /// Whether the timed promises are excused while it lasts.
+    pub fn excuses(&self) -> bool {
+        self.lose > 0.0 || (self.hold > 0.0 && self.delay > 10 * MS)
+    }
+}
+
+/// What a cut does to the messages that meet it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cut {
+    Drop,
+    /// They arrive when it heals, as TCP would deliver them.
+    Hold,
+}
+
+pub struct Net {
+    /// The least and the greatest one-way latency.
+    pub latency: (Micros, Micros),
+    pub noise: Noise,
+    /// Cuts may overlap. The newest on a link decides.
+    cuts: FxHashMap<(Host, Host), Vec<Cut>>,
+    last_arrival: FxHashMap<(Host, Host, Lane), Micros>,
+}
+
+impl Net {
+    pub fn new(latency: (Micros, Micros)) -> Net {
+        Net { latency, noise: Noise::default(), cuts: FxHashMap::default(), last_arrival: FxHashMap::default() }
+    }
+
+    /// The arrival times of a message that is sent now, and of its copy.
+    pub fn arrivals(&mut self, rng: &mut SmallRng, now: Micros, link: (Host, Host, Lane)) -> [Option<Micros>; 2] {
+        let last = self.last_arrival.entry(link).or_default();
+        *last = (now + rng.random_range(self.latency.0..=self.latency.1)).max(*last);
+        let (due, noise) = (*last, self.noise);
+        if noise == Noise::default() {
+            return [Some(due), None];
+        }
+        // Short delays are the likeliest to land inside a race, so every scale is as likely as another.
+        let late = |rng: &mut SmallRng| due + (rng.random_range(0..=noise.delay) >> rng.random_range(0..8));
+        let first = if rng.random_bool(noise.hold) { late(rng) } else { due };
+        let copy = rng.random_bool(noise.repeat).then(|| late(rng));
+        [(!rng.random_bool(noise.lose)).then_some(first), copy]
+    }
+
+    pub fn cut(&mut self, from: Host, to: Host, cut: Cut) {
+        self.cuts.entry((from, to)).or_default().push(cut);
+    }
+
+    /// Undoes one cut of the link.
+    pub fn heal(&mut self, from: Host, to: Host) {
+        if let Some(cuts) = self.cuts.get_mut(&(from, to)) {
+            cuts.pop();
+        }
+    }
+
+    pub fn cut_on(&self, from: Host, to: Host) -> Option<Cut> {
+        self.cuts.get(&(from, to))?.last().copied()
+    }
+}

@@ -1,0 +1,158 @@
+//! What a character can do. `ann: COMMAND` acts in Ann's transaction, and begins one if she has none.
+//! `50 fans: COMMAND` acts in fifty new transactions of one coordinator.
+//!
+//! | Command | Does |
+//! |---|---|
+//! | `begin [pinned] [lease:2s] [as of bob]` | Drops the last transaction, and begins another |
+//! | `lock KEY[=VALUE\|=free].. [wait:3s]` | Waits a minute unless told otherwise |
+//! | `take N of KEY..` | Skips locked rows |
+//! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | |
+//! | `commit`, `rollback`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
+//! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
+//! | `stop at STEP`, `go on` | `STEP` is a [`Step`] |
+
+use super::Story;
+use super::words::{self, Words, key, plain};
+use crate::time::{MS, SECOND};
+use crate::world::{TxnIndex, World};
+use leasehold_coordinator::{Answer, Error, Op, Options, Outcome, Step, Token};
+use leasehold_proto::{AbortReason, Expect, Key, TxnId, Value, Verdict};
+use rustc_hash::FxHashMap;
+
+pub(super) struct Character {
+    pub name: String,
+    txn: Option<TxnIndex>,
+    running: FxHashMap<TxnIndex, Op>,
+    token: Option<Token>,
+}
+
+fn expectation(word: &&str) -> (Key, Expect) {
+    match word.split_once('=') {
+        None => (key(word), Expect::Any),
+        Some((name, "free")) => (key(name), Expect::Absent),
+        Some((name, value)) => (key(name), Expect::Equals(value.to_owned().into())),
+    }
+}
+
+impl Story {
+    /// A character's place in the cast is also its application's.
+    pub(super) fn character(&mut self, name: &str) -> usize {
+        self.cast.iter().position(|it| it.name == name).unwrap_or_else(|| {
+            self.cast.push(Character { name: name.into(), txn: None, running: FxHashMap::default(), token: None });
+            self.world.add_app(SECOND, false)
+        })
+    }
+
+    pub(super) fn act(&mut self, who: &str, words: &Words) {
+        if let Some((count, name)) = who.split_once(' ') {
+            let app = self.character(name);
+            for _ in 0..count.parse().expect("a number of characters") {
+                self.cast[app].txn = None;
+                self.act(name, words);
+            }
+            return;
+        }
+        let app = self.character(who);
+        let txn = match self.cast[app].txn {
+            Some(txn) if words.plain[0] != "begin" => txn,
+            _ => self.begin(app, words),
+        };
+        let wait = words.duration("wait").unwrap_or(60 * SECOND);
+        let op = match words.plain[..] {
+            ["begin", ..] => return,
+            ["lock", ref keys @ ..] => Op::Lock { keys: keys.iter().map(expectation).collect(), wait },
+            ["take", limit, "of", ref keys @ ..] => {
+                Op::SkipLocked { keys: keys.iter().map(expectation).collect(), limit: limit.parse().expect("a number") }
+            }
+            ["get", ref keys @ ..] => Op::Get(keys.iter().map(|word| key(word)).collect()),
+            ["scan"] => Op::Scan { start: Key::new(), end: None, limit: 100 },
+            ["scan", shard] => {
+                Op::Scan { start: key(&format!("{shard}/")), end: Some(key(&format!("{shard}/~"))), limit: 100 }
+            }
+            ["put", name, value] => return self.world.write(txn, key(name), Some(Value::from(value.to_owned()))),
+            ["delete", name] => return self.world.write(txn, key(name), None),
+            ["commit"] => Op::Commit { wait },
+            ["rollback"] => Op::Rollback,
+            ["cancel"] => return self.world.cancel(txn),
+            ["forget"] => return self.world.abandon(txn),
+            ["token"] => Op::Token,
+            [ask @ ("outcome" | "settle"), other] => {
+                let other = self.character(other);
+                let token = self.cast[other].token.expect("a token");
+                if ask == "settle" { Op::Settle(token) } else { Op::Outcome(token) }
+            }
+            ["stop", "at", step] => {
+                let step = Step::ALL.into_iter().find(|it| format!("{it:?}") == step).expect("a step");
+                return self.world.stop_at(txn, step);
+            }
+            ["go", "on"] => return self.world.thaw(txn),
+            _ => panic!("{who} cannot {:?}", words.plain),
+        };
+        self.cast[app].running.insert(txn, op.clone());
+        self.world.submit(txn, op);
+    }
+
+    fn begin(&mut self, app: usize, words: &Words) -> TxnIndex {
+        let mut options = Options { pinned: words.plain.contains(&"pinned"), ..Options::default() };
+        options.lease_ms = words.duration("lease").map_or(options.lease_ms, |lease| (lease / MS) as u32);
+        if let [.., "as", "of", other] = words.plain[..] {
+            let other = self.character(other);
+            let read = self.world.history.txns.iter().filter(|txn| txn.app == other).find_map(|txn| txn.start_ts());
+            options.start_ts = read.expect("a character who has read");
+        }
+        let txn = self.world.begin(app, options);
+        self.cast[app].txn.replace(txn).into_iter().for_each(|last| self.world.end(last));
+        txn
+    }
+
+    pub(super) fn say(&mut self, txn: TxnIndex, what: String) {
+        self.output.push(format!("{}: {what}", self.cast[self.world.history.txns[txn].app].name));
+    }
+
+    pub(super) fn hear(&mut self, txn: TxnIndex, result: Result<Answer, Error>) {
+        let character = &mut self.cast[self.world.history.txns[txn].app];
+        let op = character.running.remove(&txn).expect("an operation under way");
+        if let Ok(Answer::Token(token)) | Err(Error::Unknown { token }) = result {
+            character.token = Some(token);
+        }
+        if matches!(op, Op::Commit { .. } | Op::Rollback) {
+            character.txn.take_if(|current| *current == txn);
+            self.world.end(txn);
+        }
+        let heard = match (op, result) {
+            (Op::Lock { keys, .. }, Ok(Answer::Values(values))) => {
+                format!(
+                    "holds {}",
+                    words::rows(keys.iter().zip(&values).map(|((key, _), value)| (key, value.as_ref())))
+                )
+            }
+            (_, Ok(Answer::Taken(rows))) => format!("holds {}", words::rows(rows.iter().map(|(k, v)| (k, v.as_ref())))),
+            (Op::Get(keys), Ok(Answer::Values(values))) => {
+                format!("reads {}", words::rows(keys.iter().zip(values.iter().map(Option::as_ref))))
+            }
+            (_, Ok(Answer::Rows(rows))) => format!("reads {}", words::rows(rows.iter().map(|(k, v)| (k, Some(v))))),
+            (Op::Commit { .. }, Ok(_)) => "committed".into(),
+            (Op::Rollback, Ok(_)) => "rolled back".into(),
+            (_, Ok(Answer::Outcome(Outcome::Committed(_)))) => "learns that it committed".into(),
+            (_, Ok(Answer::Outcome(Outcome::RolledBack(why)))) => format!("learns that it {}", words::rolled_back(why)),
+            (_, Ok(Answer::Outcome(Outcome::Undecided))) => "learns that it is undecided".into(),
+            (_, Ok(_)) => return,
+            (_, Err(Error::RolledBack(why))) => words::rolled_back(why),
+            (_, Err(Error::Locked { key })) => format!("{} is locked", plain(&key)),
+            (_, Err(Error::Unexpected { key })) => format!("{} is not as expected", plain(&key)),
+            (_, Err(error)) => format!("fails ({})", error.kind().replace('_', " ")),
+        };
+        self.say(txn, heard);
+    }
+
+    pub(super) fn name_of(&self, id: TxnId) -> &str {
+        &self.cast[World::app_of(id)].name
+    }
+
+    /// Tells of the verdicts that a primary reaches by itself.
+    pub(super) fn announce(&mut self, id: TxnId, verdict: Verdict) {
+        if let Verdict::RolledBack { reason: why @ (AbortReason::Expired | AbortReason::NeverOpened), .. } = verdict {
+            self.output.push(format!("verdict: {} {}", self.name_of(id), words::rolled_back(why)));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Runs a script on the simulator, and writes down what its characters hear.
+//!
+//! A script is blocks of commands, each followed by `---`, its output and an empty line. The cluster
+//! has the shards `seat`, `account` and `order`, and `meta`. Each has three nodes of its own, such as
+//! `seat1` to `seat3`, and the first leads at the start. A key's first word is its shard. Every
+//! character has a coordinator, which never checks a lease itself, and one transaction at a time.
+//! After each command 50 ms pass, unless it ends in `&`.
+//!
+//! The commands are listed in [`cast`] and [`stage`]. The checks that judge a seed also judge a story.
+
+mod cast;
+mod stage;
+mod words;
+
+use crate::check::Violation;
+use crate::time::{MS, Micros, SECOND};
+use crate::world::{Fault, Happening, Setup, World};
+use leasehold_proto::{DEFAULT_HISTORY_MS, GroupId, SLOTS};
+use words::{SHARDS, Words};
+
+pub struct Telling {
+    /// The script, with the output that it really gave.
+    pub script: String,
+    pub violations: Vec<Violation>,
+    pub trace: String,
+}
+
+struct Story {
+    world: World,
+    cast: Vec<cast::Character>,
+    /// Those in force, each with the name of whom it struck.
+    faults: Vec<(String, Fault)>,
+    counted: stage::Counts,
+    output: Vec<String>,
+}
+
+/// Panics at a command that makes no sense.
+pub fn tell(script: &str, trace: bool) -> Telling {
+    let history = script.lines().find_map(|line| line.strip_prefix("history "));
+    let mut story = Story::new(history.map_or(DEFAULT_HISTORY_MS, |it| words::duration(it) / MS), trace);
+    let (mut retold, mut lines) = (String::new(), script.lines());
+    while let Some(line) = lines.next() {
+        retold += &format!("{line}\n");
+        if line == "---" {
+            retold.extend(words::collapse(story.output.drain(..)).map(|line| line + "\n"));
+            retold.extend(lines.any(str::is_empty).then_some("\n"));
+        } else if !line.is_empty() && !line.starts_with('#') {
+            story.perform(line);
+        }
+    }
+    assert!(story.output.is_empty(), "the story ends without showing {:?}", story.output);
+    story.world.judge();
+    Telling {
+        script: retold,
+        violations: story.world.findings.violations,
+        trace: story.world.trace.unwrap_or_default(),
+    }
+}
+
+impl Story {
+    fn new(history_ms: u64, trace: bool) -> Story {
+        let setup = Setup { nodes: 12, shards: 3, history_ms, ..Setup::default() };
+        let mut map = setup.map();
+        map.shards = vec![vec![1, 2, 3], vec![4, 5, 6], vec![7, 8, 9]];
+        map.meta = vec![10, 11, 12];
+        // With a slot for each shard, the map tells which slot a tag falls in.
+        let slots = leasehold_proto::ClusterMap { slots: (0..SLOTS as GroupId).collect(), ..map.clone() };
+        (0..).zip(SHARDS).for_each(|(shard, tag)| map.slots[slots.shard_of(tag.as_bytes()) as usize] = shard);
+        let world = World::new(0, setup, map, trace);
+        let mut story = Story { world, cast: vec![], faults: vec![], counted: Default::default(), output: vec![] };
+        story.advance(2 * SECOND);
+        story
+    }
+
+    fn perform(&mut self, line: &str) {
+        self.world.note(format_args!("> {line}"));
+        if let Some((times, commands)) = line.split_once(" times: ") {
+            let times = times.parse().expect("a number of times");
+            return (0..times).for_each(|_| commands.split("; ").for_each(|command| self.perform(command)));
+        }
+        let command = line.trim_end_matches(" &");
+        match command.split_once(": ") {
+            Some((who, what)) => self.act(who, &Words::new(what)),
+            None => self.direct(&Words::new(command)),
+        }
+        if command == line && !line.starts_with("advance") {
+            self.advance(50 * MS);
+        }
+    }
+
+    fn advance(&mut self, by: Micros) {
+        let until = self.world.now + by;
+        while let Some(happening) = self.world.next(until) {
+            match happening {
+                Happening::Done(txn, result) => self.hear(txn, result),
+                Happening::Stopped(txn) => self.say(txn, "stops".into()),
+                Happening::Decided(id, verdict) => self.announce(id, verdict),
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! What a story can do to the cluster, and ask of it.
+//!
+//! `WHO` is a character, a node (`seat2`), a group's nodes (`seat`), or its leader (`seat.leader`).
+//!
+//! | Command | Does |
+//! |---|---|
+//! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s` | `history` sets the cluster's window |
+//! | `pause WHO`, `suspend WHO`, `stall WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
+//! | `kill WHO`, `power off WHO`, `restart WHO` | |
+//! | `back up WHO`, `wipe WHO`, `restore WHO` | The last two kill it, and leave an empty or the old disk |
+//! | `cut WHO [from WHO..]`, `deafen ..`, `mute ..`, `heal WHO` | Both ways, inward, or outward |
+//! | `jump ann 1h` | Moves her clock |
+//! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
+//! | `let through`, `deliver`, `lose` | Each stops holding. The last two dispose of what was kept |
+//! | `locks`, `status GROUP`, `count COUNTER.. at SHARD` | `count` is since the last `count` |
+
+use super::Story;
+use super::words::{self, Words, plain};
+use crate::net::{Cut, Host};
+use crate::time::MS;
+use crate::world::{Damage, Fault, Filter, Message, Packet, Way};
+use leasehold_proto::{Counters, GroupId, NodeId, Role};
+use std::collections::BTreeMap;
+
+pub(super) type Counts = BTreeMap<(GroupId, String), u64>;
+
+impl Story {
+    fn hosts(&mut self, who: &str) -> Vec<Host> {
+        let name = who.trim_end_matches(".leader").trim_end_matches(['1', '2', '3']);
+        let Some(group) = words::group(name) else { return vec![Host::App(self.character(who))] };
+        let replicas = self.world.map.replicas(group);
+        match &who[name.len()..] {
+            "" => replicas.iter().copied().map(Host::Node).collect(),
+            ".leader" => vec![Host::Node(self.world.leader(group).expect("a leader"))],
+            place => vec![Host::Node(replicas[place.parse::<usize>().expect("a replica's number") - 1])],
+        }
+    }
+
+    fn strike(&mut self, who: &str, fault: impl Fn(Host) -> Fault) {
+        for fault in self.hosts(who).into_iter().map(fault) {
+            self.world.inflict(&fault);
+            self.faults.push((who.into(), fault));
+        }
+    }
+
+    fn crash(&mut self, who: &str, power: bool, damage: Option<Damage>) {
+        match self.hosts(who)[..] {
+            [Host::App(app)] => self.world.kill_app(app, !power),
+            _ => self.strike(who, |host| Fault::Crash { node: node(host), power, damage }),
+        }
+    }
+
+    pub(super) fn direct(&mut self, words: &Words) {
+        match words.plain[..] {
+            ["history", _] => {}
+            ["advance", time] => self.advance(words::duration(time)),
+            [verb @ ("pause" | "suspend"), who] => {
+                self.strike(who, |host| Fault::Pause { host, suspend: verb != "pause" })
+            }
+            ["stall", who] => self.strike(who, |host| Fault::StallLog(node(host))),
+            ["kill", who] => self.crash(who, false, None),
+            ["power", "off", who] => self.crash(who, true, None),
+            ["wipe", who] => self.crash(who, false, Some(Damage::Empty)),
+            ["restore", who] => self.crash(who, false, Some(Damage::Old)),
+            ["back", "up", who] => self.hosts(who).into_iter().for_each(|host| self.world.back_up(node(host))),
+            [verb @ ("cut" | "deafen" | "mute"), who, ref rest @ ..] => self.cut(verb, who, rest),
+            ["resume" | "restart" | "heal", who] => {
+                let over: Vec<_> = self.faults.extract_if(.., |(struck, _)| struck == who).collect();
+                assert!(!over.is_empty(), "nothing ails {who}");
+                over.iter().for_each(|(_, fault)| self.world.relieve(fault));
+            }
+            ["jump", who, time] => {
+                let app = self.character(who);
+                self.world.jump_clock(app, words::duration(time));
+            }
+            ["hold", "replies", "to", who] => {
+                let to = Host::App(self.character(who));
+                self.world.catch(Filter { picks: Box::new(move |packet| packet.to == to), copies: false });
+            }
+            [verb @ ("hold" | "copy"), whose, kind, "to", shard] => self.catch(verb == "copy", whose, kind, shard),
+            ["let", "through"] => self.world.stop_catching(),
+            [verb @ ("deliver" | "lose")] => {
+                self.world.stop_catching();
+                let caught = self.world.take_caught();
+                assert!(!caught.is_empty(), "nothing was kept");
+                caught.into_iter().filter(|_| verb == "deliver").for_each(|packet| self.world.deliver(packet));
+            }
+            ["locks"] => self.show_locks(),
+            ["status", group] => self.show_status(group),
+            ["count", ref counters @ .., "at", shard] => counters.iter().for_each(|counter| self.count(counter, shard)),
+            _ => panic!("no such command: {:?}", words.plain),
+        }
+    }
+
+    fn cut(&mut self, verb: &str, who: &str, rest: &[&str]) {
+        let others: Vec<_> = match rest {
+            ["from", others @ ..] => others.iter().flat_map(|other| self.hosts(other)).collect(),
+            _ => self.world.nodes().map(Host::Node).chain(self.world.apps().map(Host::App)).collect(),
+        };
+        let way = match verb {
+            "deafen" => Way::In,
+            "mute" => Way::Out,
+            _ => Way::Both,
+        };
+        self.strike(who, |host| {
+            let others = others.iter().copied().filter(|&other| other != host).collect();
+            Fault::Cut { host, others, way, cut: Cut::Drop }
+        });
+    }
+
+    fn catch(&mut self, copies: bool, whose: &str, kind: &str, shard: &str) {
+        let from = Host::App(self.character(whose.trim_end_matches("'s")));
+        let (group, kind) = (words::group(shard).expect("a shard"), kind.replace("requests", ""));
+        let picks = move |packet: &Packet| match &packet.message {
+            Message::Call(_, call) if packet.from == from && call.group == group => {
+                format!("{:?}", call.request).to_lowercase().starts_with(&kind)
+            }
+            _ => false,
+        };
+        self.world.catch(Filter { picks: Box::new(picks), copies });
+    }
+
+    fn show_locks(&mut self) {
+        let first = self.world.history.inspections.len();
+        self.world.inspect();
+        self.advance(20 * MS);
+        let mut lines = Vec::new();
+        for (inspection, shard) in self.world.history.inspections[first..].iter().zip(words::SHARDS) {
+            lines.extend(inspection.locks.is_none().then(|| format!("{shard}: no answer")));
+            for lock in inspection.locks.iter().flatten() {
+                let how = if lock.prewritten { "prewritten" } else { "held" };
+                let mut names: Vec<_> = lock.waiters.iter().map(|&id| self.name_of(id)).collect();
+                names.dedup();
+                let line = if names.is_empty() { String::new() } else { format!("; {} waiting: ", lock.waiting) };
+                lines.push(format!(
+                    "{}: {how} by {}{line}{}",
+                    plain(&lock.key),
+                    self.name_of(lock.holder),
+                    names.join(" ")
+                ));
+            }
+        }
+        lines.extend(lines.is_empty().then(|| "no locks".into()));
+        self.output.extend(lines);
+    }
+
+    /// Does not say which replica leads, since no promise does.
+    fn show_status(&mut self, name: &str) {
+        let state = |(place, host)| {
+            let status = self.world.status(node(host));
+            let state = match status.as_ref().map(|status| status.replicas.first().map(|replica| replica.role)) {
+                None => "is down",
+                Some(Some(Role::Leader | Role::Follower | Role::Candidate)) => "is a member",
+                Some(_) => "is not yet a member",
+            };
+            format!("{name}{place} {state}")
+        };
+        let hosts = self.world.map.replicas(words::group(name).expect("a group")).iter().copied().map(Host::Node);
+        self.output.push((1..).zip(hosts).map(state).collect::<Vec<_>>().join(", "));
+    }
+
+    fn count(&mut self, counter: &str, shard: &str) {
+        let read = |counters: Counters| match counter {
+            "entries" => counters.entries,
+            "heartbeats" => counters.heartbeats,
+            "watches" => counters.watch_messages,
+            "rollbacks" => counters.rollbacks,
+            _ => panic!("no such counter: {counter}"),
+        };
+        let replicas = self.hosts(shard).into_iter().filter_map(|host| self.world.status(node(host))?.replicas.pop());
+        let total: u64 = replicas.map(|replica| read(replica.activity.counters)).sum();
+        // The first count of a counter only starts it.
+        if let Some(before) = self.counted.insert((words::group(shard).expect("a shard"), counter.into()), total) {
+            self.output.push(format!("{shard}: {counter} +{}", total - before));
+        }
+    }
+}
+
+fn node(host: Host) -> NodeId {
+    let Host::Node(node) = host else { panic!("{host} is not a node") };
+    node
+}

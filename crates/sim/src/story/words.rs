@@ -1,0 +1,72 @@
+//! How a story spells things.
+
+use crate::time::Micros;
+use leasehold_proto::{AbortReason, GroupId, Key, META, Value};
+
+pub const SHARDS: [&str; 3] = ["seat", "account", "order"];
+
+/// A command's words, and apart from them its options, such as `wait:3s`.
+pub struct Words<'a> {
+    pub plain: Vec<&'a str>,
+    options: Vec<(&'a str, &'a str)>,
+}
+
+impl<'a> Words<'a> {
+    pub fn new(command: &'a str) -> Words<'a> {
+        let words = command.split_whitespace();
+        let options = words.clone().filter_map(|word| word.split_once(':')).collect();
+        Words { plain: words.filter(|word| !word.contains(':')).collect(), options }
+    }
+
+    pub fn duration(&self, option: &str) -> Option<Micros> {
+        self.options.iter().find(|(name, _)| *name == option).map(|(_, text)| duration(text))
+    }
+}
+
+pub fn duration(text: &str) -> Micros {
+    humantime::parse_duration(text).unwrap_or_else(|error| panic!("{text:?}: {error}")).as_micros() as Micros
+}
+
+pub fn group(name: &str) -> Option<GroupId> {
+    SHARDS.iter().position(|&shard| shard == name).map(|shard| shard as GroupId).or((name == "meta").then_some(META))
+}
+
+/// `seat/A1` is the key `{seat}/A1`.
+pub fn key(word: &str) -> Key {
+    let (shard, rest) = word.split_once('/').filter(|(shard, _)| SHARDS.contains(shard)).expect("a key on a shard");
+    format!("{{{shard}}}/{rest}").into()
+}
+
+/// Undoes [`key`] wherever one occurs.
+pub fn plain(text: &[u8]) -> String {
+    String::from_utf8_lossy(text).replace(['{', '}'], "")
+}
+
+pub fn rows<'a>(rows: impl IntoIterator<Item = (&'a Key, Option<&'a Value>)>) -> String {
+    let row = |(key, value): (&Key, Option<&Value>)| {
+        format!("{}={}", plain(key), value.map_or("free".into(), |it| plain(it)))
+    };
+    let text = rows.into_iter().map(row).collect::<Vec<_>>().join(" ");
+    if text.is_empty() { "nothing".into() } else { text }
+}
+
+pub fn rolled_back(reason: AbortReason) -> String {
+    let why = match reason {
+        AbortReason::Requested => "on request",
+        AbortReason::Expired => "lease expired",
+        AbortReason::NeverOpened => "it had no record",
+        AbortReason::Conflict => "write conflict",
+        AbortReason::Blocked => "a row was locked",
+    };
+    format!("rolled back ({why})")
+}
+
+/// Writes a run of equal lines once, with their number.
+pub fn collapse(lines: impl Iterator<Item = String>) -> impl Iterator<Item = String> {
+    let mut lines = lines.peekable();
+    std::iter::from_fn(move || {
+        let line = lines.next()?;
+        let repeats = std::iter::from_fn(|| lines.next_if_eq(&line)).count();
+        Some(if repeats == 0 { line } else { format!("{line} [{} times]", repeats + 1) })
+    })
+}

@@ -1,0 +1,85 @@
+//! Once the faults stop, the cluster must heal by itself, let go of every lock, and serve every row.
+
+use super::Run;
+use crate::check::{HANDOFF, Promise};
+use crate::time::{MS, Micros, SECOND};
+use leasehold_coordinator::{Op, Options};
+use leasehold_proto::{Expect, Key};
+
+type Step = Result<(), String>;
+
+impl Run {
+    pub(super) fn finale(&mut self) {
+        self.calm = true;
+        self.ambush = None;
+        self.world.note(format_args!("! faults stop"));
+        if let Err(evidence) = self.recover() {
+            self.world.findings.broken(Promise::Recovery, evidence);
+        }
+    }
+
+    fn recover(&mut self) -> Step {
+        // A coordinator's long silence runs its course, since the checks want to see it wake.
+        self.await_that("the faults end", 20 * SECOND, |run| run.faults.iter().all(Option::is_none))?;
+        self.await_whole()?;
+        self.await_that("every transaction ends", 60 * SECOND, |run| run.is_idle())?;
+        // A request that the network has delayed for 6 s may yet take a lock.
+        let lease = Micros::from(self.mix.lease_ms.max(2_500)) * MS;
+        self.await_that("no lock is left", 6 * SECOND + lease + HANDOFF, Run::is_unlocked)?;
+        self.audit()?;
+        self.await_that("replicas hold the same rows", 5 * SECOND, |run| run.world.replicas_agree())
+    }
+
+    pub(super) fn await_whole(&mut self) -> Step {
+        let whole = |run: &mut Run| {
+            let world = &run.world;
+            world.nodes().all(|node| world.is_whole(node)) && world.map.groups().all(|it| world.leader(it).is_some())
+        };
+        self.await_that("every replica is a full member", 15 * SECOND, whole).map_err(|evidence| {
+            let statuses = self.world.nodes().filter_map(|node| self.world.status(node));
+            let waiting = statuses.flat_map(|it| it.replicas.into_iter().map(move |replica| (it.node, replica)));
+            let reasons =
+                waiting.filter_map(|(node, it)| Some(format!("; n{node} group {}: {}", it.group, it.waiting?)));
+            reasons.fold(evidence, |evidence, reason| evidence + &reason)
+        })
+    }
+
+    fn await_that(&mut self, what: &str, limit: Micros, holds: impl Fn(&mut Run) -> bool) -> Step {
+        let deadline = self.world.now + limit;
+        while !holds(self) {
+            if self.world.now >= deadline {
+                return Err(format!("waited {} s in vain until {what}", limit / SECOND));
+            }
+            self.run_until(self.world.now + 100 * MS);
+        }
+        Ok(())
+    }
+
+    fn is_unlocked(&mut self) -> bool {
+        let first = self.world.history.inspections.len();
+        self.world.inspect();
+        self.run_until(self.world.now + 50 * MS);
+        let mut replicas = self.world.nodes().filter_map(|node| self.world.status(node)).flat_map(|it| it.replicas);
+        self.world.history.inspections[first..].iter().all(|it| it.locks.as_ref().is_some_and(Vec::is_empty))
+            && replicas.all(|replica| replica.activity.open + replica.activity.waiters == 0)
+    }
+
+    /// A new coordinator locks, reads and rewrites every row. The checks judge what it read.
+    fn audit(&mut self) -> Step {
+        let app = self.world.add_app(SECOND, true);
+        let txn = self.world.begin(app, Options::default());
+        let keys = self.mix.keys.iter().map(|key| (key.clone(), Expect::Any)).collect();
+        let wait = 20 * SECOND;
+        let scan = Op::Scan { start: Key::new(), end: None, limit: self.mix.keys.len() + 1 };
+        for op in [Op::Lock { keys, wait }, scan, Op::Commit { wait }] {
+            if let Op::Commit { .. } = op {
+                self.mix.keys.iter().for_each(|key| self.world.write(txn, key.clone(), Some("audited".into())));
+            }
+            self.world.submit(txn, op);
+            self.await_that("the audit is answered", 2 * wait, |run| run.audit_answer.is_some())?;
+            self.audit_answer.take().transpose().map_err(|error| format!("the audit failed: {error}"))?;
+        }
+        self.world.end(txn);
+        Ok(())
+    }
+}

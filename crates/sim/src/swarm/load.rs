@@ -1,0 +1,136 @@
+//! Workers, each running one drawn transaction after another.
+
+use super::mix::pick;
+use super::plan::{Action, Planner};
+use super::{Cue, Run};
+use crate::time::{MS, SECOND};
+use crate::world::TxnIndex;
+use leasehold_coordinator::{Answer, Error, Op, Step};
+use leasehold_proto::{Key, Value};
+use rand::Rng;
+use std::collections::VecDeque;
+
+pub(super) struct Worker {
+    app: usize,
+    txn: Option<TxnIndex>,
+    steps: VecDeque<Action>,
+    /// The operation under way.
+    running: Option<Op>,
+    /// Only the cue with this number counts.
+    turn: u64,
+}
+
+impl Run {
+    pub(super) fn add_app(&mut self) {
+        let rng = &mut self.world.rng;
+        let speed = if self.mix.skew { rng.random_range(700 * MS..1_500 * MS) } else { SECOND };
+        let check_lease = rng.random_ratio(1, 3);
+        let app = self.world.add_app(speed, check_lease);
+        for _ in 0..self.mix.workers_per_app {
+            self.workers.push(Worker { app, txn: None, steps: VecDeque::new(), running: None, turn: 0 });
+            let think = self.world.rng.random_range(0..=self.mix.think);
+            self.cue_worker(self.workers.len() - 1, think);
+        }
+    }
+
+    fn cue_worker(&mut self, worker: usize, after: u64) {
+        self.workers[worker].turn += 1;
+        self.cues.push(self.world.now + after, Cue::Work { worker, turn: self.workers[worker].turn });
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.workers.iter().all(|worker| worker.txn.is_none() || !self.world.is_alive(worker.app))
+    }
+
+    pub(super) fn work(&mut self, index: usize, turn: u64) {
+        let worker = &mut self.workers[index];
+        if worker.turn != turn || !self.world.is_alive(worker.app) {
+            return;
+        }
+        if self.world.is_paused(worker.app) {
+            return self.parked.push(Cue::Work { worker: index, turn });
+        }
+        let Some(txn) = worker.txn else { return self.begin(index) };
+        if let Some(op) = worker.running.take() {
+            self.world.cancel(txn);
+            if matches!(op, Op::Commit { .. } | Op::Rollback) {
+                worker.steps.clear();
+            }
+        }
+        loop {
+            let (op, patience) = match self.workers[index].steps.pop_front() {
+                Some(Action::Run(op)) => (op, None),
+                Some(Action::Impatiently(op, patience)) => (op, Some(patience)),
+                Some(Action::Sleep(time)) => return self.cue_worker(index, time),
+                Some(Action::Write(key)) => {
+                    self.write(txn, key);
+                    continue;
+                }
+                Some(Action::WriteHeld) => {
+                    for (key, _) in self.world.history.txns[txn].locks.clone() {
+                        if self.world.rng.random_ratio(5, 6) {
+                            self.write(txn, key);
+                        }
+                    }
+                    continue;
+                }
+                None => break,
+            };
+            self.workers[index].running = Some(op.clone());
+            patience.into_iter().for_each(|patience| self.cue_worker(index, patience));
+            return self.world.submit(txn, op);
+        }
+        self.world.end(txn);
+        self.workers[index].txn = None;
+        let think = self.world.rng.random_range(0..=self.mix.think);
+        self.cue_worker(index, think);
+    }
+
+    fn begin(&mut self, index: usize) {
+        if self.calm {
+            return;
+        }
+        let (options, steps) = Planner { rng: &mut self.world.rng, mix: &self.mix, gossip: &self.gossip }.plan();
+        let worker = &mut self.workers[index];
+        let txn = self.world.begin(worker.app, options);
+        (worker.txn, worker.steps) = (Some(txn), steps);
+        self.owners.insert(txn, index);
+        if self.ambush.is_some() {
+            let step = pick(&mut self.world.rng, &Step::ALL);
+            self.world.stop_at(txn, step);
+        }
+        self.cue_worker(index, 0);
+    }
+
+    /// Every value is unique, so that a wrong read names its writer.
+    fn write(&mut self, txn: TxnIndex, key: Key) {
+        let rng = &mut self.world.rng;
+        let mut value = format!("t{txn}.{}", self.world.history.txns[txn].writes.len()).into_bytes();
+        if rng.random_bool(self.mix.large_value) {
+            value.resize(600 << 10, b'.');
+        }
+        let value = rng.random_ratio(4, 5).then(|| Value::from(value));
+        self.world.write(txn, key, value);
+    }
+
+    pub(super) fn answered(&mut self, txn: TxnIndex, result: Result<Answer, Error>) {
+        let Some(&index) = self.owners.get(&txn) else { return self.audit_answer = Some(result) };
+        let worker = &mut self.workers[index];
+        match (worker.running.take().expect("an operation under way"), result) {
+            (Op::Commit { .. }, Ok(_)) => {
+                for (key, value) in &self.world.history.txns[txn].writes {
+                    match value {
+                        Some(value) => self.gossip.values.insert(key.clone(), value.clone()),
+                        None => self.gossip.values.remove(key),
+                    };
+                }
+            }
+            (_, Ok(Answer::Token(token)) | Err(Error::Unknown { token })) => self.gossip.tokens.push(token),
+            (Op::Get(_), Ok(_)) => self.gossip.stamps.extend(self.world.history.txns[txn].start_ts()),
+            // Most applications give up at an error, but the transaction must be usable if they do not.
+            (_, Err(_)) if self.world.rng.random() => worker.steps.clear(),
+            _ => {}
+        }
+        self.cue_worker(index, 0);
+    }
+}

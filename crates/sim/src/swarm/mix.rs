@@ -1,0 +1,128 @@
+//! Draws one seed's cluster, load and faults.
+//!
+//! Each seed leaves out about half of the kinds of work and of fault. A run that does a few things
+//! often reaches states that one with a little of everything never stays in.
+
+use super::nemesis::{AppFault, NodeFault};
+use super::plan::Kind;
+use crate::time::{MS, Micros, SECOND};
+use crate::world::Setup;
+use leasehold_core::node::Tuning;
+use leasehold_proto::{DEFAULT_HISTORY_MS, Key};
+use rand::seq::IndexedRandom;
+use rand::{Rng, rngs::SmallRng};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shape {
+    /// A few nodes, shards and coordinators, on a few keys.
+    Small,
+    /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
+    Customer,
+}
+
+#[derive(Clone, Debug)]
+pub struct Mix {
+    pub setup: Setup,
+    /// How long the load and the faults last.
+    pub length: Micros,
+    pub apps: usize,
+    pub workers_per_app: usize,
+    pub keys: Vec<Key>,
+    pub kinds: Vec<Kind>,
+    pub lease_ms: u32,
+    /// The longest pause between a worker's transactions.
+    pub think: Micros,
+    /// The chance that a hold outlasts the lease.
+    pub long_hold: f64,
+    /// The chance that a value is large enough to split messages.
+    pub large_value: f64,
+    /// Coordinators' clocks run at the wrong speed.
+    pub skew: bool,
+    pub node_faults: Vec<NodeFault>,
+    /// Faults strike nodes whatever state the others are in. If not, shards keep their majority.
+    pub overlapping: bool,
+    /// The longest time between two faults of nodes, and of coordinators.
+    pub node_gap: Micros,
+    pub app_gap: Micros,
+    pub app_faults: Vec<AppFault>,
+    pub noisy: bool,
+}
+
+pub fn pick<T: Clone>(rng: &mut SmallRng, choices: &[T]) -> T {
+    choices.choose(rng).expect("something to choose from").clone()
+}
+
+/// About half of `all`, and at least one.
+fn some<T: Clone>(rng: &mut SmallRng, all: &[T]) -> Vec<T> {
+    let first = pick(rng, all);
+    all.iter().filter(|_| rng.random()).cloned().chain([first]).collect()
+}
+
+fn keys(count: usize, tags: usize) -> Vec<Key> {
+    let name = |n: usize| if n.is_multiple_of(2) { format!("k{n}") } else { format!("s/{{{}}}/{n}", n / 2 % tags) };
+    (0..count).map(|n| name(n).into()).collect()
+}
+
+impl Mix {
+    pub fn draw(rng: &mut SmallRng, shape: Shape) -> Mix {
+        let small = Mix::small(rng);
+        match shape {
+            Shape::Small => small,
+            Shape::Customer => Mix {
+                setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
+                length: 20 * SECOND,
+                apps: 400,
+                workers_per_app: 4,
+                keys: keys(8_000, 200),
+                lease_ms: 5_000,
+                think: SECOND,
+                large_value: 0.0,
+                node_gap: 500 * MS,
+                app_gap: 200 * MS,
+                ..small
+            },
+        }
+    }
+
+    fn small(rng: &mut SmallRng) -> Mix {
+        let tuning = Tuning {
+            checkpoint_bytes: pick(rng, &[200, 2_000, 20_000, 64 << 20]),
+            checkpoint_ms: pick(rng, &[1_000, 300_000]),
+            retained_bytes: pick(rng, &[0, 500, 5_000, 128 << 20]),
+            cached_bytes: pick(rng, &[0, 500, 1 << 20]),
+            snapshot_chunk_bytes: pick(rng, &[256, 2_000, 128 << 10]),
+            ..Tuning::default()
+        };
+        let setup = Setup {
+            nodes: pick(rng, &[3, 3, 3, 4, 5]),
+            shards: pick(rng, &[1, 2, 2, 3, 3, 4]),
+            history_ms: pick(rng, &[3_000, 6_000, DEFAULT_HISTORY_MS]),
+            tuning,
+            latency: pick(rng, &[(50, 200), (200, 2 * MS), (100, 5 * MS)]),
+            sync: pick(rng, &[(100, 400), (300, 3 * MS), (MS, 12 * MS)]),
+            store_lag: pick(rng, &[0, 0, MS, 20 * MS]),
+            round: pick(rng, &[0, 100, 2 * MS]),
+            drift: pick(rng, &[0, 100, 1_000]),
+        };
+        let (apps, workers_per_app) = (rng.random_range(2..=4), rng.random_range(1..=3));
+        Mix {
+            setup,
+            length: rng.random_range(6..=18) * SECOND,
+            apps,
+            workers_per_app,
+            keys: keys(pick(rng, &[2, 4, 6, 10, 24]), pick(rng, &[1, 2])),
+            kinds: some(rng, &Kind::ALL),
+            lease_ms: pick(rng, &[2_000, 2_000, 2_000, 3_000, 5_000]),
+            think: pick(rng, &[15, 60, 150]) * MS * (apps * workers_per_app) as u64,
+            long_hold: pick(rng, &[0.0, 0.02, 0.15]),
+            large_value: if rng.random_ratio(1, 100) { 0.1 } else { 0.0 },
+            skew: rng.random(),
+            node_faults: if rng.random_ratio(1, 12) { Vec::new() } else { some(rng, &NodeFault::ALL) },
+            overlapping: rng.random(),
+            node_gap: pick(rng, &[600 * MS, 2 * SECOND, 5 * SECOND]),
+            app_gap: pick(rng, &[SECOND, 4 * SECOND, 10 * SECOND]),
+            app_faults: if rng.random_ratio(1, 6) { Vec::new() } else { some(rng, &AppFault::ALL) },
+            noisy: rng.random_ratio(2, 5),
+        }
+    }
+}

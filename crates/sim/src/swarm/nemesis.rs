@@ -1,0 +1,205 @@
+//! Chooses which fault strikes next, where, and for how long.
+
+use super::mix::pick;
+use super::{Cue, Run};
+use crate::check::HANDOFF;
+use crate::net::{Cut, Host, Noise};
+use crate::time::{MS, Micros, SECOND};
+use crate::trouble::Trouble;
+use crate::world::{Damage, Fault, TxnIndex, Way};
+use leasehold_proto::{GroupId, NodeId};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeFault {
+    Kill,
+    PowerLoss,
+    /// Two or three replicas of a group die together.
+    Blackout,
+    BadDisk,
+    /// A store goes bad while the node runs.
+    Rot,
+    Pause,
+    /// From every process.
+    Isolate,
+    /// From the other nodes, while coordinators still reach it.
+    Depose,
+    /// From one other node.
+    Partial,
+    StallLog,
+    StallStores,
+}
+
+impl NodeFault {
+    pub const ALL: [NodeFault; 11] = {
+        use NodeFault::*;
+        [Kill, PowerLoss, Blackout, BadDisk, Rot, Pause, Isolate, Depose, Partial, StallLog, StallStores]
+    };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AppFault {
+    Kill,
+    Pause,
+    Isolate,
+    /// From all of a group's replicas but one.
+    Partial,
+    Jump,
+    Reset,
+}
+
+impl AppFault {
+    pub const ALL: [AppFault; 6] = {
+        use AppFault::*;
+        [Kill, Pause, Isolate, Partial, Jump, Reset]
+    };
+}
+
+impl Run {
+    fn within(&mut self, most: Micros) -> Micros {
+        self.world.rng.random_range(0..=most)
+    }
+
+    fn strike(&mut self, fault: Fault, lasting: Micros) {
+        self.world.inflict(&fault);
+        self.cues.push(self.world.now + lasting, Cue::Relieve(self.faults.len()));
+        self.faults.push(Some(fault));
+    }
+
+    pub(super) fn relieve(&mut self, fault: usize) {
+        if let Some(fault) = self.faults[fault].take() {
+            self.world.relieve(&fault);
+            self.parked.drain(..).for_each(|cue| self.cues.push(self.world.now, cue));
+        }
+    }
+
+    fn cut(&mut self, host: Host, others: impl IntoIterator<Item = Host>) -> Fault {
+        let rng = &mut self.world.rng;
+        let (way, cut) = (pick(rng, &[Way::Both, Way::Both, Way::In, Way::Out]), pick(rng, &[Cut::Drop, Cut::Hold]));
+        Fault::Cut { host, others: others.into_iter().filter(|&other| other != host).collect(), way, cut }
+    }
+
+    fn group(&mut self) -> (GroupId, Vec<NodeId>) {
+        let group = self.world.map.groups().choose(&mut self.world.rng).expect("a cluster has groups");
+        (group, self.world.newest_map().replicas(group).to_vec())
+    }
+
+    /// Whether no node that shares a group with this one is in trouble.
+    fn spares_majorities(&self, node: NodeId) -> bool {
+        let map = self.world.newest_map();
+        let peers = map.groups().map(|group| map.replicas(group)).filter(|replicas| replicas.contains(&node));
+        !peers.flatten().any(|&peer| self.world.timeline.has(Trouble::Node(peer), self.world.now))
+    }
+
+    pub(super) fn node_fault(&mut self) {
+        let gap = self.within(self.mix.node_gap);
+        self.cues.push(self.world.now + gap, Cue::NodeFault);
+        let (group, replicas) = self.group();
+        let leader = self.world.leader(group).filter(|_| self.world.rng.random_ratio(2, 3));
+        let node = leader.unwrap_or_else(|| pick(&mut self.world.rng, &replicas));
+        if self.world.rng.random_ratio(1, 3) {
+            self.world.back_up(node);
+        }
+        if self.world.status(node).is_none() || !(self.mix.overlapping || self.spares_majorities(node)) {
+            return;
+        }
+        let longest = pick(&mut self.world.rng, &[50 * MS, 600 * MS, 2 * SECOND, 6 * SECOND]);
+        let (lasting, host, power) = (self.within(longest), Host::Node(node), self.world.rng.random());
+        let nodes = self.world.nodes().map(Host::Node);
+        let fault = match pick(&mut self.world.rng, &self.mix.node_faults) {
+            NodeFault::Blackout if self.mix.overlapping => return self.blackout(&replicas, longest),
+            NodeFault::BadDisk if !self.world.has_bad_disk() => {
+                Fault::Crash { node, power, damage: Some(pick(&mut self.world.rng, &Damage::ALL)) }
+            }
+            NodeFault::Rot if !self.world.has_bad_disk() => return self.world.damage_store(node),
+            NodeFault::PowerLoss => Fault::Crash { node, power: true, damage: None },
+            NodeFault::Kill | NodeFault::Blackout | NodeFault::BadDisk | NodeFault::Rot => {
+                Fault::Crash { node, power: false, damage: None }
+            }
+            NodeFault::Pause => Fault::Pause { host, suspend: false },
+            NodeFault::Isolate => self.cut(host, nodes.chain(self.world.apps().map(Host::App))),
+            NodeFault::Depose => self.cut(host, nodes),
+            NodeFault::Partial => {
+                let peer = replicas.into_iter().filter(|&peer| peer != node).choose(&mut self.world.rng);
+                self.cut(host, peer.map(Host::Node))
+            }
+            NodeFault::StallLog => Fault::StallLog(node),
+            NodeFault::StallStores => Fault::StallStores(node),
+        };
+        self.strike(fault, lasting);
+    }
+
+    fn blackout(&mut self, replicas: &[NodeId], longest: Micros) {
+        let (power, spared) = (self.world.rng.random(), self.world.rng.random_range(0..2 * replicas.len()));
+        for (place, &node) in replicas.iter().enumerate() {
+            if place != spared && self.world.status(node).is_some() {
+                let lasting = self.within(longest);
+                self.strike(Fault::Crash { node, power, damage: None }, lasting);
+            }
+        }
+    }
+
+    pub(super) fn noise(&mut self) {
+        let rng = &mut self.world.rng;
+        let [lose, hold, repeat] =
+            [[0.0, 0.0, 0.01, 0.2], [0.0, 0.02, 0.1, 0.5], [0.0, 0.02, 0.1, 0.3]].map(|it| pick(rng, &it));
+        let delay = pick(rng, &[10 * MS, 10 * MS, 300 * MS, 2 * SECOND, 6 * SECOND]);
+        let (lasting, gap) = (self.within(6 * SECOND), self.within(3 * SECOND));
+        self.strike(Fault::Noise(Noise { lose, hold, repeat, delay }), lasting);
+        self.cues.push(self.world.now + lasting + gap, Cue::Noise);
+    }
+
+    pub(super) fn app_fault(&mut self) {
+        let gap = self.within(self.mix.app_gap);
+        self.cues.push(self.world.now + gap, Cue::AppFault);
+        let kind = pick(&mut self.world.rng, &self.mix.app_faults);
+        if self.world.rng.random() {
+            return self.ambush = Some(kind);
+        }
+        let living: Vec<_> = self.world.apps().filter(|&app| self.world.is_alive(app)).collect();
+        let app = pick(&mut self.world.rng, &living);
+        self.strike_app(app, kind);
+    }
+
+    /// A transaction has stopped at a step of the protocol, so that a fault can strike exactly there.
+    pub(super) fn stopped(&mut self, txn: TxnIndex) {
+        let app = self.world.history.txns[txn].app;
+        if let Some(kind) = self.ambush.take() {
+            self.strike_app(app, kind);
+        }
+        self.thaw(txn);
+    }
+
+    pub(super) fn thaw(&mut self, txn: TxnIndex) {
+        match self.world.history.txns[txn].app {
+            app if !self.world.is_alive(app) => {}
+            app if self.world.is_paused(app) => self.parked.push(Cue::Thaw(txn)),
+            _ => self.world.thaw(txn),
+        }
+    }
+
+    fn strike_app(&mut self, app: usize, kind: AppFault) {
+        if !self.world.is_alive(app) || self.world.timeline.has(Trouble::Silent(app), self.world.now) {
+            return;
+        }
+        let lease = Micros::from(self.mix.lease_ms) * MS;
+        let spans = [(0, lease), (lease - 500 * MS, SECOND), (lease + HANDOFF, 1_500 * MS), (lease + 8 * SECOND, MS)];
+        let (least, more) = pick(&mut self.world.rng, &spans);
+        let (lasting, host, coin) = (least + self.within(more), Host::App(app), self.world.rng.random());
+        let (_, replicas) = self.group();
+        let node = pick(&mut self.world.rng, &replicas);
+        let fault = match kind {
+            AppFault::Kill => {
+                self.world.kill_app(app, coin);
+                return self.add_app();
+            }
+            AppFault::Jump => return self.world.jump_clock(app, if coin { lasting } else { 3_600 * SECOND }),
+            AppFault::Reset => return self.world.reset(app, node),
+            AppFault::Pause => Fault::Pause { host, suspend: coin },
+            AppFault::Isolate => self.cut(host, self.world.nodes().map(Host::Node)),
+            AppFault::Partial => self.cut(host, replicas.into_iter().filter(|&it| it != node).map(Host::Node)),
+        };
+        self.strike(fault, lasting);
+    }
+}

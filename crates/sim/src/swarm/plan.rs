@@ -1,0 +1,195 @@
+//! Draws the steps of one transaction. Between them the kinds use every operation of a coordinator.
+
+use super::mix::{Mix, pick};
+use crate::time::{MS, Micros, SECOND};
+use leasehold_coordinator::{Op, Options, Token};
+use leasehold_proto::{Expect, Key, Timestamp, Value};
+use rand::seq::IndexedRandom;
+use rand::{Rng, rngs::SmallRng};
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Locks rows if they are as expected, holds them, and writes them.
+    Checkout,
+    /// Locks and writes, with no hold.
+    Payment,
+    /// Two lock calls, which can deadlock.
+    TwoCalls,
+    BestAvailable,
+    /// Reads and writes without locks.
+    Optimistic,
+    Blind,
+    Reader,
+    /// Reads at a timestamp from a while ago.
+    Historian,
+    /// Asks about another transaction.
+    Inquirer,
+    /// Any steps in any order.
+    Erratic,
+}
+
+impl Kind {
+    pub const ALL: [Kind; 10] = {
+        use Kind::*;
+        [Checkout, Payment, TwoCalls, BestAvailable, Optimistic, Blind, Reader, Historian, Inquirer, Erratic]
+    };
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    Run(Op),
+    /// Cancels the operation if it takes longer than this.
+    Impatiently(Op, Micros),
+    Write(Key),
+    /// Writes most of the keys that the transaction holds.
+    WriteHeld,
+    Sleep(Micros),
+}
+
+/// What workers have learned, for later transactions to use.
+#[derive(Default)]
+pub struct Gossip {
+    pub values: FxHashMap<Key, Value>,
+    pub tokens: Vec<Token>,
+    pub stamps: Vec<Timestamp>,
+}
+
+pub struct Planner<'a> {
+    pub rng: &'a mut SmallRng,
+    pub mix: &'a Mix,
+    pub gossip: &'a Gossip,
+}
+
+impl Planner<'_> {
+    pub fn plan(&mut self) -> (Options, VecDeque<Action>) {
+        use Action::*;
+        let lease_ms = if self.rng.random_ratio(1, 20) { 2_500 } else { self.mix.lease_ms };
+        let mut options = Options { lease_ms, pinned: self.rng.random_ratio(1, 10), ..Options::default() };
+        let mut steps = match pick(self.rng, &self.mix.kinds) {
+            Kind::Checkout => vec![self.lock(0.5), self.hold(), WriteHeld, self.write(), self.finish()],
+            Kind::Payment => vec![self.lock(0.0), WriteHeld, self.finish()],
+            Kind::TwoCalls => vec![self.lock(0.1), self.hold(), self.lock(0.1), WriteHeld, self.finish()],
+            Kind::BestAvailable => vec![self.skip_locked(), self.hold(), WriteHeld, self.finish()],
+            Kind::Optimistic => vec![self.read(), self.nap(), self.write(), self.write(), self.finish()],
+            Kind::Blind => vec![self.write(), self.write(), self.finish()],
+            Kind::Reader => vec![self.read(), self.hold(), self.read(), self.read()],
+            Kind::Historian => {
+                options.start_ts = self.gossip.stamps.choose(self.rng).copied().unwrap_or_default();
+                vec![self.read(), self.read()]
+            }
+            Kind::Inquirer => self.inquiry().into_iter().collect(),
+            Kind::Erratic => {
+                let count = self.rng.random_range(1..8);
+                let mut steps: Vec<_> = (0..count).map(|_| self.anything()).collect();
+                steps.push(self.finish());
+                steps
+            }
+        };
+        if steps.len() > 2 && self.rng.random_ratio(1, 8) {
+            steps.insert(self.rng.random_range(0..steps.len()), Run(Op::Token));
+        }
+        (options, steps.into())
+    }
+
+    fn anything(&mut self) -> Action {
+        match self.rng.random_range(0..10) {
+            0..3 => self.lock(0.2),
+            3 => self.skip_locked(),
+            4 | 5 => self.read(),
+            6 => self.write(),
+            7 => Action::WriteHeld,
+            8 => self.hold(),
+            _ => Action::Run(Op::Stamp),
+        }
+    }
+
+    fn run(&mut self, op: Op) -> Action {
+        if self.rng.random_ratio(1, 25) {
+            return Action::Impatiently(op, self.rng.random_range(0..SECOND) >> self.rng.random_range(0..10));
+        }
+        Action::Run(op)
+    }
+
+    fn keys(&mut self) -> Vec<Key> {
+        let count = pick(self.rng, &[1, 1, 2, 2, 3, 5]);
+        self.mix.keys.choose_multiple(self.rng, count).cloned().collect()
+    }
+
+    /// `choosy` is the chance that a key must have a certain value.
+    fn expectations(&mut self, choosy: f64) -> Vec<(Key, Expect)> {
+        let keys = self.keys();
+        let expect = |key: Key| {
+            let expected = match self.gossip.values.get(&key) {
+                _ if !self.rng.random_bool(choosy) => Expect::Any,
+                Some(value) if self.rng.random_ratio(4, 5) => Expect::Equals(value.clone()),
+                _ => Expect::Absent,
+            };
+            (key, expected)
+        };
+        keys.into_iter().map(expect).collect()
+    }
+
+    fn wait(&mut self) -> Micros {
+        pick(self.rng, &[0, 20 * MS, 500 * MS, 3 * SECOND, 3 * SECOND, 8 * SECOND])
+    }
+
+    fn lock(&mut self, choosy: f64) -> Action {
+        let op = Op::Lock { keys: self.expectations(choosy), wait: self.wait() };
+        self.run(op)
+    }
+
+    fn skip_locked(&mut self) -> Action {
+        let op = Op::SkipLocked { keys: self.expectations(0.3), limit: self.rng.random_range(1..=3) };
+        self.run(op)
+    }
+
+    fn read(&mut self) -> Action {
+        let (key, limit) = (pick(self.rng, &self.mix.keys), pick(self.rng, &[1, 3, 100]));
+        let op = match (self.rng.random_range(0..4), key.iter().position(|&byte| byte == b'}')) {
+            (0, Some(tag)) => {
+                Op::Scan { start: key.slice(..=tag), end: Some([&key[..tag], b"~"].concat().into()), limit }
+            }
+            // A scan of every shard is too dear to be common on sixty of them.
+            (1, _) if self.rng.random_ratio(1, self.mix.setup.shards.div_ceil(4)) => {
+                Op::Scan { start: if self.rng.random() { key } else { Key::new() }, end: None, limit }
+            }
+            _ => Op::Get(self.keys()),
+        };
+        self.run(op)
+    }
+
+    fn write(&mut self) -> Action {
+        Action::Write(pick(self.rng, &self.mix.keys))
+    }
+
+    fn nap(&mut self) -> Action {
+        Action::Sleep(self.rng.random_range(0..400 * MS) >> self.rng.random_range(0..8))
+    }
+
+    fn hold(&mut self) -> Action {
+        let lease = Micros::from(self.mix.lease_ms) * MS;
+        if self.rng.random_bool(self.mix.long_hold) {
+            return Action::Sleep(self.rng.random_range(lease / 2..3 * lease));
+        }
+        self.nap()
+    }
+
+    fn inquiry(&mut self) -> Option<Action> {
+        let tokens = &self.gossip.tokens;
+        let recent = &tokens[tokens.len().saturating_sub(pick(self.rng, &[2, 1_000]))..];
+        let token = *recent.choose(self.rng)?;
+        Some(Action::Run(if self.rng.random_ratio(1, 3) { Op::Settle(token) } else { Op::Outcome(token) }))
+    }
+
+    /// A transaction that ends in a nap is dropped without a word.
+    fn finish(&mut self) -> Action {
+        let op = match self.rng.random_range(0..12) {
+            0 => return self.nap(),
+            1 => Op::Rollback,
+            _ => Op::Commit { wait: self.wait() },
+        };
+        self.run(op)
+    }
+}

@@ -1,0 +1,253 @@
+//! What can go wrong. Each fault enters the timeline as it strikes, so the checks know of all of them.
+
+use super::World;
+use super::links::{on_app, on_node};
+use crate::disk::Folder;
+use crate::net::{Cut, Host, Noise};
+use crate::time::Micros;
+use crate::trouble::{RECOVERY, Trouble};
+use leasehold_proto::NodeId;
+
+/// Lasts from [`World::inflict`] to [`World::relieve`].
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// The node dies, and starts again. A loss of power also takes the mark on tmpfs, and closes no connection.
+    Crash {
+        node: NodeId,
+        power: bool,
+        damage: Option<Damage>,
+    },
+    /// With `suspend`, the process's clock stands still meanwhile.
+    Pause {
+        host: Host,
+        suspend: bool,
+    },
+    Cut {
+        host: Host,
+        others: Vec<Host>,
+        way: Way,
+        cut: Cut,
+    },
+    StallLog(NodeId),
+    StallStores(NodeId),
+    Noise(Noise),
+}
+
+/// Which of a host's messages a cut stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Both,
+    Out,
+    In,
+}
+
+/// What happens to a node's data folder while it is down. "Old" is as of [`World::back_up`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    Empty,
+    Old,
+    LostLog,
+    OldLog,
+    LostStores,
+    OldStores,
+    BadStore,
+}
+
+impl Damage {
+    pub const ALL: [Damage; 7] = {
+        use Damage::*;
+        [Empty, Old, LostLog, OldLog, LostStores, OldStores, BadStore]
+    };
+}
+
+impl Fault {
+    fn kind(&self) -> &'static str {
+        match self {
+            Fault::Crash { damage: Some(_), .. } => "fault: bad disk",
+            Fault::Crash { power: true, .. } => "fault: power loss",
+            Fault::Crash { .. } => "fault: node killed",
+            Fault::Pause { host: Host::Node(_), .. } => "fault: node paused",
+            Fault::Pause { .. } => "fault: coordinator paused",
+            Fault::Cut { host: Host::Node(_), .. } => "fault: node cut",
+            Fault::Cut { .. } => "fault: coordinator cut",
+            Fault::StallLog(_) | Fault::StallStores(_) => "fault: disk stalled",
+            Fault::Noise(_) => "fault: noise",
+        }
+    }
+
+    /// The links that it cuts.
+    fn links(&self) -> Vec<(Host, Host)> {
+        let Fault::Cut { host, others, way, .. } = self else { return Vec::new() };
+        let out = others.iter().filter(|_| *way != Way::In).map(|&other| (*host, other));
+        out.chain(others.iter().filter(|_| *way != Way::Out).map(|&other| (other, *host))).collect()
+    }
+
+    /// What it puts on the timeline, apart from a coordinator's silence behind a cut.
+    fn troubles(&self) -> Vec<Trouble> {
+        match *self {
+            Fault::Crash { node, .. }
+            | Fault::Pause { host: Host::Node(node), .. }
+            | Fault::StallLog(node)
+            | Fault::StallStores(node) => vec![Trouble::Node(node)],
+            Fault::Pause { host: Host::App(app), .. } => vec![Trouble::Silent(app)],
+            Fault::Cut { host, ref others, .. } => {
+                let mut troubles: Vec<_> = (others.iter())
+                    .filter_map(|&other| match (host, other) {
+                        (Host::Node(node), Host::Node(_)) => Some(Trouble::Node(node)),
+                        (Host::Node(node), Host::App(app)) | (Host::App(app), Host::Node(node)) => {
+                            Some(Trouble::Link(app, node))
+                        }
+                        (Host::App(_), Host::App(_)) => None,
+                    })
+                    .collect();
+                troubles.dedup();
+                troubles
+            }
+            Fault::Noise(noise) => noise.excuses().then_some(Trouble::Noise).into_iter().collect(),
+        }
+    }
+}
+
+impl World {
+    pub fn inflict(&mut self, fault: &Fault) {
+        self.note(format_args!("! {fault:?}"));
+        self.findings.tally.count(fault.kind());
+        let now = self.now;
+        fault.troubles().into_iter().for_each(|trouble| self.timeline.begin(trouble, now));
+        match *fault {
+            Fault::Crash { node, power, damage } => self.crash(node, power, damage),
+            Fault::Pause { host, .. } => {
+                let process = self.process(host);
+                process.paused_at = if process.pauses == 0 { now } else { process.paused_at };
+                process.pauses += 1;
+            }
+            Fault::Cut { way, cut, .. } => {
+                fault.links().into_iter().for_each(|(from, to)| self.net.cut(from, to, cut));
+                match self.silenced_by(fault) {
+                    Some(app) if way == Way::In => self.apps[app].going_deaf = true,
+                    Some(app) => self.timeline.begin(Trouble::Silent(app), now),
+                    None => {}
+                }
+            }
+            Fault::StallLog(node) => self.server(node).stalls += 1,
+            Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = true,
+            Fault::Noise(noise) => self.net.noise = noise,
+        }
+    }
+
+    pub fn relieve(&mut self, fault: &Fault) {
+        self.note(format_args!("! over: {fault:?}"));
+        let now = self.now;
+        for trouble in fault.troubles() {
+            match (trouble, fault) {
+                (Trouble::Node(node), _) => self.server(node).mending += 1,
+                (_, Fault::Noise(noise)) => self.timeline.end(trouble, now + noise.delay + RECOVERY),
+                _ => self.timeline.end(trouble, now),
+            }
+        }
+        match *fault {
+            Fault::Crash { node, .. } => self.start_node(node),
+            Fault::Pause { host, suspend } => {
+                let process = self.process(host);
+                process.pauses -= 1;
+                if process.pauses == 0 && suspend {
+                    process.clock.stand_still(process.paused_at, now);
+                }
+                self.wake_soon(host);
+            }
+            Fault::Cut { .. } => {
+                fault.links().into_iter().for_each(|(from, to)| self.net.heal(from, to));
+                if let Some(app) =
+                    self.silenced_by(fault).filter(|&app| !std::mem::take(&mut self.apps[app].going_deaf))
+                {
+                    self.timeline.end(Trouble::Silent(app), now);
+                }
+                self.release_held();
+            }
+            Fault::StallLog(node) => {
+                let server = self.server(node);
+                (server.stalls, server.syncing) = (server.stalls - 1, false);
+                self.start_sync(node);
+            }
+            Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = false,
+            Fault::Noise(_) => self.net.noise = Noise::default(),
+        }
+    }
+
+    /// The coordinator that this fault cuts off from every node.
+    fn silenced_by(&self, fault: &Fault) -> Option<usize> {
+        let Fault::Cut { host: Host::App(app), others, .. } = fault else { return None };
+        self.nodes().all(|node| others.contains(&Host::Node(node))).then_some(*app)
+    }
+
+    fn crash(&mut self, node: NodeId, power: bool, damage: Option<Damage>) {
+        self.tally_node(node);
+        let server = self.server(node);
+        assert!(server.node.take().is_some(), "n{node} is down already");
+        (server.life, server.powered, server.syncing, server.synced) = (server.life + 1, !power, false, None);
+        server.process.inbox.clear();
+        server.bad_disk |= damage.is_some();
+        let mut medium = server.disk.medium();
+        medium.crash();
+        medium.mark.take_if(|_| power);
+        match damage {
+            None => {}
+            Some(Damage::Empty) => medium.folder = Folder::default(),
+            Some(Damage::Old) => medium.folder = server.backup.clone(),
+            Some(Damage::LostLog) => medium.folder.log = Default::default(),
+            Some(Damage::OldLog) => medium.folder.log = server.backup.log.clone(),
+            Some(Damage::LostStores) => medium.folder.stores.clear(),
+            Some(Damage::OldStores) => medium.folder.stores = server.backup.stores.clone(),
+            Some(Damage::BadStore) => medium.damage_a_store(),
+        }
+        drop(medium);
+        for connection in std::mem::take(&mut server.clients).into_iter().filter(|_| !power) {
+            self.hang_up(connection, on_app);
+        }
+    }
+
+    /// Counts what a node has done since it started.
+    pub(super) fn tally_node(&mut self, node: NodeId) {
+        let installed = self.status(node).map_or(0, |status| status.traffic.snapshots_installed);
+        (0..installed).for_each(|_| self.findings.tally.count("snapshots installed"));
+    }
+
+    /// Copies the node's folder as a crash would leave it.
+    pub fn back_up(&mut self, node: NodeId) {
+        let server = self.server(node);
+        server.backup = server.disk.medium().folder.clone();
+    }
+
+    /// One of a running node's stores goes bad.
+    pub fn damage_store(&mut self, node: NodeId) {
+        self.note(format_args!("! a store of n{node} goes bad"));
+        self.findings.tally.count("fault: bad disk");
+        self.timeline.begin(Trouble::Node(node), self.now);
+        let server = self.server(node);
+        (server.bad_disk, server.mending) = (true, server.mending + 1);
+        server.disk.medium().damage_a_store();
+    }
+
+    /// Whether some disk has lost data and not yet caught up. A second would be past the promises.
+    pub fn has_bad_disk(&self) -> bool {
+        self.servers.iter().any(|server| server.bad_disk)
+    }
+
+    pub fn jump_clock(&mut self, app: usize, by: Micros) {
+        self.note(format_args!("! the clock of c{app} jumps {by} us"));
+        self.findings.tally.count("fault: clock jump");
+        self.apps[app].process.clock.jump(by);
+        self.wake_soon(Host::App(app));
+    }
+
+    /// Breaks the coordinator's connections to the node, and tells both ends.
+    pub fn reset(&mut self, app: usize, node: NodeId) {
+        self.note(format_args!("! c{app}'s connections to n{node} are reset"));
+        self.findings.tally.count("fault: connection reset");
+        let connections = self.apps[app].connections.iter().filter(|((to, _), _)| *to == node);
+        for connection in connections.map(|(_, &connection)| connection).collect::<Vec<_>>() {
+            self.hang_up(connection, on_app);
+            self.hang_up(connection, on_node);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Carries messages, and keeps the connections between coordinators and nodes.
+
+use super::{Event, World};
+use crate::net::{Cut, Host};
+use crate::trouble::Trouble;
+use leasehold_core::node::PeerMessage;
+use leasehold_proto::wire::Lane;
+use leasehold_proto::{Call, NodeId, Notice};
+
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub from: Host,
+    pub to: Host,
+    pub lane: Lane,
+    pub message: Message,
+}
+
+/// All but the first name their connection.
+#[derive(Clone, Debug)]
+pub enum Message {
+    Peer(PeerMessage),
+    Call(usize, Call),
+    Notice(usize, Notice),
+    Closed(usize),
+}
+
+/// Picks the packets that a story keeps for later.
+pub struct Filter {
+    pub picks: Box<dyn Fn(&Packet) -> bool>,
+    /// The packet itself goes on, and a copy is kept.
+    pub copies: bool,
+}
+
+pub(super) struct Connection {
+    pub app: usize,
+    pub node: NodeId,
+    pub lane: Lane,
+    /// The node's life in which it was dialled.
+    pub life: u32,
+    pub accepted: bool,
+    /// The node has closed it, or has heard that the coordinator did.
+    pub closed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Links {
+    pub connections: Vec<Connection>,
+    /// Waiting behind a cut.
+    held: Vec<Packet>,
+    filters: Vec<Filter>,
+    caught: Vec<Packet>,
+}
+
+impl World {
+    pub(super) fn send(&mut self, from: Host, to: Host, lane: Lane, message: Message) {
+        let packet = Box::new(Packet { from, to, lane, message });
+        let [first, copy] = self.net.arrivals(&mut self.rng, self.now, (from, to, lane));
+        if let Some(at) = copy {
+            self.queue.push(at, Event::Arrive(packet.clone()));
+        }
+        match first {
+            Some(at) => self.queue.push(at, Event::Arrive(packet)),
+            None => self.note_packet("lost", &packet),
+        }
+    }
+
+    pub(super) fn arrive(&mut self, packet: Packet) {
+        if let Some(copies) = self.links.filters.iter().find(|it| (it.picks)(&packet)).map(|it| it.copies) {
+            self.note_packet("caught", &packet);
+            self.links.caught.push(packet.clone());
+            if !copies {
+                return;
+            }
+        }
+        let Some(cut) = self.net.cut_on(packet.from, packet.to) else { return self.deliver(packet) };
+        self.note_packet("cut", &packet);
+        if let (Host::App(app), Message::Notice(_, Notice::Reply(_))) = (packet.to, &packet.message) {
+            self.lost_reply(app);
+        }
+        if cut == Cut::Hold {
+            self.links.held.push(packet);
+        }
+    }
+
+    /// Puts the packet in its process's inbox, whatever cuts there are.
+    pub fn deliver(&mut self, packet: Packet) {
+        self.note_packet("", &packet);
+        let to = packet.to;
+        let listening = match to {
+            Host::Node(node) => self.accept(node, &packet),
+            Host::App(app) => self.is_alive(app),
+        };
+        if listening {
+            self.process(to).inbox.push(packet);
+            self.wake_soon(to);
+        }
+    }
+
+    /// Delivers what was waiting behind cuts that have healed.
+    pub(super) fn release_held(&mut self) {
+        for packet in std::mem::take(&mut self.links.held) {
+            match self.net.cut_on(packet.from, packet.to) {
+                Some(_) => self.links.held.push(packet),
+                None => self.deliver(packet),
+            }
+        }
+    }
+
+    pub fn catch(&mut self, filter: Filter) {
+        if !filter.copies {
+            self.timeline.begin(Trouble::Noise, self.now);
+        }
+        self.links.filters.push(filter);
+    }
+
+    pub fn stop_catching(&mut self) {
+        for _ in self.links.filters.drain(..).filter(|filter| !filter.copies) {
+            self.timeline.end(Trouble::Noise, self.now);
+        }
+    }
+
+    pub fn take_caught(&mut self) -> Vec<Packet> {
+        std::mem::take(&mut self.links.caught)
+    }
+
+    /// Tells one end that a connection is gone.
+    pub(super) fn hang_up(&mut self, connection: usize, on: fn(Host, Host) -> (Host, Host)) {
+        let Connection { app, node, lane, .. } = self.links.connections[connection];
+        let (from, to) = on(Host::App(app), Host::Node(node));
+        self.send(from, to, lane, Message::Closed(connection));
+    }
+
+    fn note_packet(&mut self, fate: &str, packet: &Packet) {
+        let Packet { from, to, message, .. } = packet;
+        self.note(format_args!("{from}>{to} {fate} {message:?}"));
+    }
+}
+
+pub(super) fn on_node(app: Host, node: Host) -> (Host, Host) {
+    (app, node)
+}
+
+pub(super) fn on_app(app: Host, node: Host) -> (Host, Host) {
+    (node, app)
+}

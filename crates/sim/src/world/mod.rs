@@ -1,0 +1,225 @@
+//! A cluster, its applications and the network between them, as one event loop.
+//!
+//! Invariant: a run depends on its seed and on its driver's calls, and on nothing else.
+//!
+//! The world has no plans of its own. A driver (a seeded load, or a story) starts transactions and
+//! inflicts faults, and the world records everything for the checks.
+
+mod app;
+mod fault;
+mod links;
+mod server;
+mod session;
+mod witness;
+
+pub use fault::{Damage, Fault, Way};
+pub use links::{Filter, Message, Packet};
+pub use session::TxnIndex;
+
+use crate::check::{self, Findings};
+use crate::history::History;
+use crate::net::{Host, Net};
+use crate::time::{At, Clock, MS, Micros, NEVER, Queue, SECOND};
+use crate::trouble::Timeline;
+use leasehold_coordinator::{Answer, Error};
+use leasehold_core::node::Tuning;
+use leasehold_proto::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::collections::VecDeque;
+use std::fmt::{self, Write};
+use std::sync::Arc;
+
+/// What a cluster is made of.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub nodes: u64,
+    pub shards: u32,
+    pub history_ms: u64,
+    pub tuning: Tuning,
+    /// The least and the greatest.
+    pub latency: (Micros, Micros),
+    pub sync: (Micros, Micros),
+    /// The most that a store's writes take to become visible.
+    pub store_lag: Micros,
+    /// The most that a process takes to notice input, which decides how much one round handles.
+    pub round: Micros,
+    /// How far a node's clock may be from the true speed, in parts per million.
+    pub drift: u64,
+}
+
+impl Default for Setup {
+    fn default() -> Setup {
+        Setup {
+            nodes: 3,
+            shards: 3,
+            history_ms: DEFAULT_HISTORY_MS,
+            tuning: Tuning::default(),
+            latency: (500, 500),
+            sync: (MS, MS),
+            store_lag: 0,
+            round: 0,
+            drift: 0,
+        }
+    }
+}
+
+impl Setup {
+    pub fn map(&self) -> ClusterMap {
+        let nodes = (1..=self.nodes).map(|id| (server::address(id), String::new())).collect();
+        ClusterMap::new(1, nodes, self.shards, 3, self.history_ms).expect("a cluster that can exist")
+    }
+}
+
+/// What a driver hears.
+#[derive(Debug)]
+pub enum Happening {
+    Done(TxnIndex, Result<Answer, Error>),
+    /// The transaction has reached the step given to [`World::stop_at`].
+    Stopped(TxnIndex),
+    /// A replica has applied a verdict that none had before.
+    Decided(TxnId, Verdict),
+}
+
+enum Event {
+    Arrive(Box<Packet>),
+    Wake(Host),
+    /// Ends a node's sync of the writes up to `sequence`, unless it has restarted since.
+    Synced {
+        node: NodeId,
+        life: u32,
+        sequence: u64,
+    },
+}
+
+/// What nodes and applications have in common.
+struct Process {
+    clock: Clock,
+    inbox: Vec<Packet>,
+    wake_at: Micros,
+    /// How many pauses are in force.
+    pauses: u32,
+    paused_at: Micros,
+}
+
+impl Process {
+    fn new(clock: Clock) -> Process {
+        Process { clock, inbox: Vec::new(), wake_at: NEVER, pauses: 0, paused_at: 0 }
+    }
+}
+
+pub struct World {
+    pub now: Micros,
+    pub rng: SmallRng,
+    /// The map that the cluster was founded with.
+    pub map: Arc<ClusterMap>,
+    pub history: History,
+    pub timeline: Timeline,
+    pub findings: Findings,
+    /// Every message, fault and operation, if it was asked for.
+    pub trace: Option<String>,
+    pub events: u64,
+    setup: Setup,
+    queue: Queue<Event>,
+    net: Net,
+    links: links::Links,
+    servers: Vec<server::Server>,
+    apps: Vec<app::App>,
+    sessions: Vec<session::Session>,
+    happenings: VecDeque<Happening>,
+}
+
+impl World {
+    /// Starts the nodes and founds the cluster. It has no leaders yet.
+    pub fn new(seed: u64, setup: Setup, map: ClusterMap, trace: bool) -> World {
+        let mut world = World {
+            now: 0,
+            rng: SmallRng::seed_from_u64(seed),
+            map: Arc::new(map),
+            history: History::default(),
+            timeline: Timeline::default(),
+            findings: Findings::default(),
+            trace: trace.then(String::new),
+            events: 0,
+            queue: Queue::default(),
+            net: Net::new(setup.latency),
+            setup,
+            links: links::Links::default(),
+            servers: Vec::new(),
+            apps: Vec::new(),
+            sessions: Vec::new(),
+            happenings: VecDeque::new(),
+        };
+        world.found();
+        world
+    }
+
+    /// Runs until something happens that the driver must hear of, or else until `limit`.
+    pub fn next(&mut self, limit: Micros) -> Option<Happening> {
+        while self.happenings.is_empty() {
+            let Some((at, event)) = self.queue.pop(limit) else {
+                self.now = self.now.max(limit);
+                break;
+            };
+            (self.now, self.events) = (at, self.events + 1);
+            match event {
+                Event::Arrive(packet) => self.arrive(*packet),
+                Event::Wake(host) => self.run(host),
+                Event::Synced { node, life, sequence } => self.synced(node, life, sequence),
+            }
+        }
+        self.happenings.pop_front()
+    }
+
+    /// Ends the run, and checks its record.
+    pub fn judge(&mut self) {
+        (0..self.sessions.len()).for_each(|txn| self.note_identity(txn));
+        self.nodes().for_each(|node| self.tally_node(node));
+        check::judge(&self.history, &self.timeline, &self.map, &mut self.findings);
+    }
+
+    pub fn note(&mut self, line: fmt::Arguments) {
+        if let Some(trace) = &mut self.trace {
+            writeln!(trace, "{} {line}", At(self.now)).expect("writing to memory cannot fail");
+        }
+    }
+
+    fn process(&mut self, host: Host) -> &mut Process {
+        match host {
+            Host::Node(node) => &mut self.server(node).process,
+            Host::App(app) => &mut self.apps[app].process,
+        }
+    }
+
+    fn wake(&mut self, host: Host, at: Micros) {
+        let at = at.max(self.now);
+        let process = self.process(host);
+        if at < process.wake_at {
+            process.wake_at = at;
+            self.queue.push(at, Event::Wake(host));
+        }
+    }
+
+    fn wake_soon(&mut self, host: Host) {
+        let at = self.now + self.rng.random_range(0..=self.setup.round);
+        self.wake(host, at);
+    }
+
+    fn run(&mut self, host: Host) {
+        let now = self.now;
+        let process = self.process(host);
+        if process.wake_at != now {
+            return;
+        }
+        process.wake_at = NEVER;
+        match host {
+            _ if process.pauses > 0 => {}
+            Host::Node(node) => self.node_round(node),
+            Host::App(app) => self.app_round(app),
+        }
+    }
+
+    /// A clock with an arbitrary origin.
+    fn clock(&mut self, speed: u64) -> Clock {
+        Clock::new(self.now, self.rng.random_range(0..100 * SECOND), speed)
+    }
+}

@@ -1,0 +1,245 @@
+//! Drives each [`Node`] as the server does: all the input, one poll, then the outputs and a sync.
+
+use super::links::{Message, Packet, on_app};
+use super::{Event, Process, World};
+use crate::disk::{Folder, MemoryDisk};
+use crate::net::Host;
+use crate::time::{Micros, SECOND};
+use crate::trouble::{RECOVERY, Trouble};
+use leasehold_core::node::{self, Config, Node, Outputs};
+use leasehold_proto::wire::Lane;
+use leasehold_proto::*;
+use rand::Rng;
+
+/// The connection of the simulator's own calls, which no fault touches.
+const OWN: usize = u32::MAX as usize;
+
+pub(super) struct Server {
+    pub process: Process,
+    pub node: Option<Node>,
+    pub disk: MemoryDisk,
+    pub backup: Folder,
+    /// Counts its crashes.
+    pub life: u32,
+    /// A machine without power refuses no connection: it says nothing.
+    pub powered: bool,
+    pub clients: Vec<usize>,
+    /// How many stalls of the log are in force.
+    pub stalls: u32,
+    pub syncing: bool,
+    /// A sync that has ended, and that the node has not heard of.
+    pub synced: Option<u64>,
+    /// How many spells of trouble end once all its replicas are full members again.
+    pub mending: u32,
+    /// Its disk has lost data, and it has not caught up.
+    pub bad_disk: bool,
+}
+
+pub(super) fn address(node: NodeId) -> String {
+    format!("n{node}:7400")
+}
+
+impl World {
+    pub(super) fn server(&mut self, node: NodeId) -> &mut Server {
+        &mut self.servers[node as usize - 1]
+    }
+
+    pub fn nodes(&self) -> std::ops::RangeInclusive<NodeId> {
+        1..=self.servers.len() as NodeId
+    }
+
+    /// `None` while it is down.
+    pub fn status(&self, node: NodeId) -> Option<NodeStatus> {
+        self.servers[node as usize - 1].node.as_ref().map(Node::status)
+    }
+
+    /// The running node that leads the group in the highest term.
+    pub fn leader(&self, group: GroupId) -> Option<NodeId> {
+        let term = |node| {
+            let replica = self.status(node)?.replicas.into_iter().find(|replica| replica.group == group)?;
+            (replica.role == Role::Leader).then_some((replica.term, node))
+        };
+        self.nodes().filter_map(term).max().map(|(_, node)| node)
+    }
+
+    /// The newest map that a running node has.
+    pub fn newest_map(&self) -> &ClusterMap {
+        let maps = self.servers.iter().filter_map(|server| server.node.as_ref()?.map());
+        maps.max_by_key(|map| map.epoch).unwrap_or(&self.map)
+    }
+
+    pub(super) fn found(&mut self) {
+        let nodes: Vec<_> = (0..self.setup.nodes).map(|_| self.add_machine().0).collect();
+        let starts = nodes.iter().filter_map(|&node| self.status(node)).map(|status| status.start).collect();
+        let founding = Founding { map: (*self.map).clone(), starts };
+        for node in nodes {
+            self.ask(node, 0, META, Request::Command(Command::Init(founding.clone()).into()));
+        }
+    }
+
+    /// Starts an empty node that is in no cluster. Returns the number that it should get, and its address.
+    pub fn add_machine(&mut self) -> (NodeId, String) {
+        let server = Server {
+            process: Process::new(self.clock(SECOND)),
+            node: None,
+            disk: MemoryDisk::new(self.rng.random(), self.setup.store_lag),
+            backup: Folder::default(),
+            life: 0,
+            powered: true,
+            clients: Vec::new(),
+            stalls: 0,
+            syncing: false,
+            synced: None,
+            mending: 0,
+            bad_disk: false,
+        };
+        self.servers.push(server);
+        let node = self.servers.len() as NodeId;
+        self.start_node(node);
+        (node, address(node))
+    }
+
+    pub(super) fn start_node(&mut self, id: NodeId) {
+        let (now, drift, tuning) = (self.now, self.setup.drift, self.setup.tuning.clone());
+        let speed = self.rng.random_range(SECOND - drift..=SECOND + drift);
+        let clock = self.clock(speed);
+        let config = Config { address: address(id), zone: String::new(), seed: self.rng.random(), tuning };
+        let server = self.server(id);
+        server.disk.medium().advance(now);
+        let node = Node::start(config, Box::new(server.disk.clone()), clock.read(now));
+        server.node = Some(node.unwrap_or_else(|error| panic!("n{id} cannot start: {error}")));
+        (server.process.clock, server.powered) = (clock, true);
+        self.wake_soon(Host::Node(id));
+    }
+
+    /// Makes a call of the simulator's own.
+    pub fn ask(&mut self, node: NodeId, id: u64, group: GroupId, request: Request) {
+        let (host, call) = (Host::Node(node), Call { id, group, relay: false, request });
+        self.deliver(Packet { from: host, to: host, lane: Lane::Work, message: Message::Call(OWN, call) });
+    }
+
+    /// Whether the packet finds a process, and a connection to it.
+    pub(super) fn accept(&mut self, node: NodeId, packet: &Packet) -> bool {
+        let server = &mut self.servers[node as usize - 1];
+        let (Message::Call(number @ ..OWN, _) | Message::Closed(number)) = packet.message else {
+            return server.node.is_some();
+        };
+        let connection = &mut self.links.connections[number];
+        let open = server.node.is_some() && connection.life == server.life && !connection.closed;
+        if let Message::Closed(_) = packet.message {
+            connection.closed = true;
+            server.clients.retain(|&client| client != number);
+        } else if open && !std::mem::replace(&mut connection.accepted, true) {
+            server.clients.push(number);
+        } else if !open && server.powered {
+            self.hang_up(number, on_app);
+        }
+        open
+    }
+
+    pub(super) fn node_round(&mut self, id: NodeId) {
+        let now = self.now;
+        let server = &mut self.servers[id as usize - 1];
+        let Some(node) = &mut server.node else { return };
+        let micros = server.process.clock.read(now);
+        server.disk.medium().advance(now);
+        if let Some(sequence) = server.synced.take() {
+            node.synced(micros, sequence);
+        }
+        for packet in server.process.inbox.drain(..) {
+            match packet.message {
+                Message::Peer(message) => node.peer(micros, message),
+                Message::Call(connection, call) => {
+                    self.history.note_call(now, &call);
+                    node.call(micros, connection as u64, call);
+                }
+                Message::Closed(connection) => node.closed(micros, connection as u64),
+                Message::Notice(..) => unreachable!("only nodes send notices"),
+            }
+        }
+        let mut outputs = Outputs::default();
+        let deadline = node.poll(micros, &mut outputs);
+        let deadline = server.process.clock.when(deadline);
+        self.witness_writes(id);
+        self.send_outputs(id, outputs);
+        self.start_sync(id);
+        self.check_mended(id);
+        // A round takes some time, so that a node that never rests cannot stop the clock.
+        self.wake(Host::Node(id), deadline.max(now + 20));
+    }
+
+    fn send_outputs(&mut self, id: NodeId, outputs: Outputs) {
+        let host = Host::Node(id);
+        for event in outputs.events {
+            self.note(format_args!("{host} # {event}"));
+            match event {
+                node::Event::Leading { .. } => self.findings.tally.count("elections"),
+                node::Event::Expired { .. } => self.findings.tally.count("leases expired"),
+                node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
+                _ => {}
+            }
+        }
+        for (lane, message) in outputs.peers {
+            self.send(host, Host::Node(message.to), lane, Message::Peer(message));
+        }
+        for notice in outputs.broadcasts {
+            self.server(id).clients.clone().into_iter().for_each(|client| self.notify(id, client, notice.clone()));
+        }
+        for (connection, notice) in outputs.notices {
+            self.notify(id, connection as usize, notice);
+        }
+    }
+
+    fn notify(&mut self, node: NodeId, number: usize, notice: Notice) {
+        if number == OWN {
+            return self.witness_reply(notice);
+        }
+        let connection = &self.links.connections[number];
+        assert_eq!(connection.node, node, "a notice for another node's connection");
+        if !connection.closed {
+            self.send(Host::Node(node), Host::App(connection.app), connection.lane, Message::Notice(number, notice));
+        }
+    }
+
+    pub(super) fn start_sync(&mut self, node: NodeId) {
+        let server = self.server(node);
+        let Some(sequence) = server.disk.medium().unsynced().filter(|_| !server.syncing) else { return };
+        server.syncing = true;
+        let life = server.life;
+        let takes: Micros = self.rng.random_range(self.setup.sync.0..=self.setup.sync.1);
+        self.queue.push(self.now + takes, Event::Synced { node, life, sequence });
+    }
+
+    pub(super) fn synced(&mut self, node: NodeId, life: u32, sequence: u64) {
+        let server = self.server(node);
+        // A stalled sync never ends. Another starts when the stall does.
+        if server.life == life && server.stalls == 0 && server.syncing {
+            server.disk.medium().sync(sequence);
+            (server.syncing, server.synced) = (false, server.synced.max(Some(sequence)));
+            self.wake_soon(Host::Node(node));
+        }
+    }
+
+    /// Whether the node runs, and each replica that the map gives it is a full member with a sound store.
+    pub fn is_whole(&self, node: NodeId) -> bool {
+        let Some(status) = self.status(node) else { return false };
+        let map = self.newest_map();
+        let member = |group| {
+            let mut replicas = status.replicas.iter();
+            replicas
+                .any(|it| it.group == group && matches!(it.role, Role::Leader | Role::Follower) && it.leader.is_some())
+        };
+        map.groups().filter(|&group| map.replicas(group).contains(&node)).all(member)
+            && !self.servers[node as usize - 1].disk.medium().has_damaged_store()
+    }
+
+    fn check_mended(&mut self, node: NodeId) {
+        if self.server(node).mending > 0 && self.is_whole(node) {
+            self.note(format_args!("n{node} # is whole"));
+            self.server(node).bad_disk = false;
+            for _ in 0..std::mem::take(&mut self.server(node).mending) {
+                self.timeline.end(Trouble::Node(node), self.now + RECOVERY);
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Looks at what no application can see: each verdict that a replica applies, and each shard's locks.
+
+use super::{Happening, World};
+use crate::check::Promise;
+use crate::history::Inspection;
+use crate::time::MS;
+use leasehold_core::shard::verdict_in;
+use leasehold_proto::*;
+
+impl World {
+    /// Asks every replica of every shard for its locks. Only a confirmed leader answers.
+    pub fn inspect(&mut self) {
+        for shard in 0..self.map.shards.len() as GroupId {
+            self.history.inspections.push(Inspection { at: self.now, shard, locks: None });
+            for node in self.newest_map().replicas(shard).to_vec() {
+                let request = Request::Locks { prefix: Key::new(), limit: 10_000 };
+                self.ask(node, self.history.inspections.len() as u64, shard, request);
+            }
+        }
+    }
+
+    /// Whether each shard's replicas hold the same rows. Those that may have expired are left out.
+    pub fn replicas_agree(&self) -> bool {
+        let map = self.newest_map();
+        (0..).zip(&map.shards).all(|(shard, replicas)| {
+            let rows: Vec<_> =
+                replicas.iter().map(|&it| self.servers[it as usize - 1].disk.medium().rows(shard)).collect();
+            rows.array_windows().all(|[one, other]| one == other)
+        })
+    }
+
+    pub(super) fn witness_reply(&mut self, notice: Notice) {
+        if let Notice::Reply(Reply { id, response: Response::Locks(locks), .. }) = notice {
+            self.history.inspections[id as usize - 1].locks.get_or_insert(locks);
+        }
+    }
+
+    pub(super) fn witness_writes(&mut self, node: NodeId) {
+        let applied = std::mem::take(&mut self.server(node).disk.medium().applied);
+        for (txn, verdict) in applied.iter().filter_map(verdict_in) {
+            self.witness_verdict(node, txn, verdict);
+        }
+    }
+
+    fn witness_verdict(&mut self, node: NodeId, txn: TxnId, verdict: Verdict) {
+        let Some(&(first, decided)) = self.history.verdicts.get(&txn) else {
+            self.note(format_args!("n{node} # {txn} is {verdict:?}"));
+            self.findings.tally.count(if let Verdict::Committed(_) = verdict { "commits" } else { "rollbacks" });
+            self.history.verdicts.insert(txn, (verdict, self.now));
+            return self.happenings.push_back(Happening::Decided(txn, verdict));
+        };
+        let rolled_back = |verdict| matches!(verdict, Verdict::RolledBack { .. });
+        // A stray lock of a transaction whose verdict has been collected is cleared by a made-up one.
+        let stands_in = matches!(verdict, Verdict::RolledBack { reason: AbortReason::NeverOpened, .. })
+            && self.now - decided > self.map.history_ms * MS / 2;
+        if first != verdict && !stands_in && !(rolled_back(first) && rolled_back(verdict)) {
+            self.findings.broken(Promise::OneOutcome, format!("{txn} was {first:?}, and n{node} applied {verdict:?}"));
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Tells every story, and compares what happens with what its file says.
+//!
+//! `STORY=name` picks the files whose path contains `name`, and prints their traces. `REWRITE=1` writes
+//! what happened into the files: read the difference before you accept it.
+
+use std::path::Path;
+use std::{env, fs};
+
+fn tell_all(folder: &str) {
+    let only = env::var("STORY").ok();
+    let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("stories").join(folder)).unwrap();
+    let mut failed = Vec::new();
+    for path in files.map(|file| file.unwrap().path()) {
+        if only.as_ref().is_some_and(|only| !path.to_string_lossy().contains(only)) {
+            continue;
+        }
+        let script = fs::read_to_string(&path).unwrap();
+        let name = path.file_stem().unwrap().to_string_lossy().into_owned();
+        let Ok(told) = std::panic::catch_unwind(|| leasehold_sim::story::tell(&script, only.is_some())) else {
+            failed.push(name);
+            continue;
+        };
+        print!("{}", told.trace);
+        if env::var_os("REWRITE").is_some() {
+            fs::write(&path, &told.script).unwrap();
+        }
+        if told.script != script || !told.violations.is_empty() {
+            println!("{name} went like this:\n\n{}", told.script);
+            told.violations.iter().for_each(|violation| println!("{name} broke {violation}"));
+            failed.push(name);
+        }
+    }
+    assert!(failed.is_empty(), "these stories went differently: {failed:?}");
+}
+
+#[test]
+fn anomalies() {
+    tell_all("anomalies");
+}
+
+#[test]
+fn promises() {
+    tell_all("promises");
+}
+
+#[test]
+fn waiting() {
+    tell_all("waiting");
+}
