@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -169,6 +169,13 @@ pub struct Fault {
     pub detail: String,
 }
 
+impl Fault {
+    /// A fault with sharp edges, and for a cut, one from everybody.
+    pub fn new(kind: FaultKind, target: &str, from: Micros, until: Option<Micros>, detail: &str) -> Self {
+        Self { kind, target: target.to_owned(), peers: Vec::new(), from, until, blur_us: 0, detail: detail.to_owned() }
+    }
+}
+
 /// What a fault did to its target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -187,6 +194,14 @@ pub enum FaultKind {
     Disk,
     /// The target may or may not have worked: a slow disk, packet loss, a starved process.
     Slow,
+}
+
+/// The files of the history in a folder, by name.
+pub fn files_in(dir: &Path) -> std::io::Result<Vec<PathBuf>> {
+    let mut files = dir.read_dir()?.map(|entry| Ok(entry?.path())).collect::<std::io::Result<Vec<_>>>()?;
+    files.retain(|file| file.extension().is_some_and(|extension| extension == "jsonl"));
+    files.sort();
+    Ok(files)
 }
 
 /// Appends events to one file of a history.

@@ -38,6 +38,7 @@ enum Command {
     Backup(backup::save::Args),
     Restore(backup::restore::Args),
     Check(leasehold_check::command::Args),
+    Chaos(leasehold_check::chaos::Args),
     Gateway(leasehold_gateway::command::Args),
     #[command(flatten)]
     Admin(admin::Admin),
@@ -56,6 +57,7 @@ fn main() -> ExitCode {
         Command::Backup(args) => backup::save::run(args),
         Command::Restore(args) => backup::restore::run(args),
         Command::Check(args) => leasehold_check::command::run(args),
+        Command::Chaos(args) => leasehold_check::chaos::run(args),
         Command::Gateway(args) => leasehold_gateway::command::run(args),
         Command::Admin(command) => admin::run(command),
     };

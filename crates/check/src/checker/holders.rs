@@ -6,7 +6,7 @@
 use rustc_hash::FxHashMap;
 
 use super::conditions::{Conditions, HANDOFF};
-use super::model::{History, Key, Line, Moment, Txn, TxnId};
+use super::model::{Call, History, Key, Line, Moment, Txn, TxnId};
 use super::report::{Findings, Kind};
 use super::versions::Versions;
 use crate::history::{Failure, Micros, Outcome, SECOND};
@@ -28,6 +28,7 @@ pub fn check(history: &History, versions: &Versions, conditions: &Conditions, fi
     for (id, txn) in history.each_txn() {
         let committed = versions.committed(id).filter(|_| !txn.writes.is_empty()).map(|commit| commit.proof);
         kept(txn, conditions, findings);
+        snapshot_kept(txn, conditions, findings);
         zombie(txn, committed, conditions, findings);
         let Some(until) = committed.and(txn.commit).or_else(|| held_until(txn, conditions)) else { continue };
         for grant in txn.grants().filter(|grant| grant.answered.t <= until.t) {
@@ -86,8 +87,8 @@ fn two_holders(history: &History, key: Key, holder: &Span, rival: &Span, finding
 /// The last moment at which P5 had to keep the locks of a transaction that did not commit.
 fn held_until(txn: &Txn, conditions: &Conditions) -> Option<Moment> {
     let first = txn.grants().next()?;
-    // These leave the transaction and its earlier locks alone. Anything else may end it.
-    let harmless = |why| matches!(why, Failure::Busy | Failure::Deadlock | Failure::Condition);
+    // A failed call leaves the transaction and its earlier locks alone, unless it says otherwise.
+    let harmless = |why| !matches!(why, Failure::Expired | Failure::Other);
     let later = txn.calls.iter().filter(|call| call.sent > first.answered);
     let mut ends = later.filter(|call| call.failure().is_some_and(|(_, why)| !harmless(why))).map(|call| call.sent);
     let until = ends.next().or(txn.ending())?;
@@ -112,6 +113,15 @@ fn kept(txn: &Txn, conditions: &Conditions, findings: &mut Findings) {
         let message = format!("the lease of {:?} ran out although its client was in touch with the shards", txn.name);
         let lines = [txn.began.line, first.answered.line, end.line];
         findings.violation(Kind::LostLiveLock, message, conditions.faults_during(txn.began.t, end.t).chain(lines));
+    }
+}
+
+/// A live transaction holds garbage collection back.
+fn snapshot_kept(txn: &Txn, conditions: &Conditions, findings: &mut Findings) {
+    let refused = txn.calls.iter().filter_map(Call::failure).find(|(_, why)| *why == Failure::TooOld);
+    if let Some((at, _)) = refused.filter(|(at, _)| conditions.undisturbed(txn, txn.began.t, at.t)) {
+        let message = format!("{:?} was told that it is too old, although its client was healthy", txn.name);
+        findings.violation(Kind::LostSnapshot, message, [txn.began.line, at.line]);
     }
 }
 

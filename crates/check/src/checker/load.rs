@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustc_hash::FxHashMap;
 
 use super::model::{Call, History, Key, Line, Moment, NEVER, Reply, Request, Told, Txn, TxnId, Value, Write};
-use crate::history::{Event, Fault, FaultKind, Micros, Outcome, VERSION};
+use crate::history::{self, Event, Fault, FaultKind, Micros, Outcome, VERSION};
 
 /// The longest line, which bounds the memory spent on a file that is no history.
 const MAX_LINE: u64 = 1 << 30;
@@ -29,10 +29,8 @@ fn files_in(path: &Path) -> Result<Vec<PathBuf>> {
     if !path.metadata()?.is_dir() {
         return Ok(vec![path.to_owned()]);
     }
-    let mut files = path.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    files.retain(|file| file.extension().is_some_and(|extension| extension == "jsonl"));
+    let files = history::files_in(path)?;
     ensure!(!files.is_empty(), "the folder holds no .jsonl file");
-    files.sort();
     Ok(files)
 }
 

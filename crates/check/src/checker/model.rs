@@ -145,6 +145,21 @@ impl Txn {
         self.reads().filter(|read| read.call.is_lock() && !read.rows.is_empty())
     }
 
+    /// Whether this read of its own fixed the start timestamp, by reaching a row that it neither
+    /// held nor had written.
+    pub fn pins(&self, read: &Read) -> bool {
+        let is_own = |key: &Key| {
+            let mut held = self.grants().take_while(|grant| grant.answered.line < read.answered.line);
+            self.writes[..read.call.writes_before].iter().any(|write| write.key == *key)
+                || held.any(|grant| grant.rows.iter().any(|row| row.0 == *key))
+        };
+        match &read.call.request {
+            Request::Get { keys } => !keys.iter().all(is_own),
+            Request::Scan { .. } => true,
+            Request::Lock { .. } => false,
+        }
+    }
+
     /// The timestamp that it ended up reading at.
     pub fn start_ts(&self) -> Option<Ts> {
         self.reads().next_back().map(|read| read.ts)
@@ -158,6 +173,11 @@ impl Txn {
     /// The first time anybody heard that it had been rolled back.
     pub fn rolled_back(&self) -> Option<&Told> {
         self.told.iter().find(|told| matches!(told.outcome, Outcome::RolledBack | Outcome::Expired))
+    }
+
+    /// Whether it asked to commit, and nobody heard what came of that.
+    pub fn is_unsettled(&self) -> bool {
+        self.commit.is_some() && self.told.iter().all(|told| told.outcome == Outcome::Unknown)
     }
 
     /// The first time anybody heard that its lease had run out.

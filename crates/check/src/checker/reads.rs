@@ -27,7 +27,7 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
         for read in txn.reads() {
             judge.shape(txn, read);
             judge.rows(id, read, read);
-            if read.ts < last.ts && read.call.is_lock() {
+            if read.ts < last.ts {
                 judge.rows(id, read, last);
             }
         }
@@ -68,7 +68,7 @@ impl Judge<'_> {
         }
         let mut pinned = false;
         for (earlier, later) in txn.reads().zip(txn.reads().skip(1)) {
-            pinned |= !earlier.call.is_lock();
+            pinned = pinned || txn.pins(&earlier);
             if later.ts < earlier.ts || (pinned && later.ts > earlier.ts) {
                 let message =
                     format!("the start timestamp of {:?} moved from {} to {}", txn.name, earlier.ts, later.ts);

@@ -22,6 +22,7 @@ pub enum Kind {
     TwoOutcomes,
     TornSnapshot,
     StaleSnapshot,
+    LostSnapshot,
     WrongAnswer,
     LostUpdate,
     TwoHolders,
@@ -125,13 +126,12 @@ impl Findings {
         if history.nodes.is_none() {
             notes.push("no \"cluster\" line vouches for the list of faults, so P4 and P5 were not judged".into());
         }
-        let commits = || history.txns.iter().filter(|txn| txn.commit.is_some());
         Ok(Report {
             violations: self.by_kind.values().sum(),
             by_kind: self.by_kind,
             transactions: history.txns.len(),
-            committed: commits().filter(|txn| txn.acknowledged().is_some()).count(),
-            unknown: commits().filter(|txn| txn.acknowledged().or(txn.rolled_back()).is_none()).count(),
+            committed: history.txns.iter().filter(|txn| txn.acknowledged().is_some()).count(),
+            unknown: history.txns.iter().filter(|txn| txn.is_unsettled()).count(),
             faults: history.faults.len(),
             judged: self.judged,
             worst_handoff_after_lease_ms: self.worst_handoff / 1000,

@@ -2,11 +2,11 @@
 //!
 //! A commit that was acknowledged has a known timestamp. One whose outcome nobody learnt may or may
 //! not have happened; once a read returns one of its values it has, at a timestamp above its own
-//! start and no later than that read's.
+//! start and the versions that it replaced, and no later than that read's.
 
 use rustc_hash::FxHashMap;
 
-use super::model::{History, Key, Line, Ts, TxnId, Value};
+use super::model::{History, Key, Line, Ts, Txn, TxnId, Value};
 
 /// One transaction's last write to one key.
 #[derive(Clone, Copy)]
@@ -41,53 +41,61 @@ pub struct Versions {
 
 impl Versions {
     pub fn new(history: &History) -> Self {
-        let mut writers = FxHashMap::default();
-        let mut committed = Vec::with_capacity(history.txns.len());
-        for (id, txn) in history.each_txn() {
-            writers.extend(txn.writes.iter().filter_map(|write| Some(((write.key, write.value?), (id, write.line)))));
-            committed.push(txn.commit.and(txn.acknowledged()).map(|told| {
-                let ts = told.commit_ts.unwrap_or(0);
-                Committed { earliest: ts, latest: ts, proof: told.at.line }
-            }));
-        }
-        let is_unsettled = |id: TxnId| {
-            let txn = history.txn(id);
-            txn.commit.is_some() && txn.acknowledged().or(txn.rolled_back()).is_none()
+        let mut versions = Self {
+            acknowledged: vec![Vec::new(); history.keys.len()],
+            unsettled: FxHashMap::default(),
+            writers: FxHashMap::default(),
+            committed: vec![None; history.txns.len()],
+            ordered: Vec::new(),
         };
-        let earliest = |id: TxnId| history.txn(id).start_ts().unwrap_or(0).saturating_add(1);
-        for (reader, txn) in history.each_txn() {
-            for read in txn.reads() {
-                for (writer, _) in read.rows.iter().filter_map(|&(key, value)| writers.get(&(key, value?))) {
-                    let slot = &mut committed[*writer as usize];
-                    if *writer != reader && is_unsettled(*writer) && slot.is_none_or(|seen| read.ts < seen.latest) {
-                        let proof = read.answered.line;
-                        *slot = Some(Committed { earliest: earliest(*writer), latest: read.ts, proof });
-                    }
+        versions.add_acknowledged(history);
+        versions.add_unsettled(history);
+        let is_written = |&key: &Key| !versions.acknowledged(key).is_empty() || versions.unsettled.contains_key(&key);
+        let mut ordered: Vec<Key> = (0..history.keys.len() as Key).filter(is_written).collect();
+        ordered.sort_unstable_by_key(|&key| history.key(key));
+        Self { ordered, ..versions }
+    }
+
+    fn add_acknowledged(&mut self, history: &History) {
+        for (id, txn) in history.each_txn() {
+            self.writers.extend(txn.writes.iter().filter_map(|w| Some(((w.key, w.value?), (id, w.line)))));
+            let Some(told) = txn.commit.and(txn.acknowledged()) else { continue };
+            let ts = told.commit_ts.unwrap_or(0);
+            self.committed[id as usize] = Some(Committed { earliest: ts, latest: ts, proof: told.at.line });
+            for write in txn.final_writes() {
+                let list = &mut self.acknowledged[write.key as usize];
+                list.reserve_exact(usize::from(list.is_empty()));
+                list.push(Version { txn: id, value: write.value, line: write.line, earliest: ts, latest: ts });
+            }
+        }
+        self.acknowledged.iter_mut().for_each(|list| list.sort_by_key(|version| version.latest));
+    }
+
+    fn add_unsettled(&mut self, history: &History) {
+        let above_start = |txn: &Txn| txn.start_ts().unwrap_or(0).saturating_add(1);
+        for read in history.txns.iter().flat_map(Txn::reads) {
+            for &(key, value) in read.rows {
+                let Some((id, line)) = self.writer(key, value) else { continue };
+                let writer = history.txn(id);
+                if !writer.is_unsettled() || writer.calls.iter().any(|call| call.sent == read.call.sent) {
+                    continue;
+                }
+                let replaced = self.split(key, read.ts).0.last().map_or(0, |version| version.latest.saturating_add(1));
+                let unseen = Committed { earliest: above_start(writer), latest: Ts::MAX, proof: line };
+                let commit = self.committed[id as usize].get_or_insert(unseen);
+                commit.earliest = commit.earliest.max(replaced);
+                if read.ts < commit.latest {
+                    (commit.latest, commit.proof) = (read.ts, read.answered.line);
                 }
             }
         }
-        let mut acknowledged = vec![Vec::new(); history.keys.len()];
-        let mut unsettled = FxHashMap::<Key, Vec<Version>>::default();
-        for (id, txn) in history.each_txn() {
-            let (earliest, latest) = match committed[id as usize] {
-                Some(commit) => (commit.earliest, commit.latest),
-                None if is_unsettled(id) => (earliest(id), Ts::MAX),
-                None => continue,
-            };
+        for (id, txn) in history.each_txn().filter(|(_, txn)| txn.is_unsettled()) {
+            let (earliest, latest) = self.committed(id).map_or((above_start(txn), Ts::MAX), |c| (c.earliest, c.latest));
             for write in txn.final_writes() {
-                let list = match is_unsettled(id) {
-                    true => unsettled.entry(write.key).or_default(),
-                    false => &mut acknowledged[write.key as usize],
-                };
-                list.reserve_exact(usize::from(list.is_empty()));
-                list.push(Version { txn: id, value: write.value, line: write.line, earliest, latest });
+                let version = Version { txn: id, value: write.value, line: write.line, earliest, latest };
+                self.unsettled.entry(write.key).or_default().push(version);
             }
         }
-        acknowledged.iter_mut().for_each(|list| list.sort_by_key(|version| version.latest));
-        let is_written = |key: &Key| !acknowledged[*key as usize].is_empty() || unsettled.contains_key(key);
-        let mut ordered: Vec<Key> = (0..history.keys.len() as Key).filter(is_written).collect();
-        ordered.sort_unstable_by_key(|&key| history.key(key));
-        Self { acknowledged, unsettled, writers, committed, ordered }
     }
 
     pub fn acknowledged(&self, key: Key) -> &[Version] {

@@ -1,0 +1,170 @@
+//! A whole run on a local cluster: start it, load it, harm it, audit it, and judge the history.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use leasehold_local::{Cluster, Options, Proxy};
+use serde::Serialize;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::client_faults::Fleet;
+use super::node_faults::Nemesis;
+use super::stage::{Stage, node_name};
+use super::tail::Tail;
+use super::{Args, audit, load};
+use crate::checker::{self, Report};
+use crate::command::exit_code;
+use crate::history::{Event, Fault, FaultKind, Micros, Recorder, now};
+
+const AUDITOR: &str = "auditor";
+/// A disk that takes this long to sync has stalled, and with it every node.
+const DISK_STALL: Micros = 400_000;
+
+#[derive(Serialize)]
+struct Summary {
+    seed: u64,
+    secs: u64,
+    /// Processes that ended unasked. Each also counts as a violation.
+    crashes: Vec<String>,
+    #[serde(flatten)]
+    report: Report,
+}
+
+pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
+    let temporary = tempfile::Builder::new().prefix("leasehold-chaos-").tempdir()?;
+    let dir = args.dir.clone().unwrap_or_else(|| temporary.path().to_owned());
+    fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    ensure!(dir.read_dir()?.next().is_none(), "{} is not empty; name a new folder", dir.display());
+    let result = record(args, seed, &dir).and_then(|crashes| {
+        let mut report = checker::check(&[dir.join("history")])?;
+        report.violations += crashes.len() as u64;
+        Ok(Summary { seed, secs: args.secs, crashes, report })
+    });
+    if result.as_ref().is_ok_and(|summary| summary.report.violations == 0) {
+        fs::remove_dir_all(dir.join("cluster"))?;
+    } else {
+        eprintln!("The history, the logs and the data of seed {seed} are in {}", dir.display());
+        if args.dir.is_none() {
+            let _ = temporary.keep();
+        }
+    }
+    let summary = result?;
+    if args.json {
+        println!("{}", serde_json::to_string(&summary)?);
+    } else {
+        summary.crashes.iter().for_each(|crash| println!("Crash: {crash}"));
+        println!("{}", summary.report);
+    }
+    Ok(exit_code(&summary.report))
+}
+
+/// Writes the history, and returns the crashes.
+fn record(args: &Args, seed: u64, dir: &Path) -> Result<Vec<String>> {
+    let (history, logs, data) = (dir.join("history"), dir.join("logs"), dir.join("cluster"));
+    [&history, &logs].into_iter().try_for_each(fs::create_dir)?;
+    eprintln!(
+        "Seed {seed}: {} nodes and {} coordinators for {} s",
+        args.local.nodes, args.local.coordinators, args.secs
+    );
+    let mut cluster = Cluster::start(Options {
+        nodes: args.local.nodes as usize,
+        shards: args.local.shards,
+        history: Some(args.local.history),
+        proxied: true,
+        ..Options::new(&data)
+    })?;
+    let endpoints = cluster.endpoints();
+    let doors = endpoints.iter().map(|node| Proxy::start(node)).collect::<Result<Vec<_>, _>>()?;
+    let recorder = Arc::new(Recorder::create(&history.join(format!("{AUDITOR}.jsonl")), 0)?);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let auditor = Arc::new(runtime.block_on(load::connect(&endpoints, AUDITOR, &recorder, seed))?);
+    let stage = Arc::new(Stage::new(recorder.clone(), Duration::from_secs(args.secs)));
+    let watcher = runtime.spawn(watch(stage.clone()));
+    let fleet = Fleet {
+        args,
+        seed,
+        stage: &stage,
+        history: &history,
+        logs: &logs,
+        endpoints,
+        doors: doors.iter().map(|door| door.address().to_owned()).collect(),
+        auditor,
+        runtime: runtime.handle().clone(),
+    };
+    let (nodes, done) = (cluster.node_count(), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let disk = scope.spawn(|| record_disk_stalls(&stage, &data, nodes, &done));
+        let rng = load::rng(seed, "nodes");
+        let nemesis = Nemesis { cluster: &mut cluster, doors: &doors, stage: &stage, rng, spare: &data.join("spare") };
+        let result = harm(&fleet, nemesis).and_then(|()| finish(&fleet, &runtime, watcher));
+        done.store(true, Ordering::Relaxed);
+        result.and(disk.join().expect("the disk's watcher does not panic"))
+    })?;
+    for node in 0..nodes {
+        if let Some(status) = cluster.reap(node) {
+            stage.crashed(format!("{} ended unasked ({status})", node_name(node)));
+        }
+    }
+    recorder.record(&Event::Cluster { nodes: (0..nodes).map(node_name).collect() })?;
+    Ok(stage.crashes())
+}
+
+/// Runs the coordinators and the faults until the time is up, or one of them fails.
+fn harm(fleet: &Fleet, nemesis: Nemesis) -> Result<()> {
+    let or_abort = |result: Result<()>| result.inspect_err(|_| fleet.stage.abort());
+    std::thread::scope(|scope| {
+        let slots = 0..fleet.args.local.coordinators;
+        let threads: Vec<_> = slots.map(|slot| scope.spawn(move || or_abort(fleet.run(slot)))).collect();
+        let result = or_abort(nemesis.run(&fleet.args.local.faults));
+        threads.into_iter().map(|thread| thread.join().expect("no thread panics")).fold(result, Result::and)
+    })
+}
+
+fn finish(fleet: &Fleet, runtime: &Runtime, watcher: tokio::task::JoinHandle<Result<()>>) -> Result<()> {
+    fleet.stage.say("no more faults; reading everything");
+    let tails = Tail::all_in(fleet.history)?;
+    runtime.block_on(async {
+        tokio::select! {
+            biased;
+            stopped = watcher => stopped?,
+            done = audit::finish(&fleet.auditor, &fleet.stage.recorder, tails, fleet.seed) => done,
+        }
+    })
+}
+
+/// Records this process's stalls, and ends the run with an error at a signal.
+async fn watch(stage: Arc<Stage>) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let result = tokio::select! {
+        failed = load::record_stalls(&stage.recorder, AUDITOR) => failed,
+        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
+        _ = terminate.recv() => Err(anyhow::anyhow!("interrupted")),
+    };
+    stage.abort();
+    result
+}
+
+/// The nodes share one disk, and their links run through this process, so a stall here is theirs too.
+fn record_disk_stalls(stage: &Stage, data: &Path, nodes: usize, done: &AtomicBool) -> Result<()> {
+    let (file, mut from) = (File::create(data.join("disk-probe"))?, now());
+    while !done.load(Ordering::Relaxed) {
+        std::thread::sleep(Duration::from_millis(50));
+        file.write_all_at(&from.to_le_bytes(), 0)?;
+        file.sync_data()?;
+        let until = now();
+        if until > from + DISK_STALL {
+            stage.say(&format!("the machine or its disk stalled for {} ms", (until - from) / 1000));
+            let stall = |node| Fault::new(FaultKind::Slow, &node_name(node), from, Some(until), "the disk stalled");
+            (0..nodes).map(stall).try_for_each(|fault| stage.record(fault))?;
+        }
+        from = until;
+    }
+    Ok(())
+}

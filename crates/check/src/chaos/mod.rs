@@ -1,0 +1,106 @@
+//! The `chaos` subcommand: real processes under load and faults, and then the checker's verdict.
+//!
+//! Invariant: the history is complete. Every fault is recorded at its widest, and so is every stall
+//! of the machine that this process or a coordinator noticed, because the timed promises assume
+//! processes that run and disks that answer.
+//!
+//! A seed fixes the choice of faults and transactions, but not their interleaving.
+
+mod audit;
+mod client_faults;
+pub mod disks;
+mod load;
+mod local;
+mod node_faults;
+pub mod recorded;
+mod stage;
+mod tail;
+mod workload;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+pub use node_faults::NodeFault;
+
+/// Run a contended load under faults, record it, and check the record against the promises
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// How long the load and the faults go on
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    pub secs: u64,
+    /// Chooses the faults and the transactions [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// End on one line of JSON
+    #[arg(long)]
+    pub json: bool,
+    /// Folder to keep the history in [default: a temporary one, kept only after a failure]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Short transactions that each coordinator runs at once
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    pub tasks: u32,
+    /// Mean pause between two transactions of a task
+    #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration)]
+    pub think: Duration,
+    #[command(flatten)]
+    pub local: LocalArgs,
+    #[command(flatten)]
+    pub remote: RemoteArgs,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "On a local cluster of its own")]
+#[group(conflicts_with = "endpoints")]
+pub struct LocalArgs {
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(3..=9))]
+    pub nodes: u32,
+    #[arg(long, default_value_t = 6)]
+    pub shards: u32,
+    /// Coordinator processes
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=64))]
+    pub coordinators: u32,
+    /// How long the cluster keeps old versions and verdicts
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    pub history: Duration,
+    /// What to do to the nodes [default: all of them]
+    #[arg(long, value_delimiter = ',')]
+    pub faults: Vec<NodeFault>,
+    /// Leave the coordinators alone
+    #[arg(long)]
+    pub spare_coordinators: bool,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "On a running cluster: record only, and cause no fault")]
+pub struct RemoteArgs {
+    /// Addresses of nodes
+    #[arg(long, value_delimiter = ',', requires_all = ["dir", "client", "seed"])]
+    pub endpoints: Vec<String>,
+    /// This process's name in the history; it writes DIR/NAME.jsonl. All processes of a run take the
+    /// same --seed, which must be new to the cluster
+    #[arg(long, value_name = "NAME", requires = "endpoints", value_parser = parse_name)]
+    pub client: Option<String>,
+    /// Instead of the load, do what follows the last fault: settle the commits left open in DIR, lock
+    /// the rows used there, and read everything
+    #[arg(long, requires = "endpoints")]
+    pub audit: bool,
+    /// The most by which the clocks of any two machines differ
+    #[arg(long, default_value = "0s", requires = "endpoints", value_parser = humantime::parse_duration)]
+    pub clock_error: Duration,
+}
+
+/// A name becomes part of keys and of a file name.
+fn parse_name(name: &str) -> Result<String, &'static str> {
+    let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
+    (plain && (1..=64).contains(&name.len())).then(|| name.to_owned()).ok_or("use 1 to 64 of A-Z a-z 0-9 - _ .")
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    match (&args.remote.client, &args.dir) {
+        (Some(name), Some(dir)) => load::run(&args, name, dir, seed).map(|()| ExitCode::SUCCESS),
+        _ => local::run(&args, seed),
+    }
+}

@@ -1,0 +1,248 @@
+//! Causes one fault of the nodes after another.
+//!
+//! Only one node of a run ever loses its disk: with two bad disks a shard rightly waits for an operator.
+
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::Result;
+use clap::ValueEnum;
+use leasehold_local::{Cluster, Flow, Proxy};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::disks;
+use super::stage::{Stage, node_name, random_cut};
+use crate::history::{Fault, FaultKind, Micros, now};
+
+/// Something that can be done to the nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum NodeFault {
+    /// Nothing
+    None,
+    /// SIGKILL for one node
+    Kill,
+    /// SIGKILL for two, which come back one after the other
+    KillTwo,
+    /// SIGKILL for all
+    KillAll,
+    /// SIGSTOP for one
+    Pause,
+    /// SIGSTOP for two or all
+    PauseMany,
+    /// SIGTERM and a restart for each node in turn
+    Rolling,
+    /// One node is cut off from the others, one way or both, and perhaps from the coordinators
+    Isolate,
+    /// The link between two nodes is cut, one way or both
+    CutLink,
+    /// A node comes back with an earlier copy of its folder
+    OldDisk,
+    /// A node comes back with an empty folder
+    EmptyDisk,
+    /// A node comes back with a flipped byte in one of its files
+    FlipByte,
+    /// A node comes back with one of its files cut short
+    Truncate,
+    /// Two nodes commit without the third; then one dies and the other loses those commits from its disk
+    LoneCopy,
+}
+
+impl NodeFault {
+    /// The faults of one node come up more often, because the timed promises are judged under them.
+    fn weight(&self) -> u32 {
+        match self {
+            Self::None => 0,
+            Self::Kill | Self::Pause | Self::Isolate => 4,
+            Self::CutLink => 2,
+            _ => 1,
+        }
+    }
+}
+
+pub struct Nemesis<'a> {
+    pub cluster: &'a mut Cluster,
+    /// The proxy through which all coordinators reach each node.
+    pub doors: &'a [Proxy],
+    pub stage: &'a Stage,
+    pub rng: SmallRng,
+    /// Where an old copy of a data folder is kept.
+    pub spare: &'a Path,
+}
+
+impl Nemesis<'_> {
+    pub fn run(mut self, allowed: &[NodeFault]) -> Result<()> {
+        let bad_disk = self.rng.random_range(0..self.cluster.node_count());
+        loop {
+            let quiet_since = now();
+            let goes_on = self.stage.sleep(&mut self.rng, 500..5_500);
+            self.restart_crashed(quiet_since)?;
+            if !goes_on {
+                return Ok(());
+            }
+            let fault = match allowed.choose(&mut self.rng) {
+                Some(fault) => *fault,
+                None => *NodeFault::value_variants().choose_weighted(&mut self.rng, NodeFault::weight)?,
+            };
+            let since = now();
+            self.cause(fault, bad_disk)?;
+            self.restart_crashed(since)?;
+        }
+    }
+
+    fn cause(&mut self, fault: NodeFault, bad_disk: usize) -> Result<()> {
+        let mut nodes: Vec<usize> = (0..self.cluster.node_count()).collect();
+        nodes.shuffle(&mut self.rng);
+        match fault {
+            NodeFault::None => Ok(()),
+            NodeFault::Kill => self.kill(&nodes[..1]),
+            NodeFault::KillTwo => self.kill(&nodes[..2]),
+            NodeFault::KillAll => self.kill(&nodes),
+            NodeFault::Pause => self.pause(&nodes[..1]),
+            NodeFault::PauseMany => {
+                let count = self.rng.random_range(2..=nodes.len());
+                self.pause(&nodes[..count])
+            }
+            NodeFault::Rolling => nodes.into_iter().try_for_each(|node| self.terminate(node)),
+            NodeFault::Isolate => {
+                let from_coordinators = self.rng.random_bool(0.5);
+                self.cut(nodes[0], &nodes[1..], from_coordinators)
+            }
+            NodeFault::CutLink => self.cut(nodes[0], &nodes[1..2], false),
+            NodeFault::OldDisk => {
+                self.save_disk(bad_disk)?;
+                self.sleep(300..2_000);
+                self.spoil_disk(bad_disk, fault)
+            }
+            NodeFault::EmptyDisk | NodeFault::FlipByte | NodeFault::Truncate => self.spoil_disk(bad_disk, fault),
+            NodeFault::LoneCopy => {
+                nodes.retain(|&node| node != bad_disk);
+                self.lone_copy(nodes[0], bad_disk, nodes[1])
+            }
+        }
+    }
+
+    fn kill(&mut self, nodes: &[usize]) -> Result<()> {
+        let from = self.announce(&format!("kill {nodes:?}"));
+        nodes.iter().for_each(|&node| self.cluster.kill(node));
+        nodes.iter().try_for_each(|&node| {
+            self.sleep(0..4_000 / nodes.len() as u64);
+            self.cluster.restart(node)?;
+            self.record(FaultKind::Kill, node, from, "")
+        })
+    }
+
+    fn pause(&mut self, nodes: &[usize]) -> Result<()> {
+        let from = self.announce(&format!("pause {nodes:?}"));
+        nodes.iter().for_each(|&node| self.cluster.pause(node));
+        self.sleep(100..6_000);
+        nodes.iter().for_each(|&node| self.cluster.resume(node));
+        nodes.iter().try_for_each(|&node| self.record(FaultKind::Pause, node, from, ""))
+    }
+
+    fn terminate(&mut self, node: usize) -> Result<()> {
+        let from = self.announce(&format!("terminate {node}"));
+        self.cluster.terminate(node)?;
+        self.cluster.restart(node)?;
+        self.record(FaultKind::Kill, node, from, "SIGTERM")?;
+        self.sleep(1_000..2_500);
+        Ok(())
+    }
+
+    fn cut(&mut self, node: usize, peers: &[usize], from_coordinators: bool) -> Result<()> {
+        let (kind, sends, hears) = random_cut(&mut self.rng);
+        let detail = format!("sends {sends:?}, hears {hears:?}");
+        let also = if from_coordinators { " and the coordinators" } else { "" };
+        let from = self.announce(&format!("cut {node} from {peers:?}{also}: {detail}"));
+        for &peer in peers {
+            self.cluster.cut(node, peer, sends);
+            self.cluster.cut(peer, node, hears);
+        }
+        if from_coordinators {
+            self.doors[node].set(hears, sends);
+        }
+        self.sleep(300..7_000);
+        self.cluster.heal();
+        self.doors[node].heal();
+        let peers = peers.iter().filter(|_| !from_coordinators).copied().map(node_name).collect();
+        self.stage.record(Fault { peers, ..Fault::new(kind, &node_name(node), from, Some(now()), &detail) })
+    }
+
+    fn save_disk(&mut self, node: usize) -> Result<()> {
+        let from = self.announce(&format!("kill {node} and copy its folder"));
+        self.cluster.kill(node);
+        disks::copy(&self.cluster.node(node).dir, self.spare)?;
+        self.cluster.restart(node)?;
+        self.record(FaultKind::Kill, node, from, "")
+    }
+
+    fn spoil_disk(&mut self, node: usize, how: NodeFault) -> Result<()> {
+        let from = now();
+        self.cluster.kill(node);
+        let dir = self.cluster.node(node).dir.clone();
+        let mut files = disks::files(&dir)?;
+        files.retain(|file| file.metadata().is_ok_and(|metadata| metadata.len() > 0));
+        let mut rng = super::load::rng(self.rng.random(), ());
+        let detail = match (how, files.choose(&mut rng)) {
+            (NodeFault::OldDisk, _) => disks::copy(self.spare, &dir).map(|()| "an old folder".to_owned())?,
+            (NodeFault::FlipByte, Some(file)) => {
+                format!("{} flipped at {}", file.display(), disks::flip(file, &mut rng)?)
+            }
+            (NodeFault::Truncate, Some(file)) => {
+                format!("{} cut to {}", file.display(), disks::truncate(file, &mut rng)?)
+            }
+            _ => disks::empty(&dir).map(|()| "an empty folder".to_owned())?,
+        };
+        self.announce(&format!("restart {node} with {detail}"));
+        self.cluster.restart(node)?;
+        if self.rng.random_bool(0.3) {
+            // A second start must not make the disk look sound.
+            self.sleep(0..300);
+            self.cluster.restart(node)?;
+        }
+        self.record(FaultKind::Disk, node, from, &detail)
+    }
+
+    /// Afterwards only `keeper` has the latest commits, and the other two must wait for it.
+    fn lone_copy(&mut self, keeper: usize, loser: usize, behind: usize) -> Result<()> {
+        self.save_disk(loser)?;
+        let cut_from = self.announce(&format!("cut {behind} off"));
+        self.cluster.isolate(behind, Flow::Drop, Flow::Drop);
+        self.sleep(1_500..2_500);
+        let killed_from = self.announce(&format!("kill {keeper}"));
+        self.cluster.kill(keeper);
+        let how = if self.rng.random_bool(0.5) { NodeFault::OldDisk } else { NodeFault::EmptyDisk };
+        self.spoil_disk(loser, how)?;
+        self.cluster.heal();
+        self.record(FaultKind::Cut, behind, cut_from, "")?;
+        self.sleep(1_500..3_000);
+        self.cluster.restart(keeper)?;
+        self.record(FaultKind::Kill, keeper, killed_from, "")
+    }
+
+    fn restart_crashed(&mut self, since: Micros) -> Result<()> {
+        for node in 0..self.cluster.node_count() {
+            if let Some(status) = self.cluster.reap(node).filter(|_| !self.stage.is_aborted()) {
+                self.stage.crashed(format!("{} ended unasked ({status})", node_name(node)));
+                self.cluster.restart(node)?;
+                self.record(FaultKind::Disk, node, since, "it ended unasked")?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the time before the fault.
+    fn announce(&self, what: &str) -> Micros {
+        self.stage.say(&format!("nodes: {what}"));
+        now()
+    }
+
+    fn record(&self, kind: FaultKind, node: usize, from: Micros, detail: &str) -> Result<()> {
+        self.stage.record(Fault::new(kind, &node_name(node), from, Some(now()), detail))
+    }
+
+    fn sleep(&mut self, millis: Range<u64>) {
+        self.stage.sleep(&mut self.rng, millis);
+    }
+}

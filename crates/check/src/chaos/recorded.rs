@@ -1,0 +1,277 @@
+//! The client's API, with every request and reply written to a history.
+//!
+//! The store's refusals are part of the record and come back as `None` or an [`Outcome`]. An `Err`
+//! means that the record itself could not be kept.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use leasehold::{AbortReason, Bytes, Client, Error, Expect, Snapshot, Timestamp, Token, Transaction, TxnOptions};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::history::{Event, Failure, Outcome, Recorder, now};
+
+/// How long to keep asking for the outcome of a commit.
+const SETTLE_PATIENCE: Duration = Duration::from_secs(30);
+
+/// Keys with their values, as the history has them.
+pub type Rows = Vec<(String, Option<String>)>;
+
+/// A client that records under one name.
+pub struct Session {
+    db: Client,
+    name: String,
+    recorder: Arc<Recorder>,
+    count: AtomicU64,
+}
+
+/// How to lock.
+#[derive(Clone, Copy, Debug)]
+pub enum Mode {
+    /// Zero is no-wait.
+    Wait(Duration),
+    /// Waits in line, and drops the call after this long.
+    Cancel(Duration),
+    SkipLocked(u32),
+}
+
+enum View {
+    Txn(Box<Transaction>),
+    Snapshot(Snapshot),
+}
+
+/// A transaction or a snapshot.
+pub struct Recorded<'a> {
+    session: &'a Session,
+    name: String,
+    view: View,
+}
+
+impl Session {
+    pub fn new(db: Client, name: &str, recorder: Arc<Recorder>) -> Self {
+        Self { db, name: name.to_owned(), recorder, count: AtomicU64::new(0) }
+    }
+
+    pub fn db(&self) -> &Client {
+        &self.db
+    }
+
+    fn announce(&self, lease: Option<Duration>) -> Result<String> {
+        let txn = format!("{}:{}", self.name, self.count.fetch_add(1, Ordering::Relaxed));
+        let lease_ms = lease.map(|lease| lease.as_millis() as u32);
+        self.recorder.record(&Event::Begin { t: now(), txn: txn.clone(), client: self.name.clone(), lease_ms })?;
+        Ok(txn)
+    }
+
+    pub async fn begin(&self, lease: Duration, options: TxnOptions) -> Result<Option<Recorded<'_>>> {
+        let name = self.announce(Some(lease))?;
+        let txn = self.db.begin_with(options.lease(lease)).await.ok();
+        Ok(txn.map(|txn| Recorded { session: self, name, view: View::Txn(Box::new(txn)) }))
+    }
+
+    pub async fn snapshot(&self) -> Result<Option<Recorded<'_>>> {
+        let name = self.announce(None)?;
+        Ok(self.db.snapshot().await.ok().map(|view| Recorded { session: self, name, view: View::Snapshot(view) }))
+    }
+
+    /// Asks once what became of a transaction. With `force`, an undecided one is rolled back.
+    pub async fn ask(&self, txn: &str, token: Token, force: bool) -> Result<Option<Outcome>> {
+        let answer = if force { self.db.settle(token).await } else { self.db.outcome(token).await };
+        match answer {
+            Ok(leasehold::Outcome::Committed(at)) => self.told(txn, Ok(at)).map(Some),
+            Ok(leasehold::Outcome::RolledBack(reason)) => self.told(txn, Err(Error::RolledBack(reason))).map(Some),
+            Err(Error::TooOld) => self.record_outcome(txn, Outcome::Unknown, None, "too old".into()).map(Some),
+            Ok(leasehold::Outcome::Undecided) | Err(_) => Ok(None),
+        }
+    }
+
+    /// Asks until the answer is final.
+    pub async fn settle(&self, txn: &str, token: Token, force: bool) -> Result<()> {
+        let start = Instant::now();
+        while self.ask(txn, token, force).await?.is_none() && start.elapsed() < SETTLE_PATIENCE {
+            sleep(Duration::from_millis(250)).await;
+        }
+        Ok(())
+    }
+
+    fn told(&self, txn: &str, result: Result<Timestamp, Error>) -> Result<Outcome> {
+        let outcome = match &result {
+            Ok(_) => Outcome::Committed,
+            Err(Error::Unknown { .. }) => Outcome::Unknown,
+            Err(Error::RolledBack(AbortReason::Expired | AbortReason::NeverOpened)) => Outcome::Expired,
+            Err(_) => Outcome::RolledBack,
+        };
+        let detail = result.as_ref().err().map(|error| error.kind().to_owned()).unwrap_or_default();
+        self.record_outcome(txn, outcome, result.ok().map(|at| at.0), detail)
+    }
+
+    fn record_outcome(&self, txn: &str, outcome: Outcome, commit_ts: Option<u64>, detail: String) -> Result<Outcome> {
+        self.recorder.record(&Event::Outcome { t: now(), txn: txn.to_owned(), outcome, commit_ts, detail })?;
+        Ok(outcome)
+    }
+}
+
+impl Recorded<'_> {
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn record(&self, event: impl FnOnce(u64, String) -> Event) -> Result<()> {
+        self.session.recorder.record(&event(now(), self.name.clone()))
+    }
+
+    fn txn(&mut self) -> Result<&mut Transaction> {
+        match &mut self.view {
+            View::Txn(txn) => Ok(txn),
+            View::Snapshot(_) => anyhow::bail!("a snapshot can only read"),
+        }
+    }
+
+    pub async fn get(&mut self, keys: &[String]) -> Result<Option<Rows>> {
+        self.record(|t, txn| Event::Get { t, txn, keys: keys.to_vec() })?;
+        let values = match (&mut self.view, keys) {
+            (View::Txn(txn), [key]) => txn.get(key).await.map(|value| vec![value]),
+            (View::Txn(txn), _) => txn.batch_get(keys).await,
+            (View::Snapshot(snapshot), [key]) => snapshot.get(key).await.map(|value| vec![value]),
+            (View::Snapshot(snapshot), _) => snapshot.batch_get(keys).await,
+        };
+        self.reply(values.map(|values| paired(keys, values)))
+    }
+
+    pub async fn scan(&mut self, from: &str, to: &str, limit: u32) -> Result<Option<Rows>> {
+        self.record(|t, txn| Event::Scan { t, txn, from: from.into(), to: to.into(), limit: Some(limit) })?;
+        let rows = match &mut self.view {
+            View::Txn(txn) => txn.scan(from..to, limit as usize).await,
+            View::Snapshot(snapshot) => snapshot.scan(from..to, limit as usize).await,
+        };
+        self.reply(rows.map(|rows| rows.iter().map(|(key, value)| (lossy(key), Some(spell(value)))).collect()))
+    }
+
+    pub async fn lock(&mut self, keys: &[String], mode: Mode) -> Result<Option<Rows>> {
+        self.lock_if(keys.iter().map(|key| (key.clone(), Expect::Any)).collect(), mode).await
+    }
+
+    pub async fn lock_if(&mut self, wanted: Vec<(String, Expect)>, mode: Mode) -> Result<Option<Rows>> {
+        let keys: Vec<String> = wanted.iter().map(|(key, _)| key.clone()).collect();
+        let expect = wanted.iter().filter_map(|(key, expect)| match expect {
+            Expect::Any => None,
+            Expect::Absent => Some((key.clone(), None)),
+            Expect::Equals(value) => Some((key.clone(), Some(spell(value)))),
+        });
+        let (wait, take) = match mode {
+            Mode::Wait(wait) => (wait, None),
+            Mode::Cancel(_) => (Duration::from_secs(30), None),
+            Mode::SkipLocked(take) => (Duration::ZERO, Some(take)),
+        };
+        let (wait_ms, expect) = (wait.as_millis() as u32, expect.collect());
+        self.record(|t, txn| Event::Lock { t, txn, keys: keys.clone(), wait_ms, expect, take })?;
+        let txn = self.txn()?;
+        if let Some(take) = take {
+            return match txn.skip_locked(wanted, take as usize).await {
+                Ok(rows) if rows.is_empty() => self.failed(Failure::Busy, "nothing taken".into()),
+                rows => {
+                    self.reply(rows.map(|rows| rows.iter().map(|(k, v)| (lossy(k), v.as_ref().map(spell))).collect()))
+                }
+            };
+        }
+        let plain = wanted.iter().all(|(_, expect)| *expect == Expect::Any);
+        let call = if plain { txn.lock(&keys) } else { txn.lock_if(wanted) };
+        let call = if wait.is_zero() { call.no_wait() } else { call.wait(wait) };
+        let values = match mode {
+            Mode::Cancel(after) => timeout(after, call).await,
+            _ => Ok(call.await),
+        };
+        match values {
+            Ok(values) => self.reply(values.map(|values| paired(&keys, values))),
+            Err(_) => self.failed(Failure::Cancelled, String::new()),
+        }
+    }
+
+    /// Puts `value`, or deletes the row. The history leaves out a value's trailing spaces, and counts them.
+    pub fn write(&mut self, key: &str, value: Option<String>) -> Result<()> {
+        self.record(|_, txn| Event::Write { txn, key: key.to_owned(), value: value.as_ref().map(spell) })?;
+        match value {
+            Some(value) => self.txn()?.put(key, value),
+            None => self.txn()?.delete(key),
+        }
+        Ok(())
+    }
+
+    /// Commits, and settles an unknown outcome. With `cancel`, drops the call after that long.
+    pub async fn commit(mut self, with_token: bool, cancel: Option<Duration>) -> Result<(Outcome, Option<Token>)> {
+        let mut token = if with_token { self.txn()?.token().await.ok() } else { None };
+        self.record(|t, txn| Event::Commit { t, txn, token: token.map(|token| token.to_string()) })?;
+        let Self { session, name, view: View::Txn(txn) } = self else { anyhow::bail!("a snapshot cannot commit") };
+        let outcome = match timeout(cancel.unwrap_or(Duration::MAX), txn.commit()).await {
+            Ok(result) => {
+                if let Err(Error::Unknown { token: given }) = &result {
+                    token = token.or(Some(*given));
+                }
+                session.told(&name, result)?
+            }
+            Err(_) => session.record_outcome(&name, Outcome::Unknown, None, "cancelled".into())?,
+        };
+        if let (Outcome::Unknown, Some(token)) = (outcome, token) {
+            session.settle(&name, token, !token.opened).await?;
+        }
+        Ok((outcome, token))
+    }
+
+    /// Rolls back and waits for the verdict, or just drops the transaction.
+    pub async fn rollback(self, wait: bool) -> Result<()> {
+        self.record(|t, txn| Event::Rollback { t, txn })?;
+        if let (View::Txn(txn), true) = (self.view, wait) {
+            // Whatever the answer, a transaction that was never asked to commit must not.
+            let _ = txn.rollback().await;
+        }
+        Ok(())
+    }
+
+    fn reply(&mut self, result: Result<Rows, Error>) -> Result<Option<Rows>> {
+        let error = match result {
+            Ok(rows) => {
+                let start_ts = match &self.view {
+                    View::Txn(txn) => txn.start_ts().context("the client returned rows without a start timestamp")?,
+                    View::Snapshot(snapshot) => snapshot.timestamp(),
+                };
+                self.record(|t, txn| Event::Rows { t, txn, start_ts: start_ts.0, rows: rows.clone() })?;
+                return Ok(Some(rows));
+            }
+            Err(error) => error,
+        };
+        let failure = match error {
+            Error::Locked { .. } | Error::LockTimeout => Failure::Busy,
+            Error::Unexpected { .. } => Failure::Condition,
+            Error::Conflict { .. } => Failure::Conflict,
+            Error::Deadlock => Failure::Deadlock,
+            Error::RolledBack(_) => Failure::Expired,
+            Error::Overloaded | Error::Unavailable(_) => Failure::Unavailable,
+            Error::TooOld => Failure::TooOld,
+            Error::Invalid(_) | Error::Unknown { .. } => Failure::Other,
+        };
+        self.failed(failure, error.to_string())
+    }
+
+    fn failed(&mut self, error: Failure, detail: String) -> Result<Option<Rows>> {
+        self.record(|t, txn| Event::Failed { t, txn, error, detail }).map(|()| None)
+    }
+}
+
+fn paired(keys: &[String], values: Vec<Option<Bytes>>) -> Rows {
+    keys.iter().cloned().zip(values.iter().map(|value| value.as_ref().map(spell))).collect()
+}
+
+fn lossy(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).into_owned()
+}
+
+/// Padding makes a value big without making the history big.
+fn spell(value: &impl AsRef<[u8]>) -> String {
+    let text = String::from_utf8_lossy(value.as_ref());
+    match text.trim_end_matches(' ') {
+        word if word.len() == text.len() => word.to_owned(),
+        word => format!("{word}+{}", text.len() - word.len()),
+    }
+}

@@ -1,0 +1,79 @@
+//! What the threads that cause faults share: the history, the time left, and a list of crashes.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use leasehold_local::Flow;
+use rand::Rng;
+
+use crate::history::{Event, Fault, FaultKind, Recorder};
+
+pub struct Stage {
+    pub recorder: Arc<Recorder>,
+    start: Instant,
+    length: Duration,
+    aborted: AtomicBool,
+    crashes: Mutex<Vec<String>>,
+}
+
+impl Stage {
+    pub fn new(recorder: Arc<Recorder>, length: Duration) -> Self {
+        Self { recorder, start: Instant::now(), length, aborted: AtomicBool::new(false), crashes: Mutex::default() }
+    }
+
+    pub fn time_left(&self) -> Duration {
+        if self.is_aborted() { Duration::ZERO } else { self.length.saturating_sub(self.start.elapsed()) }
+    }
+
+    pub fn abort(&self) {
+        self.aborted.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_aborted(&self) -> bool {
+        self.aborted.load(Ordering::Relaxed)
+    }
+
+    /// Sleeps for a random number of milliseconds, but not past the end. Returns whether time is left.
+    pub fn sleep(&self, rng: &mut impl Rng, millis: Range<u64>) -> bool {
+        let until = Instant::now() + Duration::from_millis(rng.random_range(millis));
+        while Instant::now() < until && !self.time_left().is_zero() {
+            std::thread::sleep(until.saturating_duration_since(Instant::now()).min(Duration::from_millis(50)));
+        }
+        !self.time_left().is_zero()
+    }
+
+    pub fn say(&self, what: &str) {
+        eprintln!("{:6.1} s  {what}", self.start.elapsed().as_secs_f64());
+    }
+
+    pub fn record(&self, fault: Fault) -> Result<()> {
+        self.recorder.record(&Event::Fault(fault))
+    }
+
+    /// Notes a process that ended although nobody asked it to.
+    pub fn crashed(&self, what: String) {
+        self.say(&what);
+        self.crashes.lock().expect("no holder panics").push(what);
+    }
+
+    pub fn crashes(&self) -> Vec<String> {
+        self.crashes.lock().expect("no holder panics").clone()
+    }
+}
+
+pub fn node_name(node: usize) -> String {
+    format!("node{node}")
+}
+
+/// What a cut does to what its target sends, and to what it hears.
+pub fn random_cut(rng: &mut impl Rng) -> (FaultKind, Flow, Flow) {
+    let flow = if rng.random_bool(0.5) { Flow::Hold } else { Flow::Drop };
+    match rng.random_range(0..4) {
+        0 => (FaultKind::CutSends, flow, Flow::Pass),
+        1 => (FaultKind::CutReplies, Flow::Pass, flow),
+        _ => (FaultKind::Cut, flow, flow),
+    }
+}

@@ -1,0 +1,265 @@
+//! The transactions of a chaos run: a few shapes from real use, and arbitrary ones, all on so few
+//! rows that they meet.
+//!
+//! Many also take rows under `own/` that nobody else wants. Only on such a row can a late handoff be
+//! told from waiting behind somebody else.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use leasehold::{Expect, TxnOptions};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use tokio::time::sleep;
+
+use super::recorded::{Mode, Recorded, Rows, Session};
+use crate::history::Outcome;
+
+/// The longest lease in use.
+pub const LEASE: Duration = Duration::from_secs(5);
+/// The folder of the rows that only one transaction wants.
+pub const OWN: &str = "own/";
+
+/// A folder of shared rows, and how many it has.
+type Table = (&'static str, u32);
+const ACCOUNTS: Table = ("account/", 64);
+const HOT: Table = ("hot/", 3);
+const NOTES: Table = ("note/", 24);
+const SHOWS: [Table; 2] = [("seat/{a}/", 24), ("seat/{b}/", 24)];
+/// Held for seconds, so the short transactions only read them.
+const ROOMS: Table = ("room/", 40);
+const BUSY: [Table; 5] = [ACCOUNTS, HOT, NOTES, SHOWS[0], SHOWS[1]];
+
+/// All the keys of a run start with this.
+pub fn prefix(seed: u64) -> String {
+    format!("chaos{seed}/")
+}
+
+/// One task's source of transactions.
+pub struct Workload<'a> {
+    session: &'a Session,
+    prefix: String,
+    rng: SmallRng,
+    values: u64,
+}
+
+impl<'a> Workload<'a> {
+    pub fn new(session: &'a Session, seed: u64, rng: SmallRng) -> Self {
+        Self { session, prefix: prefix(seed), rng, values: 0 }
+    }
+
+    pub async fn think(&mut self, mean: Duration) {
+        sleep(mean.mul_f64(self.rng.random_range(0.0..2.0))).await;
+    }
+
+    /// Runs one transaction that holds nothing for long.
+    pub async fn short(&mut self) -> Result<()> {
+        let shape = self.rng.random_range(0..100);
+        if shape < 15 {
+            return self.snapshot(Duration::ZERO).await;
+        }
+        let Some(mut txn) = self.begin().await? else { return Ok(()) };
+        let to_write = match shape {
+            ..40 => self.payment(&mut txn).await?,
+            40..55 => self.checkout(&mut txn).await?,
+            55..63 => Some(self.some_keys()),
+            63..70 => txn.get(&self.some_keys()).await?.map(keys_of),
+            _ => Some(self.arbitrary(&mut txn).await?),
+        };
+        self.finish(txn, to_write).await
+    }
+
+    /// Runs one transaction that outlasts its lease, or one snapshot that outlasts the history window.
+    pub async fn long(&mut self) -> Result<()> {
+        if self.chance(0.1) {
+            let hold = self.millis(1_000..14_000);
+            return self.snapshot(hold).await;
+        }
+        let Some(mut txn) = self.begin().await? else { return Ok(()) };
+        let mut held = Vec::new();
+        for keys in [vec![self.own(&txn, 0)], vec![self.own(&txn, 1), self.own(&txn, 2)], self.keys(ROOMS, 1)] {
+            held.extend(txn.lock(&keys, Mode::Wait(self.millis(300..3_000))).await?.into_iter().flat_map(keys_of));
+        }
+        if self.chance(0.3) {
+            self.read(&mut txn).await?;
+        }
+        sleep(self.millis(100..8_000)).await;
+        match self.rng.random_range(0..4) {
+            0 => self.read(&mut txn).await?,
+            1 => held.extend(txn.lock(&self.some_keys(), self.mode()).await?.into_iter().flat_map(keys_of)),
+            _ => {}
+        }
+        self.finish(txn, Some(held)).await
+    }
+
+    async fn begin(&mut self) -> Result<Option<Recorded<'a>>> {
+        let lease = self.pick(&[Duration::from_secs(2), Duration::from_secs(3), LEASE, LEASE]);
+        let options = match self.rng.random_range(0..20) {
+            0 => TxnOptions::default().pinned(),
+            1 => TxnOptions::default().start_now(),
+            _ => TxnOptions::default(),
+        };
+        self.session.begin(lease, options).await
+    }
+
+    async fn snapshot(&mut self, hold: Duration) -> Result<()> {
+        let Some(mut snapshot) = self.session.snapshot().await? else { return Ok(()) };
+        self.read(&mut snapshot).await?;
+        sleep(hold).await;
+        self.read(&mut snapshot).await?;
+        snapshot.rollback(false).await
+    }
+
+    async fn payment(&mut self, txn: &mut Recorded<'_>) -> Result<Option<Vec<String>>> {
+        let mut keys = self.keys(ACCOUNTS, 2);
+        if self.chance(0.2) {
+            keys.extend(self.keys(HOT, 1));
+        }
+        if self.chance(0.5) {
+            keys.push(self.own(txn, 0));
+        }
+        Ok(txn.lock(&keys, self.mode()).await?.map(keys_of))
+    }
+
+    async fn checkout(&mut self, txn: &mut Recorded<'_>) -> Result<Option<Vec<String>>> {
+        let show = self.pick(&SHOWS);
+        let (count, mode) = if self.chance(0.4) { (8, Mode::SkipLocked(2)) } else { (2, self.mode()) };
+        let seats = self.keys(show, count).into_iter().map(|seat| (seat, Expect::Absent));
+        let Some(seats) = txn.lock_if(seats.collect(), mode).await? else { return Ok(None) };
+        let Some(account) = txn.lock(&self.keys(ACCOUNTS, 1), self.mode()).await? else { return Ok(None) };
+        sleep(self.millis(0..20)).await;
+        Ok(Some(keys_of([seats, account].concat())))
+    }
+
+    /// Any calls in any order, going on after failures. Returns the rows that it locked.
+    async fn arbitrary(&mut self, txn: &mut Recorded<'_>) -> Result<Vec<String>> {
+        let mut held = Vec::new();
+        for step in 0..self.rng.random_range(1..6) {
+            let mut keys = self.some_keys();
+            let granted = match self.rng.random_range(0..12) {
+                0..4 => txn.lock(&keys, self.mode()).await?,
+                4 => txn.lock(&keys, Mode::SkipLocked(2)).await?,
+                5 => {
+                    keys.extend(held.first().filter(|key| !keys.contains(key)).cloned());
+                    keys.push(self.own(txn, step));
+                    txn.lock(&keys, self.mode()).await?
+                }
+                6 => match self.as_last_seen(&keys).await? {
+                    Some(expected) => txn.lock_if(expected, self.mode()).await?,
+                    None => None,
+                },
+                7 if !held.is_empty() => txn.get(&held).await?.and(None),
+                7 | 8 => self.read(txn).await.map(|()| None)?,
+                9 => self.write(txn, &keys[0]).map(|()| None)?,
+                _ => txn.lock(&self.keys(HOT, 1), self.mode()).await?,
+            };
+            held.extend(granted.into_iter().flat_map(keys_of));
+            held.sort();
+            held.dedup();
+        }
+        Ok(held)
+    }
+
+    /// Expects each row to be as a snapshot has just shown it.
+    async fn as_last_seen(&mut self, keys: &[String]) -> Result<Option<Vec<(String, Expect)>>> {
+        let Some(mut snapshot) = self.session.snapshot().await? else { return Ok(None) };
+        let rows = snapshot.get(keys).await?;
+        snapshot.rollback(false).await?;
+        let expect = |value: Option<String>| match value {
+            None => Expect::Absent,
+            Some(padded) if padded.contains('+') => Expect::Any,
+            Some(value) => Expect::Equals(value.into()),
+        };
+        Ok(rows.map(|rows| rows.into_iter().map(|(key, value)| (key, expect(value))).collect()))
+    }
+
+    async fn read(&mut self, txn: &mut Recorded<'_>) -> Result<()> {
+        let table = if self.chance(0.15) { ROOMS } else { self.pick(&BUSY) };
+        if self.chance(0.5) {
+            // No transaction writes the last row, so the store is always asked.
+            let keys = [self.keys(table, 4), self.some_keys(), vec![self.key(table, table.1)]].concat();
+            txn.get(&keys).await?;
+        } else {
+            let from = self.pick(&[0, 0, table.1 / 3]);
+            txn.scan(&self.key(table, from), &self.key(table, table.1), self.pick(&[3, 100, 100])).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes most of the keys and commits, or ends the transaction some other way.
+    async fn finish(&mut self, mut txn: Recorded<'_>, keys: Option<Vec<String>>) -> Result<()> {
+        let Some(keys) = keys else { return txn.rollback(self.chance(0.5)).await };
+        for key in &keys {
+            if self.chance(0.9) {
+                self.write(&mut txn, key)?;
+            }
+        }
+        if self.chance(0.4) {
+            let order = self.own(&txn, 9);
+            self.write(&mut txn, &order)?;
+        }
+        if self.chance(0.1) {
+            return txn.rollback(self.chance(0.5)).await;
+        }
+        let (name, cancel) = (txn.name().to_owned(), self.chance(0.02).then(|| self.millis(0..4)));
+        if let (Outcome::Committed | Outcome::RolledBack | Outcome::Expired, Some(token)) =
+            txn.commit(self.chance(0.8), cancel).await?
+            && self.chance(0.1)
+        {
+            self.session.ask(&name, token, self.chance(0.5)).await?;
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, txn: &mut Recorded<'_>, key: &str) -> Result<()> {
+        self.values += 1;
+        let padding = if self.chance(0.05) { self.rng.random_range(1..30_000) } else { 0 };
+        let value = format!("{}.{}{}", txn.name(), self.values, " ".repeat(padding));
+        let delete = self.chance(if key.contains("/seat/") { 0.6 } else { 0.05 });
+        txn.write(key, (!delete).then_some(value))
+    }
+
+    fn mode(&mut self) -> Mode {
+        match self.rng.random_range(0..20) {
+            0..3 => Mode::Wait(Duration::ZERO),
+            3 | 4 => Mode::Cancel(self.millis(0..10)),
+            5 => Mode::Wait(self.millis(1_000..8_000)),
+            _ => Mode::Wait(self.millis(1..200)),
+        }
+    }
+
+    fn some_keys(&mut self) -> Vec<String> {
+        let (table, count) = (self.pick(&BUSY), self.rng.random_range(1..4));
+        self.keys(table, count)
+    }
+
+    fn keys(&mut self, table: Table, count: u32) -> Vec<String> {
+        let rows = rand::seq::index::sample(&mut self.rng, table.1 as usize, count.min(table.1) as usize);
+        rows.iter().map(|row| self.key(table, row as u32)).collect()
+    }
+
+    fn key(&self, table: Table, row: u32) -> String {
+        format!("{}{}{row:02}", self.prefix, table.0)
+    }
+
+    fn own(&self, txn: &Recorded<'_>, row: u32) -> String {
+        format!("{}{OWN}{}/{row}", self.prefix, txn.name())
+    }
+
+    fn pick<T: Copy>(&mut self, options: &[T]) -> T {
+        *options.choose(&mut self.rng).expect("there are options")
+    }
+
+    fn chance(&mut self, p: f64) -> bool {
+        self.rng.random_bool(p)
+    }
+
+    fn millis(&mut self, range: std::ops::Range<u64>) -> Duration {
+        Duration::from_millis(self.rng.random_range(range))
+    }
+}
+
+fn keys_of(rows: Rows) -> Vec<String> {
+    rows.into_iter().map(|(key, _)| key).collect()
+}

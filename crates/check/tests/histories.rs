@@ -1,0 +1,331 @@
+//! Small histories, each bad in one way, and their innocent twins.
+
+use std::fmt::Write;
+
+use leasehold_check::checker::{Kind, Report, check};
+use serde_json::{Value, json};
+
+/// A history of three nodes in the making. Times are in milliseconds, and each step takes one.
+/// Every transaction has a client of its own name and a lease of 5 s.
+struct Story {
+    text: String,
+    ms: u64,
+    begun: Vec<String>,
+}
+
+impl Story {
+    fn new() -> Self {
+        let story = Self { text: String::new(), ms: 1_000, begun: Vec::new() };
+        story.line(json!({"type": "history", "version": 1})).line(json!({"type": "cluster", "nodes": ["a", "b", "c"]}))
+    }
+
+    fn line(mut self, event: Value) -> Self {
+        writeln!(self.text, "{event}").unwrap();
+        self
+    }
+
+    fn at(self, ms: u64) -> Self {
+        Self { ms, ..self }
+    }
+
+    fn step(mut self, txn: &str, mut event: Value) -> Self {
+        self.ms += 1;
+        let t = self.ms * 1000;
+        if !self.begun.iter().any(|name| name == txn) {
+            self.begun.push(txn.to_owned());
+            self = self.line(json!({"type": "begin", "t": t, "txn": txn, "client": txn, "lease_ms": 5000}));
+        }
+        if event["type"] != "write" {
+            event["t"] = t.into();
+        }
+        event["txn"] = txn.into();
+        self.line(event)
+    }
+
+    /// An empty value is an absent row.
+    fn rows(self, txn: &str, ts: u64, rows: &[(&str, &str)]) -> Self {
+        let rows: Vec<_> = rows.iter().map(|(key, value)| json!([key, (!value.is_empty()).then_some(value)])).collect();
+        self.step(txn, json!({"type": "rows", "start_ts": ts, "rows": rows}))
+    }
+
+    fn get(self, txn: &str, ts: u64, key: &str, value: &str) -> Self {
+        self.step(txn, json!({"type": "get", "keys": [key]})).rows(txn, ts, &[(key, value)])
+    }
+
+    fn scan(self, txn: &str, ts: u64, limit: u32, rows: &[(&str, &str)]) -> Self {
+        self.step(txn, json!({"type": "scan", "from": "a", "to": "zz", "limit": limit})).rows(txn, ts, rows)
+    }
+
+    fn ask(self, txn: &str, key: &str, wait_ms: u32) -> Self {
+        self.step(txn, json!({"type": "lock", "keys": [key], "wait_ms": wait_ms}))
+    }
+
+    fn lock(self, txn: &str, ts: u64, key: &str, value: &str) -> Self {
+        self.ask(txn, key, 30_000).rows(txn, ts, &[(key, value)])
+    }
+
+    fn failed(self, txn: &str, error: &str) -> Self {
+        self.step(txn, json!({"type": "failed", "error": error}))
+    }
+
+    /// Writes the transaction's name.
+    fn put(self, txn: &str, key: &str) -> Self {
+        self.step(txn, json!({"type": "write", "key": key, "value": txn}))
+    }
+
+    fn delete(self, txn: &str, key: &str) -> Self {
+        self.step(txn, json!({"type": "write", "key": key, "value": null}))
+    }
+
+    fn told(self, txn: &str, outcome: &str) -> Self {
+        self.step(txn, json!({"type": "outcome", "outcome": outcome}))
+    }
+
+    fn commit_is(self, txn: &str, outcome: &str) -> Self {
+        self.step(txn, json!({"type": "commit"})).told(txn, outcome)
+    }
+
+    fn committed(self, txn: &str, ts: u64) -> Self {
+        self.step(txn, json!({"type": "outcome", "outcome": "committed", "commit_ts": ts}))
+    }
+
+    fn commit(self, txn: &str, ts: u64) -> Self {
+        self.step(txn, json!({"type": "commit"})).committed(txn, ts)
+    }
+
+    fn rollback(self, txn: &str) -> Self {
+        self.step(txn, json!({"type": "rollback"}))
+    }
+
+    fn fault(self, kind: &str, target: &str, peers: &[&str], ms: std::ops::Range<u64>) -> Self {
+        let (from, to) = (ms.start * 1000, ms.end * 1000);
+        self.line(json!({"type": "fault", "kind": kind, "target": target, "peers": peers, "from": from, "until": to}))
+    }
+
+    #[track_caller]
+    fn shows(self, kinds: &[Kind]) -> Report {
+        let report = check_text(&self.text).unwrap();
+        assert_eq!(report.by_kind.keys().copied().collect::<Vec<_>>(), kinds, "{report}");
+        assert!(report.examples.iter().all(|example| (1..=12).contains(&example.evidence.len())), "{report}");
+        report
+    }
+
+    #[track_caller]
+    fn passes(self) -> Report {
+        self.shows(&[])
+    }
+}
+
+fn check_text(text: &str) -> anyhow::Result<Report> {
+    let dir = tempfile::tempdir()?;
+    std::fs::write(dir.path().join("story.jsonl"), text)?;
+    check(&[dir.path().to_owned()])
+}
+
+/// Ann has written `x` and `y` at timestamp 10.
+fn sold() -> Story {
+    Story::new().put("ann", "x").put("ann", "y").commit("ann", 10)
+}
+
+/// Ann holds `x` since second 1.
+fn held() -> Story {
+    Story::new().lock("ann", 1, "x", "").put("ann", "x")
+}
+
+#[test]
+fn an_acknowledged_commit_is_lost() {
+    assert_eq!(sold().get("bob", 10, "x", "ann").passes().judged.p1_durable_writes, 1);
+    let report = sold().get("bob", 10, "x", "").shows(&[Kind::LostCommit]);
+    assert_eq!(report.examples[0].evidence.iter().map(|cited| cited.line).collect::<Vec<_>>(), [4, 7, 9, 10]);
+    assert!(report.examples[0].evidence[1].text.contains("\"commit_ts\":10"));
+}
+
+#[test]
+fn a_commit_is_undone() {
+    sold().get("bob", 11, "x", "ann").scan("cy", 12, 9, &[]).shows(&[Kind::LostCommit]);
+    sold().delete("bob", "x").commit("bob", 11).get("cy", 12, "x", "ann").shows(&[Kind::LostCommit]);
+}
+
+#[test]
+fn two_outcomes() {
+    sold().told("ann", "unknown").committed("ann", 10).passes();
+    sold().told("ann", "rolled_back").shows(&[Kind::TwoOutcomes]);
+    sold().committed("ann", 11).shows(&[Kind::TwoOutcomes]);
+    held().rollback("ann").committed("ann", 5).shows(&[Kind::TwoOutcomes]);
+    held().commit_is("ann", "rolled_back").get("bob", 9, "x", "ann").shows(&[Kind::TwoOutcomes]);
+    held().get("bob", 9, "x", "ann").shows(&[Kind::TwoOutcomes]);
+}
+
+#[test]
+fn an_unknown_commit_may_go_either_way_but_only_one() {
+    let unknown = || held().put("ann", "y").commit_is("ann", "unknown");
+    assert_eq!(unknown().scan("bob", 9, 9, &[]).passes().unknown, 1);
+    unknown().get("bob", 8, "y", "").get("cy", 9, "x", "ann").get("di", 9, "y", "ann").passes();
+    unknown().scan("bob", 9, 9, &[("x", "ann")]).shows(&[Kind::TornSnapshot]);
+    unknown().get("bob", 8, "x", "ann").get("cy", 9, "y", "").shows(&[Kind::StaleSnapshot]);
+    sold().delete("bob", "x").commit_is("bob", "unknown").get("cy", 12, "x", "").passes();
+}
+
+#[test]
+fn a_snapshot_is_torn_even_if_its_reader_rolls_back() {
+    sold().get("bob", 10, "x", "ann").get("bob", 10, "y", "").rollback("bob").shows(&[Kind::TornSnapshot]);
+    sold().at(0).get("bob", 9, "x", "ann").shows(&[Kind::TornSnapshot]);
+}
+
+#[test]
+fn a_snapshot_is_stale() {
+    sold().at(0).get("bob", 9, "x", "").passes();
+    sold().get("bob", 9, "x", "").shows(&[Kind::StaleSnapshot]);
+    sold().get("bob", 10, "x", "").get("cy", 10, "x", "ann").shows(&[Kind::StaleSnapshot]);
+}
+
+#[test]
+fn clock_error_excuses_only_what_it_can_explain() {
+    let skewed = || sold().line(json!({"type": "history", "version": 1, "clock_error_us": 50_000}));
+    skewed().get("bob", 9, "x", "").passes();
+    skewed().at(1_100).get("bob", 9, "x", "").shows(&[Kind::StaleSnapshot]);
+}
+
+#[test]
+fn a_start_timestamp_moves_only_while_all_that_was_read_is_held() {
+    let early = || sold().at(0);
+    let holding = Story::new().lock("bob", 5, "z", "").get("bob", 5, "z", "").put("ann", "x").commit("ann", 10);
+    holding.lock("bob", 11, "x", "ann").passes();
+    early().get("bob", 5, "z", "").at(2_000).lock("bob", 11, "x", "ann").shows(&[Kind::TornSnapshot]);
+    early().lock("bob", 5, "y", "").at(2_000).lock("bob", 11, "x", "ann").shows(&[Kind::TornSnapshot]);
+}
+
+#[test]
+fn answers_fit_their_requests() {
+    sold().scan("bob", 10, 1, &[("x", "ann")]).passes();
+    sold().scan("bob", 10, 1, &[("y", "ann")]).shows(&[Kind::TornSnapshot]);
+    sold().scan("bob", 10, 9, &[("y", "ann"), ("x", "ann")]).shows(&[Kind::WrongAnswer]);
+    sold().get("bob", 10, "x", "garbage").shows(&[Kind::WrongAnswer]);
+    sold().put("bob", "x").get("bob", 10, "x", "bob").passes();
+    sold().put("bob", "x").get("bob", 10, "x", "ann").shows(&[Kind::WrongAnswer]);
+}
+
+#[test]
+fn lock_if_grants_and_refuses_truthfully() {
+    let if_free = |key: &str| json!({"type": "lock", "keys": [key], "wait_ms": 0, "expect": {key: null}});
+    sold().step("bob", if_free("x")).failed("bob", "condition").passes();
+    sold().step("bob", if_free("x")).rows("bob", 10, &[("x", "ann")]).shows(&[Kind::WrongAnswer]);
+    sold().step("bob", if_free("z")).failed("bob", "condition").shows(&[Kind::WrongAnswer]);
+}
+
+#[test]
+fn an_update_is_lost() {
+    let overtaken = || Story::new().get("bob", 5, "x", "").put("ann", "x").commit("ann", 10);
+    overtaken().put("bob", "y").commit("bob", 10).passes();
+    overtaken().put("bob", "x").commit("bob", 11).shows(&[Kind::LostUpdate]);
+    overtaken().put("bob", "x").commit_is("bob", "unknown").passes();
+    overtaken().put("bob", "x").commit_is("bob", "unknown").get("cy", 12, "x", "bob").shows(&[Kind::LostUpdate]);
+    sold().put("bob", "x").commit("bob", 10).shows(&[Kind::LostUpdate]);
+}
+
+#[test]
+fn two_hold_one_lock() {
+    held().lock("bob", 2, "x", "").rollback("bob").commit("ann", 5).shows(&[Kind::TwoHolders]);
+    held().delete("bob", "x").commit("bob", 4).commit("ann", 5).shows(&[Kind::LostUpdate, Kind::TwoHolders]);
+    // Bob was granted the row first, lost it while paused, and only then heard of his grant.
+    let paused = Story::new().ask("bob", "x", 0).fault("pause", "bob", &[], 1_001..9_000).at(8_000);
+    paused.lock("ann", 2, "x", "").at(9_000).rows("bob", 1, &[("x", "")]).put("ann", "x").commit("ann", 5).passes();
+}
+
+#[test]
+fn a_handoff_is_late() {
+    let waiting = |kind| held().fault(kind, "ann", &[], 2_000..60_000).at(2_100).ask("bob", "x", 30_000);
+    let granted = |story: Story, ms| story.at(ms).rows("bob", 2, &[("x", "")]);
+    let report = granted(waiting("kill"), 8_899).passes();
+    assert_eq!((report.judged.p4_handoffs, report.worst_handoff_after_lease_ms), (1, 1_900));
+    granted(waiting("kill"), 9_100).shows(&[Kind::LateHandoff]);
+    granted(waiting("cut").fault("kill", "a", &[], 6_000..20_000), 9_100).shows(&[Kind::LateHandoff]);
+    waiting("pause").at(32_200).failed("bob", "busy").shows(&[Kind::LateHandoff]);
+    granted(waiting("cut_replies"), 9_900).passes();
+    granted(waiting("cut_replies"), 10_100).shows(&[Kind::LateHandoff]);
+    let no_majority = waiting("kill").fault("kill", "a", &[], 6_000..7_000).fault("cut", "b", &["c"], 6_000..7_000);
+    assert_eq!(granted(no_majority, 9_100).passes().judged.p4_handoffs, 0);
+    granted(waiting("kill").at(2_050).ask("cy", "x", 30_000), 9_100).passes();
+}
+
+#[test]
+fn a_lock_is_left_behind() {
+    held().rollback("ann").at(3_000).ask("bob", "x", 0).failed("bob", "busy").passes();
+    held().rollback("ann").at(9_000).ask("bob", "x", 0).failed("bob", "busy").shows(&[Kind::LateHandoff]);
+    held().at(90_000).ask("bob", "x", 0).failed("bob", "busy").passes();
+}
+
+#[test]
+fn a_live_lock_is_lost() {
+    let expired = |story: Story| story.at(20_000).commit_is("ann", "expired");
+    let one_follower = || held().fault("cut", "ann", &["a", "b"], 2_000..19_000);
+    let then_b_dies = |kind| held().fault(kind, "a", &[], 2_000..4_000).fault("kill", "b", &[], 7_000..9_000);
+    expired(held()).shows(&[Kind::LostLiveLock]);
+    expired(then_b_dies("kill")).shows(&[Kind::LostLiveLock]);
+    expired(then_b_dies("disk")).passes();
+    expired(one_follower().fault("cut", "c", &["a"], 2_000..19_000)).shows(&[Kind::LostLiveLock]);
+    expired(one_follower().fault("cut", "c", &["a", "b"], 2_000..19_000)).passes();
+    expired(held().fault("slow", "ann", &[], 2_000..9_000)).passes();
+    held().lock("bob", 2, "x", "").rollback("ann").shows(&[Kind::LostLiveLock]);
+    let judged = one_follower().at(20_000).commit("ann", 5).passes().judged;
+    assert_eq!((judged.p5_live_holders, judged.p5_beyond_lease, judged.p5_through_faults), (1, 1, 1));
+}
+
+#[test]
+fn a_live_snapshot_is_collected() {
+    let refused = || held().step("ann", json!({"type": "get", "keys": ["y"]})).failed("ann", "too_old");
+    refused().shows(&[Kind::LostSnapshot]);
+    refused().fault("pause", "ann", &[], 0..1_000).passes();
+}
+
+#[test]
+fn a_zombie_commits() {
+    let paused = |until| held().fault("pause", "ann", &[], 2_000..until).at(until);
+    assert_eq!(paused(15_000).commit_is("ann", "expired").passes().judged.p6_zombies, 1);
+    paused(15_000).commit("ann", 5).shows(&[Kind::ZombieCommit]);
+    paused(15_000).commit_is("ann", "unknown").get("bob", 9, "x", "ann").shows(&[Kind::ZombieCommit]);
+    paused(9_000).commit("ann", 5).shows(&[Kind::ZombieCommit]);
+    paused(8_000).commit("ann", 5).passes();
+    let outage = |story: Story| story.fault("kill", "a", &[], 3_000..8_000).fault("kill", "b", &[], 3_000..8_000);
+    outage(paused(9_000)).commit("ann", 5).passes();
+    outage(paused(15_000)).commit("ann", 5).shows(&[Kind::ZombieCommit]);
+    let without_a_lock = Story::new().get("ann", 1, "x", "").fault("pause", "ann", &[], 2_000..20_000);
+    without_a_lock.at(20_000).put("ann", "x").commit("ann", 5).passes();
+}
+
+#[test]
+fn the_store_does_not_recover() {
+    let calm = || Story::new().line(json!({"type": "calm", "t": 0}));
+    calm().shows(&[Kind::NoRecovery]);
+    calm().put("ann", "x").commit("ann", 5).scan("bob", 5, 9, &[("x", "ann")]).passes();
+    calm().put("ann", "x").commit("ann", 5).at(40_000).scan("bob", 5, 9, &[("x", "ann")]).shows(&[Kind::NoRecovery]);
+}
+
+#[test]
+fn an_empty_check_says_so() {
+    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 9);
+    let text = held().at(20_000).commit_is("ann", "expired").text;
+    let unvouched: String = text.split_inclusive('\n').filter(|line| !line.contains("cluster")).collect();
+    let report = check_text(&unvouched).unwrap();
+    assert!(report.violations == 0 && report.notes[0].contains("P4 and P5 were not judged"), "{report}");
+}
+
+#[test]
+fn bad_files_get_clear_errors() {
+    let refused = |text: &str, wanted: &str| {
+        let error = format!("{:#}", check_text(text).unwrap_err());
+        assert!(error.contains(wanted), "{error}");
+    };
+    refused("", "story.jsonl: the file is empty");
+    refused("{\"type\":\"calm\",\"t\":1}\n", "story.jsonl:1: a history file starts with");
+    refused("{\"type\":\"history\",\"version\":2}\n", "only version 1");
+    refused(&(sold().text + "{\"type\":\n"), "story.jsonl:8: not a history event");
+    refused(&sold().text.replace("commit_ts", "commitTs"), "unknown field `commitTs`");
+    refused(&sold().text.repeat(2), "begins twice");
+    refused(&sold().rows("bob", 1, &[]).text, "no call under way");
+    refused(&sold().put("ann", "z").text, "goes on after its commit");
+    refused(&sold().put("bob", "x").text.replace("\"value\":\"bob\"", "\"value\":\"ann\""), "tell writers apart");
+    refused(&sold().fault("cut", "a", &["d"], 0..1).text, "\"d\" is not one of the cluster's nodes");
+    let torn = check_text(&(sold().text + "{\"type\":\"beg")).unwrap();
+    assert!(torn.notes[0].contains("story.jsonl:8: ignored a last line"), "{torn}");
+}
