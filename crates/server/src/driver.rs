@@ -3,9 +3,8 @@
 use crate::callers::{Bounds, Callers};
 use crate::doorbell::{Clock, Doorbell};
 use crate::logging;
-use crate::metrics::{Probe, Report};
+use crate::metrics::{Endpoints, Probe, Report};
 use crate::peers::{self, Peers};
-use crate::stopwatch::Stopwatch;
 use anyhow::{Result, bail};
 use leasehold_core::node::{Node, Outputs};
 use leasehold_net::{Routes, Tls};
@@ -13,8 +12,9 @@ use leasehold_store::Event;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use signal_hook::consts::{SIGINT, SIGTERM};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -53,7 +53,7 @@ pub struct Driver {
     peers: Peers,
     probes: Option<Receiver<Probe>>,
     stop: Arc<AtomicBool>,
-    pub doorbell: Arc<Doorbell>,
+    doorbell: Arc<Doorbell>,
     pub syncs: Arc<Syncs>,
     pub clock: Clock,
 }
@@ -78,10 +78,16 @@ impl Driver {
         })
     }
 
-    /// Times calls, and answers the metrics endpoint.
-    pub fn observe(&mut self, probes: Receiver<Probe>, stopwatch: Stopwatch) {
-        self.probes = Some(probes);
-        self.callers.stopwatch = Some(stopwatch);
+    /// What the metrics listener needs to ask the loop.
+    pub fn endpoints(&mut self, dir: PathBuf) -> Endpoints {
+        let (probes, asked) = sync_channel(64);
+        self.probes = Some(asked);
+        Endpoints {
+            probes,
+            doorbell: self.doorbell.clone(),
+            histograms: self.callers.stopwatch.histograms.clone(),
+            dir,
+        }
     }
 
     /// Returns after SIGTERM or SIGINT, once other nodes have taken over.

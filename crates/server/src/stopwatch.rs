@@ -29,18 +29,21 @@ pub struct Stopwatch {
     pub histograms: Histograms,
 }
 
-impl Stopwatch {
-    pub fn new() -> prometheus::Result<Stopwatch> {
+impl Default for Stopwatch {
+    fn default() -> Stopwatch {
         let histogram = |name, help| {
-            Histogram::with_opts(HistogramOpts::new(name, help).buckets(exponential_buckets(25e-5, 2.0, 18)?))
+            let buckets = exponential_buckets(25e-5, std::f64::consts::SQRT_2, 36).expect("the buckets grow");
+            Histogram::with_opts(HistogramOpts::new(name, help).buckets(buckets)).expect("the name is valid")
         };
         let histograms = Histograms {
-            commits: histogram("commit_seconds", "From a commit's arrival at its primary to its acknowledgement")?,
-            lock_waits: histogram("lock_wait_seconds", "From the arrival of a lock request that queued to its answer")?,
+            commits: histogram("commit_seconds", "From a commit's arrival at its primary to its acknowledgement"),
+            lock_waits: histogram("lock_wait_seconds", "From the arrival of a lock request that queued to its answer"),
         };
-        Ok(Stopwatch { running: FxHashMap::default(), next_sweep: 0, histograms })
+        Stopwatch { running: FxHashMap::default(), next_sweep: 0, histograms }
     }
+}
 
+impl Stopwatch {
     pub fn start(&mut self, connection: u64, call: &Call, now: u64) {
         let stage = match call.request {
             Request::Commit(_) => Stage::Commit,

@@ -55,13 +55,7 @@ impl Connection {
     }
 
     /// Hands the node the next frame that has been read, if there is a whole one.
-    pub fn deliver(
-        &mut self,
-        id: u64,
-        now: u64,
-        node: &mut Node,
-        stopwatch: Option<&mut Stopwatch>,
-    ) -> io::Result<bool> {
+    pub fn deliver(&mut self, id: u64, now: u64, node: &mut Node, stopwatch: &mut Stopwatch) -> io::Result<bool> {
         match self.kind {
             Kind::Stranger { .. } => {
                 let Some(theirs) = self.link.take(Limit::SMALL)? else { return Ok(false) };
@@ -75,9 +69,7 @@ impl Connection {
                 None => return Ok(false),
                 Some(call) if call.request.needs_operator() && !operator => self.forbid(&call),
                 Some(call) => {
-                    if let Some(stopwatch) = stopwatch {
-                        stopwatch.start(id, &call, now);
-                    }
+                    stopwatch.start(id, &call, now);
                     node.call(now, id, call);
                 }
             },

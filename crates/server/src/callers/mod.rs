@@ -64,7 +64,7 @@ pub struct Callers {
     closed: Vec<u64>,
     /// The peers that have connected, for the driver to drain.
     pub appeared: Vec<NodeId>,
-    pub stopwatch: Option<Stopwatch>,
+    pub stopwatch: Stopwatch,
 }
 
 impl Callers {
@@ -83,7 +83,7 @@ impl Callers {
             scratch: vec![0; READ_BYTES],
             closed: Vec::new(),
             appeared: Vec::new(),
-            stopwatch: None,
+            stopwatch: Stopwatch::default(),
         }
     }
 
@@ -155,9 +155,7 @@ impl Callers {
     pub fn notify(&mut self, id: u64, now: u64, mut notice: Notice) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if let Notice::Reply(Reply { id: call, response, .. }) = &mut notice {
-            if let Some(stopwatch) = &mut self.stopwatch {
-                stopwatch.stop(id, *call, response, now);
-            }
+            self.stopwatch.stop(id, *call, response, now);
             let crowded = connection.link.unsent() > REFUSE_BYTES || self.buffered > self.bounds.buffer_bytes / 2;
             if crowded
                 && connection.link.unsent() > PAUSE_BYTES
@@ -218,9 +216,7 @@ impl Callers {
             connection.link.shrink();
         }
         silent.into_iter().for_each(|id| self.close(id, &invalid("it never said hello".to_owned())));
-        if let Some(stopwatch) = &mut self.stopwatch {
-            stopwatch.sweep(now);
-        }
+        self.stopwatch.sweep(now);
     }
 
     fn admit(&mut self, socket: TcpStream, from: SocketAddr) -> io::Result<()> {
@@ -253,7 +249,7 @@ impl Callers {
         let (start, was, mut filled) = (self.clock.now(), connection.kind, false);
         let mut now = start;
         let unfinished = loop {
-            if connection.deliver(id, now, node, self.stopwatch.as_mut())? {
+            if connection.deliver(id, now, node, &mut self.stopwatch)? {
                 now = self.clock.now();
                 if now > start + TURN_MICROS {
                     break true;

@@ -2,8 +2,6 @@
 
 use crate::callers::Bounds;
 use crate::driver::Driver;
-use crate::metrics::Endpoints;
-use crate::stopwatch::Stopwatch;
 use crate::{http, logging, security};
 use anyhow::{Context, Result, ensure};
 use leasehold_core::node::{Config, Node, Tuning};
@@ -139,14 +137,11 @@ fn check_address(node: &Node, address: &str, args: &Args) -> Result<()> {
 }
 
 fn observe(driver: &mut Driver, address: SocketAddr, tls: Option<Tls>, dir: PathBuf) -> Result<()> {
-    let (stopwatch, (probes, asked)) = (Stopwatch::new()?, std::sync::mpsc::sync_channel(64));
-    let histograms = stopwatch.histograms.clone();
-    let endpoints = Arc::new(Endpoints { probes, doorbell: driver.doorbell.clone(), histograms, dir });
+    let endpoints = Arc::new(driver.endpoints(dir));
     let bound = http::serve(address, tls, move |path| {
         let endpoints = endpoints.clone();
         async move { endpoints.get(&path).await }
     })?;
     tracing::info!(%bound, "serving metrics");
-    driver.observe(asked, stopwatch);
     Ok(())
 }
