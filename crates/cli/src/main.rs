@@ -37,6 +37,8 @@ enum Command {
     Locks(inspect::locks::Args),
     Backup(backup::save::Args),
     Restore(backup::restore::Args),
+    /// Run a workload, check every answer and report its figures
+    Bench(leasehold_bench::command::Args),
     Check(leasehold_check::command::Args),
     Chaos(leasehold_check::chaos::Args),
     Gateway(leasehold_gateway::command::Args),
@@ -56,6 +58,7 @@ fn main() -> ExitCode {
         Command::Locks(args) => inspect::locks::run(args),
         Command::Backup(args) => backup::save::run(args),
         Command::Restore(args) => backup::restore::run(args),
+        Command::Bench(args) => leasehold_bench::command::run(args),
         Command::Check(args) => leasehold_check::command::run(args),
         Command::Chaos(args) => leasehold_check::chaos::run(args),
         Command::Gateway(args) => leasehold_gateway::command::run(args),

@@ -1,0 +1,60 @@
+//! The run's clock, which every process of a run reads alike.
+//!
+//! It is the machine's monotonic clock less an origin. Processes of one machine share both. For
+//! another machine the leader works out the origin from a round trip, so wall clocks play no part.
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A moment on the run's clock, or a span of it.
+pub type Micros = i64;
+
+pub const MILLISECOND: Micros = 1_000;
+pub const SECOND: Micros = 1_000_000;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Clock {
+    pub origin: Micros,
+}
+
+impl Clock {
+    pub fn starting_now() -> Clock {
+        Clock { origin: monotonic() }
+    }
+
+    pub fn now(self) -> Micros {
+        monotonic() - self.origin
+    }
+
+    pub async fn sleep_until(self, moment: Micros) {
+        sleep(moment - self.now()).await;
+    }
+}
+
+pub fn monotonic() -> Micros {
+    let now = clock_gettime(ClockId::Monotonic);
+    now.tv_sec * SECOND + now.tv_nsec / 1_000
+}
+
+pub async fn sleep(span: Micros) {
+    if span > 0 {
+        tokio::time::sleep(duration(span)).await;
+    }
+}
+
+pub fn duration(span: Micros) -> Duration {
+    Duration::from_micros(span.max(0) as u64)
+}
+
+pub fn from_secs(seconds: f64) -> Micros {
+    (seconds * SECOND as f64) as Micros
+}
+
+pub fn in_secs(span: Micros) -> f64 {
+    span as f64 / SECOND as f64
+}
+
+pub fn in_ms(span: Micros) -> f64 {
+    span as f64 / MILLISECOND as f64
+}

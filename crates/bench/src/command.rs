@@ -1,0 +1,225 @@
+//! The `bench` subcommand.
+//!
+//! Invariant: however it ends short of SIGKILL, its processes are gone and its folder is removed.
+//!
+//! The runtime owns the coordinators and is dropped first, then the cluster, then the folder.
+
+use crate::leader::Leader;
+use crate::messages::Mix;
+use crate::workloads::{comparison, sale_night};
+use crate::{coordinator, worker};
+use anyhow::{Context, Result, anyhow, ensure};
+use leasehold_local::{Cluster, Options};
+use parking_lot::Mutex;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Threads of a leader or a worker, which are busy only while they load and audit.
+const MAX_THREADS: usize = 8;
+const INTERRUPTED: u8 = 130;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Checkouts, payments and seat maps at a fixed rate, with a hot sale and coordinators being cut off
+    SaleNight(With<sale_night::Args>),
+    /// Move money between two of a million accounts
+    Payment(With<comparison::Args>),
+    /// Buy up to four adjacent seats, with no wait for the payment
+    Checkout(With<comparison::Args>),
+    /// Every client increments the same row
+    HotRow(With<comparison::Args>),
+    /// 3,000 buyers want 300 seats at once
+    OnSale(With<comparison::Args>),
+    /// Run this machine's coordinators for one run that is given --workers, then exit
+    Worker {
+        /// Where the leader of the run connects
+        #[arg(long, default_value = "127.0.0.1:7500")]
+        listen: SocketAddr,
+        /// Listen beyond loopback, although whoever connects first can load any cluster that this machine reaches
+        #[arg(long)]
+        insecure: bool,
+    },
+    #[command(hide = true)]
+    Coordinator,
+}
+
+#[derive(Debug, clap::Args)]
+struct With<W: clap::Args> {
+    #[command(flatten)]
+    workload: W,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(Debug, clap::Args)]
+struct Common {
+    /// Run on this cluster, writing only keys under `bench/`. Without it, a local cluster is started and removed
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
+    endpoints: Vec<String>,
+    /// Nodes of the local cluster
+    #[arg(long, default_value_t = 3, conflicts_with = "endpoints", value_parser = clap::value_parser!(u16).range(3..=200))]
+    nodes: u16,
+    /// Shards of the local cluster [default: 60 for heartbeats and storm, otherwise 12]
+    #[arg(long, conflicts_with = "endpoints", value_parser = clap::value_parser!(u32).range(2..=1_024))]
+    shards: Option<u32>,
+    /// The folder in which the local cluster's own folder is made. It should be on a real disk
+    #[arg(long, default_value = "/var/tmp", conflicts_with = "endpoints")]
+    dir: PathBuf,
+    /// Keep the local cluster's folder, with its data and logs
+    #[arg(long, conflicts_with = "endpoints")]
+    keep: bool,
+    /// Run the coordinators on these `leasehold bench worker`s instead of here
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
+    workers: Vec<String>,
+    /// Machines will be cut off or lose power from outside, so a lost lease or a late handoff is no violation
+    #[arg(long, requires = "endpoints")]
+    outside_faults: bool,
+    /// Decides the transactions and the data [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// End on one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let compare = |name, mix, With { workload, common }| {
+        lead(name, common, Shape::default(), async |leader| comparison::run(leader, mix, workload).await)
+    };
+    match args.command {
+        Command::SaleNight(With { workload, common }) => {
+            lead("sale-night", common, Shape::default(), async |leader| sale_night::run(leader, workload).await)
+        }
+        Command::Payment(with) => compare("payment", Mix::Payment { skew: 0.8 }, with),
+        Command::Checkout(with) => compare("checkout", Mix::Checkout, with),
+        Command::HotRow(with) => compare("hot-row", Mix::HotRow, with),
+        Command::OnSale(with) => compare("on-sale", Mix::OnSale, with),
+        Command::Worker { listen, insecure } => {
+            ensure!(
+                listen.ip().is_loopback() || insecure,
+                "{listen} is not a loopback address, so it needs --insecure"
+            );
+            runtime()?.block_on(work(listen)).map(|()| ExitCode::SUCCESS)
+        }
+        Command::Coordinator => {
+            Builder::new_current_thread().enable_all().build()?.block_on(coordinator::run()).map(|()| ExitCode::SUCCESS)
+        }
+    }
+}
+
+fn runtime() -> Result<Runtime> {
+    let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
+    Ok(Builder::new_multi_thread().worker_threads(threads).enable_all().build()?)
+}
+
+async fn work(listen: SocketAddr) -> Result<()> {
+    let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
+    println!("waiting for a run on {}", listener.local_addr()?);
+    let (leader, _) = listener.accept().await?;
+    drop(listener);
+    leader.set_nodelay(true)?;
+    worker::serve(leader).await
+}
+
+/// The local cluster that a workload needs.
+struct Shape {
+    shards: u32,
+    proxied: bool,
+}
+
+impl Default for Shape {
+    fn default() -> Shape {
+        Shape { shards: 12, proxied: false }
+    }
+}
+
+struct Local {
+    cluster: Arc<Mutex<Cluster>>,
+    _folder: TempDir,
+}
+
+impl Local {
+    fn start(common: &Common, shape: Shape) -> Result<Local> {
+        let folder = std::fs::create_dir_all(&common.dir)
+            .and_then(|()| {
+                tempfile::Builder::new().prefix("leasehold-bench-").disable_cleanup(common.keep).tempdir_in(&common.dir)
+            })
+            .with_context(|| format!("cannot make a folder in {}", common.dir.display()))?;
+        let (nodes, shards) = (common.nodes.into(), common.shards.unwrap_or(shape.shards));
+        eprintln!("starting {nodes} nodes with {shards} shards in {}", folder.path().display());
+        let cluster = Cluster::start(Options { nodes, shards, proxied: shape.proxied, ..Options::new(folder.path()) })?;
+        Ok(Local { cluster: Arc::new(Mutex::new(cluster)), _folder: folder })
+    }
+
+    /// Names a node that ended without being asked to.
+    fn check_alive(&self) -> Result<()> {
+        let mut cluster = self.cluster.lock();
+        for node in 0..cluster.node_count() {
+            if let Some(status) = cluster.reap(node) {
+                let log = std::fs::read_to_string(&cluster.node(node).log).unwrap_or_default();
+                let lines: Vec<&str> = log.lines().collect();
+                return Err(anyhow!(
+                    "node {} ended with {status}:\n{}",
+                    node + 1,
+                    lines[lines.len().saturating_sub(5)..].join("\n")
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn lead(
+    name: &str,
+    common: Common,
+    shape: Shape,
+    workload: impl AsyncFnOnce(&Leader) -> Result<()>,
+) -> Result<ExitCode> {
+    let local;
+    let runtime = runtime()?;
+    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+    let mut signals = runtime.block_on(async { kinds.map(signal).into_iter().collect::<Result<Vec<_>, _>>() })?;
+    local = common.endpoints.is_empty().then(|| Local::start(&common, shape)).transpose()?;
+    let cluster = local.as_ref().map(|local| local.cluster.clone());
+    let endpoints = cluster.as_ref().map_or_else(|| common.endpoints.clone(), |cluster| cluster.lock().endpoints());
+    let seed = common.seed.unwrap_or_else(|| rand::random::<u32>().into());
+
+    let interrupted = futures_util::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv())));
+    let measure = async {
+        let leader = Leader::start(endpoints, cluster, &common.workers, seed).await?;
+        leader.set("workload", name);
+        workload(&leader).await?;
+        anyhow::Ok(leader)
+    };
+    let ending = runtime.block_on(async {
+        tokio::select! {
+            biased;
+            _ = interrupted => None,
+            leader = measure => Some(leader),
+        }
+    });
+    let Some(leader) = ending else {
+        eprintln!("interrupted");
+        return Ok(ExitCode::from(INTERRUPTED));
+    };
+    local.iter().try_for_each(Local::check_alive)?;
+    let (report, violations) = leader?.conclude(common.outside_faults);
+    if common.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        print!("{}", report.to_text());
+    }
+    Ok(if violations == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

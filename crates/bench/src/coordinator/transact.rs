@@ -1,0 +1,144 @@
+//! Runs one planned transaction, and notes what its client was told.
+
+use super::Coordinator;
+use crate::clock::{self, MILLISECOND, Micros, SECOND};
+use crate::journal::Entry;
+use crate::messages::{End, Kind, Sample};
+use crate::plan::{Plan, Writes};
+use crate::rows::{self, ReceiptId, Ticket};
+use anyhow::{Context, Result};
+use leasehold::{AbortReason, Error, Expect, Key, Transaction, Value};
+use std::sync::atomic::Ordering::Relaxed;
+
+/// A timer may fire this late. Any more counts as store time.
+const TIMER_SLACK: Micros = 2 * MILLISECOND;
+/// A transaction granted before a cut must fail to commit this long into it.
+const ZOMBIE_AGE: Micros = 10 * SECOND;
+
+#[derive(Clone, Copy)]
+pub struct Attempt {
+    pub end: End,
+    pub met_holder: bool,
+    /// When the lock call returned.
+    pub answered: Micros,
+    /// When it asked to commit or roll back.
+    pub released: Option<Micros>,
+    pub held: Micros,
+    /// It was refused, and is known not to have committed.
+    pub may_retry: bool,
+}
+
+impl Attempt {
+    pub fn sample(&self, kind: Kind, plan: &Plan, began: Micros, ended: Micros) -> Sample {
+        let seats = plan.writes.seats.map_or(0, |seats| seats.count);
+        Sample { kind, end: self.end, apart: false, seats, began, ended, held: self.held }
+    }
+}
+
+impl Coordinator {
+    pub(super) async fn attempt(&self, plan: &Plan, wait: Micros) -> Attempt {
+        let began = self.clock.now();
+        let mut attempt = Attempt {
+            end: End::Refused,
+            met_holder: false,
+            answered: began,
+            released: None,
+            held: 0,
+            may_retry: false,
+        };
+        match self.transact(plan, wait, &mut attempt).await {
+            Ok(end) => attempt.end = end,
+            Err(error) => {
+                attempt.may_retry = error.downcast_ref().is_some_and(Error::is_transient);
+                self.note_failure(began, error);
+            }
+        }
+        attempt
+    }
+
+    /// An error from the store is a refusal. Any other is a wrong answer.
+    pub(super) fn note_failure(&self, began: Micros, error: anyhow::Error) {
+        match error.downcast_ref::<Error>() {
+            None | Some(Error::Invalid(_) | Error::Unexpected { .. }) => self.violation(format!("{error:#}")),
+            Some(_) if self.was_cut_since(began) => {}
+            Some(refusal) => {
+                let mut tick = self.tick.lock();
+                tick.leases_lost += u64::from(*refusal == Error::RolledBack(AbortReason::Expired));
+                tick.refusals.note(refusal.kind());
+            }
+        }
+    }
+
+    async fn transact(&self, plan: &Plan, wait: Micros, attempt: &mut Attempt) -> Result<End> {
+        let seats = plan.writes.seats.into_iter().flat_map(|seats| self.run.seat_keys(seats));
+        let balances = plan.writes.moves.iter().map(|change| (change.table.key(change.row), Expect::Any));
+        let keys: Vec<(Key, Expect)> = seats.map(|seat| (seat, Expect::Absent)).chain(balances).collect();
+
+        let mut txn = self.db.begin().await?;
+        let grant =
+            txn.lock_if(keys.iter().map(|(key, expect)| (key, expect.clone()))).wait(clock::duration(wait)).await;
+        (attempt.answered, attempt.met_holder) = (self.clock.now(), txn.met_holder());
+        let values = match grant {
+            Err(Error::Unexpected { .. }) if plan.writes.seats.is_some() => return Ok(End::SoldOut),
+            Err(Error::LockTimeout) if attempt.met_holder => return Ok(End::GaveUp),
+            grant => grant?,
+        };
+
+        clock::sleep(plan.hold).await;
+        let released = self.clock.now();
+        attempt.released = Some(released);
+        if plan.hold > 0 {
+            attempt.held = (released - attempt.answered).min(plan.hold + TIMER_SLACK);
+        }
+        let id = ReceiptId { life: self.life, serial: self.last_serial.fetch_add(1, Relaxed) };
+        self.write(&mut txn, &plan.writes, id, &keys, &values)?;
+        if plan.declined {
+            txn.rollback().await?;
+            return Ok(End::Declined);
+        }
+        self.commit(txn, id.serial, &plan.writes).await?;
+        let outlived =
+            |cut: &std::ops::Range<Micros>| attempt.answered < cut.start && released > cut.start + ZOMBIE_AGE;
+        if self.cuts.lock().iter().any(outlived) {
+            self.tick.lock().zombie_commits += 1;
+        }
+        Ok(End::Committed)
+    }
+
+    fn write(
+        &self,
+        txn: &mut Transaction,
+        writes: &Writes,
+        id: ReceiptId,
+        keys: &[(Key, Expect)],
+        values: &[Option<Value>],
+    ) -> Result<()> {
+        let mut rows = keys.iter().map(|(key, _)| key).zip(values);
+        if let Some(seats) = writes.seats {
+            let ticket = Ticket::new(id, seats).encode();
+            for (key, value) in rows.by_ref().take(seats.count as usize) {
+                anyhow::ensure!(value.is_none(), "{} was granted as free, but is sold", key.escape_ascii());
+                txn.put(key, &ticket);
+            }
+        }
+        for ((key, value), change) in rows.zip(&writes.moves) {
+            let value = value.as_ref().with_context(|| format!("{} is missing", key.escape_ascii()))?;
+            txn.put(key, rows::with_number(value, rows::number(value)?.wrapping_add(change.amount)));
+        }
+        if let Some(kind) = writes.receipt {
+            txn.put(self.run.receipt(kind, id), self.run.receipt_value(kind, id, writes.amount()));
+        }
+        Ok(())
+    }
+
+    async fn commit(&self, mut txn: Transaction, serial: u32, writes: &Writes) -> Result<()> {
+        let token = txn.token().await?;
+        self.journal.lock().append(&Entry::Committing { serial, token, writes: writes.clone() })?;
+        let result = txn.commit().await;
+        if !matches!(result, Err(Error::Unknown { .. })) {
+            self.journal.lock().append(&Entry::Told { serial, committed: result.is_ok() })?;
+        }
+        result?;
+        Ok(())
+    }
+}

@@ -1,0 +1,38 @@
+//! The audit after a run: no lock is left, and the store holds just what clients were told.
+
+use super::{Actor, FREED_WITHIN, Leader, Stock};
+use crate::books::{Books, Side};
+use crate::clock::in_secs;
+use crate::messages::{Answer, Findings, Task};
+use crate::rows::PREFIX;
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+
+impl Leader {
+    /// Every one of `actors` has finished or been killed.
+    pub async fn audit(&self, actors: &[Actor], stock: Stock, opening: Books) -> Result<()> {
+        self.say("auditing");
+        let began = self.clock.now();
+        if self.when_unlocked(PREFIX.into(), began + FREED_WITHIN).await?.is_none() {
+            for lock in self.locks(PREFIX.into(), 5).await? {
+                self.violation(format!("{} is still locked by {}", lock.key.escape_ascii(), lock.holder));
+            }
+        }
+        let mut found = Findings { books: opening, ..Findings::default() };
+        let mut journals = stream::iter(actors).map(Actor::audit).buffer_unordered(self.lanes());
+        while let Some(answer) = journals.next().await {
+            found.add(answer?.findings()?);
+        }
+        let seats = (0..=u8::MAX).map(|slice| Task::AuditSeats { slice });
+        let tasks = stock.audit_tasks(Side::Stored).into_iter().chain(seats).collect();
+        self.share_out("auditing", tasks, |answer: Answer| answer.findings().map(|findings| found.add(findings)))
+            .await?;
+
+        self.tally.lock().violations.add(found.violations);
+        found.books.discrepancies().for_each(|discrepancy| self.violation(discrepancy));
+        self.set("unknown_commits_settled", found.settled);
+        self.set("rows_audited", found.rows);
+        self.set("audit_secs", in_secs(self.clock.now() - began));
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! The leader's hold on its workers and their coordinators.
+
+use super::{Leader, Tally};
+use crate::clock::{Clock, Micros};
+use crate::link::Caller;
+use crate::messages::{Answer, Calls, Cut, Order, Outcomes, Setup, Task, Until, VERSION};
+use crate::worker;
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+const CLOCK_SAMPLES: usize = 16;
+const JOIN_WITHIN: Duration = Duration::from_secs(30);
+/// Tasks that each worker is given at once.
+const LANES: usize = 8;
+
+/// With no address there is one worker, in this process. Also gives the most by which a worker's clock may be off.
+pub async fn join(
+    addresses: &[String],
+    setup: &Setup,
+    tally: &Arc<Mutex<Tally>>,
+) -> Result<(Vec<Arc<Caller<Task>>>, Micros)> {
+    let on_tick = || {
+        let tally = tally.clone();
+        move |tick| {
+            tally.lock().add(tick);
+            std::future::ready(())
+        }
+    };
+    if addresses.is_empty() {
+        let (ours, theirs) = tokio::io::duplex(1 << 20);
+        tokio::spawn(worker::serve(theirs));
+        let worker = Caller::new(ours, on_tick());
+        worker.call(Task::Join(setup.clone())).await?;
+        return Ok((vec![Arc::new(worker)], 0));
+    }
+    let join = async |address: &String| {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let worker = Caller::new(stream, on_tick());
+        let (error, clock) = synchronise(&worker, setup.clock).await?;
+        worker.call(Task::Join(Setup { clock, ..setup.clone() })).await?;
+        anyhow::Ok((Arc::new(worker), error))
+    };
+    let joining = addresses.iter().map(|address| async {
+        let joined = timeout(JOIN_WITHIN, join(address)).await.context("no answer").flatten();
+        joined.with_context(|| format!("the worker at {} did not join", *address))
+    });
+    let (workers, errors): (Vec<_>, Vec<_>) = try_join_all(joining).await?.into_iter().unzip();
+    Ok((workers, errors.into_iter().max().unwrap_or(0)))
+}
+
+/// Takes the worker's reading to be from the middle of the quickest round trip.
+async fn synchronise(worker: &Caller<Task>, clock: Clock) -> Result<(Micros, Clock)> {
+    let mut best = (Micros::MAX, clock);
+    for _ in 0..CLOCK_SAMPLES {
+        let asked = clock.now();
+        let theirs = worker.call(Task::Time { version: VERSION }).await?.moment()?;
+        let half = (clock.now() - asked) / 2;
+        if half < best.0 {
+            best = (half, Clock { origin: theirs - asked - half });
+        }
+    }
+    Ok(best)
+}
+
+/// One life of a coordinator process.
+#[derive(Clone)]
+pub struct Actor {
+    worker: Arc<Caller<Task>>,
+    life: u32,
+}
+
+impl Actor {
+    pub async fn tell(&self, order: Order) -> Result<Answer> {
+        let answer = self.worker.call(Task::Tell { life: self.life, order }).await;
+        answer.with_context(|| format!("coordinator {} failed", self.life))
+    }
+
+    pub async fn tell_all(actors: &[Actor], order: Order) -> Result<()> {
+        try_join_all(actors.iter().map(|actor| actor.tell(order.clone()))).await.map(drop)
+    }
+
+    pub async fn stage(&self, scene: u32, txns: Vec<Calls>, until: Until) -> Result<()> {
+        self.tell(Order::Stage { scene, txns, until }).await.map(drop)
+    }
+
+    pub async fn commit(&self, scene: u32) -> Result<Outcomes> {
+        self.tell(Order::Commit { scene }).await?.outcomes()
+    }
+
+    /// Gives the moment at which the cut began.
+    pub async fn cut(&self, cut: Cut) -> Result<Micros> {
+        self.worker.call(Task::Cut { life: self.life, cut }).await?.moment()
+    }
+
+    pub async fn mend(&self) -> Result<()> {
+        self.worker.call(Task::Mend { life: self.life }).await.map(drop)
+    }
+
+    pub(super) async fn audit(&self) -> Result<Answer> {
+        self.worker.call(Task::AuditJournal { life: self.life }).await
+    }
+}
+
+impl Leader {
+    /// Starts a coordinator process. Consecutive places are on different workers.
+    pub async fn spawn(&self, place: usize, proxied: bool) -> Result<Actor> {
+        let actor =
+            Actor { worker: self.workers[place % self.workers.len()].clone(), life: self.lives.fetch_add(1, Relaxed) };
+        actor.worker.call(Task::Spawn { life: actor.life, proxied }).await.context("cannot start a coordinator")?;
+        Ok(actor)
+    }
+
+    pub async fn spawn_many(&self, count: usize, proxied: impl Fn(usize) -> bool) -> Result<Vec<Actor>> {
+        let spawning = stream::iter(0..count).map(|place| self.spawn(place, proxied(place)));
+        spawning.buffered(self.lanes()).try_collect().await
+    }
+
+    pub(super) fn lanes(&self) -> usize {
+        LANES * self.workers.len()
+    }
+
+    /// Gives each task to whichever worker is free, and shows how far it has come.
+    pub(super) async fn share_out(
+        &self,
+        what: &str,
+        tasks: Vec<Task>,
+        take: impl FnMut(Answer) -> Result<()>,
+    ) -> Result<()> {
+        let (total, tasks, take) = (tasks.len(), Mutex::new(tasks.into_iter()), Mutex::new(take));
+        let lane = async |worker: &Arc<Caller<Task>>| {
+            while let Some(task) = { tasks.lock().next() } {
+                let answer = worker.call(task).await?;
+                take.lock()(answer)?;
+            }
+            anyhow::Ok(())
+        };
+        let mut lanes = std::pin::pin!(try_join_all(self.workers.iter().cycle().take(self.lanes()).map(lane)));
+        loop {
+            match timeout(Duration::from_secs(5), &mut lanes).await {
+                Ok(done) => return done.map(drop).with_context(|| format!("{what} failed")),
+                Err(_) => self.say(format!("{what}: {}% begun", 100 - 100 * tasks.lock().len() / total)),
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! What the shards say of their locks, and rows chosen by where they fall.
+
+use super::Leader;
+use crate::clock::{self, MILLISECOND, Micros};
+use crate::retry::patiently;
+use anyhow::{Result, bail};
+use futures_util::future::try_join_all;
+use leasehold::{Error, Key};
+use leasehold_proto::{GroupId, LockInfo, Request, Response};
+use std::sync::atomic::Ordering::Relaxed;
+
+const POLL: Micros = 25 * MILLISECOND;
+
+impl Leader {
+    pub fn shards(&self) -> GroupId {
+        self.db.map().shards.len() as GroupId
+    }
+
+    async fn ask_every_shard(&self, request: Request) -> Result<Vec<Response>> {
+        let ask =
+            async |shard| patiently(|| self.db.call_leader(shard, request.clone())).await.map(|reply| reply.response);
+        Ok(try_join_all((0..self.shards()).map(ask)).await?)
+    }
+
+    /// The first `limit` locks of each shard.
+    pub async fn locks(&self, prefix: Key, limit: u32) -> Result<Vec<LockInfo>> {
+        let mut all = Vec::new();
+        for response in self.ask_every_shard(Request::Locks { prefix, limit }).await? {
+            let Response::Locks(locks) = response else { bail!("a shard did not list its locks: {response:?}") };
+            all.extend(locks);
+        }
+        Ok(all)
+    }
+
+    /// When no lock under `prefix` was first seen to be left, if that was by `deadline`. Looking frees nothing.
+    pub async fn when_unlocked(&self, prefix: Key, deadline: Micros) -> Result<Option<Micros>> {
+        loop {
+            let asked = self.clock.now();
+            if self.locks(prefix.clone(), 1).await?.is_empty() {
+                return Ok(Some(self.clock.now()));
+            }
+            if asked > deadline {
+                return Ok(None);
+            }
+            clock::sleep(POLL).await;
+        }
+    }
+
+    /// Waits in line for all the keys, and lets go. Gives the moment of the grant, if it came by `deadline`.
+    pub async fn when_granted(&self, keys: &[Key], deadline: Micros) -> Result<Option<Micros>> {
+        let queue = || async {
+            let mut txn = self.db.begin().await?;
+            txn.lock(keys).wait(clock::duration((deadline - self.clock.now()).max(1))).await?;
+            Ok(self.clock.now())
+        };
+        match patiently(queue).await {
+            Err(Error::LockTimeout) => Ok(None),
+            granted => Ok(Some(granted?)),
+        }
+    }
+
+    /// A set of rows that nothing has touched.
+    pub fn new_scene(&self) -> u32 {
+        self.scenes.fetch_add(1, Relaxed)
+    }
+
+    /// The scene's rows that fall on `shard`.
+    pub fn rows_on(&self, scene: u32, shard: GroupId) -> impl Iterator<Item = u32> {
+        let (map, run) = (self.db.map(), self.run);
+        (0..).filter(move |&row| map.shard_of(&run.prop(scene, row)) == shard)
+    }
+
+    pub fn row_on(&self, scene: u32, shard: GroupId) -> u32 {
+        self.rows_on(scene, shard).next().expect("every shard has some slot")
+    }
+}

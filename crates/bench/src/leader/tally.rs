@@ -1,0 +1,113 @@
+//! Merges what every coordinator reports.
+
+use crate::clock::{Micros, SECOND};
+use crate::latency::{Latencies, REFUSAL};
+use crate::messages::{Complaints, End, HotAttempt, Kind, Sample, Tick, Window};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Transactions of one kind that began within the window.
+#[derive(Clone, Default)]
+pub struct Totals {
+    pub ended: u64,
+    pub committed: u64,
+    pub sold_out: u64,
+    pub seats_sold: u64,
+    pub refused: u64,
+    pub store_time: Latencies,
+    pub apart: Latencies,
+}
+
+/// Transactions that ended within some span, the hot sale's excepted.
+#[derive(Clone, Default)]
+pub struct Span {
+    pub committed: u64,
+    pub refused: u64,
+    /// Of [`Kind::Main`].
+    pub store_time: Latencies,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    window: Window,
+    pub arrivals: u64,
+    totals: BTreeMap<Kind, Totals>,
+    /// By seconds since the window's start.
+    seconds: BTreeMap<i64, Span>,
+    pub hot: Vec<HotAttempt>,
+    pub refusals: Complaints,
+    pub violations: Complaints,
+    /// Locks that were freed later than promised.
+    pub late: Complaints,
+    pub missed_targets: Vec<String>,
+    pub leases_lost: u64,
+    pub zombie_commits: u64,
+}
+
+impl Tally {
+    /// Forgets what was measured before, but no complaint.
+    pub fn open(&mut self, window: Window) {
+        self.window = window;
+        self.totals.clear();
+        self.seconds.clear();
+    }
+
+    pub fn add(&mut self, tick: Tick) {
+        self.arrivals += tick.arrivals;
+        tick.samples.into_iter().for_each(|sample| self.add_sample(sample));
+        self.hot.extend(tick.hot);
+        self.refusals.add(tick.refusals);
+        self.violations.add(tick.violations);
+        self.leases_lost += tick.leases_lost;
+        self.zombie_commits += tick.zombie_commits;
+    }
+
+    fn add_sample(&mut self, sample: Sample) {
+        let (committed, refused) = (sample.end == End::Committed, sample.end == End::Refused);
+        let took = if refused { REFUSAL } else { sample.ended - sample.began - sample.held };
+        if sample.kind != Kind::Hot {
+            let second = self.seconds.entry(self.second_of(sample.ended)).or_default();
+            second.committed += u64::from(committed);
+            second.refused += u64::from(refused && !sample.apart);
+            if sample.kind == Kind::Main && !sample.apart {
+                second.store_time.record(took);
+            }
+        }
+        if self.window.contains(sample.began) {
+            let totals = self.totals.entry(sample.kind).or_default();
+            totals.ended += 1;
+            totals.committed += u64::from(committed);
+            totals.sold_out += u64::from(sample.end == End::SoldOut);
+            totals.seats_sold += if committed { u64::from(sample.seats) } else { 0 };
+            totals.refused += u64::from(refused && !sample.apart);
+            if sample.apart { &mut totals.apart } else { &mut totals.store_time }.record(took);
+        }
+    }
+
+    fn second_of(&self, moment: Micros) -> i64 {
+        (moment - self.window.from).div_euclid(SECOND)
+    }
+
+    pub fn totals(&self, kind: Kind) -> Totals {
+        self.totals.get(&kind).cloned().unwrap_or_default()
+    }
+
+    pub fn span(&self, seconds: Range<i64>) -> Span {
+        self.seconds.range(seconds).fold(Span::default(), |mut sum, (_, second)| {
+            sum.committed += second.committed;
+            sum.refused += second.refused;
+            sum.store_time.add(&second.store_time);
+            sum
+        })
+    }
+
+    pub fn series(&self, seconds: i64) -> Value {
+        let point = |second| {
+            let Span { committed, refused, store_time } = self.span(second..second + 1);
+            let (p50_ms, p99_ms) = (store_time.ms(0.5), store_time.ms(0.99));
+            json!({ "second": second, "committed": committed, "refused": refused, "p50_ms": p50_ms, "p99_ms": p99_ms })
+        };
+        (0..seconds).map(point).collect()
+    }
+}

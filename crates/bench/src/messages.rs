@@ -1,0 +1,335 @@
+//! What the leader of a run, its workers and their coordinator processes say to each other.
+//!
+//! No message names a command, a file or a key: a worker starts only its own program, and touches
+//! only the rows of [`crate::rows`].
+
+use crate::books::{Books, Side};
+use crate::clock::{Clock, Micros};
+use crate::rows::{Run, Seats, Table};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// Changes whenever these messages do.
+pub const VERSION: u32 = 1;
+
+/// From the leader to a worker.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// [`Answer::Moment`] on the machine's own monotonic clock.
+    Time {
+        version: u32,
+    },
+    Join(Setup),
+    Load {
+        table: Table,
+        rows: Range<u64>,
+        bytes: u32,
+    },
+    /// Starts a coordinator process. Only one that is `proxied` can be cut off.
+    Spawn {
+        life: u32,
+        proxied: bool,
+    },
+    Tell {
+        life: u32,
+        order: Order,
+    },
+    /// [`Answer::Moment`] at which the cut began.
+    Cut {
+        life: u32,
+        cut: Cut,
+    },
+    /// Ends a pause, and every cut of its links.
+    Mend {
+        life: u32,
+    },
+    /// [`Answer::Moment`]: the processor time of the coordinators that are running.
+    Cpu,
+    /// [`Answer::Findings`] for what this life was told.
+    AuditJournal {
+        life: u32,
+    },
+    /// [`Answer::Findings`].
+    AuditBalances {
+        table: Table,
+        rows: Range<u64>,
+        side: Side,
+    },
+    /// [`Answer::Findings`].
+    AuditSeats {
+        slice: u8,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setup {
+    pub endpoints: Vec<String>,
+    pub clock: Clock,
+    pub run: Run,
+    pub seed: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cut {
+    Kill,
+    Pause,
+    /// To and from one node, by its place in the cluster map, or all of them.
+    Links {
+        node: Option<u32>,
+        sends: Flow,
+        hears: Flow,
+    },
+}
+
+impl Cut {
+    pub const OFF: Cut = Cut::Links { node: None, sends: Flow::Drop, hears: Flow::Drop };
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Cut::Kill => "killed",
+            Cut::Pause => "paused",
+            Cut::Links { sends: Flow::Pass, .. } => "cut off from its replies",
+            Cut::Links { hears: Flow::Pass, .. } => "cut off from sending",
+            Cut::Links { .. } => "cut off",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Flow {
+    Pass,
+    Hold,
+    Drop,
+}
+
+/// To a coordinator process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    Connect {
+        setup: Setup,
+        life: u32,
+    },
+    Start(Job, Window),
+    /// This coordinator's part of the sale night, from now on.
+    Steer(Steering),
+    /// A cut comes next. Takes no more arrivals, and from now on journals each commit before it is sent.
+    Brace,
+    /// The cut is over.
+    Recover,
+    /// Starts no more transactions, and answers once all have ended and been reported.
+    Finish,
+    /// Opens transactions on a scene's rows, and answers once each has come as far as `until`.
+    Stage {
+        scene: u32,
+        txns: Vec<Calls>,
+        until: Until,
+    },
+    /// Lets the scene's transactions go on to write their rows and commit. [`Answer::Outcomes`].
+    Commit {
+        scene: u32,
+    },
+    /// Acts on the clock of the client library.
+    Clock(Drift),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Until {
+    Begun,
+    Holding,
+    /// Frozen at this one of [`leasehold::testing::Step::ALL`].
+    Step(u8),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Drift {
+    Freeze,
+    Resume,
+    Jump { millis: i64 },
+}
+
+/// The rows that a staged transaction locks, call by call.
+pub type Calls = Vec<Vec<u32>>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Steering {
+    /// Orders may overtake each other. The highest version holds.
+    pub version: u64,
+    pub rate: f64,
+    pub hot_block: u32,
+}
+
+/// Work starts at `opens`. What begins in `from..to` is measured.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Window {
+    pub opens: Micros,
+    pub from: Micros,
+    pub to: Micros,
+}
+
+impl Window {
+    pub fn contains(self, moment: Micros) -> bool {
+        (self.from..self.to).contains(&moment)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Job {
+    /// `rate` is that of the whole run.
+    SaleNight {
+        rate: f64,
+        accounts: u64,
+        hot_buyers: u32,
+    },
+    Clients(Clients),
+}
+
+/// A coordinator runs every `step`th of the run's `total` clients, from the `first`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Clients {
+    pub mix: Mix,
+    pub accounts: u64,
+    pub first: u32,
+    pub step: u32,
+    pub total: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Mix {
+    Payment { skew: f64 },
+    Checkout,
+    HotRow,
+    OnSale,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Moment(Micros),
+    Findings(Findings),
+    Outcomes(Outcomes),
+}
+
+impl Answer {
+    pub fn moment(self) -> anyhow::Result<Micros> {
+        let Answer::Moment(moment) = self else { anyhow::bail!("a worker answered out of turn") };
+        Ok(moment)
+    }
+
+    pub fn findings(self) -> anyhow::Result<Findings> {
+        let Answer::Findings(findings) = self else { anyhow::bail!("a worker answered out of turn") };
+        Ok(findings)
+    }
+
+    pub fn outcomes(self) -> anyhow::Result<Outcomes> {
+        let Answer::Outcomes(outcomes) = self else { anyhow::bail!("a worker answered out of turn") };
+        Ok(outcomes)
+    }
+}
+
+/// How staged transactions ended.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Outcomes {
+    pub committed: u64,
+    pub rolled_back: u64,
+}
+
+/// Counts complaints, and keeps the first few.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Complaints {
+    pub count: u64,
+    pub first: Vec<String>,
+}
+
+impl Complaints {
+    const KEPT: usize = 20;
+
+    pub fn note(&mut self, complaint: impl ToString) {
+        self.add(Complaints { count: 1, first: vec![complaint.to_string()] });
+    }
+
+    pub fn add(&mut self, other: Complaints) {
+        self.count += other.count;
+        for complaint in other.first {
+            if self.first.len() < Self::KEPT && !self.first.contains(&complaint) {
+                self.first.push(complaint);
+            }
+        }
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Findings {
+    pub books: Books,
+    pub violations: Complaints,
+    pub rows: u64,
+    /// Commits whose outcome their coordinator never heard.
+    pub settled: u64,
+}
+
+impl Findings {
+    pub fn add(&mut self, other: Findings) {
+        self.books.add(other.books);
+        self.violations.add(other.violations);
+        self.rows += other.rows;
+        self.settled += other.settled;
+    }
+}
+
+/// What has happened in a coordinator since its last tick.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Tick {
+    /// Open-loop arrivals within the window.
+    pub arrivals: u64,
+    pub samples: Vec<Sample>,
+    pub hot: Vec<HotAttempt>,
+    pub refusals: Complaints,
+    pub violations: Complaints,
+    /// By a coordinator that was not cut.
+    pub leases_lost: u64,
+    pub zombie_commits: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    /// What the workload's headline figures describe.
+    Main,
+    Payment,
+    SeatMap,
+    Hot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum End {
+    Committed,
+    Declined,
+    SoldOut,
+    /// It waited for a holder as long as it would.
+    GaveUp,
+    /// An error, or a commit whose outcome is unknown.
+    Refused,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    pub kind: Kind,
+    pub end: End,
+    /// It met another holder, or its coordinator was cut.
+    pub apart: bool,
+    pub seats: u32,
+    /// When it was meant to begin.
+    pub began: Micros,
+    pub ended: Micros,
+    pub held: Micros,
+}
+
+/// A hot buyer who was granted her seats, or waited for them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HotAttempt {
+    pub seats: Seats,
+    pub end: End,
+    pub asked: Micros,
+    /// When the lock call returned.
+    pub answered: Micros,
+    /// When she asked to commit or roll back, if she was granted them.
+    pub released: Option<Micros>,
+}

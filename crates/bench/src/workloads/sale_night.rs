@@ -1,0 +1,122 @@
+//! `sale-night`: checkouts, payments and seat maps in an open loop, with a hot sale and cuts on top.
+
+use super::cuts::{self, Fleet};
+use super::{Load, hot_sale};
+use crate::clock::{self, MILLISECOND, Micros, SECOND, in_secs};
+use crate::leader::{Actor, Leader, Stock};
+use crate::messages::{Kind, Order, Window};
+use crate::plan::{HOT_BLOCK_SEATS, MERCHANTS, hot_block};
+use crate::rows::ORDER_BYTES;
+use anyhow::{Result, ensure};
+
+const ACCOUNTS_PER_RATE: u64 = 200;
+/// The hot sale alone has the accounts of a night at this rate.
+const NOMINAL_RATE: u32 = 2_000;
+const ACCOUNT_BYTES: u32 = 500;
+const BLOCK_POLL: Micros = 100 * MILLISECOND;
+const P99_LIMIT_MS: f64 = 50.0;
+const APART_LIMIT: f64 = 0.10;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// Transactions that arrive each second. With 0 the hot sale runs alone
+    #[arg(long, default_value_t = NOMINAL_RATE, value_parser = clap::value_parser!(u32).range(..=10_000_000))]
+    pub rate: u32,
+    /// Processes that share the arrivals
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(4..=4_000))]
+    pub coordinators: u32,
+    /// Gigabytes of past orders to load first
+    #[arg(long, default_value_t = 0.0)]
+    pub cold_gb: f64,
+    /// Buyers at the hot sale
+    #[arg(long, default_value_t = 3_000, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
+    pub hot_buyers: u32,
+    #[command(flatten)]
+    pub cuts: cuts::Args,
+    #[command(flatten)]
+    pub load: Load,
+}
+
+pub async fn run(leader: &Leader, args: Args) -> Result<()> {
+    ensure!((0.0..=1e5).contains(&args.cold_gb), "--cold-gb must be from 0 to 100000");
+    let sized_for = if args.rate == 0 { NOMINAL_RATE } else { args.rate };
+    let stock = Stock {
+        accounts: args.load.accounts.unwrap_or(ACCOUNTS_PER_RATE * u64::from(sized_for)),
+        merchants: MERCHANTS,
+        bytes: ACCOUNT_BYTES,
+        past_orders: (args.cold_gb * 1e9) as u64 / ORDER_BYTES as u64,
+    };
+    leader.set("rate", args.rate);
+    leader.set("coordinators", args.coordinators);
+    leader.set("cold_gb", args.cold_gb);
+    let opening = leader.stock_up(stock, args.load.loaded).await?;
+    let actors =
+        leader.spawn_many(args.coordinators as usize, |place| args.cuts.is_cut_off(place, args.coordinators)).await?;
+
+    let window = args.load.open_window(leader, 60);
+    let fleet = Fleet::start(leader, actors, &args, stock.accounts, window).await?;
+    let (cpu, ..) = tokio::try_join!(
+        leader.watch(window),
+        fleet.cut_in_turn(),
+        args.load.node_fault(leader, window),
+        replace_hot_blocks(leader, &fleet, window),
+    )?;
+    leader.say("waiting for the last payments");
+    Actor::tell_all(&fleet.running(), Order::Finish).await?;
+
+    let answered = report(leader, window);
+    leader.set_cpu(cpu, answered).await;
+    leader.audit(&fleet.every_life(), stock, opening).await
+}
+
+async fn replace_hot_blocks(leader: &Leader, fleet: &Fleet<'_>, window: Window) -> Result<()> {
+    let mut block = 0;
+    while leader.clock.now() < window.to {
+        clock::sleep(BLOCK_POLL).await;
+        let seats = leader.run.seat_range(hot_block(block));
+        let sold = leader.db.begin().await?.scan(seats, HOT_BLOCK_SEATS as usize).await;
+        if sold.is_ok_and(|sold| sold.len() * 10 >= HOT_BLOCK_SEATS as usize * 9) {
+            block += 1;
+            fleet.put_on_sale(block);
+        }
+    }
+    leader.set("hot_blocks_sold", block);
+    Ok(())
+}
+
+/// Gives the number of arrivals that were answered.
+fn report(leader: &Leader, window: Window) -> u64 {
+    let (tally, mut report) = (leader.tally.lock(), leader.report.lock());
+    let secs = in_secs(window.to - window.from);
+    let [checkouts, payments, seat_maps, hot] =
+        [Kind::Main, Kind::Payment, Kind::SeatMap, Kind::Hot].map(|kind| tally.totals(kind));
+    let mix = [&checkouts, &payments, &seat_maps];
+    let committed: u64 = mix.iter().map(|totals| totals.committed).sum();
+    let refused: u64 = mix.iter().map(|totals| totals.refused).sum();
+    let measured: u64 = mix.iter().map(|totals| totals.store_time.count()).sum();
+    // Those that died with their coordinator were never reported, and count as apart.
+    let apart_share = tally.arrivals.saturating_sub(measured) as f64 / tally.arrivals.max(1) as f64;
+
+    report.set("arrivals_per_sec", tally.arrivals as f64 / secs);
+    report.set("committed_per_sec", committed as f64 / secs);
+    report.set_latencies("", &checkouts.store_time);
+    report.set_latencies("payment_", &payments.store_time);
+    report.set_latencies("seat_map_", &seat_maps.store_time);
+    report.set("refused", refused);
+    report.set("apart_share", apart_share);
+    report.set("apart_p50_ms", checkouts.apart.ms(0.5));
+    let quick = mix.iter().all(|totals| totals.store_time.ms(0.99).is_none_or(|p99| p99 <= P99_LIMIT_MS));
+    report.set("within_limits", quick && apart_share < APART_LIMIT);
+
+    let handoffs = hot_sale::handoffs(&tally.hot, window);
+    report.set("hot_seats_per_sec", hot.seats_sold as f64 / secs);
+    report.set("hot_attempts_per_sec", hot.ended as f64 / secs);
+    report.set("hot_refused", hot.refused);
+    report.set("hot_release_to_grant_p50_ms", handoffs.release_to_grant.ms(0.5));
+    report.set("hot_release_to_grant_p99_ms", handoffs.release_to_grant.ms(0.99));
+    report.set("hot_sale_to_no_p50_ms", handoffs.sale_to_refusal.ms(0.5));
+    report.set("hot_sale_to_no_p99_ms", handoffs.sale_to_refusal.ms(0.99));
+    report.set("series", tally.series((window.to - window.from) / SECOND));
+    let apart_and_answered: u64 = mix.iter().map(|totals| totals.ended - totals.store_time.count()).sum();
+    measured - refused + apart_and_answered
+}
