@@ -6,7 +6,7 @@
 
 use crate::leader::Leader;
 use crate::messages::Mix;
-use crate::workloads::{comparison, sale_night};
+use crate::workloads::{comparison, handoff, heartbeats, sale_night, storm, zombie};
 use crate::{coordinator, worker};
 use anyhow::{Context, Result, anyhow, ensure};
 use leasehold_local::{Cluster, Options};
@@ -42,6 +42,14 @@ enum Command {
     HotRow(With<comparison::Args>),
     /// 3,000 buyers want 300 seats at once
     OnSale(With<comparison::Args>),
+    /// Keep 150,000 transactions open beside a payment load
+    Heartbeats(With<heartbeats::Args>),
+    /// Cut off a coordinator with 20,000 locks and 5,000 waiters, beside a payment load
+    Storm(With<storm::Args>),
+    /// Pause coordinators past their lease at every step, and let them try to commit
+    Zombie(With<zombie::Args>),
+    /// Time how locks change hands while coordinators and leaders fail
+    Handoff(With<handoff::Args>),
     /// Run this machine's coordinators for one run that is given --workers, then exit
     Worker {
         /// Where the leader of the run connects
@@ -68,9 +76,9 @@ struct Common {
     /// Run on this cluster, writing only keys under `bench/`. Without it, a local cluster is started and removed
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
     endpoints: Vec<String>,
-    /// Nodes of the local cluster
-    #[arg(long, default_value_t = 3, conflicts_with = "endpoints", value_parser = clap::value_parser!(u16).range(3..=200))]
-    nodes: u16,
+    /// Nodes of the local cluster [default: 6 for handoff, otherwise 3]
+    #[arg(long, conflicts_with = "endpoints", value_parser = clap::value_parser!(u16).range(3..=200))]
+    nodes: Option<u16>,
     /// Shards of the local cluster [default: 60 for heartbeats and storm, otherwise 12]
     #[arg(long, conflicts_with = "endpoints", value_parser = clap::value_parser!(u32).range(2..=1_024))]
     shards: Option<u32>,
@@ -96,16 +104,28 @@ struct Common {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let compare = |name, mix, With { workload, common }| {
-        lead(name, common, Shape::default(), async |leader| comparison::run(leader, mix, workload).await)
+        lead(name, common, Shape::USUAL, async |leader| comparison::run(leader, mix, workload).await)
     };
     match args.command {
         Command::SaleNight(With { workload, common }) => {
-            lead("sale-night", common, Shape::default(), async |leader| sale_night::run(leader, workload).await)
+            lead("sale-night", common, Shape::USUAL, async |leader| sale_night::run(leader, workload).await)
         }
         Command::Payment(with) => compare("payment", Mix::Payment { skew: 0.8 }, with),
         Command::Checkout(with) => compare("checkout", Mix::Checkout, with),
         Command::HotRow(with) => compare("hot-row", Mix::HotRow, with),
         Command::OnSale(with) => compare("on-sale", Mix::OnSale, with),
+        Command::Heartbeats(With { workload, common }) => {
+            lead("heartbeats", common, Shape::WIDE, async |leader| heartbeats::run(leader, workload).await)
+        }
+        Command::Storm(With { workload, common }) => {
+            lead("storm", common, Shape::WIDE, async |leader| storm::run(leader, workload).await)
+        }
+        Command::Zombie(With { workload, common }) => {
+            lead("zombie", common, Shape::USUAL, async |leader| zombie::run(leader, workload).await)
+        }
+        Command::Handoff(With { workload, common }) => {
+            lead("handoff", common, Shape::CUTTABLE, async |leader| handoff::run(leader, workload).await)
+        }
         Command::Worker { listen, insecure } => {
             ensure!(
                 listen.ip().is_loopback() || insecure,
@@ -135,14 +155,16 @@ async fn work(listen: SocketAddr) -> Result<()> {
 
 /// The local cluster that a workload needs.
 struct Shape {
+    nodes: u16,
     shards: u32,
     proxied: bool,
 }
 
-impl Default for Shape {
-    fn default() -> Shape {
-        Shape { shards: 12, proxied: false }
-    }
+impl Shape {
+    const USUAL: Shape = Shape { nodes: 3, shards: 12, proxied: false };
+    const WIDE: Shape = Shape { shards: 60, ..Shape::USUAL };
+    /// Two leaders can fail without any majority that matters being lost.
+    const CUTTABLE: Shape = Shape { nodes: 6, proxied: true, ..Shape::USUAL };
 }
 
 struct Local {
@@ -157,7 +179,7 @@ impl Local {
                 tempfile::Builder::new().prefix("leasehold-bench-").disable_cleanup(common.keep).tempdir_in(&common.dir)
             })
             .with_context(|| format!("cannot make a folder in {}", common.dir.display()))?;
-        let (nodes, shards) = (common.nodes.into(), common.shards.unwrap_or(shape.shards));
+        let (nodes, shards) = (common.nodes.unwrap_or(shape.nodes).into(), common.shards.unwrap_or(shape.shards));
         eprintln!("starting {nodes} nodes with {shards} shards in {}", folder.path().display());
         let cluster = Cluster::start(Options { nodes, shards, proxied: shape.proxied, ..Options::new(folder.path()) })?;
         Ok(Local { cluster: Arc::new(Mutex::new(cluster)), _folder: folder })

@@ -6,6 +6,7 @@
 use crate::books::{Books, Side};
 use crate::clock::{Clock, Micros};
 use crate::rows::{Run, Seats, Table};
+use leasehold::testing::Step;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -116,7 +117,7 @@ pub enum Order {
     Brace,
     /// The cut is over.
     Recover,
-    /// Starts no more transactions, and answers once all have ended and been reported.
+    /// Answers once the window has closed, and all its transactions have ended and been reported.
     Finish,
     /// Opens transactions on a scene's rows, and answers once each has come as far as `until`.
     Stage {
@@ -136,8 +137,14 @@ pub enum Order {
 pub enum Until {
     Begun,
     Holding,
-    /// Frozen at this one of [`leasehold::testing::Step::ALL`].
+    /// Frozen at this one of [`Step::ALL`].
     Step(u8),
+}
+
+impl Until {
+    pub fn step(step: Step) -> Until {
+        Until::Step(Step::ALL.iter().position(|&other| other == step).expect("every step is listed") as u8)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

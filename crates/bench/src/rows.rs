@@ -172,9 +172,14 @@ impl Run {
         padded(amount, kind.bytes(), &mut SmallRng::seed_from_u64(id.as_number() ^ u64::from(self.0) << 16))
     }
 
+    /// What all the rows of a scene begin with.
+    pub fn scene(self, scene: u32) -> Bytes {
+        format!("{PREFIX}prop/{:08x}/{scene:04x}/", self.0).into()
+    }
+
     /// A row that no load touches, for a staged case.
     pub fn prop(self, scene: u32, row: u32) -> Bytes {
-        format!("{PREFIX}prop/{:08x}/{scene:04x}/{row:06x}", self.0).into()
+        [&self.scene(scene), format!("{row:06x}").as_bytes()].concat().into()
     }
 }
 

@@ -30,7 +30,7 @@ async fn run(coordinator: Arc<Coordinator>, clients: Clients, client: u32, next_
     }
     let ranks = plan::zipf(accounts, if let Mix::Payment { skew } = mix { skew } else { 0.0 });
     coordinator.clock.sleep_until(window.opens).await;
-    while coordinator.clock.now() < window.to && !coordinator.finishing.is_cancelled() {
+    while coordinator.clock.now() < window.to {
         let plan = match mix {
             Mix::Payment { .. } => Plan::payment(&ranks, accounts, &mut rng),
             Mix::Checkout => {

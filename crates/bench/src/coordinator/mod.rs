@@ -24,7 +24,6 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Once, OnceLock};
 use tokio::sync::watch;
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 const TICK: Micros = 250 * MILLISECOND;
@@ -65,7 +64,6 @@ struct Coordinator {
     cuts: Mutex<Vec<Range<Micros>>>,
     scenes: staged::Scenes,
     tasks: TaskTracker,
-    finishing: CancellationToken,
 }
 
 impl Coordinator {
@@ -88,7 +86,6 @@ impl Coordinator {
             cuts: Mutex::default(),
             scenes: staged::Scenes::default(),
             tasks: TaskTracker::new(),
-            finishing: CancellationToken::new(),
         });
         Ok(coordinator)
     }
@@ -119,9 +116,9 @@ impl Coordinator {
                 self.journal.lock().write_through = false;
             }
             Order::Finish => {
-                self.finishing.cancel();
                 self.tasks.close();
                 self.tasks.wait().await;
+                self.tasks.reopen();
                 self.db.flush().await;
                 self.report().await?;
             }
@@ -135,7 +132,7 @@ impl Coordinator {
     }
 
     async fn keep_reporting(self: Arc<Self>) {
-        while !self.tasks.is_closed() || !self.tasks.is_empty() {
+        loop {
             clock::sleep(TICK).await;
             if let Err(error) = self.report().await {
                 self.violation(format!("{error:#}"));
@@ -160,10 +157,5 @@ impl Coordinator {
 
     fn fork_rng(&self) -> SmallRng {
         SmallRng::from_rng(&mut *self.rng.lock())
-    }
-
-    /// False if the coordinator was told to finish first.
-    async fn rest_until(&self, moment: Micros) -> bool {
-        self.finishing.run_until_cancelled(self.clock.sleep_until(moment)).await.is_some()
     }
 }

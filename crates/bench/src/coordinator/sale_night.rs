@@ -1,7 +1,7 @@
 //! One coordinator's part of the sale night: open-loop arrivals, and buyers at the hot sale.
 
 use super::Coordinator;
-use crate::clock::{Micros, SECOND, from_secs};
+use crate::clock::{Micros, SECOND, duration, from_secs};
 use crate::messages::{End, HotAttempt, Kind, Sample, Window};
 use crate::plan::{self, Arrival, Night, Plan};
 use crate::rows::{self, Seats, Ticket};
@@ -10,6 +10,7 @@ use leasehold::{Key, Value};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::Exp1;
 use std::sync::Arc;
+use tokio::time::timeout;
 
 /// Longer than any one holder keeps a lock.
 const WAIT: Micros = 20 * SECOND;
@@ -33,7 +34,7 @@ async fn arrivals(coordinator: Arc<Coordinator>, night: Arc<Night>, window: Wind
     loop {
         let rate = steering.borrow_and_update().rate;
         if rate <= 0.0 {
-            if coordinator.finishing.run_until_cancelled(steering.changed()).await.is_none() {
+            if timeout(duration(window.to - coordinator.clock.now()), steering.changed()).await.is_err() {
                 return;
             }
             due = due.max(coordinator.clock.now());
@@ -85,9 +86,10 @@ async fn hot_buyer(coordinator: Arc<Coordinator>, night: Arc<Night>, window: Win
     let mut rng = coordinator.fork_rng();
     loop {
         let due = window.opens.max(coordinator.clock.now()) + from_secs(rng.sample::<f64, _>(Exp1) * HOT_THINK_SECS);
-        if due >= window.to || !coordinator.rest_until(due).await {
+        if due >= window.to {
             return;
         }
+        coordinator.clock.sleep_until(due).await;
         if !coordinator.was_cut_since(coordinator.clock.now()) {
             let block = coordinator.steering.borrow().hot_block;
             coordinator.buy_hot(night.hot_checkout(block, &mut rng)).await;

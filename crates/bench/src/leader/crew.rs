@@ -123,6 +123,10 @@ impl Leader {
         spawning.buffered(self.lanes()).try_collect().await
     }
 
+    pub fn workers(&self) -> usize {
+        self.workers.len()
+    }
+
     pub(super) fn lanes(&self) -> usize {
         LANES * self.workers.len()
     }

@@ -1,17 +1,75 @@
 //! What the shards say of their locks, and rows chosen by where they fall.
 
 use super::Leader;
-use crate::clock::{self, MILLISECOND, Micros};
+use crate::clock::{self, MILLISECOND, Micros, SECOND};
 use crate::retry::patiently;
-use anyhow::{Result, bail};
+use crate::rows::STAGED;
+use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
-use leasehold::{Error, Key};
-use leasehold_proto::{GroupId, LockInfo, Request, Response};
+use leasehold::{Error, Key, Range};
+use leasehold_proto::{Counters, GroupId, LockInfo, Request, Response};
 use std::sync::atomic::Ordering::Relaxed;
 
 const POLL: Micros = 25 * MILLISECOND;
 
+/// Each shard's counters, as its leader has them.
+pub struct Counts {
+    now: Vec<Counters>,
+    before: Vec<Counters>,
+}
+
+impl Counts {
+    /// Too low for a shard whose leader changed meanwhile.
+    pub fn since(self, before: Counts) -> Counts {
+        Counts { before: before.now, ..self }
+    }
+
+    fn each(&self, counter: impl Fn(&Counters) -> u64) -> impl Iterator<Item = u64> {
+        self.now.iter().zip(&self.before).map(move |(now, before)| counter(now).saturating_sub(counter(before)))
+    }
+
+    pub fn sum(&self, counter: impl Fn(&Counters) -> u64) -> u64 {
+        self.each(counter).sum()
+    }
+
+    pub fn max(&self, counter: impl Fn(&Counters) -> u64) -> u64 {
+        self.each(counter).max().unwrap_or(0)
+    }
+}
+
 impl Leader {
+    pub async fn counters(&self) -> Result<Counts> {
+        let mut now = Vec::new();
+        for response in self.ask_every_shard(Request::Activity).await? {
+            let Response::Activity(activity) = response else {
+                bail!("a shard did not give its counters: {response:?}")
+            };
+            now.push(activity.counters);
+        }
+        Ok(Counts { before: vec![Counters::default(); now.len()], now })
+    }
+
+    /// Returns once `count` requests stand in line for the scene's rows.
+    pub async fn until_waiting(&self, scene: u32, count: u32) -> Result<()> {
+        let deadline = self.clock.now() + 30 * SECOND;
+        while self.locks(self.run.scene(scene), 10_000).await?.iter().map(|lock| lock.waiting).sum::<u32>() < count {
+            ensure!(self.clock.now() < deadline, "{count} waiters did not line up");
+            clock::sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    /// It is a violation unless just `count` of the scene's rows have been written.
+    pub async fn expect_staged(&self, scene: u32, count: u64) -> Result<()> {
+        let rows = Range::prefix(self.run.scene(scene));
+        let rows =
+            patiently(|| async { self.db.snapshot().await?.scan(rows.clone(), count as usize + 1).await }).await?;
+        if rows.len() as u64 != count || rows.iter().any(|(_, value)| value != STAGED) {
+            self.violation(format!("{count} rows were committed, but {} are there", rows.len()));
+        }
+        Ok(())
+    }
+
     pub fn shards(&self) -> GroupId {
         self.db.map().shards.len() as GroupId
     }

@@ -98,17 +98,22 @@ impl Leader {
     }
 
     /// Holds the time from a cut until its locks were `free` against the promise, and gives it.
-    pub fn judge_handoff(&self, what: &str, cut: Micros, free: Option<Micros>) -> Micros {
+    pub fn judge_quietly(&self, what: &str, cut: Micros, free: Option<Micros>) -> Micros {
         let took = free.map_or(LONGEST_HANDOFF, |free| free - cut);
-        let news = format!(
-            "{what}: its locks were {} after {:.0} ms",
-            if free.is_some() { "free" } else { "still held" },
-            in_ms(took)
-        );
         if took > FREED_WITHIN {
-            self.tally.lock().late.note(&news);
+            self.tally.lock().late.note(format!("{what}: its locks were held for {:.0} ms", in_ms(took)));
         }
-        self.say(news);
+        took
+    }
+
+    /// Like [`Leader::judge_quietly`], and shows the time.
+    pub fn judge_handoff(&self, what: &str, cut: Micros, free: Option<Micros>) -> Micros {
+        let took = self.judge_quietly(what, cut, free);
+        self.say(format!(
+            "{what}: its locks were {} after {:.0} ms",
+            free.map_or("still held", |_| "free"),
+            in_ms(took)
+        ));
         took
     }
 
@@ -174,8 +179,12 @@ impl Leader {
         let each = |cpu: Micros| cpu as f64 / transactions as f64;
         self.set("server_cpu_us_per_txn", cpu.servers.map(each));
         self.set("driver_cpu_us_per_txn", each(cpu.coordinators));
-        let memory = self.on_cluster(|cluster| cluster.total_usage().memory_bytes >> 20).await;
-        self.set("server_memory_mib", memory.ok());
+        self.set("server_memory_mib", self.server_memory().await.map(|bytes| bytes >> 20));
+    }
+
+    /// Of a local cluster's nodes, in bytes.
+    pub async fn server_memory(&self) -> Option<u64> {
+        self.on_cluster(|cluster| cluster.total_usage().memory_bytes).await.ok()
     }
 
     /// Kills a local node at `moment`, and starts it again `down` later.

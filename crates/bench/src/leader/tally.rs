@@ -93,6 +93,11 @@ impl Tally {
         self.totals.get(&kind).cloned().unwrap_or_default()
     }
 
+    /// The commits that were acknowledged within the window, and the totals of what began in it.
+    pub fn closed_loop(&self) -> (u64, Totals) {
+        (self.span(0..self.second_of(self.window.to)).committed, self.totals(Kind::Main))
+    }
+
     pub fn span(&self, seconds: Range<i64>) -> Span {
         self.seconds.range(seconds).fold(Span::default(), |mut sum, (_, second)| {
             sum.committed += second.committed;
@@ -102,12 +107,12 @@ impl Tally {
         })
     }
 
-    pub fn series(&self, seconds: i64) -> Value {
+    pub fn series(&self) -> Value {
         let point = |second| {
             let Span { committed, refused, store_time } = self.span(second..second + 1);
             let (p50_ms, p99_ms) = (store_time.ms(0.5), store_time.ms(0.99));
             json!({ "second": second, "committed": committed, "refused": refused, "p50_ms": p50_ms, "p99_ms": p99_ms })
         };
-        (0..seconds).map(point).collect()
+        (0..self.second_of(self.window.to)).map(point).collect()
     }
 }

@@ -1,9 +1,9 @@
 //! The workloads that other stores can run too: `payment`, `checkout`, `hot-row` and `on-sale`.
 
 use super::Load;
-use crate::clock::{SECOND, in_secs};
+use crate::clock::in_secs;
 use crate::leader::{Actor, Leader, Stock};
-use crate::messages::{Clients, Job, Kind, Mix, Order, Window};
+use crate::messages::{Clients, Job, Mix, Order, Window};
 use anyhow::Result;
 use futures_util::future::try_join_all;
 
@@ -54,10 +54,8 @@ pub async fn run(leader: &Leader, mix: Mix, args: Args) -> Result<()> {
         cpu
     };
 
-    let totals = leader.tally.lock().totals(Kind::Main);
-    let secs = (window.to - window.from) / SECOND;
-    // As on the other stores, the rate is of the commits that were acknowledged within the window.
-    let committed = if mix == Mix::OnSale { totals.committed } else { leader.tally.lock().span(0..secs).committed };
+    let (in_window, totals) = leader.tally.lock().closed_loop();
+    let committed = if mix == Mix::OnSale { totals.committed } else { in_window };
     if mix == Mix::OnSale {
         let last_answer_ms = totals.store_time.ms(1.0);
         leader.set("last_answer_ms", last_answer_ms);
@@ -65,7 +63,7 @@ pub async fn run(leader: &Leader, mix: Mix, args: Args) -> Result<()> {
         leader.set("committed_per_sec", last_answer_ms.map(|ms| committed as f64 * 1e3 / ms));
     } else {
         leader.set("committed_per_sec", committed as f64 / in_secs(window.to - window.from));
-        leader.set("series", leader.tally.lock().series(secs));
+        leader.set("series", leader.tally.lock().series());
     }
     leader.report.lock().set_latencies("", &totals.store_time);
     leader.set("refused", totals.refused);

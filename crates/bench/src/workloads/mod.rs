@@ -1,9 +1,14 @@
 //! The workloads, as their leader runs them.
 
+mod bystanders;
 pub mod comparison;
 mod cuts;
+pub mod handoff;
+pub mod heartbeats;
 mod hot_sale;
 pub mod sale_night;
+pub mod storm;
+pub mod zombie;
 
 use crate::clock::{Micros, from_secs};
 use crate::leader::Leader;
@@ -13,7 +18,7 @@ use anyhow::Result;
 /// The flags of every workload that keeps up a load.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Load {
-    /// Seconds to measure [default: 60 for sale-night, 30 for heartbeats, otherwise 10]
+    /// Seconds to measure [default: 60 for sale-night, otherwise 10]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=86_400))]
     pub secs: Option<u32>,
     /// Seconds of load before measuring begins

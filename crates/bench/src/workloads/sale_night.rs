@@ -1,7 +1,8 @@
 //! `sale-night`: checkouts, payments and seat maps in an open loop, with a hot sale and cuts on top.
 
 use super::cuts::{self, Fleet};
-use super::{Load, hot_sale};
+use super::storm::{Size, Storm};
+use super::{Load, hot_sale, seconds};
 use crate::clock::{self, MILLISECOND, Micros, SECOND, in_secs};
 use crate::leader::{Actor, Leader, Stock};
 use crate::messages::{Kind, Order, Window};
@@ -31,6 +32,12 @@ pub struct Args {
     /// Buyers at the hot sale
     #[arg(long, default_value_t = 3_000, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
     pub hot_buyers: u32,
+    /// Cut off a coordinator with 20,000 locks and 5,000 waiters, this many seconds into the measurement
+    #[arg(long, value_name = "SECS")]
+    pub storm_at: Option<u32>,
+    /// Transactions that hold that storm's locks
+    #[arg(long, default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..=20_000))]
+    pub storm_txns: u32,
     #[command(flatten)]
     pub cuts: cuts::Args,
     #[command(flatten)]
@@ -60,6 +67,7 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
         fleet.cut_in_turn(),
         args.load.node_fault(leader, window),
         replace_hot_blocks(leader, &fleet, window),
+        storm(leader, &args, window),
     )?;
     leader.say("waiting for the last payments");
     Actor::tell_all(&fleet.running(), Order::Finish).await?;
@@ -67,6 +75,14 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
     let answered = report(leader, window);
     leader.set_cpu(cpu, answered).await;
     leader.audit(&fleet.every_life(), stock, opening).await
+}
+
+async fn storm(leader: &Leader, args: &Args, window: Window) -> Result<()> {
+    let Some(at) = args.storm_at else { return Ok(()) };
+    leader.clock.sleep_until(window.from + seconds(at) - SECOND).await;
+    let storm = Storm::gather(leader, Size { locks: 20_000, txns: args.storm_txns, waiters: 5_000 }).await?;
+    leader.set("storm", storm.break_out(leader).await?);
+    Ok(())
 }
 
 async fn replace_hot_blocks(leader: &Leader, fleet: &Fleet<'_>, window: Window) -> Result<()> {
@@ -116,7 +132,7 @@ fn report(leader: &Leader, window: Window) -> u64 {
     report.set("hot_release_to_grant_p99_ms", handoffs.release_to_grant.ms(0.99));
     report.set("hot_sale_to_no_p50_ms", handoffs.sale_to_refusal.ms(0.5));
     report.set("hot_sale_to_no_p99_ms", handoffs.sale_to_refusal.ms(0.99));
-    report.set("series", tally.series((window.to - window.from) / SECOND));
+    report.set("series", tally.series());
     let apart_and_answered: u64 = mix.iter().map(|totals| totals.ended - totals.store_time.count()).sum();
     measured - refused + apart_and_answered
 }
