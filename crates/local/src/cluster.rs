@@ -1,13 +1,12 @@
 //! A cluster of `leasehold node` processes on loopback. Nodes are numbered from zero.
 
 use crate::layout::{Layout, write_json};
-use crate::{Flow, Links, Process, Usage, usage};
+use crate::service::Service;
+use crate::{Flow, Links, NodeEntry, Process, Usage};
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_net::{Session, TLS_VARIABLE, Tls};
 use leasehold_proto::GroupId;
-use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::Duration;
@@ -35,6 +34,8 @@ pub struct Options {
     pub proxied: bool,
     /// A folder that `leasehold certs` wrote. Every link then uses TLS.
     pub certs: Option<PathBuf>,
+    /// Also runs a gateway, on this port.
+    pub gateway_port: Option<u16>,
 }
 
 impl Options {
@@ -51,29 +52,9 @@ impl Options {
             node_args: Vec::new(),
             proxied: false,
             certs: None,
+            gateway_port: None,
         }
     }
-}
-
-/// One of the `nodes` in `cluster.json`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NodeEntry {
-    pub address: String,
-    pub pid: u32,
-    pub dir: PathBuf,
-    /// The command that starts the node again.
-    pub argv: Vec<String>,
-    /// Where its standard error goes.
-    pub log: PathBuf,
-}
-
-#[derive(Debug)]
-struct Node {
-    entry: NodeEntry,
-    process: Option<Process>,
-    links: Option<Links>,
-    /// Used by the node's earlier processes.
-    past_cpu: Duration,
 }
 
 /// Dropping it kills every node, and leaves the folder.
@@ -81,7 +62,8 @@ struct Node {
 pub struct Cluster {
     dir: PathBuf,
     binary: PathBuf,
-    nodes: Vec<Node>,
+    nodes: Vec<Service>,
+    gateway: Option<Service>,
     shards: u32,
     /// The operator's certificate.
     tls: Option<Tls>,
@@ -101,11 +83,9 @@ impl Cluster {
         let mut layout = Layout::read(&dir)?.map_or_else(|| Layout::new(&options), Ok)?;
         let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
         let tls = options.certs.as_ref().map(|certs| Tls::load(certs.join("operator"))).transpose()?;
-        let mut node_args = options.node_args.clone();
-        if let Some(certs) = &options.certs {
-            node_args.extend(["--tls".to_owned(), text(&certs.canonicalize()?.join("node"))?.to_owned()]);
-        }
-        let mut cluster = Cluster { dir, binary, nodes: Vec::new(), shards: layout.shards, tls, _lock: lock };
+        let node_args = [options.node_args.clone(), tls_args(options.certs.as_deref(), "node")?].concat();
+        let mut cluster =
+            Cluster { dir, binary, nodes: Vec::new(), gateway: None, shards: layout.shards, tls, _lock: lock };
         for address in &layout.addresses {
             let links = options.proxied.then(|| Links::new(&layout.addresses)).transpose()?;
             cluster.spawn_new(address, &node_args, links)?;
@@ -117,6 +97,9 @@ impl Cluster {
             layout.write(&cluster.dir)?;
         }
         cluster.wait_until_serving(PATIENCE)?;
+        if let Some(port) = options.gateway_port {
+            cluster.start_gateway(port, options.certs.as_deref())?;
+        }
         cluster.write_manifest()?;
         Ok(cluster)
     }
@@ -141,9 +124,7 @@ impl Cluster {
 
     /// SIGKILL. Returns once the process is gone.
     pub fn kill(&mut self, node: usize) {
-        let node = &mut self.nodes[node];
-        node.past_cpu = node.usage().cpu;
-        node.process = None;
+        drop(self.nodes[node].retire());
     }
 
     /// SIGSTOP.
@@ -159,8 +140,7 @@ impl Cluster {
     /// SIGTERM. Returns once the node has handed over its leaderships and ended.
     pub fn terminate(&mut self, node: usize) -> Result<()> {
         let node = &mut self.nodes[node];
-        node.past_cpu = node.usage().cpu;
-        let Some(mut process) = node.process.take() else { return Ok(()) };
+        let Some(mut process) = node.retire() else { return Ok(()) };
         process.terminate();
         process.resume();
         match process.wait(PATIENCE) {
@@ -180,9 +160,19 @@ impl Cluster {
 
     /// How a node ended that nobody stopped through this cluster. Reported once.
     pub fn reap(&mut self, node: usize) -> Option<ExitStatus> {
-        let status = self.nodes[node].process.as_mut()?.exit_status()?;
-        self.nodes[node].process = None;
-        Some(status)
+        self.nodes[node].reap()
+    }
+
+    pub fn gateway(&self) -> Option<&NodeEntry> {
+        self.gateway.as_ref().map(|gateway| &gateway.entry)
+    }
+
+    /// As [`Cluster::reap`], for any node or the gateway.
+    pub fn reap_any(&mut self) -> Option<(&NodeEntry, ExitStatus)> {
+        self.nodes
+            .iter_mut()
+            .chain(&mut self.gateway)
+            .find_map(|service| service.reap().map(|status| (&service.entry, status)))
     }
 
     /// A node's processor time over all its restarts, and its memory now.
@@ -192,7 +182,7 @@ impl Cluster {
 
     /// The sum over all nodes.
     pub fn total_usage(&self) -> Usage {
-        self.nodes.iter().map(Node::usage).fold(Usage::default(), |sum, one| Usage {
+        self.nodes.iter().map(Service::usage).fold(Usage::default(), |sum, one| Usage {
             cpu: sum.cpu + one.cpu,
             memory_bytes: sum.memory_bytes + one.memory_bytes,
         })
@@ -242,7 +232,7 @@ impl Cluster {
 
     /// Ends every node with SIGTERM, or with SIGKILL if it takes long.
     pub fn stop(mut self) {
-        let mut processes: Vec<Process> = self.nodes.iter_mut().filter_map(|node| node.process.take()).collect();
+        let mut processes: Vec<Process> = self.nodes.iter_mut().filter_map(Service::retire).collect();
         processes.iter_mut().for_each(Process::terminate);
         processes.iter_mut().for_each(Process::resume);
         for process in &mut processes {
@@ -255,10 +245,16 @@ impl Cluster {
         let argv = [text(&self.binary)?, "node", "--dir", text(&dir)?, "--listen", address];
         let argv = argv.into_iter().map(str::to_owned).chain(args.iter().cloned()).collect();
         let entry = NodeEntry { address: address.to_owned(), pid: 0, log: dir.with_extension("log"), dir, argv };
-        let mut node = Node { entry, process: None, links, past_cpu: Duration::ZERO };
-        node.spawn()?;
-        self.nodes.push(node);
+        self.nodes.push(Service::start(entry, links)?);
         Ok(())
+    }
+
+    fn start_gateway(&mut self, port: u16, certs: Option<&Path>) -> Result<()> {
+        let (address, endpoints) = (format!("127.0.0.1:{port}"), self.endpoints().join(","));
+        let argv = [text(&self.binary)?, "gateway", "--listen", &address, "--endpoints", &endpoints];
+        let argv = argv.into_iter().map(str::to_owned).chain(tls_args(certs, "gateway")?).collect();
+        let entry = NodeEntry { address, pid: 0, dir: self.dir.clone(), argv, log: self.dir.join("gateway.log") };
+        self.gateway.insert(Service::start(entry, None)?).await_listening()
     }
 
     fn init(&self, options: &Options) -> Result<()> {
@@ -268,9 +264,7 @@ impl Cluster {
         if let Some(history) = options.history {
             command.args(["--history", &humantime::format_duration(history).to_string()]);
         }
-        if let Some(certs) = &options.certs {
-            command.arg("--tls").arg(certs.join("operator"));
-        }
+        command.args(tls_args(options.certs.as_deref(), "operator")?);
         command.env_remove(TLS_VARIABLE).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
         let mut process = Process::spawn(command)?;
         let complaint = std::io::read_to_string(process.child.stderr.take().expect("it is piped"))?;
@@ -280,7 +274,7 @@ impl Cluster {
 
     fn write_manifest(&self) -> Result<()> {
         let nodes: Vec<&NodeEntry> = self.nodes.iter().map(|node| &node.entry).collect();
-        write_json(&self.dir.join(MANIFEST), &serde_json::json!({ "nodes": nodes }))
+        write_json(&self.dir.join(MANIFEST), &serde_json::json!({ "nodes": nodes, "gateway": self.gateway() }))
     }
 }
 
@@ -292,40 +286,9 @@ impl Drop for Cluster {
     }
 }
 
-impl Node {
-    fn spawn(&mut self) -> Result<()> {
-        let mut command = Command::new(&self.entry.argv[0]);
-        let log = File::options().create(true).append(true).open(&self.entry.log)?;
-        command.args(&self.entry.argv[1..]).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
-        if let Some(links) = &self.links {
-            links.attach(&mut command);
-        }
-        let process = Process::spawn(command).with_context(|| format!("cannot run {}", self.entry.argv[0]))?;
-        self.entry.pid = process.pid();
-        self.process = Some(process);
-        Ok(())
-    }
-
-    /// A node prints one line once it has its port and its folder. Before that, the port may be another program's.
-    fn await_listening(&mut self) -> Result<()> {
-        let stdout =
-            self.process.as_mut().and_then(|process| process.child.stdout.take()).expect("it was just spawned");
-        if BufReader::new(stdout).read_line(&mut String::new())? == 0 {
-            self.process = None;
-            bail!("node {} did not start: {}", self.entry.address, self.last_words());
-        }
-        Ok(())
-    }
-
-    fn last_words(&self) -> String {
-        let log = fs::read_to_string(&self.entry.log).unwrap_or_default();
-        log.lines().next_back().unwrap_or("its log is empty").to_owned()
-    }
-
-    fn usage(&self) -> Usage {
-        let now = self.process.as_ref().map(|process| usage(process.pid())).unwrap_or_default();
-        Usage { cpu: self.past_cpu + now.cpu, ..now }
-    }
+fn tls_args(certs: Option<&Path>, role: &str) -> Result<Vec<String>> {
+    let Some(certs) = certs else { return Ok(Vec::new()) };
+    Ok(vec!["--tls".to_owned(), text(&certs.canonicalize()?.join(role))?.to_owned()])
 }
 
 fn text(path: &Path) -> Result<&str> {

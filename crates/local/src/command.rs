@@ -1,9 +1,10 @@
 //! `leasehold up`.
 
 use crate::layout::Layout;
-use crate::{Cluster, Options};
+use crate::{Cluster, Options, free_ports};
 use anyhow::{Result, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -25,6 +26,9 @@ pub struct Args {
     /// The first node's port; the others follow it. 0 picks free ones [default: 7400]
     #[arg(long)]
     pub port: Option<u16>,
+    /// The gateway's port [default: 100 above --port, or any free one]
+    #[arg(long)]
+    pub gateway_port: Option<u16>,
     /// How long a new cluster keeps old versions and verdicts [default: 10m]
     #[arg(long, value_parser = humantime::parse_duration)]
     pub history: Option<Duration>,
@@ -45,6 +49,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         nodes: args.nodes.unwrap_or(defaults.nodes),
         shards: args.shards.unwrap_or(defaults.shards),
         port: Some(args.port.unwrap_or(DEFAULT_PORT)).filter(|&port| port != 0),
+        gateway_port: Some(gateway_port(&args)?),
         history: args.history,
         certs: args.certs,
         node_args: args.node_args,
@@ -53,6 +58,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGHUP])?;
     println!("Serving {} shards on {} nodes. Press Ctrl-C to stop.", cluster.shards(), cluster.node_count());
     println!("export LEASEHOLD_ENDPOINTS={}", cluster.endpoints().join(","));
+    cluster.gateway().iter().for_each(|gateway| println!("export LEASEHOLD_GATEWAY={}", gateway.address));
 
     loop {
         std::thread::sleep(Duration::from_millis(50));
@@ -60,18 +66,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
             cluster.stop();
             return Ok(ExitCode::SUCCESS);
         }
-        for node in 0..cluster.node_count() {
-            if let Some(status) = cluster.reap(node) {
-                let entry = cluster.node(node);
-                eprintln!(
-                    "Node {} ended ({status}) and stays down. Its log is {}.",
-                    entry.address,
-                    entry.log.display()
-                );
-                eprintln!("Its `argv` in {} starts it again.", args.dir.join("cluster.json").display());
-            }
+        while let Some((entry, status)) = cluster.reap_any() {
+            let (kind, log) = (&entry.argv[1], entry.log.display());
+            eprintln!("The {kind} at {} ended ({status}) and stays down. Its log is {log}.", entry.address);
+            eprintln!("Its `argv` in {} starts it again.", args.dir.join("cluster.json").display());
         }
     }
+}
+
+fn gateway_port(args: &Args) -> Result<u16> {
+    let usual = args.port.unwrap_or(DEFAULT_PORT).checked_add(100).filter(|_| args.port != Some(0));
+    // Nobody asked for the usual port, so it being busy is no reason to fail.
+    let usual = usual.filter(|&port| args.nodes.unwrap_or(0) <= 100 && TcpListener::bind(("127.0.0.1", port)).is_ok());
+    args.gateway_port.or(usual).filter(|&port| port != 0).map_or_else(|| Ok(free_ports(1)?[0]), Ok)
 }
 
 /// A cluster keeps the shape and the addresses that it was created with.

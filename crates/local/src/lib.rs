@@ -8,8 +8,10 @@ pub mod command;
 mod layout;
 mod process;
 mod proxy;
+mod service;
 
-pub use cluster::{Cluster, NodeEntry, Options};
+pub use cluster::{Cluster, Options};
 pub use layout::free_ports;
 pub use process::{Process, Usage, usage};
 pub use proxy::{Flow, Links, Proxy};
+pub use service::NodeEntry;

@@ -4,11 +4,12 @@ use anyhow::{Context, Result};
 use http_body_util::Full;
 pub use hyper::StatusCode;
 use hyper::body::{Bytes, Incoming};
-use hyper::header::CONTENT_TYPE;
+use hyper::header::{CONTENT_TYPE, HOST};
+use hyper::http::uri::Authority;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use leasehold_net::Tls;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -74,22 +75,44 @@ async fn secure<F: Future<Output = Page>>(
     page: Arc<impl Fn(String) -> F>,
 ) -> Result<()> {
     match tls {
-        Some(tls) => answer(tokio_rustls::TlsAcceptor::from(tls.server_config()).accept(socket).await?, page).await,
-        None => answer(socket, page).await,
+        Some(tls) => {
+            answer(tokio_rustls::TlsAcceptor::from(tls.server_config()).accept(socket).await?, false, page).await
+        }
+        None => {
+            let loopback = socket.local_addr()?.ip().to_canonical().is_loopback();
+            answer(socket, loopback, page).await
+        }
     }
 }
 
 async fn answer<F: Future<Output = Page>>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    local_only: bool,
     page: Arc<impl Fn(String) -> F>,
 ) -> Result<()> {
     let service = hyper::service::service_fn(|request: Request<Incoming>| {
-        let page = page(request.uri().path().to_owned());
+        let host = request.headers().get(HOST).map(|host| host.as_bytes());
+        let page = (!local_only || host.is_none_or(is_local)).then(|| page(request.uri().path().to_owned()));
         async {
-            let Page { status, content_type, body } = page.await;
+            let Page { status, content_type, body } = match page {
+                Some(page) => page.await,
+                None => Page::text(StatusCode::FORBIDDEN, "ask for localhost or an IP address"),
+            };
             Response::builder().status(status).header(CONTENT_TYPE, content_type).body(Full::new(Bytes::from(body)))
         }
     });
     let mut http = hyper::server::conn::http1::Builder::new();
     Ok(http.keep_alive(false).serve_connection(TokioIo::new(stream), service).await?)
+}
+
+/// A web site can point its own name at loopback, and have a browser on this machine read our pages for it.
+fn is_local(host: &[u8]) -> bool {
+    Authority::try_from(host)
+        .is_ok_and(|host| host.host() == "localhost" || host.host().trim_matches(['[', ']']).parse::<IpAddr>().is_ok())
+}
+
+#[test]
+fn only_localhost_and_addresses_are_local() {
+    assert!(["localhost:80", "127.0.0.1", "[::1]:80"].iter().all(|host| is_local(host.as_bytes())));
+    assert!(!["shop.example", "localhost.example:80", ""].iter().any(|host| is_local(host.as_bytes())));
 }
