@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use leasehold_local::{Cluster, Options, Proxy};
+use rand::Rng;
 use serde::Serialize;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -78,6 +79,7 @@ fn record(args: &Args, seed: u64, dir: &Path) -> Result<Vec<String>> {
         shards: args.local.shards,
         history: Some(args.local.history),
         proxied: true,
+        node_args: node_args(seed),
         ..Options::new(&data)
     })?;
     let endpoints = cluster.endpoints();
@@ -114,6 +116,13 @@ fn record(args: &Args, seed: u64, dir: &Path) -> Result<Vec<String>> {
     }
     recorder.record(&Event::Cluster { nodes: (0..nodes).map(node_name).collect() })?;
     Ok(stage.crashes())
+}
+
+/// Small buffers, so that a short run flushes, trims its logs and catches up by snapshot.
+fn node_args(seed: u64) -> Vec<String> {
+    let mut rng = load::rng(seed, "options");
+    let (checkpoint, memory) = (32 << rng.random_range(0..8), 16 << rng.random_range(0..4));
+    vec![format!("--checkpoint-kib={checkpoint}"), format!("--memory-mib={memory}")]
 }
 
 /// Runs the coordinators and the faults until the time is up, or one of them fails.
