@@ -32,7 +32,7 @@ pub use client::Client;
 pub use leasehold_coordinator::{Error, Lease, Outcome, Stats, Token};
 pub use leasehold_proto as proto;
 pub use leasehold_proto::{AbortReason, Bytes, Expect, Key, Timestamp, Value, limits};
-pub use snapshot::{Pages, Range, Snapshot};
+pub use snapshot::{Page, Pages, Range, Snapshot};
 pub use transaction::{Locking, Transaction, TxnOptions};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -4,8 +4,8 @@
 //! leaves a lock behind.
 
 use crate::driver::Slot;
-use crate::{Client, Key, Range, Result, Value};
-use leasehold_coordinator::{Answer, Handle, Op, Options, Status};
+use crate::{Client, Key, Page, Range, Result, Value};
+use leasehold_coordinator::{Answer, Handle, Op, Options, PAGE_BYTES, Status};
 use std::future::poll_fn;
 use std::task::Poll;
 
@@ -67,6 +67,14 @@ impl Session {
 
     pub async fn scan(&mut self, range: Range, limit: usize) -> Result<Vec<(Key, Value)>> {
         ask!(self, Op::Scan { start: range.start, end: range.end, limit }, Rows)
+    }
+
+    pub async fn scan_page(&mut self, range: Range, limit: usize) -> Result<Page> {
+        let rows = ask!(self, Op::Page { start: range.start.clone(), end: range.end.clone(), limit }, Rows)?;
+        let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+        let full = rows.len() >= limit || bytes >= PAGE_BYTES;
+        let rest = full.then(|| rows.last().map_or(range.clone(), |(last, _)| range.after(last)));
+        Ok(Page { rows, rest })
     }
 }
 

@@ -77,7 +77,12 @@ impl Snapshot {
         self.reader()?.scan(range.into(), limit).await
     }
 
-    /// The whole range, `rows` at a time.
+    /// Like [`Snapshot::scan`], but it also stops at about 4 MiB, and says where to go on.
+    pub async fn scan_page(&self, range: impl Into<Range>, limit: usize) -> Result<Page> {
+        self.reader()?.scan_page(range.into(), limit).await
+    }
+
+    /// The whole range, in pages of at most `rows` rows and about 4 MiB.
     pub fn pages(&self, range: impl Into<Range>, rows: usize) -> Pages {
         Pages { snapshot: self.clone(), rest: Some(range.into()), rows: rows.max(1) }
     }
@@ -85,6 +90,14 @@ impl Snapshot {
     fn reader(&self) -> Result<Session> {
         Session::begin(&self.pin.client, Options { pinned: true, start_ts: self.at, ..Options::default() })
     }
+}
+
+/// The first rows of a range.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    pub rows: Vec<(Key, Value)>,
+    /// What is left of the range, if the page is full.
+    pub rest: Option<Range>,
 }
 
 pub struct Pages {
@@ -97,8 +110,8 @@ impl Pages {
     /// The next rows, or `None` at the end. After an error it can be called again.
     pub async fn next(&mut self) -> Result<Option<Vec<(Key, Value)>>> {
         let Some(rest) = &self.rest else { return Ok(None) };
-        let page = self.snapshot.scan(rest.clone(), self.rows).await?;
-        self.rest = page.get(self.rows - 1).map(|(last, _)| rest.after(last));
-        Ok(Some(page).filter(|page| !page.is_empty()))
+        let page = self.snapshot.scan_page(rest.clone(), self.rows).await?;
+        self.rest = page.rest;
+        Ok(Some(page.rows).filter(|rows| !rows.is_empty()))
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::driver::micros;
 use crate::session::{Session, ask, owned, owned_keys};
-use crate::{Client, ClientBuilder, Error, Expect, Key, Lease, Range, Result, Timestamp, Token, Value};
+use crate::{Client, ClientBuilder, Error, Expect, Key, Lease, Page, Range, Result, Timestamp, Token, Value};
 use leasehold_coordinator::{Op, Options};
 use leasehold_proto::Txn;
 use std::pin::Pin;
@@ -83,9 +83,15 @@ impl Transaction {
         self.note(result)
     }
 
-    /// The first `limit` rows of the range, in key order. [`Range::after`] gives the next page.
+    /// The first `limit` rows of the range, in key order.
     pub async fn scan(&mut self, range: impl Into<Range>, limit: usize) -> Result<Vec<(Key, Value)>> {
         let result = self.session.scan(range.into(), limit).await;
+        self.note(result)
+    }
+
+    /// Like [`Transaction::scan`], but it also stops at about 4 MiB, and says where to go on.
+    pub async fn scan_page(&mut self, range: impl Into<Range>, limit: usize) -> Result<Page> {
+        let result = self.session.scan_page(range.into(), limit).await;
         self.note(result)
     }
 

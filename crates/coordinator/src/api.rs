@@ -7,6 +7,9 @@ use leasehold_proto::*;
 /// Microseconds on the coordinator's own clock. Safety never rests on it.
 pub type Micros = u64;
 
+/// The size at which an [`Op::Page`] is full.
+pub const PAGE_BYTES: usize = 4 << 20;
+
 pub(crate) const MS: Micros = 1_000;
 
 #[derive(Clone, Debug)]
@@ -79,6 +82,8 @@ pub enum Op {
     Get(Vec<Key>),
     /// The first `limit` rows of `start..end`: [`Answer::Rows`].
     Scan { start: Key, end: Option<Key>, limit: usize },
+    /// Like [`Op::Scan`], but it also stops once it has [`PAGE_BYTES`] of keys and values.
+    Page { start: Key, end: Option<Key>, limit: usize },
     /// All the keys or none: [`Answer::Values`]. A `wait` of zero never queues.
     Lock { keys: Vec<(Key, Expect)>, wait: Micros },
     /// The first `limit` keys that are free and as expected: [`Answer::Taken`].

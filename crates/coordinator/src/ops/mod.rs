@@ -107,7 +107,8 @@ impl Running {
         Ok(match op {
             Op::Stamp => Running::Ask(Ask::stamp(txn, world)),
             Op::Get(keys) => Running::Read(Read::new(txn, world, keys)?),
-            Op::Scan { start, end, limit } => Running::Scan(Merge::new(world, start, end, limit)?),
+            Op::Scan { start, end, limit } => Running::Scan(Merge::new(world, start, end, limit, usize::MAX)?),
+            Op::Page { start, end, limit } => Running::Scan(Merge::new(world, start, end, limit, PAGE_BYTES)?),
             Op::Lock { keys, wait } => {
                 let asked = keys.iter().map(|(key, _)| key.clone()).collect();
                 Running::Lock(Acquire::lock(txn, world, keys, wait)?, asked)

@@ -26,11 +26,13 @@ pub(crate) struct Merge {
     merged_to: Key,
     end: Option<Key>,
     limit: usize,
+    /// Bytes that `rows` may still grow by. The last row may take it past that.
+    room: usize,
     rows: Vec<(Key, Value)>,
 }
 
 impl Merge {
-    pub fn new(world: &World, start: Key, end: Option<Key>, limit: usize) -> Result<Merge, Error> {
+    pub fn new(world: &World, start: Key, end: Option<Key>, limit: usize, room: usize) -> Result<Merge, Error> {
         // One byte more than a key, so that a page can start after the longest.
         [&start].into_iter().chain(&end).try_for_each(|key| within("a scan's bound", key.len(), MAX_KEY_BYTES + 1))?;
         let map = &world.router.map;
@@ -42,7 +44,7 @@ impl Merge {
         let cursors =
             shards.map(|shard| Cursor { shard, rows: Vec::new(), resume: Some(start.clone()), asking: false });
         let (reading, cursors) = (Reading::new(world, Timestamp::NONE), cursors.collect());
-        Ok(Merge { reading, cursors, merged_to: start, end, limit, rows: Vec::new() })
+        Ok(Merge { reading, cursors, merged_to: start, end, limit, room, rows: Vec::new() })
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
@@ -66,7 +68,7 @@ impl Merge {
         if self.cursors.iter().all(|cursor| !cursor.asking) {
             let bound = self.cursors.iter().filter_map(|cursor| cursor.resume.clone()).min();
             self.merge_below(txn, bound.as_ref());
-            if bound.is_none() || self.rows.len() >= self.limit {
+            if bound.is_none() || self.rows.len() >= self.limit || self.room == 0 {
                 self.rows.truncate(self.limit);
                 txn.pinned = true;
                 return Ok(Progress::Done(std::mem::take(&mut self.rows)));
@@ -87,6 +89,13 @@ impl Merge {
         let own = txn.writes.range::<Key, _>(span).filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
         self.rows.extend(own.take(self.limit));
         self.rows[merged..].sort_by(|a, b| a.0.cmp(&b.0));
+        let fitting = self.rows[merged..].iter().take_while(|(key, value)| {
+            let room = self.room;
+            self.room = room.saturating_sub(key.len() + value.len());
+            room > 0
+        });
+        let kept = merged + fitting.count();
+        self.rows.truncate(kept);
         self.merged_to = end.unwrap_or_default();
     }
 
