@@ -25,6 +25,8 @@ pub struct Move {
     /// The replica that goes. If this is `to`, the move has been called off.
     pub from: NodeId,
     pub to: NodeId,
+    /// Of the map in which it began, or was called off.
+    pub epoch: u64,
 }
 
 /// The most shards that a cluster can have.
@@ -45,7 +47,7 @@ pub enum MapError {
     Duplicate(String),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     /// Drawn at random when the cluster is created.
     pub cluster: u64,

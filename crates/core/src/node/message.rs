@@ -1,11 +1,155 @@
 //! What nodes say to each other. Any message may be lost, repeated, late or out of order.
 
-use leasehold_proto::NodeId;
+use super::clock::Reading;
+use super::disk::Entry;
+use super::record::{LogEnd, Members};
+use crate::machine::{GroupMessage, ReplyTo};
+use crate::rows::Put;
+use leasehold_proto::wire::Lane;
+use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
+/// Terms, indexes and clocks from a peer are below this, so arithmetic on them cannot overflow.
+pub(super) const MAX_NUMBER: u64 = 1 << 62;
+
+/// All that one node has for another on one lane after a round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PeerMessage {
     pub cluster: u64,
     pub from: NodeId,
     pub to: NodeId,
+    /// Of the sender's map.
+    pub(super) epoch: u64,
+    /// Names this start of the sender.
+    pub(super) start: u32,
+    /// The last `start` that the sender heard from the receiver.
+    pub(super) echo: u32,
+    pub(super) parts: Vec<Part>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Part {
+    /// Between the replicas of a group.
+    Replica { group: GroupId, term: u64, clock: Reading, body: Body },
+    /// Who leads which group. Also a sign of life, so it may be empty.
+    Leaders(Vec<Leadership>),
+    /// `starts` are the founders', while the map is the first.
+    Map { map: Box<ClusterMap>, starts: Vec<u64> },
+    /// For a group's leader. A replica that does not lead passes it on while `hops` are left.
+    ForLeader { group: GroupId, hops: u8, work: Work },
+    /// For a client that the receiver relays for.
+    Notice { connection: u64, notice: Notice },
+    /// A client that the sender relayed for has gone.
+    Closed { connection: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Leadership {
+    pub group: GroupId,
+    pub term: u64,
+    pub leader: NodeId,
+}
+
+/// What only a leader can do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Work {
+    Call(ReplyTo, Request),
+    Message(GroupMessage),
+    /// Asks the oracle. `vouch` is the term of the asker's own meta replica, if that has proved its disk.
+    Timestamp { asker: NodeId, id: u64, vouch: Option<u64> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Body {
+    Append { prev_index: u64, prev_term: u64, commit: u64, entries: Vec<Entry> },
+    Appended { index: u64 },
+    Rejected { index: u64, hint: LogEnd },
+    /// A pre-vote, and its grant, carry the term that the candidate would have.
+    AskVote { pre: bool, log: LogEnd },
+    Vote { pre: bool, granted: bool },
+    Beat(Beat),
+    BeatAck(BeatAck),
+    /// Asks whether the sender still leads.
+    Confirm { round: u64 },
+    Confirmed { round: u64 },
+    /// The receiver's term is over.
+    Stale,
+    /// The leader asks for an election at once, which the receiver should win.
+    TakeOver,
+    /// The leader has stepped down.
+    Resigned,
+    AskProof { nonce: u64 },
+    Proof { nonce: u64, report: Box<Report> },
+    /// A heartbeat that a replica got at `arrived`. `passed` once it has gone through a second one.
+    Note { from: ReplyTo, beat: Heartbeat, arrived: LeaseTime, passed: bool },
+    Chunk { transfer: u64, number: u64, chunk: Chunk },
+    ChunkAck { transfer: u64, number: u64, ack: ChunkAck },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Beat {
+    /// The receiver commits this entry if it has it.
+    pub commit: LogEnd,
+    /// How much log the receiver has acknowledged.
+    pub matched: u64,
+    /// How much log every member has acknowledged.
+    pub everyone: u64,
+    pub round: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct BeatAck {
+    pub round: u64,
+    /// Its log is shorter than what it acknowledged.
+    pub lost: bool,
+    /// It could serve at once.
+    pub fit: bool,
+    /// It has no usable store.
+    pub needs_snapshot: bool,
+    /// The index of the members that it goes by.
+    pub members: u64,
+}
+
+/// What a replica tells one that cannot prove its disk current.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Report {
+    pub term: u64,
+    pub log: LogEnd,
+    /// Its own disk is known to have lost writes.
+    pub bad: bool,
+    pub members: Members,
+    pub proposed: Vec<Members>,
+}
+
+/// A snapshot is `Begin`, rows, the checkpoint in pieces, and `End`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Chunk {
+    Begin { at: LogEnd, members: Members },
+    Rows(Vec<Put>),
+    Checkpoint(Bytes),
+    End,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum ChunkAck {
+    Next,
+    /// The receiver can go on from the snapshot's index.
+    Done,
+    Refused,
+}
+
+impl Part {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Part::Replica { body, .. } => match body {
+                Body::Append { .. } | Body::Appended { .. } | Body::Rejected { .. } => Lane::Work,
+                Body::Confirm { .. } | Body::Confirmed { .. } => Lane::Work,
+                Body::Chunk { .. } => Lane::Bulk,
+                _ => Lane::Pulse,
+            },
+            Part::Leaders(_) | Part::Map { .. } => Lane::Pulse,
+            Part::Notice { notice: Notice::Reply(Reply { response: Response::Renewed { .. }, .. }), .. } => Lane::Pulse,
+            Part::ForLeader { .. } | Part::Notice { .. } | Part::Closed { .. } => Lane::Work,
+        }
+    }
 }

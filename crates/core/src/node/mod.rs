@@ -1,67 +1,194 @@
 //! A whole node, without I/O.
 //!
 //! A driver works in rounds: it gives the node all the input that has arrived, calls [`Node::poll`]
-//! once, and sends the outputs. Larger rounds cost less for each request.
-#![allow(unused_variables, dead_code)]
+//! once, and sends the outputs. A round costs one log write and one message for each peer and lane,
+//! however many groups took part, and it visits only those groups.
 
+mod calls;
+mod clock;
 mod config;
 pub mod disk;
+mod identity;
+mod io;
+mod journal;
+mod log;
 mod message;
+mod oracle;
 mod output;
+mod peers;
+mod record;
+mod replica;
 
 pub use config::{Config, Tuning};
 pub use disk::Disk;
 pub use message::PeerMessage;
 pub use output::{Event, Outputs};
 
-use crate::rows::StoreError;
+use crate::machine::{ReplyTo, TICK_MS};
+use disk::StoreId;
+use io::{Io, MS};
 use leasehold_proto::*;
+use replica::Replica;
+use std::collections::{BTreeMap, BTreeSet};
+
+const TICK: u64 = TICK_MS * MS;
+
+/// Leaders beat on the same tick, so that their beats share a message.
+const BEAT: u64 = 50 * MS;
+
+/// How often a node tells all others what it leads.
+const GREETING: u64 = 1_000 * MS;
+
+/// The snapshots that a node sends at one time.
+const MAX_SNAPSHOTS: usize = 2;
+
+/// Work that a node sends to itself is followed this far in one round.
+const MAX_PASSES: usize = 4;
 
 /// Every `micros` is a reading of the node's monotonic clock, taken after the input arrived.
 pub struct Node {
-    disk: Box<dyn Disk>,
+    address: String,
+    zone: String,
+    started_at: u64,
+    io: Io,
+    replicas: BTreeMap<GroupId, Box<Replica>>,
+    /// The replicas that have had input in this round, with repeats.
+    woken: Vec<GroupId>,
+    leaders: BTreeMap<GroupId, peers::Hint>,
+    /// The connections that have had calls relayed, and where to.
+    relayed: BTreeSet<(u64, NodeId)>,
+    /// Commands that are done once a log write is.
+    after_sync: Vec<(u64, ReplyTo)>,
+    /// Stores that no record names, and the log write that said so.
+    orphans: Vec<(u64, StoreId)>,
+    next_tick: u64,
+    next_beat: u64,
+    next_greeting: u64,
 }
 
 impl Node {
-    /// Fails if the log cannot be read. A damaged store is rebuilt from peers instead.
-    pub fn start(config: Config, disk: Box<dyn Disk>, micros: u64) -> Result<Node, StoreError> {
-        Ok(Node { disk })
-    }
-
     /// The cluster and this node's number in it, once it is in one.
     pub fn identity(&self) -> Option<(u64, NodeId)> {
-        None
+        self.map().map(|map| (map.cluster, self.io.id))
     }
 
     pub fn map(&self) -> Option<&ClusterMap> {
-        None
+        (self.io.id != 0).then_some(&self.io.map)
     }
 
-    /// A client's call. `connection` is below `1 << 32`, and not used again while the node runs.
-    pub fn call(&mut self, micros: u64, connection: u64, call: Call) {}
-
-    pub fn closed(&mut self, micros: u64, connection: u64) {}
-
-    /// A message from another node, on any lane. One that is for another cluster or node is ignored.
-    pub fn peer(&mut self, micros: u64, message: PeerMessage) {}
-
     /// The log writes up to this [`disk::Position::sequence`] are durable.
-    pub fn synced(&mut self, micros: u64, sequence: u64) {}
+    pub fn synced(&mut self, micros: u64, sequence: u64) {
+        self.advance(micros);
+        let io = &mut self.io;
+        io.journal.sync(&mut *io.disk, (io.map.cluster, io.id), sequence, &mut self.woken);
+        for (_, to) in self.after_sync.extract_if(.., |(write, _)| *write <= sequence) {
+            io.reply(to, META, (0, 0), Response::Done);
+        }
+    }
 
     /// Ends a round. Returns when to call it again if no input arrives, which may be at once.
     pub fn poll(&mut self, micros: u64, outputs: &mut Outputs) -> u64 {
-        micros + 10_000
+        self.advance(micros);
+        let now = self.io.now;
+        if now >= self.next_tick {
+            self.tick();
+        }
+        self.woken.extend(self.io.alarms.extract_if(.., |(at, _)| *at <= now).map(|(_, group)| group));
+        for _ in 0..MAX_PASSES {
+            self.serve_timestamps();
+            self.settle_woken();
+            self.ask_oracle();
+            self.route_local();
+            if self.is_settled() {
+                break;
+            }
+        }
+        self.io.finish_round(outputs);
+        let next = self.io.alarms.iter().map(|(at, _)| *at).fold(self.next_tick, u64::min);
+        if self.is_settled() { next } else { now }
     }
 
     pub fn status(&self) -> NodeStatus {
-        unimplemented!()
+        NodeStatus {
+            cluster: self.io.map.cluster,
+            node: self.io.id,
+            epoch: self.io.map.epoch,
+            address: self.address.clone(),
+            zone: self.zone.clone(),
+            start: self.io.start,
+            uptime_ms: (self.io.now - self.started_at) / MS,
+            overloaded: self.replicas.values().any(|replica| replica.overloaded(&self.io)),
+            traffic: self.io.traffic,
+            replicas: self.replicas.values().map(|replica| replica.status(&self.io)).collect(),
+        }
+    }
+
+    /// Says whether input is arriving faster than the driver can handle it. While it is, new
+    /// transactions and reads are refused.
+    pub fn set_backlogged(&mut self, backlogged: bool) {
+        self.io.backlogged = backlogged;
     }
 
     /// Before a shutdown: hands over every group that it leads, and stands for no election.
-    pub fn hand_over(&mut self) {}
+    pub fn hand_over(&mut self) {
+        self.io.leaving = true;
+    }
 
-    /// Whether it leads no group that has another voter.
+    /// Whether it leads no group that another replica could take over.
     pub fn handed_over(&self) -> bool {
-        true
+        self.replicas.values().all(|replica| replica.handed_over(&self.io))
+    }
+
+    fn advance(&mut self, micros: u64) {
+        self.io.now = self.io.now.max(micros);
+    }
+
+    fn is_settled(&self) -> bool {
+        self.woken.is_empty() && self.io.local.is_empty() && self.io.unrouted.is_empty() && !self.io.oracle.has_served()
+    }
+
+    /// The replica, which will be settled at the end of the round.
+    fn wake(&mut self, group: GroupId) -> Option<(&mut Replica, &mut Io)> {
+        let replica = self.replicas.get_mut(&group)?;
+        if self.woken.last() != Some(&group) {
+            self.woken.push(group);
+        }
+        Some((replica, &mut self.io))
+    }
+
+    fn tick(&mut self) {
+        let now = self.io.now;
+        let beat = now >= self.next_beat;
+        self.next_tick = now + TICK;
+        if beat {
+            self.next_beat = now + BEAT - TICK / 2;
+        }
+        let sending: usize = self.replicas.values().map(|replica| replica.snapshots_sending()).sum();
+        self.io.snapshot_slots = MAX_SNAPSHOTS.saturating_sub(sending);
+        for (&group, replica) in &mut self.replicas {
+            replica.tick(&mut self.io, beat);
+            self.woken.push(group);
+        }
+        if now >= self.next_greeting {
+            self.next_greeting = now + GREETING;
+            self.greet();
+            self.destroy_orphans();
+        }
+    }
+
+    fn settle_woken(&mut self) {
+        self.woken.sort_unstable();
+        self.woken.dedup();
+        let mut newer_map = None;
+        for group in self.woken.drain(..) {
+            let Some(replica) = self.replicas.get_mut(&group) else { continue };
+            replica.settle(&mut self.io);
+            if let Some(map) = replica.applied_map().filter(|map| map.epoch > self.io.map.epoch) {
+                newer_map = Some(map.clone());
+            }
+        }
+        if let Some(map) = newer_map {
+            self.adopt_map(map);
+        }
     }
 }

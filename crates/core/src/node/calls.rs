@@ -1,0 +1,123 @@
+//! Takes clients' calls to the replica or the node that can answer them.
+
+use super::message::{Part, Work};
+use super::oracle::Waiter;
+use super::Node;
+use crate::machine::{Caller, ReplyTo};
+use leasehold_proto::*;
+
+impl Node {
+    /// A client's call. `connection` is below `1 << 32`, and not used again while the node runs.
+    pub fn call(&mut self, micros: u64, connection: u64, Call { id, group, relay, request }: Call) {
+        self.advance(micros);
+        self.io.traffic.calls += 1;
+        let from = ReplyTo { caller: self.io.caller(connection), id };
+        let response = match request {
+            Request::Map => Response::Map(self.map().cloned()),
+            Request::Status => Response::Status(Box::new(self.status())),
+            Request::Command(command) if matches!(*command, Command::Init(_) | Command::AcceptRisk { .. }) => {
+                match self.command(*command) {
+                    Ok(write) if !self.io.journal.is_synced(write) => return self.after_sync.push((write, from)),
+                    Ok(_) => Response::Done,
+                    Err(why) => Response::Invalid(why),
+                }
+            }
+            _ if self.io.id == 0 => Response::NotLeader { leader: None, epoch: 0 },
+            Request::Timestamp if self.io.oracle.is_full() => Response::Overloaded,
+            Request::Timestamp => return self.io.oracle.wait(Waiter::Call(from)),
+            _ if self.io.map.replicas(group).is_empty() => Response::Invalid(format!("there is no shard {group}")),
+            Request::Command(_) if group != META => Response::Invalid("that command is for the meta group".into()),
+            Request::Probe => Response::Leader { leader: self.leader_of(group), epoch: self.io.map.epoch },
+            Request::Heartbeat(beat) if self.replicas.contains_key(&group) => {
+                self.io.traffic.heartbeats += 1;
+                let (replica, io) = self.wake(group).expect("the replica exists");
+                return replica.heartbeat(io, from, beat);
+            }
+            request => return self.for_leader(group, u8::from(relay), Work::Call(from, request)),
+        };
+        self.reply(from, group, response);
+    }
+
+    pub fn closed(&mut self, micros: u64, connection: u64) {
+        self.advance(micros);
+        let caller = self.io.caller(connection);
+        let relays = (caller.connection, NodeId::MIN)..=(caller.connection, NodeId::MAX);
+        for (connection, leader) in self.relayed.extract_if(relays, |_| true) {
+            self.io.send(leader, Part::Closed { connection });
+        }
+        self.disconnected(caller);
+    }
+
+    pub(super) fn disconnected(&mut self, caller: Caller) {
+        for (&group, replica) in self.replicas.iter_mut().filter(|(_, replica)| replica.is_leader()) {
+            replica.disconnected(&mut self.io, caller);
+            self.woken.push(group);
+        }
+    }
+
+    /// Returns the log write to wait for.
+    fn command(&mut self, command: Command) -> Result<u64, String> {
+        match command {
+            Command::Init(founding) => self.init(founding),
+            Command::AcceptRisk { group } => {
+                let chosen = self.replicas.iter_mut().filter(|(own, _)| group.is_none_or(|group| group == **own));
+                let writes = chosen.filter_map(|(_, replica)| replica.accept_risk(&mut self.io));
+                writes.max().ok_or_else(|| "no such replica of this node is waiting for proof".into())
+            }
+            _ => Err("that command is for the meta group".into()),
+        }
+    }
+
+    /// Gives `work` to the group's replica here if that leads, or passes it on if `hops` allow.
+    pub(super) fn for_leader(&mut self, group: GroupId, hops: u8, work: Work) {
+        let leader = self.leader_of(group);
+        if leader == Some(self.io.id)
+            && let Some((replica, io)) = self.wake(group)
+        {
+            return replica.work(io, work);
+        }
+        match (leader.filter(|_| hops > 0), work) {
+            (Some(leader), work) => {
+                if let Work::Call(from, _) = &work
+                    && from.caller.node == self.io.id
+                {
+                    self.relayed.insert((from.caller.connection, leader));
+                }
+                self.io.send(leader, Part::ForLeader { group, hops: hops - 1, work });
+            }
+            (None, Work::Call(from, _)) => {
+                self.reply(from, group, Response::NotLeader { leader, epoch: self.io.map.epoch });
+            }
+            (None, _) => {}
+        }
+    }
+
+    fn reply(&mut self, to: ReplyTo, group: GroupId, response: Response) {
+        let standing = self.replicas.get(&group).map_or((0, 0), |replica| replica.standing(&self.io));
+        self.io.reply(to, group, standing, response);
+    }
+
+    pub(super) fn ask_oracle(&mut self) {
+        let Some(request) = self.io.oracle.request(self.io.now) else { return };
+        self.io.traffic.oracle_requests += 1;
+        let vouch = self.replicas.get(&META).and_then(|replica| replica.vouch());
+        let work = Work::Timestamp { asker: self.io.id, id: request.id, vouch };
+        match self.leader_of(META) {
+            Some(leader) if !request.retry => self.io.send(leader, Part::ForLeader { group: META, hops: 1, work }),
+            _ => self.io.send_to_replicas(META, work),
+        }
+    }
+
+    pub(super) fn serve_timestamps(&mut self) {
+        for (waiter, at) in self.io.oracle.take_served() {
+            match waiter {
+                Waiter::Call(to) => self.reply(to, META, Response::Timestamp(at)),
+                Waiter::Stamp { group, term, ticket } => {
+                    if let Some((replica, io)) = self.wake(group) {
+                        replica.stamp(io, term, ticket, at);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! A group's lease clock, as one replica runs it.
+//!
+//! Invariant: while some replica keeps running, the clock neither restarts nor freezes.
+//!
+//! Each replica runs the clock on its monotonic time, and moves it forward to any higher reading
+//! that a peer sends. A leader that has no reading starts a new *era*, far above every deadline in
+//! the log, so all open leases are expired. Readings of two eras say nothing about each other: the
+//! one that the later leader served by wins. Otherwise a leader that started an era, and was cut off
+//! before it logged anything, would expire every lease when it came back.
+
+use super::message::MAX_NUMBER;
+use leasehold_proto::LeaseTime;
+use leasehold_proto::limits::MAX_LEASE_MS;
+use serde::{Deserialize, Serialize};
+
+/// An era starts at its leader's term, shifted by this.
+const ERA_BITS: u32 = 32;
+
+/// Well over what two running replicas' readings can differ by.
+const MARGIN_MS: u64 = 60_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Reading {
+    /// Zero if the sender has none.
+    pub ms: LeaseTime,
+    /// Of the last leader known to have served by this clock.
+    pub term: u64,
+}
+
+#[derive(Default)]
+pub(super) struct LeaseClock {
+    set_to: Reading,
+    set_at_micros: u64,
+}
+
+impl LeaseClock {
+    pub fn now(&self, micros: u64) -> LeaseTime {
+        if self.set_to.ms == 0 { 0 } else { self.set_to.ms + micros.saturating_sub(self.set_at_micros) / 1000 }
+    }
+
+    pub fn reading(&self, micros: u64) -> Reading {
+        Reading { ms: self.now(micros), ..self.set_to }
+    }
+
+    /// `may_replace` allows a first reading, or one of another era.
+    pub fn hear(&mut self, micros: u64, heard: Reading, may_replace: bool) {
+        if heard.ms == 0 || heard.ms >= MAX_NUMBER {
+            return;
+        }
+        let own = self.reading(micros);
+        if own.ms != 0 && (heard.term == own.term || heard.ms >> ERA_BITS == own.ms >> ERA_BITS) {
+            self.set_to.term = own.term.max(heard.term);
+            self.forward(micros, heard.ms);
+        } else if may_replace && heard.term > own.term {
+            *self = LeaseClock { set_to: heard, set_at_micros: micros };
+        }
+    }
+
+    /// For a leader about to serve, whose log has reached `logged`.
+    pub fn serve(&mut self, micros: u64, term: u64, logged: LeaseTime) {
+        let own = self.now(micros);
+        let running = own != 0 && own + MARGIN_MS >= logged;
+        let past_all_leases = logged.saturating_add(u64::from(MAX_LEASE_MS) + MARGIN_MS);
+        let era = term.saturating_mul(1 << ERA_BITS).max(past_all_leases);
+        self.forward(micros, if running { logged } else { era.min(MAX_NUMBER) });
+        self.set_to.term = term;
+    }
+
+    fn forward(&mut self, micros: u64, ms: LeaseTime) {
+        if ms > self.now(micros) {
+            (self.set_to.ms, self.set_at_micros) = (ms, micros);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: u64 = 1_000_000;
+
+    #[test]
+    fn an_election_neither_restarts_nor_freezes_the_clock() {
+        let (mut leader, mut follower) = (LeaseClock::default(), LeaseClock::default());
+        leader.serve(0, 2, 0);
+        let logged = leader.now(0);
+        follower.hear(50 * SECOND, leader.reading(0), true);
+        follower.serve(53 * SECOND, 3, logged);
+        assert_eq!(follower.now(53 * SECOND), logged + 3_000);
+    }
+
+    #[test]
+    fn a_leader_without_a_reading_expires_every_lease() {
+        let (mut clock, logged) = (LeaseClock::default(), 9 << ERA_BITS);
+        clock.serve(0, 3, logged);
+        assert!(clock.now(0) > logged + u64::from(MAX_LEASE_MS));
+    }
+
+    #[test]
+    fn an_abandoned_era_expires_nothing() {
+        let (mut survivor, mut cut_off) = (LeaseClock::default(), LeaseClock::default());
+        survivor.serve(0, 2, 0);
+        let logged = survivor.now(0);
+        cut_off.serve(0, 3, logged);
+        survivor.serve(0, 4, logged);
+        survivor.hear(0, cut_off.reading(0), true);
+        cut_off.hear(0, survivor.reading(0), true);
+        assert_eq!((survivor.now(0), cut_off.now(0)), (logged, logged));
+    }
+}

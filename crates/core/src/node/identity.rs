@@ -1,0 +1,175 @@
+//! How a node starts, learns who it is, and follows the cluster map.
+//!
+//! Invariant: only a process that the operator named when creating the cluster starts with empty
+//! replicas that are trusted.
+//!
+//! Any other empty node learns its number from the peers that dial it. It cannot know what it once
+//! acknowledged, so its replicas start as bad.
+
+use super::disk::{Change, Position, StoreId};
+use super::io::Io;
+use super::journal::Journal;
+use super::oracle::Oracle;
+use super::record::{self, NodeRecord, ReplicaRecord, Trust};
+use super::replica::Replica;
+use super::{Config, Disk, Event, Node};
+use crate::rows::StoreError;
+use leasehold_proto::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+impl Node {
+    /// Fails if the log cannot be read. A damaged store is rebuilt from peers instead.
+    pub fn start(config: Config, mut disk: Box<dyn Disk>, micros: u64) -> Result<Node, StoreError> {
+        let mut rng = SmallRng::seed_from_u64(config.seed);
+        let recovered = disk.recover()?;
+        let NodeRecord { id, map, founding } = match &recovered.node {
+            Some(bytes) => record::decode(bytes)?.0,
+            None => NodeRecord { id: 0, map: ClusterMap::default(), founding: None },
+        };
+        let mark = if id == 0 { None } else { disk.mark(map.cluster, id) };
+        let (trust, position) = match (recovered.position, mark) {
+            (Some(last), Some(mark)) if last.lineage == mark.lineage && last.sequence >= mark.sequence => {
+                (Trust::Proven, last)
+            }
+            // A new lineage, so that the disk which this one stands in for cannot pass as current later.
+            (last, mark) => (
+                if mark.is_some() { Trust::Bad } else { Trust::Unproven },
+                Position { lineage: rng.random(), sequence: last.map_or(0, |last| last.sequence) },
+            ),
+        };
+        let io = Io {
+            id,
+            map,
+            founding,
+            start: rng.random::<u64>() | 1 << 32,
+            now: micros,
+            tuning: config.tuning,
+            disk,
+            journal: Journal::new(position),
+            oracle: Oracle::new(rng.random::<u64>() >> 8),
+            rng,
+            peers: Default::default(),
+            outbox: Default::default(),
+            local: Default::default(),
+            unrouted: Vec::new(),
+            outputs: Default::default(),
+            alarms: Vec::new(),
+            traffic: Traffic::default(),
+            leaving: false,
+            backlogged: false,
+            next_chunk_at: 0,
+            snapshot_slots: 0,
+        };
+        let mut node = Node {
+            address: config.address,
+            zone: config.zone,
+            started_at: micros,
+            io,
+            replicas: Default::default(),
+            woken: Vec::new(),
+            leaders: Default::default(),
+            relayed: Default::default(),
+            after_sync: Vec::new(),
+            orphans: Vec::new(),
+            next_tick: micros,
+            next_beat: micros,
+            next_greeting: micros,
+        };
+        let mut orphans = recovered.stores;
+        for replica in recovered.replicas {
+            let (mut record, _): (ReplicaRecord, _) = record::decode(&replica.record)?;
+            record.trust = record.trust.max(trust);
+            orphans.retain(|store| (store.group, Some(store.generation)) != (replica.group, record.generation));
+            node.add_replica(replica.group, record, replica.last_index);
+        }
+        node.orphans = orphans.into_iter().map(|store| (0, store)).collect();
+        if id != 0 {
+            node.follow_map();
+        }
+        Ok(node)
+    }
+
+    /// Returns the log write that makes it durable.
+    pub(super) fn init(&mut self, founding: Founding) -> Result<u64, String> {
+        let cluster = self.io.map.cluster;
+        if self.io.id != 0 && cluster == founding.map.cluster {
+            return Ok(self.save());
+        } else if self.io.id != 0 {
+            return Err(format!("this node already belongs to cluster {cluster:016x}"));
+        } else if !founding.map.is_valid() || !founding.map.moves.is_empty() {
+            return Err("the cluster map is not valid".into());
+        }
+        let own = founding.map.nodes.iter().zip(&founding.starts).find(|(_, start)| **start == self.io.start);
+        let (own, _) = own.ok_or("this node is not one of the founders, or has restarted since it was asked")?;
+        let (id, map) = (own.id, founding.map.clone());
+        (self.io.id, self.io.map, self.io.founding) = (id, map.clone(), Some(founding));
+        for group in map.groups().filter(|&group| map.replicas(group).contains(&id)) {
+            let generation = Some(Replica::new_generation(&mut self.io));
+            self.add_replica(group, ReplicaRecord { generation, ..ReplicaRecord::founding(map.replicas(group)) }, None);
+        }
+        Ok(self.joined())
+    }
+
+    /// A peer has dialled this empty node as `id`.
+    pub(super) fn join(&mut self, id: NodeId, map: ClusterMap, starts: Vec<u64>) {
+        let founding = Founding { map, starts };
+        if self.init(founding.clone()).is_err() && founding.map.is_valid() && founding.map.node(id).is_some() {
+            (self.io.id, self.io.map) = (id, founding.map);
+            self.joined();
+        }
+    }
+
+    fn joined(&mut self) -> u64 {
+        self.io.outputs.events.push(Event::Joined { cluster: self.io.map.cluster, node: self.io.id });
+        (self.next_tick, self.next_greeting) = (self.io.now, self.io.now);
+        self.follow_map()
+    }
+
+    pub(super) fn adopt_map(&mut self, map: ClusterMap) {
+        if map.cluster == self.io.map.cluster && map.epoch > self.io.map.epoch && map.is_valid() {
+            self.io.outputs.events.push(Event::Map { epoch: map.epoch });
+            self.io.map = map;
+            self.next_greeting = self.io.now;
+            self.follow_map();
+        }
+    }
+
+    /// The map lists a replica before its group counts on it, and until its group no longer does.
+    fn follow_map(&mut self) -> u64 {
+        for group in self.io.map.groups() {
+            let listed = self.io.map.replicas(group).contains(&self.io.id);
+            if listed && !self.replicas.contains_key(&group) {
+                self.add_replica(group, ReplicaRecord::empty(), None);
+            } else if !listed && let Some(replica) = self.replicas.remove(&group) {
+                let write = self.io.journal.add(Change::Remove(group));
+                self.orphans.extend(replica.close(&mut self.io).into_iter().map(|store| (write, store)));
+                self.io.tell(group, "the replica has moved to another node");
+            }
+        }
+        self.save()
+    }
+
+    fn add_replica(&mut self, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) {
+        self.replicas.insert(group, Box::new(Replica::open(&mut self.io, group, record, last_index)));
+        self.woken.push(group);
+    }
+
+    fn save(&mut self) -> u64 {
+        let record = NodeRecord { id: self.io.id, map: self.io.map.clone(), founding: self.io.founding.clone() };
+        self.io.journal.add(Change::Node(record::encode(&record).into()))
+    }
+
+    /// A store whose log was lost may be the last copy, so it stays until the replica has been rebuilt.
+    pub(super) fn destroy_orphans(&mut self) {
+        let Node { io, replicas, orphans, .. } = self;
+        let needless = |store: &StoreId| replicas.get(&store.group).is_none_or(|replica| replica.has_store());
+        orphans.retain(|(write, store)| {
+            let destroy = io.id != 0 && io.journal.is_synced(*write) && needless(store);
+            if destroy {
+                io.disk.destroy(*store);
+            }
+            !destroy
+        });
+    }
+}

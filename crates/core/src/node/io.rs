@@ -1,0 +1,147 @@
+//! What all the replicas of a node share: its identity, its disk, and the output of this round.
+
+use super::journal::Journal;
+use super::message::{Part, PeerMessage, Work};
+use super::oracle::Oracle;
+use super::{Disk, Event, Outputs, Tuning};
+use crate::machine::{Caller, ReplyTo};
+use leasehold_proto::wire::Lane;
+use leasehold_proto::*;
+use rand::rngs::SmallRng;
+use std::collections::{BTreeMap, VecDeque};
+
+pub(super) const MS: u64 = 1_000;
+
+/// A round's parts for one peer are split into messages of about this size.
+const MESSAGE_BYTES: usize = 2 << 20;
+
+/// What a node knows of another.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Peer {
+    pub heard_at: Option<u64>,
+    pub start: u32,
+    pub map_sent_at: Option<u64>,
+}
+
+pub(super) struct Io {
+    /// Zero, with an empty map, while the node is in no cluster.
+    pub id: NodeId,
+    pub map: ClusterMap,
+    pub founding: Option<Founding>,
+    /// Names this start of the node. Its high half is never zero.
+    pub start: u64,
+    pub now: u64,
+    pub tuning: Tuning,
+    pub rng: SmallRng,
+    pub disk: Box<dyn Disk>,
+    pub journal: Journal,
+    pub oracle: Oracle,
+    pub peers: BTreeMap<NodeId, Peer>,
+    pub outbox: BTreeMap<(NodeId, Lane), Vec<Part>>,
+    /// Parts that the node has sent to itself.
+    pub local: VecDeque<Part>,
+    /// Work for other groups' leaders, which the node routes.
+    pub unrouted: Vec<(GroupId, Work)>,
+    pub outputs: Outputs,
+    /// Replicas that want a round at a time between two ticks.
+    pub alarms: Vec<(u64, GroupId)>,
+    pub traffic: Traffic,
+    /// The node is shutting down.
+    pub leaving: bool,
+    /// The driver has more input than it can keep up with.
+    pub backlogged: bool,
+    /// When the throttle lets the next snapshot chunk go.
+    pub next_chunk_at: u64,
+    /// How many more snapshots the node may begin to send.
+    pub snapshot_slots: usize,
+}
+
+impl Io {
+    pub fn start_tag(&self) -> u32 {
+        (self.start >> 32) as u32
+    }
+
+    /// Names this start too, so that a late reply cannot reach a later client with the same number.
+    pub fn caller(&self, connection: u64) -> Caller {
+        Caller { node: self.id, connection: u64::from(self.start_tag()) << 32 | connection }
+    }
+
+    pub fn send(&mut self, to: NodeId, part: Part) {
+        if to == self.id {
+            self.local.push_back(part);
+        } else if self.map.node(to).is_some() {
+            self.outbox.entry((to, part.lane())).or_default().push(part);
+        }
+    }
+
+    pub fn node_ids(&self) -> Vec<NodeId> {
+        self.map.nodes.iter().map(|node| node.id).collect()
+    }
+
+    /// Each replica passes it to its leader.
+    pub fn send_to_replicas(&mut self, group: GroupId, work: Work) {
+        for to in self.map.replicas(group).to_vec() {
+            self.send(to, Part::ForLeader { group, hops: 1, work: work.clone() });
+        }
+    }
+
+    pub fn notify(&mut self, Caller { node, connection }: Caller, notice: Notice) {
+        if connection >> 32 == u64::from(self.start_tag()) && node == self.id {
+            self.outputs.notices.push((connection & u64::from(u32::MAX), notice));
+        } else if node != self.id {
+            self.send(node, Part::Notice { connection, notice });
+        } else if Oracle::is_asker(connection)
+            && let Notice::Reply(Reply { id, response: Response::Timestamp(at), .. }) = notice
+        {
+            self.oracle.answered(id, at);
+        }
+    }
+
+    pub fn reply(&mut self, to: ReplyTo, group: GroupId, (term, clock): (u64, LeaseTime), response: Response) {
+        if to.id != 0 {
+            self.notify(to.caller, Notice::Reply(Reply { id: to.id, group, term, clock, response }));
+        }
+    }
+
+    pub fn wake_at(&mut self, at: u64, group: GroupId) {
+        if !self.alarms.iter().any(|&(set, other)| other == group && set == at) {
+            self.alarms.push((at, group));
+        }
+    }
+
+    pub fn tell(&mut self, group: GroupId, what: impl Into<String>) {
+        self.outputs.events.push(Event::Replica { group, what: what.into() });
+    }
+
+    /// Hands the round's log write to the disk, and its output to the driver.
+    pub fn finish_round(&mut self, outputs: &mut Outputs) {
+        self.traffic.log_writes += u64::from(self.journal.write(&mut *self.disk, self.now));
+        let (cluster, from, epoch, start) = (self.map.cluster, self.id, self.map.epoch, self.start_tag());
+        while let Some(((to, lane), mut parts)) = self.outbox.pop_first() {
+            let echo = self.peers.get(&to).map_or(0, |peer| peer.start);
+            while !parts.is_empty() {
+                let rest = parts.split_off(fitting(&parts));
+                outputs.peers.push((lane, PeerMessage { cluster, from, to, epoch, start, echo, parts }));
+                self.traffic.peer_messages_sent += 1;
+                parts = rest;
+            }
+        }
+        outputs.notices.append(&mut self.outputs.notices);
+        outputs.broadcasts.append(&mut self.outputs.broadcasts);
+        outputs.events.append(&mut self.outputs.events);
+    }
+}
+
+/// How many of the first parts go in one message.
+fn fitting(parts: &[Part]) -> usize {
+    let mut bytes = 0;
+    let over = parts.iter().position(|part| {
+        bytes += encoded_size(part);
+        bytes > MESSAGE_BYTES
+    });
+    over.map_or(parts.len(), |at| at.max(1))
+}
+
+pub(super) fn encoded_size(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("counting cannot fail")
+}

@@ -1,0 +1,152 @@
+//! One replica's log as Raft sees it: the term of every entry, and the newest entries themselves.
+//!
+//! Invariant: Raft never waits for the disk, and never sees it fail.
+//!
+//! An entry that has left the cache is "temporarily unavailable". The replica reads it from the disk
+//! itself, where it can handle an error, and lends it for one call.
+
+use super::disk::Entry;
+use super::record::LogEnd;
+use raft::eraftpb::{self, EntryType};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use std::collections::VecDeque;
+
+/// What an entry costs besides its data.
+const ENTRY_OVERHEAD: usize = 64;
+
+pub(super) fn size(entry: &Entry) -> usize {
+    entry.data.len() + ENTRY_OVERHEAD
+}
+
+pub(super) fn to_raft(entry: Entry) -> eraftpb::Entry {
+    // Raft parses a change of members only when it is proposed or ticked, and the replica does neither.
+    let entry_type = if entry.members { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+    eraftpb::Entry { entry_type, term: entry.term, index: entry.index, data: entry.data, ..Default::default() }
+}
+
+pub(super) fn from_raft(entry: eraftpb::Entry) -> Entry {
+    Entry { index: entry.index, term: entry.term, members: entry.entry_type != EntryType::EntryNormal, data: entry.data }
+}
+
+#[derive(Clone)]
+pub(super) struct Log {
+    /// The entry before the first, then the first entry of each later term.
+    terms: Vec<LogEnd>,
+    last: u64,
+    /// Ends at `last`.
+    cache: VecDeque<Entry>,
+    cached_bytes: usize,
+    pub lent: Vec<Entry>,
+    /// What Raft starts from.
+    pub initial: RaftState,
+}
+
+impl Log {
+    pub fn new(terms: Vec<LogEnd>, last: u64) -> Log {
+        Log { terms, last, cache: VecDeque::new(), cached_bytes: 0, lent: Vec::new(), initial: RaftState::default() }
+    }
+
+    pub fn terms(&self) -> &[LogEnd] {
+        &self.terms
+    }
+
+    /// The entry before the first.
+    pub fn base(&self) -> LogEnd {
+        self.terms[0]
+    }
+
+    pub fn at(&self, index: u64) -> Option<LogEnd> {
+        let run = self.terms.iter().rev().find(|run| run.index <= index).filter(|_| index <= self.last)?;
+        Some(LogEnd { term: run.term, index })
+    }
+
+    pub fn first_cached(&self) -> u64 {
+        self.last + 1 - self.cache.len() as u64
+    }
+
+    pub fn cached(&self, index: u64) -> Option<&Entry> {
+        self.cache.get(index.checked_sub(self.first_cached())? as usize)
+    }
+
+    pub fn cached_bytes(&self) -> usize {
+        self.cached_bytes
+    }
+
+    /// Replaces every entry from the first one's index on. Returns whether [`Log::terms`] changed.
+    pub fn append(&mut self, entries: &[Entry]) -> bool {
+        let (first, runs) = (entries[0].index, self.terms.len());
+        while let Some(dropped) = self.cache.pop_back_if(|entry| entry.index >= first) {
+            self.cached_bytes -= size(&dropped);
+        }
+        self.terms.retain(|run| run.index < first);
+        let mut changed = self.terms.len() != runs;
+        for entry in entries {
+            if self.terms.last().is_none_or(|run| run.term != entry.term) {
+                self.terms.push(LogEnd { term: entry.term, index: entry.index });
+                changed = true;
+            }
+            self.cached_bytes += size(entry);
+            self.last = entry.index;
+        }
+        self.cache.extend(entries.iter().cloned());
+        changed
+    }
+
+    /// Shrinks the cache towards `bytes`, keeping every entry after `through`.
+    pub fn evict(&mut self, through: u64, bytes: usize) {
+        while self.cached_bytes > bytes
+            && let Some(dropped) = self.cache.pop_front_if(|entry| entry.index <= through)
+        {
+            self.cached_bytes -= size(&dropped);
+        }
+    }
+
+    /// Forgets the entries up to `base`, which is one of them.
+    pub fn trim(&mut self, base: LogEnd) {
+        self.evict(base.index, 0);
+        self.terms.retain(|run| run.index > base.index);
+        self.terms.insert(0, base);
+    }
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if self.lent.first().is_some_and(|entry| entry.index == low) {
+            return Ok(self.lent.iter().take((high - low) as usize).cloned().map(to_raft).collect());
+        }
+        let skip = low.checked_sub(self.first_cached()).ok_or(StorageError::LogTemporarilyUnavailable)?;
+        let (limit, mut bytes) = (max_size.into().unwrap_or(u64::MAX), 0);
+        let fitting = self.cache.range(skip as usize..).take((high - low) as usize).take_while(|entry| {
+            bytes += size(entry) as u64;
+            entry.index == low || bytes <= limit
+        });
+        Ok(fitting.cloned().map(to_raft).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        Ok(self.at(index).ok_or(StorageError::Compacted)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base().index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last)
+    }
+
+    /// The replica streams snapshots itself.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

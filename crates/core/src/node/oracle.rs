@@ -1,0 +1,117 @@
+//! Combines a node's questions to the oracle.
+//!
+//! Invariant: a waiter gets a timestamp from a request that was sent after it began to wait.
+//!
+//! Requests are numbered, and a waiter remembers the next number. An answer serves everybody who
+//! waits for that request or an earlier one, so a lost request is made up for by any later one.
+
+use super::io::MS;
+use crate::machine::{Caller, ReplyTo};
+use leasehold_proto::{GroupId, NodeId, Timestamp};
+use std::collections::VecDeque;
+
+/// New waiters share one request once this many are unanswered.
+const MAX_IN_FLIGHT: u64 = 2;
+const RETRY: u64 = 40 * MS;
+const MAX_CALLS: usize = 100_000;
+
+/// The connection of a node's own requests.
+const ASKER: u64 = 0;
+
+/// The same, where the asker and the leader are a majority. The asker's term was no higher than the
+/// leader's when it asked, so no later leader had been elected, and nobody else need confirm that.
+const VOUCHING_ASKER: u64 = 1;
+
+pub(super) enum Waiter {
+    Call(ReplyTo),
+    Stamp { group: GroupId, term: u64, ticket: u64 },
+}
+
+pub(super) struct Request {
+    pub id: u64,
+    /// The last one went unanswered, so this one should go to every replica.
+    pub retry: bool,
+}
+
+pub(super) struct Oracle {
+    next: u64,
+    /// The highest request that has been answered.
+    answered: u64,
+    sent_at: u64,
+    /// The last request may have gone to a leader that is no more.
+    lost: bool,
+    waiters: VecDeque<(u64, Waiter)>,
+    calls: usize,
+    served: Vec<(Waiter, Timestamp)>,
+}
+
+impl Oracle {
+    /// `first` is random, so that an answer to an earlier start of the node matches nothing.
+    pub fn new(first: u64) -> Oracle {
+        let waiters = VecDeque::new();
+        Oracle { next: first + 1, answered: first, sent_at: 0, lost: false, waiters, calls: 0, served: Vec::new() }
+    }
+
+    pub fn asker(node: NodeId, vouching: bool) -> Caller {
+        Caller { node, connection: if vouching { VOUCHING_ASKER } else { ASKER } }
+    }
+
+    pub fn is_asker(connection: u64) -> bool {
+        connection == ASKER || connection == VOUCHING_ASKER
+    }
+
+    pub fn vouches(caller: Caller) -> bool {
+        caller.connection == VOUCHING_ASKER
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.calls >= MAX_CALLS || self.waiters.len() >= 2 * MAX_CALLS
+    }
+
+    pub fn wait(&mut self, waiter: Waiter) {
+        match waiter {
+            Waiter::Call(_) => self.calls += 1,
+            // A ticket serves all lower ones, so when the oracle is away one for each group is enough.
+            Waiter::Stamp { group, .. } if self.is_full() => {
+                self.waiters.retain(|(_, old)| !matches!(old, Waiter::Stamp { group: other, .. } if *other == group));
+            }
+            Waiter::Stamp { .. } => {}
+        }
+        self.waiters.push_back((self.next, waiter));
+    }
+
+    /// The request to send now, if any.
+    pub fn request(&mut self, now: u64) -> Option<Request> {
+        let (newest, _) = self.waiters.back()?;
+        let in_flight = self.next - 1 - self.answered;
+        let retry = in_flight > 0 && now >= self.sent_at + RETRY;
+        if !(retry || self.lost || *newest == self.next && in_flight < MAX_IN_FLIGHT) {
+            return None;
+        }
+        (self.next, self.sent_at, self.lost) = (self.next + 1, now, false);
+        Some(Request { id: self.next - 1, retry })
+    }
+
+    pub fn leader_changed(&mut self) {
+        self.lost = true;
+    }
+
+    pub fn answered(&mut self, id: u64, at: Timestamp) {
+        if id <= self.answered || id >= self.next {
+            return;
+        }
+        self.answered = id;
+        while let Some((_, waiter)) = self.waiters.pop_front_if(|(request, _)| *request <= id) {
+            self.calls -= usize::from(matches!(waiter, Waiter::Call(_)));
+            self.served.push((waiter, at));
+        }
+    }
+
+    pub fn take_served(&mut self) -> Vec<(Waiter, Timestamp)> {
+        std::mem::take(&mut self.served)
+    }
+
+    pub fn has_served(&self) -> bool {
+        !self.served.is_empty()
+    }
+}

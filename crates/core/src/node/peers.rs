@@ -1,0 +1,137 @@
+//! Takes in other nodes' messages, and keeps track of who leads what and which map they have.
+//!
+//! Invariant: every hint heals. Each node greets all others every second with the groups that it
+//! leads, and sends its map to one that is silent or shows an older epoch.
+
+use super::io::MS;
+use super::message::{Leadership, Part};
+use super::{GREETING, Node, PeerMessage};
+use crate::machine::Caller;
+use leasehold_proto::*;
+
+/// A hint that has not been repeated for this long gives way to any other.
+const HINT_LIFE: u64 = 3 * GREETING;
+
+const MAP_INTERVAL: u64 = 200 * MS;
+
+/// A replica passes work on at most this often, so stale hints cannot send it round in circles.
+const MAX_HOPS: u8 = 2;
+
+pub(super) struct Hint {
+    term: u64,
+    leader: NodeId,
+    heard_at: u64,
+}
+
+impl Node {
+    /// A message from another node, on any lane. One that is for another cluster or node is ignored.
+    pub fn peer(&mut self, micros: u64, message: PeerMessage) {
+        self.advance(micros);
+        let PeerMessage { cluster, from, to, epoch, start, echo, parts } = message;
+        if self.io.id == 0 {
+            if let Some(Part::Map { map, starts }) = parts.into_iter().find(|part| matches!(part, Part::Map { .. })) {
+                self.join(to, *map, starts);
+            }
+            return;
+        }
+        if (cluster, to) != (self.io.map.cluster, self.io.id) || from == to || from == 0 {
+            return;
+        }
+        let known = self.io.map.node(from).is_some();
+        if known {
+            let peer = self.io.peers.entry(from).or_default();
+            (peer.heard_at, peer.start) = (Some(self.io.now), start);
+            if epoch < self.io.map.epoch {
+                self.send_map(from);
+            }
+        }
+        let since_start = echo == self.io.start_tag();
+        for part in parts.into_iter().filter(|part| known || matches!(part, Part::Map { .. })) {
+            self.receive(from, since_start, part);
+        }
+    }
+
+    /// `since_start`: the part is known to have been sent after this node started.
+    fn receive(&mut self, from: NodeId, since_start: bool, part: Part) {
+        match part {
+            Part::Replica { group, term, clock, body } => {
+                if let Some((replica, io)) = self.wake(group) {
+                    replica.hear_clock(io, clock, since_start);
+                    replica.receive(io, from, term, body);
+                }
+            }
+            Part::Leaders(leaders) => leaders.into_iter().for_each(|leadership| self.hear_of(leadership)),
+            Part::Map { map, .. } => self.adopt_map(*map),
+            Part::ForLeader { group, hops, work } => self.for_leader(group, hops.min(MAX_HOPS), work),
+            Part::Notice { connection, notice } => self.io.notify(Caller { node: self.io.id, connection }, notice),
+            Part::Closed { connection } => self.disconnected(Caller { node: from, connection }),
+        }
+    }
+
+    /// Delivers what the node's replicas have for each other, and routes what they have for other leaders.
+    pub(super) fn route_local(&mut self) {
+        for (group, work) in std::mem::take(&mut self.io.unrouted) {
+            if self.leader_of(group).is_some() {
+                self.for_leader(group, MAX_HOPS, work);
+            } else {
+                self.io.send_to_replicas(group, work);
+            }
+        }
+        while let Some(part) = self.io.local.pop_front() {
+            self.receive(self.io.id, true, part);
+        }
+    }
+
+    /// A replica here knows best, even when what it knows is that it hears from no leader.
+    pub(super) fn leader_of(&self, group: GroupId) -> Option<NodeId> {
+        match self.replicas.get(&group).filter(|replica| replica.takes_part()) {
+            Some(replica) => replica.leader(),
+            None => {
+                let current = |hint: &&Hint| hint.leader != self.io.id && self.io.now < hint.heard_at + HINT_LIFE;
+                self.leaders.get(&group).filter(current).map(|hint| hint.leader)
+            }
+        }
+    }
+
+    fn hear_of(&mut self, Leadership { group, term, leader }: Leadership) {
+        let (now, old) = (self.io.now, self.leaders.get(&group));
+        let outdated = old.is_some_and(|old| term < old.term && now < old.heard_at + HINT_LIFE);
+        if outdated || self.io.map.replicas(group).is_empty() {
+            return;
+        }
+        let changed = old.is_none_or(|old| old.term != term);
+        self.leaders.insert(group, Hint { term, leader, heard_at: now });
+        if !changed {
+            return;
+        }
+        if group == META {
+            self.io.oracle.leader_changed();
+        }
+        for (&own, replica) in self.replicas.iter_mut().filter(|(own, replica)| **own != group && replica.is_leader()) {
+            replica.leader_changed(group);
+            self.woken.push(own);
+        }
+    }
+
+    pub(super) fn greet(&mut self) {
+        let led: Vec<Leadership> = self.replicas.values().filter_map(|replica| replica.leadership()).collect();
+        for to in self.io.node_ids() {
+            let heard_at = self.io.peers.get(&to).and_then(|peer| peer.heard_at);
+            if to != self.io.id && heard_at.is_none_or(|at| self.io.now > at + GREETING * 3 / 2) {
+                self.send_map(to);
+            }
+            self.io.send(to, Part::Leaders(led.clone()));
+        }
+    }
+
+    fn send_map(&mut self, to: NodeId) {
+        let io = &mut self.io;
+        let sent_at = &mut io.peers.entry(to).or_default().map_sent_at;
+        if sent_at.is_none_or(|at| io.now >= at + MAP_INTERVAL) {
+            *sent_at = Some(io.now);
+            let first = io.founding.as_ref().filter(|founding| founding.map.epoch == io.map.epoch);
+            let starts = first.map_or_else(Vec::new, |founding| founding.starts.clone());
+            io.send(to, Part::Map { map: Box::new(io.map.clone()), starts });
+        }
+    }
+}

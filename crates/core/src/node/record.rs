@@ -1,0 +1,133 @@
+//! The bytes that a node keeps on its disk. Each kind starts with the format's version.
+
+use super::message::MAX_NUMBER;
+use crate::rows::StoreError;
+use leasehold_proto::*;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+const VERSION: u8 = 1;
+
+/// Three voters, one that is arriving, and room to spare.
+const MAX_MEMBERS: usize = 7;
+
+pub(super) fn encode(record: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(record, vec![VERSION]).expect("writing to memory cannot fail")
+}
+
+/// The record, and the bytes after it.
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), StoreError> {
+    match bytes.split_first() {
+        Some((&VERSION, rest)) => {
+            postcard::take_from_bytes(rest).map_err(|error| StoreError(format!("a record is malformed: {error}")))
+        }
+        Some((version, _)) => Err(StoreError(format!("a record has format {version}, and this build reads {VERSION}"))),
+        None => Err(StoreError("a record is empty".into())),
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct NodeRecord {
+    pub id: NodeId,
+    pub map: ClusterMap,
+    /// If it was there when the cluster was created. The meta group's log starts from that map.
+    pub founding: Option<Founding>,
+}
+
+/// An entry, or the log that ends with it. The greater of two logs is the newer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct LogEnd {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl LogEnd {
+    /// A group is created as if from a snapshot here, so an empty log never matches.
+    pub const FOUNDING: LogEnd = LogEnd { term: 1, index: 1 };
+
+    pub fn in_range(self) -> bool {
+        self.term < MAX_NUMBER && self.index < MAX_NUMBER
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Members {
+    /// Of the entry that made them the members. Zero for a replica that has not learned them.
+    pub index: u64,
+    /// Of the map that they were chosen under.
+    pub epoch: u64,
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+}
+
+impl Members {
+    pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    pub fn is_valid(&self) -> bool {
+        !self.voters.is_empty()
+            && self.all().count() <= MAX_MEMBERS
+            && self.all().all(|id| id != 0 && self.all().filter(|&other| other == id).count() == 1)
+    }
+}
+
+/// Whether a replica's log holds all that it ever acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Trust {
+    Proven,
+    /// Probably, as after a reboot.
+    Unproven,
+    /// It is known to be empty or old.
+    Bad,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct ReplicaRecord {
+    pub term: u64,
+    pub vote: NodeId,
+    pub trust: Trust,
+    /// Of its store, if it has one.
+    pub generation: Option<u64>,
+    /// The entry before the log's first, then the first entry of each later term.
+    pub terms: Vec<LogEnd>,
+    /// The newest that are known to be committed.
+    pub members: Members,
+    /// Later ones in the log.
+    pub proposed: Vec<Members>,
+}
+
+impl ReplicaRecord {
+    pub fn founding(voters: &[NodeId]) -> ReplicaRecord {
+        ReplicaRecord {
+            term: LogEnd::FOUNDING.term,
+            trust: Trust::Proven,
+            terms: vec![LogEnd::FOUNDING],
+            members: Members { index: LogEnd::FOUNDING.index, voters: voters.to_vec(), ..Members::default() },
+            ..ReplicaRecord::empty()
+        }
+    }
+
+    pub fn empty() -> ReplicaRecord {
+        ReplicaRecord {
+            term: 0,
+            vote: 0,
+            trust: Trust::Bad,
+            generation: None,
+            terms: vec![LogEnd::default()],
+            members: Members::default(),
+            proposed: Vec::new(),
+        }
+    }
+}
+
+/// Stands before the machine's own bytes in a checkpoint.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct CheckpointHeader {
+    pub cluster: u64,
+    pub group: GroupId,
+    pub at: LogEnd,
+}

@@ -1,0 +1,292 @@
+//! Applies committed entries, takes checkpoints and trims the log.
+//!
+//! Invariant: the durable checkpoint and the durable log after it always make up the whole state.
+//!
+//! A checkpoint is asked for only at an entry that is durable here, and the log is trimmed only up to
+//! a checkpoint that is. A replica whose store fails keeps its log, so it still votes and
+//! acknowledges. It deletes nothing before a peer's snapshot has arrived: the same full disk may have
+//! stopped them all.
+
+use super::Replica;
+use super::election::STALL;
+use crate::machine::Machine;
+use crate::meta::Meta;
+use crate::node::Event;
+use crate::node::disk::{Change, Entry, Opened, Store, StoreId};
+use crate::node::io::{Io, MS};
+use crate::node::log;
+use crate::node::record::{self, CheckpointHeader, LogEnd};
+use crate::rows::StoreError;
+use crate::shard::Shard;
+use leasehold_proto::*;
+use rand::Rng;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// A replica applies about this much in a round, so that replaying a long log holds nothing else up.
+const APPLY_BYTES: usize = 256 << 10;
+
+/// It stops applying while its store has this much to write.
+const MAX_BACKLOG: usize = 128 << 20;
+
+/// For a follower that is catching up, a leader keeps this many times the usual log.
+const CATCH_UP_FACTOR: u64 = 32;
+
+/// A damaged replica that has had no leader to copy from for this long tries its own store again.
+const REOPEN: u64 = 5_000 * MS;
+
+/// A machine that may hold the cluster map.
+pub(super) trait Replicated: Machine {
+    fn cluster_map(&self) -> Option<&ClusterMap> {
+        None
+    }
+}
+
+impl Replicated for Shard {}
+
+impl Replicated for Meta {
+    fn cluster_map(&self) -> Option<&ClusterMap> {
+        Some(self.map())
+    }
+}
+
+pub(super) struct State {
+    pub machine: Box<dyn Replicated>,
+    pub store: Box<dyn Store>,
+    pub applied: u64,
+    /// The last entry that wrote to the store.
+    pub written: u64,
+    /// The store's, at the last tick.
+    pub backlog: usize,
+    horizon: Timestamp,
+    /// What the store showed when it last made progress or had nothing to do, and when that was.
+    progress: (u64, u64),
+    /// The log applied since the store was opened.
+    bytes: u64,
+    pub checkpointed: u64,
+    /// The index of each checkpoint whose log is still kept, and `bytes` then. The last may be under way.
+    checkpoints: VecDeque<(u64, u64)>,
+    /// When the next checkpoint is due, in `bytes` and in time.
+    due: (u64, u64),
+}
+
+impl State {
+    /// The state in `checkpoint`, or at the group's founding if there is none.
+    pub fn restore(
+        io: &mut Io,
+        group: GroupId,
+        store: Box<dyn Store>,
+        checkpoint: Option<&[u8]>,
+    ) -> Result<(State, LogEnd), StoreError> {
+        let mut machine: Box<dyn Replicated> = match group {
+            META => Box::new(Meta::new(io.founding.as_ref().map_or(&io.map, |founding| &founding.map).clone())),
+            _ => Box::new(Shard::new(group)),
+        };
+        let mut at = LogEnd::FOUNDING;
+        if let Some(checkpoint) = checkpoint {
+            let (header, rest): (CheckpointHeader, _) = record::decode(checkpoint)?;
+            if (header.cluster, header.group) != (io.map.cluster, group) {
+                return Err(StoreError("its checkpoint belongs to another group or cluster".into()));
+            }
+            machine.restore(rest)?;
+            at = header.at;
+        }
+        let mut state = State {
+            machine,
+            store,
+            applied: at.index,
+            written: 0,
+            backlog: 0,
+            horizon: Timestamp::NONE,
+            progress: (0, io.now),
+            bytes: 0,
+            checkpointed: at.index,
+            checkpoints: VecDeque::from([(at.index, 0)]),
+            due: (0, 0),
+        };
+        state.plan_checkpoint(io);
+        Ok((state, at))
+    }
+
+    /// At random, so that the replicas of a group, and those of a node, do not all pause together.
+    fn plan_checkpoint(&mut self, io: &mut Io) {
+        let percent = io.rng.random_range(75..=125);
+        let (bytes, delay) = (io.tuning.checkpoint_bytes / 100, io.tuning.checkpoint_ms.saturating_mul(MS) / 100);
+        self.due = (self.bytes + bytes * percent, io.now.saturating_add(delay.saturating_mul(percent)));
+    }
+
+    pub fn shows_all_writes(&self) -> bool {
+        self.store.visible() >= self.written
+    }
+
+    pub fn is_stalled(&self, now: u64) -> bool {
+        now > self.progress.1 + STALL
+    }
+
+    /// The newest checkpoint that has at least `bytes` of applied log after it.
+    fn behind_by(&self, bytes: u64) -> u64 {
+        self.checkpoints.iter().rev().find(|(_, then)| self.bytes - then >= bytes).map_or(0, |(index, _)| *index)
+    }
+}
+
+impl Replica {
+    pub fn applied_map(&self) -> Option<&ClusterMap> {
+        self.state.as_ref().ok()?.machine.cluster_map()
+    }
+
+    pub(super) fn open_store(&mut self, io: &mut Io) {
+        if let Some(id) = self.store_id()
+            && let Err(error) = self.try_open_store(io, id)
+        {
+            io.outputs.events.push(Event::Damaged { group: self.group, error: error.0.clone() });
+            self.state = Err(format!("its store is damaged: {error}"));
+        }
+    }
+
+    fn try_open_store(&mut self, io: &mut Io, id: StoreId) -> Result<(), StoreError> {
+        let Opened { store, checkpoint } = io.disk.open(id)?;
+        let (state, at) = State::restore(io, self.group, store, checkpoint.as_deref())?;
+        if self.log().at(at.index) != Some(at) {
+            return Err(StoreError(format!("its checkpoint, at entry {}, does not meet its log", at.index)));
+        }
+        self.raft.raft_log.commit_to(at.index);
+        self.state = Ok(state);
+        Ok(())
+    }
+
+    /// The replica answers nothing more from its store, and asks for a snapshot.
+    pub(super) fn fail(&mut self, io: &mut Io, error: StoreError) {
+        if self.has_store() {
+            self.state = Err(format!("its store is damaged: {error}"));
+            io.outputs.events.push(Event::Damaged { group: self.group, error: error.0 });
+            self.step_down(io, "its store is damaged");
+        }
+    }
+
+    /// Some of `range`, from its start, as the disk has it.
+    pub(super) fn read_entries(&self, io: &Io, range: Range<u64>, bytes: usize) -> Result<Vec<Entry>, StoreError> {
+        let entries = io.disk.entries(self.group, range.start, range.end, bytes)?;
+        let expected = |(index, entry): (u64, &Entry)| {
+            range.contains(&index) && self.log().at(index) == Some(LogEnd { term: entry.term, index: entry.index })
+        };
+        if entries.is_empty() || !(range.start..).zip(&entries).all(expected) {
+            return Err(StoreError(format!("its log lacks entry {} or one soon after", range.start)));
+        }
+        Ok(entries)
+    }
+
+    /// Entries that a majority has are applied even before they are durable here. After a crash the
+    /// store may then hold rows from beyond the log, which replaying the log again makes right.
+    pub(super) fn apply(&mut self, io: &mut Io) {
+        if let Err(error) = self.try_apply(io) {
+            self.fail(io, error);
+        }
+        let applied = self.state.as_ref().map_or(u64::MAX, |state| state.applied);
+        let through = applied.min(self.raft.raft_log.persisted);
+        self.raft.mut_store().evict(through, io.tuning.cached_bytes);
+    }
+
+    fn try_apply(&mut self, io: &mut Io) -> Result<(), StoreError> {
+        let (committed, first_cached) = (self.committed(), self.log().first_cached());
+        let next = match &self.state {
+            Ok(state) if state.applied < committed && state.backlog <= MAX_BACKLOG => state.applied + 1,
+            _ => return Ok(()),
+        };
+        let old = if next < first_cached { self.read_entries(io, next..first_cached, APPLY_BYTES)? } else { Vec::new() };
+        let (log, Ok(state)) = (self.raft.store(), &mut self.state) else { return Ok(()) };
+        let entries = old.iter().chain((next..).map_while(|index| log.cached(index)));
+        let (mut puts, limit) = (Vec::new(), state.bytes + APPLY_BYTES as u64);
+        for entry in entries.take_while(|entry| entry.index <= committed) {
+            if !entry.members && !entry.data.is_empty() {
+                state.machine.apply(&entry.data, &mut puts)?;
+            }
+            (state.applied, state.bytes) = (entry.index, state.bytes + log::size(entry) as u64);
+            if state.bytes >= limit {
+                break;
+            }
+        }
+        if !puts.is_empty() {
+            state.store.write(state.applied, puts);
+            state.written = state.applied;
+        }
+        if state.applied < committed {
+            io.wake_at(io.now, self.group);
+        }
+        Ok(())
+    }
+
+    /// The checkpoint of all that has been applied.
+    pub(super) fn checkpoint(&self, io: &Io, state: &State) -> (LogEnd, Vec<u8>) {
+        let at = self.log().at(state.applied).expect("the log is trimmed only behind what is applied");
+        let mut blob = record::encode(&CheckpointHeader { cluster: io.map.cluster, group: self.group, at });
+        blob.extend(state.machine.checkpoint());
+        (at, blob)
+    }
+
+    pub(super) fn tick_store(&mut self, io: &mut Io) {
+        self.tick_receiving(io);
+        let Ok(state) = &mut self.state else {
+            if io.now >= self.election.leader_heard_at + REOPEN {
+                self.election.leader_heard_at = io.now;
+                self.open_store(io);
+            }
+            return;
+        };
+        match state.store.checkpointed() {
+            Ok(index) => state.checkpointed = state.checkpointed.max(index),
+            Err(error) => return self.fail(io, error),
+        }
+        let visible = state.store.visible();
+        state.backlog = state.store.backlog();
+        if state.backlog <= MAX_BACKLOG && (visible >= state.written || visible > state.progress.0) {
+            state.progress = (visible, io.now);
+        }
+        if state.machine.horizon() > state.horizon {
+            state.horizon = state.machine.horizon();
+            state.store.set_horizon(state.horizon);
+        }
+        self.trim(io);
+    }
+
+    /// Called before a round applies anything, when a busy leader is least likely to be ahead of its disk.
+    pub(super) fn checkpoint_if_due(&mut self, io: &mut Io) {
+        let Ok(state) = &self.state else { return };
+        let idle = state.checkpoints.back().is_none_or(|(index, _)| *index <= state.checkpointed);
+        if idle
+            && (state.checkpointed + 1..=self.raft.raft_log.persisted).contains(&state.applied)
+            && (state.bytes >= state.due.0 || io.now >= state.due.1 || state.store.wants_checkpoint())
+        {
+            let (at, blob) = self.checkpoint(io, state);
+            let Ok(state) = &mut self.state else { return };
+            state.store.checkpoint(at.index, blob);
+            state.checkpoints.push_back((at.index, state.bytes));
+            state.plan_checkpoint(io);
+        }
+    }
+
+    fn trim(&mut self, io: &mut Io) {
+        let (base, Ok(state)) = (self.log().base().index, &self.state) else { return };
+        if state.checkpointed <= base {
+            return;
+        }
+        let live = self.followers().iter().filter(|follower| follower.is_live(io.now));
+        let needed = live.map(|follower| self.matched(follower.id).max(base)).min().unwrap_or(u64::MAX);
+        let sending = self.followers().iter().filter_map(|follower| Some(follower.sending.as_ref()?.at.index)).min();
+        let retained = io.tuning.retained_bytes;
+        // Only whole checkpoints, or every beat would bring a write.
+        let everyone = state.checkpoints.iter().rev().map(|(index, _)| *index).find(|&index| index <= self.everyone);
+        let wanted = state.behind_by(retained).min(needed).max(everyone.unwrap_or(0)).min(sending.unwrap_or(u64::MAX));
+        let index = wanted.max(state.behind_by(retained.saturating_mul(CATCH_UP_FACTOR))).min(state.checkpointed);
+        if let Some(base) = self.log().at(index).filter(|_| index > base) {
+            self.trim_to(io, base);
+            let Ok(state) = &mut self.state else { return };
+            state.checkpoints.retain(|(checkpoint, _)| *checkpoint > index);
+        }
+    }
+
+    pub(super) fn trim_to(&mut self, io: &mut Io, base: LogEnd) {
+        self.raft.mut_store().trim(base);
+        io.journal.add(Change::Trim(self.group, base.index + 1));
+        self.unsaved = true;
+    }
+}

@@ -1,0 +1,211 @@
+//! What a leader knows of its followers, and when it gives way to one.
+//!
+//! A leader hands over when its node is shutting down, when its disk or store has stalled, or when
+//! the map prefers another replica. It stops taking work, lets the answers on their way go out, and
+//! asks the successor to stand.
+
+use super::election::TIMEOUT;
+use super::serve::Phase;
+use super::snapshot_out::Sending;
+use super::{APPEND_BYTES, Replica};
+use crate::node::io::{Io, MS};
+use crate::node::message::{Beat, BeatAck, Body};
+use leasehold_proto::NodeId;
+use raft::eraftpb::{Message, MessageType};
+
+/// A preferred replica gets the lead once it has been fit for this long.
+const PROBATION: u64 = 1_500 * MS;
+
+/// The least time between two handovers that are only for the sake of balance.
+const BALANCE_INTERVAL: u64 = 5_000 * MS;
+
+/// How long a leader that is handing over waits for answers that are on their way.
+const DRAIN: u64 = 100 * MS;
+
+/// A follower that has not answered for this long is no successor.
+const RECENT: u64 = 150 * MS;
+
+/// A follower that lacks more entries than this is not close behind.
+const MAX_LAG: u64 = 256;
+
+/// The unacknowledged messages of entries that were read from the disk.
+const OLD_APPENDS_IN_FLIGHT: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Follower {
+    pub id: NodeId,
+    pub heard_at: u64,
+    /// The last round in which it confirmed this leader.
+    pub round: u64,
+    pub last_ack: BeatAck,
+    fit_since: Option<u64>,
+    pub sending: Option<Sending>,
+    pub no_snapshot_before: u64,
+}
+
+impl Follower {
+    pub fn is_live(&self, now: u64) -> bool {
+        now < self.heard_at + TIMEOUT
+    }
+}
+
+impl Replica {
+    /// Keeps a [`Follower`] for each other member.
+    pub(super) fn track_members(&mut self, io: &Io) {
+        let Some(leading) = &mut self.leading else { return };
+        leading.followers.retain(|follower| self.members.all().any(|id| id == follower.id));
+        for id in self.members.all().filter(|&id| id != io.id) {
+            if leading.followers.iter().all(|follower| follower.id != id) {
+                leading.followers.push(Follower { id, heard_at: io.now, ..Follower::default() });
+            }
+        }
+    }
+
+    pub(super) fn followers(&self) -> &[Follower] {
+        self.leading.as_ref().map_or(&[], |leading| &leading.followers)
+    }
+
+    pub(super) fn follower(&mut self, id: NodeId) -> Option<&mut Follower> {
+        self.leading.as_mut()?.followers.iter_mut().find(|follower| follower.id == id)
+    }
+
+    fn voting_followers(&self) -> impl Iterator<Item = &Follower> {
+        self.followers().iter().filter(|follower| self.members.voters.contains(&follower.id))
+    }
+
+    /// Whether the leader and the followers that `agree` are a majority.
+    pub(super) fn has_majority(&self, agree: impl Fn(&Follower) -> bool) -> bool {
+        1 + self.voting_followers().filter(|follower| agree(follower)).count() >= self.members.majority()
+    }
+
+    pub(super) fn matched(&self, id: NodeId) -> u64 {
+        self.raft.prs().get(id).map_or(0, |progress| progress.matched)
+    }
+
+    pub(super) fn is_close_behind(&self, id: NodeId) -> bool {
+        self.matched(id) > 0 && self.matched(id) + MAX_LAG >= self.log_end().index
+    }
+
+    pub(super) fn hear_follower(&mut self, io: &mut Io, from: NodeId, body: Body) {
+        let (term, last) = (self.raft.term, self.log_end().index);
+        let Some(asked) = self.leading.as_ref().map(|leading| leading.round) else { return };
+        let Some(follower) = self.follower(from) else { return };
+        let was_live = follower.is_live(io.now);
+        follower.heard_at = io.now;
+        let message = Message { from, term, ..Default::default() };
+        match body {
+            Body::Appended { index } if index <= last => {
+                self.step(io, MessageType::MsgAppendResponse, Message { index, ..message });
+            }
+            Body::Rejected { index, hint } if index <= last && hint.index <= last => {
+                let message = Message { index, reject: true, reject_hint: hint.index, log_term: hint.term, ..message };
+                self.step(io, MessageType::MsgAppendResponse, message);
+            }
+            Body::Confirmed { round } if round <= asked => follower.round = follower.round.max(round),
+            Body::BeatAck(ack) if ack.round <= asked => {
+                (follower.round, follower.last_ack) = (follower.round.max(ack.round), ack);
+                follower.fit_since = ack.fit.then(|| follower.fit_since.filter(|_| was_live).unwrap_or(io.now));
+                if ack.lost
+                    && let Some(progress) = self.raft.mut_prs().get_mut(from)
+                {
+                    progress.become_probe();
+                    (progress.matched, progress.next_idx) = (0, last + 1);
+                }
+                // Raft sends again what may have been lost.
+                self.step(io, MessageType::MsgHeartbeatResponse, message);
+            }
+            Body::ChunkAck { transfer, number, ack } => self.hear_chunk_ack(io, from, transfer, number, ack),
+            _ => {}
+        }
+    }
+
+    pub(super) fn beat(&mut self, io: &mut Io) {
+        let Some(leading) = &self.leading else { return };
+        self.everyone = self.members.all().map(|id| self.matched(id)).min().unwrap_or(0);
+        for follower in &leading.followers {
+            let matched = self.matched(follower.id);
+            let commit = self.log().at(matched.min(self.committed())).unwrap_or_default();
+            self.send(io, follower.id, Body::Beat(Beat { commit, matched, everyone: self.everyone, round: leading.round }));
+        }
+    }
+
+    pub(super) fn tick_followers(&mut self, io: &mut Io, beat: bool) {
+        let Some(leading) = &self.leading else { return };
+        if !self.has_majority(|follower| follower.is_live(io.now)) {
+            return self.step_down(io, "it hears no majority");
+        }
+        if let Phase::HandingOver { since, .. } = leading.phase {
+            if io.now >= since + TIMEOUT {
+                return self.step_down(io, "its successor did not take over");
+            }
+        } else if let Some((to, why)) = self.successor(io) {
+            self.election.settled_until = io.now + BALANCE_INTERVAL;
+            self.begin_handover(io, to, why);
+        }
+        if beat {
+            self.beat(io);
+            self.change_members(io);
+        }
+    }
+
+    /// The voters that could take over, the map's favourite first.
+    fn heirs<'a>(&'a self, io: &'a Io) -> impl Iterator<Item = &'a Follower> {
+        let listed = io.map.replicas(self.group).iter();
+        listed.filter_map(|&id| self.voting_followers().find(|follower| follower.id == id)).filter(|follower| {
+            follower.fit_since.is_some() && io.now < follower.heard_at + RECENT && self.is_close_behind(follower.id)
+        })
+    }
+
+    fn successor(&self, io: &Io) -> Option<(NodeId, &'static str)> {
+        let heir = self.heirs(io).next()?;
+        let preferred = io.map.replicas(self.group).first() == Some(&heir.id)
+            && heir.fit_since.is_some_and(|since| io.now >= since + PROBATION);
+        let why = match () {
+            _ if io.leaving => "the node is shutting down",
+            _ if self.is_stalled(io) => "its disk has stalled",
+            _ if io.now < self.election.settled_until => return None,
+            _ if preferred => "another replica is preferred",
+            _ if self.is_due_to_leave(io) => "the replica is moving",
+            _ => return None,
+        };
+        Some((heir.id, why))
+    }
+
+    pub fn handed_over(&self, io: &Io) -> bool {
+        !self.voting_followers().any(|follower| follower.is_live(io.now))
+    }
+
+    /// Asks the successor to stand once it has the whole log.
+    pub(super) fn continue_handover(&mut self, io: &mut Io) {
+        let Some(leading) = &self.leading else { return };
+        if let Phase::HandingOver { to, since, invited: false } = leading.phase
+            && self.matched(to) == self.log_end().index
+            && (leading.is_drained() || io.now >= since + DRAIN)
+        {
+            self.beat(io);
+            self.send(io, to, Body::TakeOver);
+            self.leading.as_mut().expect("it leads").phase = Phase::HandingOver { to, since, invited: true };
+        }
+    }
+
+    /// Serves followers that need entries which have left the cache.
+    pub(super) fn send_old_entries(&mut self, io: &mut Io) {
+        let uncached = self.log().base().index + 1..self.log().first_cached();
+        for at in 0..self.followers().len() {
+            let follower = &self.followers()[at];
+            let (id, Some(progress)) = (follower.id, self.raft.prs().get(follower.id)) else { continue };
+            if uncached.contains(&progress.next_idx)
+                && follower.is_live(io.now)
+                && !progress.is_paused()
+                && progress.ins.count() < OLD_APPENDS_IN_FLIGHT
+            {
+                match self.read_entries(io, progress.next_idx..uncached.end, APPEND_BYTES) {
+                    Ok(entries) => self.raft.mut_store().lent = entries,
+                    Err(error) => return self.fail(io, error),
+                }
+                self.raft.send_append(id);
+                self.raft.mut_store().lent = Vec::new();
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Brings a group's members into line with the map.
+//!
+//! Invariant: two sets of voters that can both be in use differ by one voter, so their majorities meet.
+//!
+//! A leader proposes one change at a time, and only once the last has committed. A replica goes by a
+//! change as soon as it knows that it has committed, and records that in the same log write as any
+//! later entry. A new replica learns first, and the one that it replaces leaves after it can vote.
+
+use super::Replica;
+use crate::machine::GroupMessage;
+use crate::node::disk::Entry;
+use crate::node::io::Io;
+use crate::node::message::Work;
+use crate::node::record::{self, Members};
+use leasehold_proto::*;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+
+pub(super) fn of_entry(entry: &Entry) -> Option<Members> {
+    let (members, _): (Members, _) = record::decode(&entry.data).ok()?;
+    (members.index == entry.index && members.is_valid()).then_some(members)
+}
+
+impl Replica {
+    /// `entries` have just replaced the log from their first index on.
+    pub(super) fn note_proposed_members(&mut self, entries: &[Entry]) {
+        let old = self.proposed.len();
+        self.proposed.retain(|members| members.index < entries[0].index);
+        let kept = self.proposed.len();
+        let new = entries.iter().filter(|entry| entry.members && entry.index > self.members.index);
+        self.proposed.extend(new.filter_map(of_entry));
+        self.unsaved |= kept != old || kept != self.proposed.len();
+    }
+
+    pub(super) fn adopt_committed_members(&mut self, io: &mut Io) {
+        while self.proposed.first().is_some_and(|members| members.index <= self.committed()) {
+            let new = self.proposed.remove(0);
+            if !new.voters.contains(&io.id) {
+                self.step_down(io, "it is no longer a voter");
+                self.raft.become_follower(self.raft.term, self.raft.leader_id);
+            }
+            let voters = new.voters.iter().map(|&id| (ConfChangeType::AddNode, id));
+            let learners = new.learners.iter().map(|&id| (ConfChangeType::AddLearnerNode, id));
+            let gone = self.members.all().filter(|&id| new.all().all(|kept| kept != id));
+            for (change_type, node_id) in voters.chain(learners).chain(gone.map(|id| (ConfChangeType::RemoveNode, id))) {
+                let changes = vec![ConfChangeSingle { change_type, node_id, ..Default::default() }].into();
+                let change = ConfChangeV2 { changes, ..Default::default() };
+                self.raft.apply_conf_change(&change).expect("one member changes, and a voter remains");
+            }
+            io.tell(self.group, format!("the voters are {:?} and the learners {:?}", new.voters, new.learners));
+            (self.members, self.unsaved) = (new, true);
+            self.track_members(io);
+        }
+    }
+
+    /// The move that the map has under way for the group.
+    fn current_move(&self, io: &Io) -> Option<Move> {
+        io.map.moves.iter().find(|under_way| under_way.group == self.group).copied()
+    }
+
+    /// Whether the next step of the move is to remove this replica.
+    pub(super) fn is_due_to_leave(&self, io: &Io) -> bool {
+        self.current_move(io).is_some_and(|Move { from, to, .. }| from == io.id && self.members.voters.contains(&to))
+    }
+
+    /// Takes the next step of the group's move. A node's map may be old, so the members carry the
+    /// epoch that they were chosen under, and an older map changes nothing.
+    pub(super) fn change_members(&mut self, io: &mut Io) {
+        let Some(under_way @ Move { from, to, .. }) = self.current_move(io) else { return };
+        self.flush(io);
+        self.persist(io);
+        let flushed = self.leading.as_ref().is_some_and(|leading| !leading.more);
+        if !self.is_serving() || !flushed || !self.proposed.is_empty() || io.map.epoch < self.members.epoch {
+            return;
+        }
+        let mut new = Members { index: self.log_end().index + 1, epoch: io.map.epoch, ..self.members.clone() };
+        let is_member = |id| self.members.all().any(|member| member == id);
+        let arrived = from == to || self.members.voters.contains(&to);
+        if !arrived && !is_member(to) {
+            new.learners.push(to);
+        } else if !arrived {
+            let sound = self.followers().iter().any(|follower| {
+                follower.id == to && follower.is_live(io.now) && follower.last_ack.members == self.members.index
+                    && !follower.last_ack.needs_snapshot
+            });
+            if !sound || !self.is_close_behind(to) {
+                return;
+            }
+            new.learners.retain(|&id| id != to);
+            new.voters.push(to);
+        } else if from == io.id {
+            return;
+        } else if is_member(from) {
+            new.voters.retain(|&id| id != from);
+            new.learners.retain(|&id| id != from);
+        } else if self.members.epoch >= under_way.epoch {
+            // The old replica is deleted once the map drops it, so those who stay must no longer count on it.
+            let informed = self.followers().iter().all(|follower| {
+                !follower.is_live(io.now) || follower.last_ack.members == self.members.index
+            });
+            if informed {
+                io.unrouted.push((META, Work::Message(GroupMessage::Moved(under_way))));
+            }
+            return;
+        }
+        if new.is_valid() {
+            self.propose(true, record::encode(&new));
+        }
+    }
+}
