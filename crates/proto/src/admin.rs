@@ -42,6 +42,9 @@ pub struct NodeStatus {
     pub uptime_ms: u64,
     pub overloaded: bool,
     pub traffic: Traffic,
+    /// Each bucket's upper bound in microseconds, and the commits answered within it since the node
+    /// started. The server fills it in.
+    pub commit_latency: Vec<(u64, u64)>,
     pub replicas: Vec<ReplicaStatus>,
 }
 

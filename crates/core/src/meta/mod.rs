@@ -6,6 +6,9 @@
 mod deadlock;
 mod horizon;
 mod oracle;
+mod placement;
+
+pub(crate) use placement::Health;
 
 use crate::format;
 use crate::machine::*;
@@ -29,9 +32,12 @@ struct State {
 #[derive(Serialize, Deserialize)]
 enum Effect {
     Bound(u64),
+    Map(Box<ClusterMap>),
 }
 
 struct Leader {
+    /// As its own log will leave it.
+    map: ClusterMap,
     oracle: Oracle,
     horizon: Horizon,
     deadlocks: Detector,
@@ -52,9 +58,34 @@ impl Meta {
     pub fn map(&self) -> &ClusterMap {
         &self.applied.map
     }
+
+    /// For the leader: a group's members have completed this move.
+    pub(crate) fn moved(&mut self, done: Move) {
+        if let Some(leader) = &mut self.leader {
+            leader.change_map(|map| placement::moved(map, done));
+        }
+    }
+
+    /// For the leader: starts the moves that are due.
+    pub(crate) fn plan(&mut self, health: &Health) {
+        if let Some(leader) = &mut self.leader {
+            leader.change_map(|map| placement::plan(map, health));
+        }
+    }
 }
 
 impl Leader {
+    fn change_map<T>(&mut self, change: impl FnOnce(&mut ClusterMap) -> T) -> T {
+        let before = self.map.clone();
+        let outcome = change(&mut self.map);
+        if self.map != before {
+            self.map.epoch += 1;
+            self.effects.retain(|effect| !matches!(effect, Effect::Map(_)));
+            self.effects.push(Effect::Map(Box::new(self.map.clone())));
+        }
+        outcome
+    }
+
     fn timestamp(&mut self, micros: u64) -> Timestamp {
         let (at, bound) = self.oracle.issue(micros);
         self.effects.extend(bound.map(Effect::Bound));
@@ -69,6 +100,8 @@ impl Machine for Meta {
         for effect in effects {
             match effect {
                 Effect::Bound(bound) => self.applied.bound = self.applied.bound.max(bound),
+                Effect::Map(map) if map.is_valid() => self.applied.map = *map,
+                Effect::Map(_) => return Err(format::malformed("the cluster map is not valid")),
             }
         }
         Ok(())
@@ -98,6 +131,7 @@ impl Machine for Meta {
 
     fn lead(&mut self, cx: &Context) {
         self.leader = Some(Leader {
+            map: self.applied.map.clone(),
             oracle: Oracle::new(self.applied.bound, cx.micros),
             horizon: Horizon::new(cx.micros / 1000),
             deadlocks: Detector::default(),
@@ -121,6 +155,9 @@ impl Machine for Meta {
                     Response::Overloaded
                 }
             }
+            Request::Command(command) => leader
+                .change_map(|map| placement::command(map, *command))
+                .map_or_else(Response::Invalid, |()| Response::Done),
             _ => Response::Invalid("the meta group does not take this request".into()),
         };
         if from.id != 0 {

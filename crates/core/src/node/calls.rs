@@ -1,8 +1,8 @@
 //! Takes clients' calls to the replica or the node that can answer them.
 
+use super::Node;
 use super::message::{Part, Work};
 use super::oracle::Waiter;
-use super::Node;
 use crate::machine::{Caller, ReplyTo};
 use leasehold_proto::*;
 

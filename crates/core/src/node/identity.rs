@@ -130,8 +130,8 @@ impl Node {
         if map.cluster == self.io.map.cluster && map.epoch > self.io.map.epoch && map.is_valid() {
             self.io.outputs.events.push(Event::Map { epoch: map.epoch });
             self.io.map = map;
-            self.next_greeting = self.io.now;
             self.follow_map();
+            self.greet();
         }
     }
 

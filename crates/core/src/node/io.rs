@@ -18,9 +18,17 @@ const MESSAGE_BYTES: usize = 2 << 20;
 /// What a node knows of another.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Peer {
-    pub heard_at: Option<u64>,
+    /// The seconds since it was heard, counted in ticks, which stand still while this node does.
+    pub silent_secs: u64,
+    pub heard: bool,
     pub start: u32,
     pub map_sent_at: Option<u64>,
+}
+
+impl Peer {
+    pub fn is_silent(&self) -> bool {
+        !self.heard || self.silent_secs >= 2
+    }
 }
 
 pub(super) struct Io {

@@ -25,7 +25,12 @@ pub(super) fn to_raft(entry: Entry) -> eraftpb::Entry {
 }
 
 pub(super) fn from_raft(entry: eraftpb::Entry) -> Entry {
-    Entry { index: entry.index, term: entry.term, members: entry.entry_type != EntryType::EntryNormal, data: entry.data }
+    Entry {
+        index: entry.index,
+        term: entry.term,
+        members: entry.entry_type != EntryType::EntryNormal,
+        data: entry.data,
+    }
 }
 
 #[derive(Clone)]

@@ -55,35 +55,79 @@ pub(super) struct Leadership {
 pub(super) enum Work {
     Call(ReplyTo, Request),
     Message(GroupMessage),
+    /// For the meta group: a group's members have completed this move.
+    Moved(Move),
     /// Asks the oracle. `vouch` is the term of the asker's own meta replica, if that has proved its disk.
-    Timestamp { asker: NodeId, id: u64, vouch: Option<u64> },
+    Timestamp {
+        asker: NodeId,
+        id: u64,
+        vouch: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Body {
-    Append { prev_index: u64, prev_term: u64, commit: u64, entries: Vec<Entry> },
-    Appended { index: u64 },
-    Rejected { index: u64, hint: LogEnd },
+    Append {
+        prev_index: u64,
+        prev_term: u64,
+        commit: u64,
+        entries: Vec<Entry>,
+    },
+    Appended {
+        index: u64,
+    },
+    Rejected {
+        index: u64,
+        hint: LogEnd,
+    },
     /// A pre-vote, and its grant, carry the term that the candidate would have.
-    AskVote { pre: bool, log: LogEnd },
-    Vote { pre: bool, granted: bool },
+    AskVote {
+        pre: bool,
+        log: LogEnd,
+    },
+    Vote {
+        pre: bool,
+        granted: bool,
+    },
     Beat(Beat),
     BeatAck(BeatAck),
     /// Asks whether the sender still leads.
-    Confirm { round: u64 },
-    Confirmed { round: u64 },
+    Confirm {
+        round: u64,
+    },
+    Confirmed {
+        round: u64,
+    },
     /// The receiver's term is over.
     Stale,
     /// The leader asks for an election at once, which the receiver should win.
     TakeOver,
     /// The leader has stepped down.
     Resigned,
-    AskProof { nonce: u64 },
-    Proof { nonce: u64, report: Box<Report> },
+    AskProof {
+        nonce: u64,
+    },
+    Proof {
+        nonce: u64,
+        report: Box<Report>,
+    },
     /// A heartbeat that a replica got at `arrived`. `passed` once it has gone through a second one.
-    Note { from: ReplyTo, beat: Heartbeat, arrived: LeaseTime, passed: bool },
-    Chunk { transfer: u64, number: u64, chunk: Chunk },
-    ChunkAck { transfer: u64, number: u64, ack: ChunkAck },
+    Note {
+        from: ReplyTo,
+        beat: Heartbeat,
+        arrived: LeaseTime,
+        passed: bool,
+    },
+    Chunk {
+        transfer: u64,
+        number: u64,
+        chunk: Chunk,
+    },
+    ChunkAck {
+        transfer: u64,
+        number: u64,
+        ack: ChunkAck,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

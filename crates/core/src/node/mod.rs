@@ -117,6 +117,7 @@ impl Node {
             zone: self.zone.clone(),
             start: self.io.start,
             uptime_ms: (self.io.now - self.started_at) / MS,
+            commit_latency: Vec::new(),
             overloaded: self.replicas.values().any(|replica| replica.overloaded(&self.io)),
             traffic: self.io.traffic,
             replicas: self.replicas.values().map(|replica| replica.status(&self.io)).collect(),
@@ -125,8 +126,8 @@ impl Node {
 
     /// Says whether input is arriving faster than the driver can handle it. While it is, new
     /// transactions and reads are refused.
-    pub fn set_backlogged(&mut self, backlogged: bool) {
-        self.io.backlogged = backlogged;
+    pub fn set_overloaded(&mut self, overloaded: bool) {
+        self.io.backlogged = overloaded;
     }
 
     /// Before a shutdown: hands over every group that it leads, and stands for no election.
@@ -171,6 +172,7 @@ impl Node {
         }
         if now >= self.next_greeting {
             self.next_greeting = now + GREETING;
+            self.survey();
             self.greet();
             self.destroy_orphans();
         }

@@ -3,10 +3,11 @@
 //! Invariant: every hint heals. Each node greets all others every second with the groups that it
 //! leads, and sends its map to one that is silent or shows an older epoch.
 
-use super::io::MS;
+use super::io::{MS, Peer};
 use super::message::{Leadership, Part};
 use super::{GREETING, Node, PeerMessage};
 use crate::machine::Caller;
+use crate::meta::Health;
 use leasehold_proto::*;
 
 /// A hint that has not been repeated for this long gives way to any other.
@@ -39,10 +40,14 @@ impl Node {
         }
         let known = self.io.map.node(from).is_some();
         if known {
+            let from_greeting = parts.iter().any(|part| matches!(part, Part::Leaders(_)));
             let peer = self.io.peers.entry(from).or_default();
-            (peer.heard_at, peer.start) = (Some(self.io.now), start);
+            (peer.silent_secs, peer.heard, peer.start) = (0, true, start);
             if epoch < self.io.map.epoch {
                 self.send_map(from);
+            } else if epoch > self.io.map.epoch && from_greeting {
+                // The sender will see the old epoch, and send its map.
+                self.io.send(from, Part::Leaders(Vec::new()));
             }
         }
         let since_start = echo == self.io.start_tag();
@@ -116,11 +121,28 @@ impl Node {
     pub(super) fn greet(&mut self) {
         let led: Vec<Leadership> = self.replicas.values().filter_map(|replica| replica.leadership()).collect();
         for to in self.io.node_ids() {
-            let heard_at = self.io.peers.get(&to).and_then(|peer| peer.heard_at);
-            if to != self.io.id && heard_at.is_none_or(|at| self.io.now > at + GREETING * 3 / 2) {
+            if to != self.io.id && self.io.peers.get(&to).is_none_or(Peer::is_silent) {
                 self.send_map(to);
             }
             self.io.send(to, Part::Leaders(led.clone()));
+        }
+    }
+
+    /// Called every second. If this node leads the meta group, that plans moves by what the node has heard.
+    pub(super) fn survey(&mut self) {
+        let io = &mut self.io;
+        io.peers.retain(|id, _| io.map.node(*id).is_some());
+        let mut health = Health::default();
+        for id in io.node_ids().into_iter().filter(|&id| id != io.id) {
+            let peer = io.peers.entry(id).or_default();
+            if peer.is_silent() {
+                health.silent.push(id);
+                health.dead.extend((peer.silent_secs * 1_000 >= io.tuning.dead_after_ms).then_some(id));
+            }
+            peer.silent_secs += 1;
+        }
+        if let Some(meta) = self.wake(META).and_then(|(replica, _)| replica.serving_meta()) {
+            meta.plan(&health);
         }
     }
 

@@ -1,28 +1,19 @@
 //! The bytes that a node keeps on its disk. Each kind starts with the format's version.
 
 use super::message::MAX_NUMBER;
+use crate::format;
 use crate::rows::StoreError;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-const VERSION: u8 = 1;
+pub(super) use format::encode;
 
 /// Three voters, one that is arriving, and room to spare.
 const MAX_MEMBERS: usize = 7;
 
-pub(super) fn encode(record: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(record, vec![VERSION]).expect("writing to memory cannot fail")
-}
-
 /// The record, and the bytes after it.
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), StoreError> {
-    match bytes.split_first() {
-        Some((&VERSION, rest)) => {
-            postcard::take_from_bytes(rest).map_err(|error| StoreError(format!("a record is malformed: {error}")))
-        }
-        Some((version, _)) => Err(StoreError(format!("a record has format {version}, and this build reads {VERSION}"))),
-        None => Err(StoreError("a record is empty".into())),
-    }
+    postcard::take_from_bytes(format::body(bytes)?).map_err(format::malformed)
 }
 
 #[derive(Serialize, Deserialize)]

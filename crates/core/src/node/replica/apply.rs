@@ -35,9 +35,13 @@ const CATCH_UP_FACTOR: u64 = 32;
 /// A damaged replica that has had no leader to copy from for this long tries its own store again.
 const REOPEN: u64 = 5_000 * MS;
 
-/// A machine that may hold the cluster map.
+/// A machine, which may be the meta group's.
 pub(super) trait Replicated: Machine {
     fn cluster_map(&self) -> Option<&ClusterMap> {
+        None
+    }
+
+    fn meta(&mut self) -> Option<&mut Meta> {
         None
     }
 }
@@ -47,6 +51,10 @@ impl Replicated for Shard {}
 impl Replicated for Meta {
     fn cluster_map(&self) -> Option<&ClusterMap> {
         Some(self.map())
+    }
+
+    fn meta(&mut self) -> Option<&mut Meta> {
+        Some(self)
     }
 }
 
@@ -58,7 +66,6 @@ pub(super) struct State {
     pub written: u64,
     /// The store's, at the last tick.
     pub backlog: usize,
-    horizon: Timestamp,
     /// What the store showed when it last made progress or had nothing to do, and when that was.
     progress: (u64, u64),
     /// The log applied since the store was opened.
@@ -97,7 +104,6 @@ impl State {
             applied: at.index,
             written: 0,
             backlog: 0,
-            horizon: Timestamp::NONE,
             progress: (0, io.now),
             bytes: 0,
             checkpointed: at.index,
@@ -192,7 +198,8 @@ impl Replica {
             Ok(state) if state.applied < committed && state.backlog <= MAX_BACKLOG => state.applied + 1,
             _ => return Ok(()),
         };
-        let old = if next < first_cached { self.read_entries(io, next..first_cached, APPLY_BYTES)? } else { Vec::new() };
+        let old =
+            if next < first_cached { self.read_entries(io, next..first_cached, APPLY_BYTES)? } else { Vec::new() };
         let (log, Ok(state)) = (self.raft.store(), &mut self.state) else { return Ok(()) };
         let entries = old.iter().chain((next..).map_while(|index| log.cached(index)));
         let (mut puts, limit) = (Vec::new(), state.bytes + APPLY_BYTES as u64);
@@ -241,10 +248,7 @@ impl Replica {
         if state.backlog <= MAX_BACKLOG && (visible >= state.written || visible > state.progress.0) {
             state.progress = (visible, io.now);
         }
-        if state.machine.horizon() > state.horizon {
-            state.horizon = state.machine.horizon();
-            state.store.set_horizon(state.horizon);
-        }
+        state.store.set_horizon(state.machine.horizon());
         self.trim(io);
     }
 

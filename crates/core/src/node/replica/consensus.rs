@@ -26,7 +26,8 @@ impl Replica {
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, from, term, pre, log),
             Body::Vote { pre, granted } => {
-                let kind = if pre { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
+                let kind =
+                    if pre { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
                 self.step(io, kind, Message { from, term, reject: !granted, ..Default::default() });
             }
             Body::Append { .. } | Body::Beat(_) | Body::Confirm { .. } | Body::Chunk { .. } => {
@@ -73,7 +74,8 @@ impl Replica {
 
     fn append(&mut self, io: &mut Io, from: NodeId, prev: LogEnd, commit: u64, entries: Vec<Entry>) {
         let term = self.raft.term;
-        let ends = || [prev].into_iter().chain(entries.iter().map(|entry| LogEnd { term: entry.term, index: entry.index }));
+        let ends =
+            || [prev].into_iter().chain(entries.iter().map(|entry| LogEnd { term: entry.term, index: entry.index }));
         let well_formed = prev.term != 0
             && ends().all(|end| end.in_range() && end.term <= term)
             && ends().zip(ends().skip(1)).all(|(a, b)| b.index == a.index + 1 && b.term >= a.term)
@@ -87,7 +89,8 @@ impl Replica {
             return self.fail(io, StoreError("its log differs from the group's".into()));
         }
         let entries = entries.into_iter().map(log::to_raft).collect();
-        let message = Message { from, term, index: prev.index, log_term: prev.term, commit, entries, ..Default::default() };
+        let message =
+            Message { from, term, index: prev.index, log_term: prev.term, commit, entries, ..Default::default() };
         self.step(io, MessageType::MsgAppend, message);
     }
 

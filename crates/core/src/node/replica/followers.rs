@@ -125,7 +125,11 @@ impl Replica {
         for follower in &leading.followers {
             let matched = self.matched(follower.id);
             let commit = self.log().at(matched.min(self.committed())).unwrap_or_default();
-            self.send(io, follower.id, Body::Beat(Beat { commit, matched, everyone: self.everyone, round: leading.round }));
+            self.send(
+                io,
+                follower.id,
+                Body::Beat(Beat { commit, matched, everyone: self.everyone, round: leading.round }),
+            );
         }
     }
 

@@ -7,7 +7,7 @@
 //! later entry. A new replica learns first, and the one that it replaces leaves after it can vote.
 
 use super::Replica;
-use crate::machine::GroupMessage;
+use super::followers::Follower;
 use crate::node::disk::Entry;
 use crate::node::io::Io;
 use crate::node::message::Work;
@@ -41,7 +41,8 @@ impl Replica {
             let voters = new.voters.iter().map(|&id| (ConfChangeType::AddNode, id));
             let learners = new.learners.iter().map(|&id| (ConfChangeType::AddLearnerNode, id));
             let gone = self.members.all().filter(|&id| new.all().all(|kept| kept != id));
-            for (change_type, node_id) in voters.chain(learners).chain(gone.map(|id| (ConfChangeType::RemoveNode, id))) {
+            for (change_type, node_id) in voters.chain(learners).chain(gone.map(|id| (ConfChangeType::RemoveNode, id)))
+            {
                 let changes = vec![ConfChangeSingle { change_type, node_id, ..Default::default() }].into();
                 let change = ConfChangeV2 { changes, ..Default::default() };
                 self.raft.apply_conf_change(&change).expect("one member changes, and a voter remains");
@@ -62,10 +63,18 @@ impl Replica {
         self.current_move(io).is_some_and(|Move { from, to, .. }| from == io.id && self.members.voters.contains(&to))
     }
 
-    /// Takes the next step of the group's move. A node's map may be old, so the members carry the
-    /// epoch that they were chosen under, and an older map changes nothing.
+    /// Takes the next step towards the map. A node's map may be old, so the members carry the epoch
+    /// that they were chosen under, and an older map changes nothing.
     pub(super) fn change_members(&mut self, io: &mut Io) {
-        let Some(under_way @ Move { from, to, .. }) = self.current_move(io) else { return };
+        let under_way = self.current_move(io);
+        // A move that is called off only takes its newcomer out again.
+        let listed = io.map.replicas(self.group).iter().copied();
+        let missing = listed
+            .filter(|_| under_way.is_none_or(|under_way| under_way.from != under_way.to))
+            .find(|id| !self.members.voters.contains(id) && under_way.is_none_or(|under_way| under_way.from != *id));
+        if missing.is_none() && under_way.is_none() {
+            return;
+        }
         self.flush(io);
         self.persist(io);
         let flushed = self.leading.as_ref().is_some_and(|leading| !leading.more);
@@ -73,36 +82,31 @@ impl Replica {
             return;
         }
         let mut new = Members { index: self.log_end().index + 1, epoch: io.map.epoch, ..self.members.clone() };
-        let is_member = |id| self.members.all().any(|member| member == id);
-        let arrived = from == to || self.members.voters.contains(&to);
-        if !arrived && !is_member(to) {
-            new.learners.push(to);
-        } else if !arrived {
-            let sound = self.followers().iter().any(|follower| {
-                follower.id == to && follower.is_live(io.now) && follower.last_ack.members == self.members.index
-                    && !follower.last_ack.needs_snapshot
-            });
-            if !sound || !self.is_close_behind(to) {
-                return;
+        let informed = |follower: &Follower| follower.last_ack.members == self.members.index;
+        let live = || self.followers().iter().filter(|follower| follower.is_live(io.now));
+        match (missing, under_way) {
+            (Some(id), _) if !self.members.learners.contains(&id) => new.learners.push(id),
+            (Some(id), _) => {
+                let ready = |follower: &Follower| informed(follower) && !follower.last_ack.needs_snapshot;
+                if !live().any(|follower| follower.id == id && ready(follower)) || !self.is_close_behind(id) {
+                    return;
+                }
+                new.learners.retain(|&learner| learner != id);
+                new.voters.push(id);
             }
-            new.learners.retain(|&id| id != to);
-            new.voters.push(to);
-        } else if from == io.id {
-            return;
-        } else if is_member(from) {
-            new.voters.retain(|&id| id != from);
-            new.learners.retain(|&id| id != from);
-        } else if self.members.epoch >= under_way.epoch {
+            (None, Some(Move { from, epoch, .. }))
+                if self.members.all().any(|id| id == from) || self.members.epoch < epoch =>
+            {
+                new.voters.retain(|&id| id != from);
+                new.learners.retain(|&id| id != from);
+            }
             // The old replica is deleted once the map drops it, so those who stay must no longer count on it.
-            let informed = self.followers().iter().all(|follower| {
-                !follower.is_live(io.now) || follower.last_ack.members == self.members.index
-            });
-            if informed {
-                io.unrouted.push((META, Work::Message(GroupMessage::Moved(under_way))));
-            }
-            return;
+            (None, Some(done)) if live().all(informed) => return io.unrouted.push((META, Work::Moved(done))),
+            (None, _) => return,
         }
-        if new.is_valid() {
+        // A leader hands over rather than remove itself, and makes no change that would cost it its majority.
+        let heard = 1 + live().filter(|follower| new.voters.contains(&follower.id)).count();
+        if new.is_valid() && new.voters.contains(&io.id) && heard >= new.majority() {
             self.propose(true, record::encode(&new));
         }
     }

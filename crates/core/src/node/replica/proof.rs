@@ -121,7 +121,8 @@ impl Replica {
         }
         let bad = |id: &NodeId| reports.get(id).map_or(*id == io.id && self.trust == Trust::Bad, |report| report.bad);
         let bad: Vec<NodeId> = voters.iter().copied().filter(bad).collect();
-        let silent: Vec<NodeId> = voters.iter().copied().filter(|id| *id != io.id && !reports.contains_key(id)).collect();
+        let silent: Vec<NodeId> =
+            voters.iter().copied().filter(|id| *id != io.id && !reports.contains_key(id)).collect();
         if self.trust == Trust::Bad && bad.len() >= voters.len().min(2) {
             Err(Lack::GoodDisks(bad))
         } else if !silent.is_empty() {

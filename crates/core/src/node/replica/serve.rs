@@ -9,6 +9,7 @@
 use super::Replica;
 use super::followers::Follower;
 use crate::machine::{Batch, Caller, Context, Machine, Output, ReplyTo, Route};
+use crate::meta::Meta;
 use crate::node::Event;
 use crate::node::disk::Entry;
 use crate::node::io::{Io, MS, encoded_size};
@@ -34,7 +35,11 @@ pub(super) enum Phase {
     /// Until the term's first entry, at this index, has been applied.
     Starting(u64),
     Serving,
-    HandingOver { to: NodeId, since: u64, invited: bool },
+    HandingOver {
+        to: NodeId,
+        since: u64,
+        invited: bool,
+    },
 }
 
 struct Pending {
@@ -127,13 +132,21 @@ impl Replica {
         let Some(leading) = &mut self.leading else { return self.turn_away(io, work) };
         if leading.phase != Phase::Serving {
             leading.queued_bytes += size_of::<Work>() + encoded_size(&work);
-            return if leading.queued_bytes <= MAX_QUEUED_BYTES { leading.queued.push(work) } else { self.turn_away(io, work) };
+            return if leading.queued_bytes <= MAX_QUEUED_BYTES {
+                leading.queued.push(work)
+            } else {
+                self.turn_away(io, work)
+            };
         }
         match work {
-            Work::Call(from, Request::Heartbeat(beat)) => return self.heartbeat(io, from, beat),
+            Work::Call(from, Request::Heartbeat(beat)) => {
+                self.heartbeat(io, from, beat);
+                None
+            }
             Work::Call(_, Request::Map | Request::Status | Request::Probe | Request::Timestamp) => None,
             Work::Call(from, request) => self.with_machine(io, |machine, cx| machine.request(cx, from, request)),
             Work::Message(message) => self.with_machine(io, |machine, cx| machine.message(cx, message)),
+            Work::Moved(done) => self.serving_meta().map(|meta| meta.moved(done)),
             Work::Timestamp { .. } if self.group != META => None,
             Work::Timestamp { asker, id, vouch } => {
                 let vouching = vouch.is_some_and(|term| term <= self.raft.term)
@@ -143,6 +156,11 @@ impl Replica {
                 self.with_machine(io, |machine, cx| machine.request(cx, from, Request::Timestamp))
             }
         };
+    }
+
+    pub fn serving_meta(&mut self) -> Option<&mut Meta> {
+        let serving = self.is_serving();
+        self.state.as_mut().ok().filter(|_| serving)?.machine.meta()
     }
 
     fn turn_away(&mut self, io: &mut Io, work: Work) {
@@ -247,7 +265,8 @@ impl Replica {
     }
 
     fn release(&mut self, io: &mut Io) {
-        while let Some(&Pending { index, round, .. }) = self.leading.as_ref().and_then(|leading| leading.pending.front())
+        while let Some(&Pending { index, round, .. }) =
+            self.leading.as_ref().and_then(|leading| leading.pending.front())
             && (self.committed() > index
                 || self.committed() == index && self.has_majority(|follower| follower.round >= round))
         {

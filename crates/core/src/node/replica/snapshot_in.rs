@@ -36,7 +36,10 @@ pub(super) struct Receiving {
 }
 
 enum Stage {
-    Copying { store: Box<dyn Store>, checkpoint: Vec<u8> },
+    Copying {
+        store: Box<dyn Store>,
+        checkpoint: Vec<u8>,
+    },
     /// Until the checkpoint is durable.
     Syncing(Box<State>),
 }
@@ -64,7 +67,9 @@ impl Replica {
     ) -> Result<Option<ChunkAck>, StoreError> {
         let Some(receiving) = self.receiving.as_mut().filter(|receiving| receiving.transfer == transfer) else {
             return match chunk {
-                Chunk::Begin { at, members } if number == 0 => self.begin_receiving(io, from, transfer, at, members).map(Some),
+                Chunk::Begin { at, members } if number == 0 => {
+                    self.begin_receiving(io, from, transfer, at, members).map(Some)
+                }
                 Chunk::End if self.has_store() && self.installed == Some(transfer) => Ok(Some(ChunkAck::Done)),
                 _ => Ok(Some(ChunkAck::Refused)),
             };
@@ -117,7 +122,11 @@ impl Replica {
         let Some(mut receiving) = self.receiving.take() else { return Ok(()) };
         if let Stage::Copying { store, checkpoint } = receiving.stage {
             let restored = State::restore(io, self.group, store, Some(&checkpoint)).and_then(|(state, at)| {
-                if at == receiving.at { Ok(state) } else { Err(StoreError("its checkpoint is of another entry".into())) }
+                if at == receiving.at {
+                    Ok(state)
+                } else {
+                    Err(StoreError("its checkpoint is of another entry".into()))
+                }
             });
             let mut state = restored.inspect_err(|_| io.disk.destroy(receiving.id))?;
             state.store.checkpoint(receiving.at.index, checkpoint);
@@ -147,7 +156,8 @@ impl Replica {
     }
 
     fn install(&mut self, io: &mut Io) {
-        let Some(Receiving { stage: Stage::Syncing(state), transfer, at, members, id, .. }) = self.receiving.take() else {
+        let Some(Receiving { stage: Stage::Syncing(state), transfer, at, members, id, .. }) = self.receiving.take()
+        else {
             return;
         };
         let old = self.store_id();
