@@ -1,6 +1,7 @@
 //! The record of a run, which the checks judge once it is over.
 
 use crate::time::Micros;
+use leasehold_coordinator::Error;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ pub struct TxnRecord {
     /// The keys that it was told it holds, and since when.
     pub locks: Vec<(Key, Micros)>,
     pub refusals: Vec<Refusal>,
+    pub errors: Vec<(Error, Micros)>,
     pub writes: Writes,
     /// When the application asked to commit or roll back, or dropped it.
     pub let_go: Option<Micros>,

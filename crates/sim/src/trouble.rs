@@ -11,6 +11,8 @@ pub enum Trouble {
     Link(usize, NodeId),
     /// The coordinator is dead, paused, or has no round trip with any node.
     Silent(usize),
+    /// The coordinator's clock jumps, which ends its waits early and has no say in any promise.
+    Jump(usize),
     /// The network loses or delays messages.
     Noise,
 }
@@ -44,6 +46,10 @@ impl Timeline {
 
     pub fn has(&self, trouble: Trouble, at: Micros) -> bool {
         self.spells.iter().any(|spell| spell.trouble == trouble && (spell.from..spell.until).contains(&at))
+    }
+
+    pub fn began(&self, trouble: Trouble, from: Micros, until: Micros) -> bool {
+        self.spells.iter().any(|spell| spell.trouble == trouble && (from..=until).contains(&spell.from))
     }
 
     /// Whether `holds` is true at every moment of `from..=until`.

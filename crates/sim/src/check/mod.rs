@@ -2,6 +2,7 @@
 
 mod leases;
 mod outcomes;
+mod service;
 mod snapshots;
 
 pub use leases::HANDOFF;
@@ -24,6 +25,8 @@ pub enum Promise {
     Exclusion,
     /// The cluster serves again once faults stop, and no lock is left.
     Recovery,
+    /// A call fails only for a reason that the promises allow.
+    Service,
     NoPanic,
 }
 
@@ -38,6 +41,7 @@ impl fmt::Display for Promise {
             Promise::NoZombies => "P6 no zombies",
             Promise::Exclusion => "exclusion",
             Promise::Recovery => "recovery",
+            Promise::Service => "service",
             Promise::NoPanic => "panic",
         })
     }
@@ -72,6 +76,7 @@ pub fn judge(history: &History, timeline: &Timeline, map: &ClusterMap, findings:
     outcomes::check(history, findings);
     snapshots::check(history, findings);
     leases::check(history, timeline, map, findings);
+    service::check(history, timeline, map, findings);
 }
 
 /// Names a transaction so that it can be found in a trace.

@@ -1,5 +1,5 @@
 //! What a character can do. `ann: COMMAND` acts in Ann's transaction, and begins one if she has none.
-//! `50 fans: COMMAND` acts in fifty new transactions of one coordinator.
+//! `50 fans: COMMAND` acts in fifty new transactions of one coordinator, with `#` for each one's number.
 //!
 //! | Command | Does |
 //! |---|---|
@@ -43,16 +43,16 @@ impl Story {
         })
     }
 
-    pub(super) fn act(&mut self, who: &str, words: &Words) {
+    pub(super) fn act(&mut self, who: &str, command: &str) {
         if let Some((count, name)) = who.split_once(' ') {
             let app = self.character(name);
-            for _ in 0..count.parse().expect("a number of characters") {
+            for number in 0..count.parse().expect("a number of characters") {
                 self.cast[app].txn = None;
-                self.act(name, words);
+                self.act(name, &command.replace('#', &format!("{number}")));
             }
             return;
         }
-        let app = self.character(who);
+        let (app, words) = (self.character(who), &Words::new(command));
         let txn = match self.cast[app].txn {
             Some(txn) if words.plain[0] != "begin" => txn,
             _ => self.begin(app, words),

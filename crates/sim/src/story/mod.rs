@@ -80,7 +80,7 @@ impl Story {
         }
         let command = line.trim_end_matches(" &");
         match command.split_once(": ") {
-            Some((who, what)) => self.act(who, &Words::new(what)),
+            Some((who, what)) => self.act(who, what),
             None => self.direct(&Words::new(command)),
         }
         if command == line && !line.starts_with("advance") {

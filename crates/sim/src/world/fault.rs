@@ -236,6 +236,7 @@ impl World {
     pub fn jump_clock(&mut self, app: usize, by: Micros) {
         self.note(format_args!("! the clock of c{app} jumps {by} us"));
         self.findings.tally.count("fault: clock jump");
+        self.timeline.begin(Trouble::Jump(app), self.now);
         self.apps[app].process.clock.jump(by);
         self.wake_soon(Host::App(app));
     }

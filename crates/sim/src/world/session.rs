@@ -104,6 +104,7 @@ impl World {
         self.findings.tally.count(result.as_ref().map_or_else(Error::kind, |_| "ok"));
         match (op, &result) {
             (Op::Outcome(token) | Op::Settle(token), Ok(Answer::Outcome(outcome))) => self.heard_of(token, *outcome),
+            (Op::Outcome(_) | Op::Settle(_), _) => {}
             (op, result) => record(&mut self.history.txns[txn], self.now, status.start_ts, op, result),
         }
         self.happenings.push_back(Happening::Done(txn, result));
@@ -122,6 +123,7 @@ impl World {
 }
 
 fn record(txn: &mut TxnRecord, now: u64, at: Timestamp, op: Op, result: &Result<Answer, Error>) {
+    txn.errors.extend(result.as_ref().err().map(|error| (error.clone(), now)));
     let mut seen = Vec::new();
     let mut take = |key: Key, value: &Option<Value>| {
         if !txn.locks.iter().any(|(held, _)| *held == key) {

@@ -1,0 +1,31 @@
+//! The store may refuse, but not without cause.
+
+use super::{Findings, Promise, name};
+use crate::history::History;
+use crate::time::{At, SECOND};
+use crate::trouble::{Timeline, Trouble};
+use leasehold_coordinator::Error;
+use leasehold_proto::ClusterMap;
+
+pub fn check(history: &History, timeline: &Timeline, map: &ClusterMap, findings: &mut Findings) {
+    for txn in &history.txns {
+        for (error, when) in &txn.errors {
+            let from = txn.began.saturating_sub(SECOND);
+            let undisturbed = || {
+                map.groups().all(|group| timeline.reached(txn.app, map.replicas(group), from, *when))
+                    && !timeline.began(Trouble::Jump(txn.app), from, *when)
+            };
+            let groundless = match error {
+                Error::Unavailable(_) | Error::Unknown { .. } | Error::Overloaded => undisturbed(),
+                // A transaction that lives and reaches the cluster holds its history.
+                Error::TooOld => !txn.historic && history.verdict(txn).is_none_or(|it| it.1 > *when) && undisturbed(),
+                // Calls alone never deadlock: it takes a lock from an earlier one, or a commit's staged writes.
+                Error::Deadlock => txn.locks.iter().map(|it| it.1).chain(txn.let_go).all(|held| held >= *when),
+                _ => false,
+            };
+            if groundless {
+                findings.broken(Promise::Service, format!("{} was told at {}: {error}", name(txn), At(*when)));
+            }
+        }
+    }
+}
