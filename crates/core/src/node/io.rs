@@ -94,7 +94,8 @@ impl Io {
     }
 
     pub fn notify(&mut self, Caller { node, connection }: Caller, notice: Notice) {
-        if connection >> 32 == u64::from(self.start_tag()) && node == self.id {
+        // A call that created the cluster came before the node had a number.
+        if connection >> 32 == u64::from(self.start_tag()) && (node == self.id || node == 0) {
             self.outputs.notices.push((connection & u64::from(u32::MAX), notice));
         } else if node != self.id {
             self.send(node, Part::Notice { connection, notice });
