@@ -1,5 +1,6 @@
 //! The loop that runs a node.
 
+use crate::admission::Admission;
 use crate::callers::{Bounds, Callers};
 use crate::doorbell::{Clock, Doorbell};
 use crate::logging;
@@ -95,7 +96,7 @@ impl Driver {
         let mut events = Events::with_capacity(1024);
         let mut outputs = Outputs::default();
         let (mut due, mut next_sweep, mut synced, mut accepting) = (0u64, 0, 0, true);
-        let mut exit_at = None;
+        let (mut exit_at, mut admission) = (None, Admission::default());
         loop {
             let busy = accepting || self.callers.has_work();
             let idle = if busy { 0 } else { due.min(next_sweep).saturating_sub(self.clock.now()) };
@@ -124,6 +125,8 @@ impl Driver {
                 accepting = true;
             }
             self.send(node, &mut outputs);
+            let end = self.clock.now();
+            node.set_overloaded(admission.after_round(end, end - now, self.callers.clients_wait()));
             self.answer_probes(node, exit_at.is_some());
 
             if self.stop.load(SeqCst) {

@@ -3,6 +3,7 @@
 //! One thread runs the node. In each round it reads the sockets that are ready, steps the node, and writes each
 //! socket once, so the busier it is, the less each request costs.
 
+mod admission;
 mod callers;
 pub mod command;
 mod doorbell;

@@ -1,6 +1,7 @@
 //! Times commits and lock waits, from a call's arrival to its last reply.
 
 use leasehold_proto::{Call, Request, Response, Verdict};
+use prometheus::core::Metric;
 use prometheus::{Histogram, HistogramOpts, exponential_buckets};
 use rustc_hash::FxHashMap;
 
@@ -65,6 +66,15 @@ impl Stopwatch {
             (_, Response::Granted(granted)) if granted.waited => self.histograms.lock_waits.observe(seconds),
             _ => {}
         }
+    }
+
+    /// Each bucket's upper bound in microseconds, and the commits that were answered within it.
+    pub fn commit_latency(&self) -> Vec<(u64, u64)> {
+        let metric = self.histograms.commits.metric();
+        let histogram = metric.get_histogram();
+        let buckets = histogram.get_bucket().iter();
+        let buckets = buckets.map(|bucket| ((bucket.upper_bound() * 1e6) as u64, bucket.cumulative_count()));
+        buckets.chain([(u64::MAX, histogram.get_sample_count())]).collect()
     }
 
     pub fn sweep(&mut self, now: u64) {

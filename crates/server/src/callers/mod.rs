@@ -13,7 +13,7 @@ use crate::frames::invalid;
 use crate::link::Link;
 use crate::logging::limited;
 use crate::stopwatch::Stopwatch;
-use connection::{Connection, Kind};
+use connection::{Class, Connection, Kind};
 use leasehold_core::node::Node;
 use leasehold_net::{Tls, rustls};
 use leasehold_proto::{NodeId, Notice, Reply, Response};
@@ -100,6 +100,11 @@ impl Callers {
         !self.closed.is_empty() || self.ready.iter().any(|queue| !queue.is_empty())
     }
 
+    /// Whether the round ended before every client had been served.
+    pub fn clients_wait(&self) -> bool {
+        !self.ready[Class::Client as usize].is_empty()
+    }
+
     /// Takes in some new connections, and says whether more may wait. Fails once their numbers have run out.
     pub fn accept(&mut self) -> io::Result<bool> {
         for _ in 0..64 {
@@ -156,6 +161,9 @@ impl Callers {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if let Notice::Reply(Reply { id: call, response, .. }) = &mut notice {
             self.stopwatch.stop(id, *call, response, now);
+            if let Response::Status(status) = response {
+                status.commit_latency = self.stopwatch.commit_latency();
+            }
             let crowded = connection.link.unsent() > REFUSE_BYTES || self.buffered > self.bounds.buffer_bytes / 2;
             if crowded
                 && connection.link.unsent() > PAUSE_BYTES
