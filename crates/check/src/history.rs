@@ -52,6 +52,9 @@ pub enum Event {
         client: String,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         lease_ms: Option<u32>,
+        /// It takes its start timestamp now, as a snapshot does, and not with its first read or lock.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        start_now: bool,
     },
     /// A read of single keys, without locks.
     Get { t: Micros, txn: String, keys: Vec<String> },

@@ -176,6 +176,13 @@ fn a_snapshot_is_torn_even_if_its_reader_rolls_back() {
 fn a_snapshot_is_stale() {
     sold().at(0).get("bob", 9, "x", "").passes();
     sold().get("bob", 9, "x", "").shows(&[Kind::StaleSnapshot]);
+    let begun_early = |start_now: bool| {
+        let begin =
+            json!({"type": "begin", "t": 0, "txn": "bob", "client": "bob", "lease_ms": 5000, "start_now": start_now});
+        Story { begun: vec!["bob".into()], ..sold().line(begin) }.get("bob", 9, "x", "")
+    };
+    begun_early(true).passes();
+    begun_early(false).shows(&[Kind::StaleSnapshot]);
     sold().get("bob", 10, "x", "").get("cy", 10, "x", "ann").shows(&[Kind::StaleSnapshot]);
 }
 

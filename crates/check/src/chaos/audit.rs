@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use leasehold::TxnOptions;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::recorded::{Mode, Session};
+use super::recorded::{Mode, Session, Start};
 use super::tail::{Open, Tail};
 use super::workload::{LEASE, prefix};
 use crate::history::{Event, Outcome, Recorder, now};
@@ -75,14 +74,14 @@ async fn persist(mut step: impl AsyncFnMut() -> Result<bool>) -> Result<bool> {
 }
 
 async fn lock_and_release(session: &Session, keys: &[String], wait: Duration) -> Result<bool> {
-    let Some(mut txn) = session.begin(LEASE, TxnOptions::default()).await? else { return Ok(false) };
+    let Some(mut txn) = session.begin(LEASE, Start::Usual).await? else { return Ok(false) };
     let granted = txn.lock(keys, Mode::Wait(wait)).await?.is_some();
     txn.rollback(true).await.map(|()| granted)
 }
 
 /// Commits so many new rows that every shard is all but certain to have one.
 async fn write_everywhere(session: &Session, prefix: &str) -> Result<bool> {
-    let Some(mut txn) = session.begin(LEASE, TxnOptions::default()).await? else { return Ok(false) };
+    let Some(mut txn) = session.begin(LEASE, Start::Usual).await? else { return Ok(false) };
     let name = txn.name().to_owned();
     for row in 0..PAGE {
         txn.write(&format!("{prefix}calm/{name}/{row}"), Some(name.clone()))?;

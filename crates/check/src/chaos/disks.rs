@@ -7,12 +7,16 @@ use std::path::{Path, PathBuf};
 
 use rand::Rng;
 
-/// Every file under `dir`, in order.
-pub fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
+/// Every file under `dir` that holds something, in order.
+pub fn files_in_use(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let mut found = Vec::new();
     for entry in dir.read_dir()? {
         let path = entry?.path();
-        found.extend(if path.is_dir() { files(&path)? } else { vec![path] });
+        if path.is_dir() {
+            found.extend(files_in_use(&path)?);
+        } else if used(&path)? > 0 {
+            found.push(path);
+        }
     }
     found.sort();
     Ok(found)
@@ -40,7 +44,7 @@ pub fn empty(dir: &Path) -> io::Result<()> {
 }
 
 /// How much of a file is in use: zeros at its end may be space that was set aside.
-pub fn used(file: &Path) -> io::Result<u64> {
+fn used(file: &Path) -> io::Result<u64> {
     Ok(fs::read(file)?.iter().rposition(|&byte| byte != 0).map_or(0, |last| last as u64 + 1))
 }
 

@@ -90,10 +90,9 @@ async fn load(args: &Args, session: &Arc<Session>, name: &str, seed: u64, end: i
     for task in 0..HOLDERS + args.tasks {
         let (session, stopped, think, rng) = (session.clone(), stopped.clone(), args.think, rng(seed, (name, task)));
         tasks.spawn(async move {
-            let mut workload = Workload::new(&session, seed, rng);
-            while !*stopped.borrow() {
+            let mut workload = Workload::new(&session, seed, rng, stopped);
+            while workload.think(think).await {
                 if task < HOLDERS { workload.long().await } else { workload.short().await }?;
-                workload.think(think).await;
             }
             anyhow::Ok(())
         });

@@ -181,9 +181,9 @@ impl Nemesis<'_> {
         let from = now();
         self.cluster.kill(node);
         let dir = self.cluster.node(node).dir.clone();
-        let mut files = disks::files(&dir)?;
-        files.retain(|file| file.metadata().is_ok_and(|metadata| metadata.len() > 0));
         let mut rng = super::load::rng(self.rng.random(), ());
+        // The log has few files and the state stores have many, but each should get its share.
+        let files = disks::files_in_use(&dir.join(if rng.random_bool(0.5) { "log" } else { "stores" }))?;
         let detail = match (how, files.choose(&mut rng)) {
             (NodeFault::OldDisk, _) => disks::copy(self.spare, &dir).map(|()| "an old folder".to_owned())?,
             (NodeFault::FlipByte, Some(file)) => {

@@ -27,6 +27,14 @@ pub struct Session {
     count: AtomicU64,
 }
 
+/// When a transaction takes its start timestamp, and whether that may move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    Usual,
+    Pinned,
+    Now,
+}
+
 /// How to lock.
 #[derive(Clone, Copy, Debug)]
 pub enum Mode {
@@ -58,21 +66,32 @@ impl Session {
         &self.db
     }
 
-    fn announce(&self, lease: Option<Duration>) -> Result<String> {
+    fn announce(&self, lease: Option<Duration>, start_now: bool) -> Result<String> {
         let txn = format!("{}:{}", self.name, self.count.fetch_add(1, Ordering::Relaxed));
         let lease_ms = lease.map(|lease| lease.as_millis() as u32);
-        self.recorder.record(&Event::Begin { t: now(), txn: txn.clone(), client: self.name.clone(), lease_ms })?;
+        self.recorder.record(&Event::Begin {
+            t: now(),
+            txn: txn.clone(),
+            client: self.name.clone(),
+            lease_ms,
+            start_now,
+        })?;
         Ok(txn)
     }
 
-    pub async fn begin(&self, lease: Duration, options: TxnOptions) -> Result<Option<Recorded<'_>>> {
-        let name = self.announce(Some(lease))?;
+    pub async fn begin(&self, lease: Duration, start: Start) -> Result<Option<Recorded<'_>>> {
+        let name = self.announce(Some(lease), start == Start::Now)?;
+        let options = match start {
+            Start::Usual => TxnOptions::default(),
+            Start::Pinned => TxnOptions::default().pinned(),
+            Start::Now => TxnOptions::default().start_now(),
+        };
         let txn = self.db.begin_with(options.lease(lease)).await.ok();
         Ok(txn.map(|txn| Recorded { session: self, name, view: View::Txn(Box::new(txn)) }))
     }
 
     pub async fn snapshot(&self) -> Result<Option<Recorded<'_>>> {
-        let name = self.announce(None)?;
+        let name = self.announce(None, false)?;
         Ok(self.db.snapshot().await.ok().map(|view| Recorded { session: self, name, view: View::Snapshot(view) }))
     }
 

@@ -7,13 +7,14 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use leasehold::{Expect, TxnOptions};
+use leasehold::Expect;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
-use super::recorded::{Mode, Recorded, Rows, Session};
+use super::recorded::{Mode, Recorded, Rows, Session, Start};
 use crate::history::Outcome;
 
 /// The longest lease in use.
@@ -42,15 +43,23 @@ pub struct Workload<'a> {
     prefix: String,
     rng: SmallRng,
     values: u64,
+    stopped: watch::Receiver<bool>,
 }
 
 impl<'a> Workload<'a> {
-    pub fn new(session: &'a Session, seed: u64, rng: SmallRng) -> Self {
-        Self { session, prefix: prefix(seed), rng, values: 0 }
+    pub fn new(session: &'a Session, seed: u64, rng: SmallRng, stopped: watch::Receiver<bool>) -> Self {
+        Self { session, prefix: prefix(seed), rng, values: 0, stopped }
     }
 
-    pub async fn think(&mut self, mean: Duration) {
-        sleep(mean.mul_f64(self.rng.random_range(0.0..2.0))).await;
+    /// Pauses between two transactions, and returns whether to go on.
+    pub async fn think(&mut self, mean: Duration) -> bool {
+        let pause = mean.mul_f64(self.rng.random_range(0.0..2.0));
+        self.pause(pause).await
+    }
+
+    /// Ends early, with `false`, when the load stops.
+    async fn pause(&mut self, length: Duration) -> bool {
+        timeout(length, self.stopped.wait_for(|&stopped| stopped)).await.is_err()
     }
 
     /// Runs one transaction that holds nothing for long.
@@ -84,7 +93,8 @@ impl<'a> Workload<'a> {
         if self.chance(0.3) {
             self.read(&mut txn).await?;
         }
-        sleep(self.millis(100..8_000)).await;
+        let hold = self.millis(100..8_000);
+        self.pause(hold).await;
         match self.rng.random_range(0..4) {
             0 => self.read(&mut txn).await?,
             1 => held.extend(txn.lock(&self.some_keys(), self.mode()).await?.into_iter().flat_map(keys_of)),
@@ -95,18 +105,18 @@ impl<'a> Workload<'a> {
 
     async fn begin(&mut self) -> Result<Option<Recorded<'a>>> {
         let lease = self.pick(&[Duration::from_secs(2), Duration::from_secs(3), LEASE, LEASE]);
-        let options = match self.rng.random_range(0..20) {
-            0 => TxnOptions::default().pinned(),
-            1 => TxnOptions::default().start_now(),
-            _ => TxnOptions::default(),
+        let start = match self.rng.random_range(0..20) {
+            0 => Start::Pinned,
+            1 => Start::Now,
+            _ => Start::Usual,
         };
-        self.session.begin(lease, options).await
+        self.session.begin(lease, start).await
     }
 
     async fn snapshot(&mut self, hold: Duration) -> Result<()> {
         let Some(mut snapshot) = self.session.snapshot().await? else { return Ok(()) };
         self.read(&mut snapshot).await?;
-        sleep(hold).await;
+        self.pause(hold).await;
         self.read(&mut snapshot).await?;
         snapshot.rollback(false).await
     }

@@ -65,6 +65,8 @@ pub struct Txn {
     pub client: u32,
     /// `None` for a snapshot.
     pub lease: Option<Micros>,
+    /// Whether it took its start timestamp when it began, or only with its first call.
+    pub start_now: bool,
     pub began: Moment,
     pub calls: Vec<Call>,
     /// In the order made; a later write to a key replaces an earlier one.

@@ -57,7 +57,7 @@ struct Judge<'a> {
 
 impl Judge<'_> {
     fn timestamps(&mut self, txn: &Txn, acknowledged: &[(Moment, Ts)]) {
-        let started = if txn.lease.is_some() { txn.calls[0].sent } else { txn.began };
+        let started = if txn.start_now { txn.began } else { txn.calls[0].sent };
         let earlier = acknowledged.partition_point(|(ack, _)| self.history.before(ack.t, started.t));
         if let (Some((ack, commit_ts)), Some(first)) = (acknowledged[..earlier].last(), txn.reads().next())
             && first.ts < *commit_ts
