@@ -5,9 +5,13 @@ use leasehold_net::{Routes, TLS_VARIABLE, Tls};
 use leasehold_proto::wire::{self, Hello, Lane};
 use leasehold_proto::{Call, GroupId, Notice, Request, Response};
 use std::io;
+use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+
+/// A dial or a write that makes no progress for this long gives way to a new connection.
+pub(crate) const STALL: Duration = Duration::from_secs(2);
 
 const READ_BYTES: usize = 16 << 10;
 
@@ -33,6 +37,9 @@ impl Dialer {
     pub async fn dial(&self, address: &str, cluster: u64, lane: Lane) -> io::Result<Box<dyn Stream>> {
         let socket = TcpStream::connect(self.routes.resolve(address)).await?;
         socket.set_nodelay(true)?;
+        // After a long cut a new connection is back sooner than TCP's next retransmission.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL))?;
         let mut stream: Box<dyn Stream> = match &self.tls {
             Some(tls) => Box::new(tls.connect(Tls::server_name(), socket).await?),
             None => Box::new(socket),

@@ -32,6 +32,7 @@ pub use client::Client;
 pub use leasehold_coordinator::{Error, Lease, Outcome, Stats, Token};
 pub use leasehold_proto as proto;
 pub use leasehold_proto::{AbortReason, Bytes, Expect, Key, Timestamp, Value, limits};
+pub use run::Attempt;
 pub use snapshot::{Page, Pages, Range, Snapshot};
 pub use transaction::{Locking, Transaction, TxnOptions};
 

@@ -3,7 +3,7 @@
 //! Invariant: calls leave in the order in which the coordinator sent them, or the coordinator hears
 //! that the connection broke. All that was queued since the last write goes out in the next one.
 
-use crate::dial::Frames;
+use crate::dial::{Frames, STALL};
 use crate::driver::Driver;
 use leasehold_proto::wire::{self, Lane};
 use leasehold_proto::{Call, NodeId};
@@ -11,13 +11,9 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
-use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::task::AbortHandle;
 use tokio::time::{error::Elapsed, timeout};
-
-/// A dial or a write that makes no progress for this long gives way to a new connection.
-const STALL: Duration = Duration::from_secs(2);
 
 /// Calls beyond this backlog are dropped, which the coordinator treats like any lost message.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;

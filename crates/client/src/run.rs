@@ -4,27 +4,58 @@
 
 use crate::{Client, Error, Key, Transaction, TxnOptions};
 use std::collections::BTreeSet;
+use std::ops::{Deref, DerefMut};
 use std::time::Duration;
+use tokio::sync::oneshot;
 
 const ATTEMPTS: u32 = 10;
+
+/// The transaction that [`Client::run`] lends to its closure, and gets back when this is dropped.
+//
+// A plain `&mut Transaction` needs `AsyncFnMut`, whose futures the compiler cannot prove `Send` if
+// the closure borrows anything.
+pub struct Attempt(Option<(Transaction, oneshot::Sender<Transaction>)>);
+
+impl Deref for Attempt {
+    type Target = Transaction;
+
+    fn deref(&self) -> &Transaction {
+        &self.0.as_ref().expect("it is lent until dropped").0
+    }
+}
+
+impl DerefMut for Attempt {
+    fn deref_mut(&mut self) -> &mut Transaction {
+        &mut self.0.as_mut().expect("it is lent until dropped").0
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        if let Some((txn, lender)) = self.0.take() {
+            _ = lender.send(txn);
+        }
+    }
+}
 
 impl Client {
     /// Runs `work` in a transaction and commits it, trying up to ten times after transient errors.
     ///
     /// After a conflict the next attempt locks the contested keys first. Each attempt repeats the
     /// closure's side effects. An unknown commit is returned, never repeated.
-    pub async fn run<T, E: From<Error>>(
-        &self,
-        work: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
-    ) -> Result<T, E> {
+    pub async fn run<T, E, F>(&self, work: impl FnMut(Attempt) -> F) -> Result<T, E>
+    where
+        E: From<Error>,
+        F: Future<Output = Result<T, E>>,
+    {
         self.run_with(TxnOptions::default(), work).await
     }
 
-    pub async fn run_with<T, E: From<Error>>(
-        &self,
-        options: TxnOptions,
-        mut work: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
-    ) -> Result<T, E> {
+    pub async fn run_with<T, E, F>(&self, options: TxnOptions, mut work: impl FnMut(Attempt) -> F) -> Result<T, E>
+    where
+        E: From<Error>,
+        F: Future<Output = Result<T, E>>,
+    {
         let mut contested = BTreeSet::new();
         let mut attempts = 0;
         loop {
@@ -42,18 +73,24 @@ impl Client {
     }
 
     /// Fails with the error to report, and the store's error behind it if there is one.
-    async fn attempt<T, E: From<Error>>(
+    async fn attempt<T, E, F>(
         &self,
         options: &TxnOptions,
         contested: &BTreeSet<Key>,
-        work: &mut impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
-    ) -> Result<T, (E, Option<Error>)> {
+        work: &mut impl FnMut(Attempt) -> F,
+    ) -> Result<T, (E, Option<Error>)>
+    where
+        E: From<Error>,
+        F: Future<Output = Result<T, E>>,
+    {
         let failed = |error: Error| (E::from(error.clone()), Some(error));
         let mut txn = self.begin_with(options.clone()).await.map_err(failed)?;
-        if !contested.is_empty() {
-            txn.lock(contested).await.map_err(failed)?;
-        }
-        let value = work(&mut txn).await.map_err(|error| (error, txn.failure.take()))?;
+        txn.lock(contested).await.map_err(failed)?;
+        let (lender, mut returned) = oneshot::channel();
+        let result = work(Attempt(Some((txn, lender)))).await;
+        let kept = |_| failed(Error::Invalid("the closure given to `run` kept its transaction".into()));
+        let mut txn = returned.try_recv().map_err(kept)?;
+        let value = result.map_err(|error| (error, txn.failure.take()))?;
         txn.commit().await.map_err(failed)?;
         Ok(value)
     }

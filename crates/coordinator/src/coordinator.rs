@@ -17,6 +17,10 @@ use std::sync::Arc;
 /// The coordinator's own time starts here, so that zero means "long ago".
 const EPOCH: Micros = 3_600_000 * MS;
 
+/// A timer this late means that the process was stalled or its clock jumped. The answer may be waiting
+/// to be read, so the operation gets this much longer.
+const STALL: Micros = 500 * MS;
+
 struct Entry {
     txn: Transaction,
     running: Option<Running>,
@@ -125,12 +129,9 @@ impl Coordinator {
     }
 
     fn forget(&mut self, handle: Handle) -> Option<Box<Entry>> {
-        let entry = self.entries.remove(&handle)?;
+        self.set_timer(handle, None);
         self.world.router.frozen.remove(&handle);
-        if let Some(at) = entry.timer {
-            self.timers.remove(&(at, handle));
-        }
-        Some(entry)
+        self.entries.remove(&handle)
     }
 
     pub fn status(&self, now: Micros, handle: Handle) -> Option<Status> {
@@ -229,17 +230,20 @@ impl Coordinator {
                 txn.resolve(world, verdict);
             }
         }
-        if timer != entry.timer {
-            if let Some(at) = std::mem::replace(&mut entry.timer, timer) {
-                self.timers.remove(&(at, handle));
-            }
-            self.timers.extend(timer.map(|at| (at, handle)));
-        }
         match result {
             Some(_) if entry.ended => drop(self.forget(handle)),
             Some(result) => world.router.outputs.push_back(Output::Done { handle, result }),
             None => {}
         }
+        self.set_timer(handle, timer);
+    }
+
+    fn set_timer(&mut self, handle: Handle, timer: Option<Micros>) {
+        let Some(entry) = self.entries.get_mut(&handle).filter(|entry| entry.timer != timer) else { return };
+        if let Some(at) = std::mem::replace(&mut entry.timer, timer) {
+            self.timers.remove(&(at, handle));
+        }
+        self.timers.extend(timer.map(|at| (at, handle)));
     }
 
     pub fn tick(&mut self, now: Micros) {
@@ -247,8 +251,10 @@ impl Coordinator {
         let now = self.world.now();
         self.world.heartbeats.tick(&mut self.world.router);
         self.world.router.tick();
-        let due: Vec<Handle> = self.timers.range(..=(now, Handle(u64::MAX))).map(|&(_, handle)| handle).collect();
-        due.into_iter().for_each(|handle| self.advance(handle));
+        let due: Vec<(Micros, Handle)> = self.timers.range(..=(now, Handle(u64::MAX))).copied().collect();
+        for (at, handle) in due {
+            if now - at > STALL { self.set_timer(handle, Some(now + STALL)) } else { self.advance(handle) }
+        }
         if self.pin_at.is_some_and(|at| at <= now) {
             self.pin_history();
         }

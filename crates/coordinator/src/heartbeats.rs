@@ -72,9 +72,9 @@ impl Heartbeats {
         let listed_from = now.max(since + interval / 2);
         shard.members.insert(txn.id.number, Member { handle, interval, since, listed_from });
         let due = now.max(since + interval);
-        if shard.due.is_none_or(|sooner| due < sooner) {
-            (shard.due, shard.regular) = (Some(due), due);
-            self.due = self.due.into_iter().chain([due]).min();
+        shard.regular = if shard.due.is_some() { shard.regular.min(due) } else { due };
+        for next in [&mut shard.due, &mut self.due] {
+            *next = Some(next.map_or(due, |next| next.min(due)));
         }
     }
 

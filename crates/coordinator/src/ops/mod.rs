@@ -125,8 +125,10 @@ impl Running {
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         // An `Ask` may be about another transaction.
-        if let (Response::Decided(verdict), false) = (&reply.response, matches!(self, Running::Ask(_))) {
-            txn.identity().verdict = Some(*verdict);
+        if !matches!(self, Running::Ask(_))
+            && let (Response::Decided(verdict), Some(identity)) = (&reply.response, &mut txn.identity)
+        {
+            identity.verdict = Some(*verdict);
         }
         match self {
             Running::Ask(ask) => ask.reply(reply),

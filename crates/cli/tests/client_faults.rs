@@ -1,0 +1,145 @@
+//! Leases and commits through the library, while nodes and links fail.
+
+mod client_support;
+
+use client_support::{LEASE, Store, some};
+use leasehold::testing::Step;
+use leasehold::{AbortReason, Client, Error, Lease, Outcome};
+use leasehold_local::Flow;
+use std::time::{Duration, Instant};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+const EXPIRED: Error = Error::RolledBack(AbortReason::Expired);
+
+#[tokio::test]
+async fn a_transaction_stopped_past_its_lease_commits_only_if_the_request_had_left() {
+    let store = Store::small().await;
+    let db = store.connect(Client::builder().lease(LEASE).without_lease_check()).await;
+    let story = async |step: Step| {
+        let keys = [0, 1].map(|shard| store.key(&format!("{step:?}"), shard));
+        let mut txn = db.begin().await.unwrap();
+        txn.token().await.unwrap();
+        let control = txn.control();
+        control.stop_at(step);
+        let buy = async {
+            txn.lock(&keys).await?;
+            keys.iter().for_each(|key| txn.put(key, "zombie"));
+            txn.commit().await
+        };
+        let pause = async {
+            assert_eq!(control.stopped().await, step);
+            sleep(LEASE + Duration::from_secs(1)).await;
+            control.thaw();
+        };
+        let sent = matches!(step, Step::CommitSent | Step::BeforeResolve);
+        assert_eq!(tokio::join!(buy, pause).0.err(), (!sent).then_some(EXPIRED), "{step:?}");
+        for key in &keys {
+            assert_eq!(store.get(key).await, some("zombie").filter(|_| sent), "{step:?}");
+        }
+    };
+    futures_util::future::join_all(Step::ALL.map(story)).await;
+    store.until(0, 0).await;
+}
+
+#[tokio::test]
+async fn an_abandoned_lock_passes_on_while_its_neighbours_share_one_heartbeat() {
+    let store = Store::small().await;
+    let db = store.connect(Client::builder().lease(LEASE)).await;
+    let mut txns = Vec::new();
+    for seat in 0..50 {
+        let mut txn = db.begin().await.unwrap();
+        txn.lock([format!("seat/{{show}}/{seat}")]).await.unwrap();
+        txns.push(txn);
+    }
+    let (since, before) = (Instant::now(), db.stats().heartbeats);
+    txns.pop().unwrap().abandon();
+    db.begin().await.unwrap().lock(["seat/{show}/49"]).await.unwrap();
+    assert!(since.elapsed() < LEASE + Duration::from_secs(2));
+    assert!(db.stats().heartbeats - before < 25);
+    for txn in txns {
+        assert_eq!(txn.lease(), Lease::Held);
+        txn.commit().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_cut_off_holder_is_warned_and_then_refused() {
+    let store = Store::small().await;
+    let (db, links) = store.connect_through_proxies(Client::builder().lease(LEASE)).await;
+    let mut ann = db.begin().await.unwrap();
+    ann.lock(["seat"]).await.unwrap();
+    assert!(!ann.lease_lost());
+    links.set(Flow::Hold, Flow::Hold);
+    let mut bob = store.db.begin().await.unwrap();
+    bob.lock(["seat"]).await.unwrap();
+    assert_eq!(ann.lease(), Lease::InDoubt);
+    ann.until_lease_lost().await;
+    links.heal();
+    assert_eq!(ann.commit().await, Err(EXPIRED));
+}
+
+#[tokio::test]
+async fn a_commit_without_an_answer_is_unknown_and_can_be_asked_about() {
+    let store = Store::small().await;
+    let (db, links) = store.connect_through_proxies(Client::builder().timeout(Duration::from_secs(1))).await;
+    let (near, far) = (store.key("near", 0), store.key("far", 1));
+    let mut txn = db.begin().await.unwrap();
+    txn.lock([&near, &far]).await.unwrap();
+    txn.put(&near, "sold");
+    txn.put(&far, "sold");
+    let control = txn.control();
+    control.stop_at(Step::BeforeCommit);
+    let lose_replies = async {
+        control.stopped().await;
+        links.set(Flow::Pass, Flow::Hold);
+        control.thaw();
+    };
+    let (Err(Error::Unknown { token }), ()) = tokio::join!(txn.commit(), lose_replies) else { panic!("it knew") };
+    assert!(matches!(store.db.outcome(token).await, Ok(Outcome::Committed(_))));
+    assert_eq!((store.get(&near).await, store.get(&far).await), (some("sold"), some("sold")));
+}
+
+#[tokio::test]
+async fn a_holder_that_reaches_only_a_follower_keeps_its_locks_and_commits() {
+    let store = Store::replicated().await;
+    let (db, links) = store.connect_through_proxies(Client::builder().lease(LEASE)).await;
+    let (seat, order) = (store.key("seat", 0), store.key("order", 1));
+    let mut txn = db.begin().await.unwrap();
+    txn.lock([&seat]).await.unwrap();
+    let follower = (store.cluster.leader(0).unwrap() + 1) % 3;
+    for node in (0..3).filter(|&node| node != follower) {
+        links.to(node).set_outbound(Flow::Hold);
+        links.to(node).set_inbound(Flow::Hold);
+    }
+    sleep(2 * LEASE).await;
+    assert_eq!(txn.lease(), Lease::Held);
+    txn.put(&seat, "ann");
+    txn.put(&order, "paid");
+    txn.commit().await.unwrap();
+    assert!(db.stats().relayed > 0);
+    assert_eq!(store.get(&order).await, some("paid"));
+}
+
+#[tokio::test]
+async fn waiters_keep_their_order_when_the_leader_is_paused() {
+    let mut store = Store::replicated().await;
+    let seat = store.key("seat", 0);
+    let mut holder = store.db.begin().await.unwrap();
+    holder.lock([&seat]).await.unwrap();
+    let mut waiters = JoinSet::new();
+    for place in 0..5u8 {
+        let (db, seat) = (store.db.clone(), seat.clone());
+        waiters.spawn(async move {
+            let mut txn = db.begin().await.unwrap();
+            let line = txn.lock([&seat]).await.unwrap().remove(0).unwrap_or_default();
+            txn.put(&seat, [&line[..], &[b'0' + place]].concat());
+            txn.commit().await.unwrap();
+        });
+        store.until(1, u64::from(place) + 1).await;
+    }
+    store.cluster.pause(store.cluster.leader(0).unwrap());
+    holder.commit().await.unwrap();
+    waiters.join_all().await;
+    assert_eq!(store.get(&seat).await, some("01234"));
+}
