@@ -2,7 +2,9 @@
 
 mod admin;
 mod backup;
+mod dashboard;
 mod data;
+mod demo;
 mod inspect;
 mod interrupt;
 mod output;
@@ -26,6 +28,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Demo(demo::Args),
     Up(leasehold_local::command::Args),
     Node(leasehold_server::command::node::Args),
     Init(leasehold_server::command::init::Args),
@@ -42,6 +45,7 @@ enum Command {
     Check(leasehold_check::command::Args),
     Chaos(leasehold_check::chaos::Args),
     Gateway(leasehold_gateway::command::Args),
+    Dashboard(dashboard::Args),
     #[command(flatten)]
     Admin(admin::Admin),
 }
@@ -62,6 +66,8 @@ fn main() -> ExitCode {
         Command::Check(args) => leasehold_check::command::run(args),
         Command::Chaos(args) => leasehold_check::chaos::run(args),
         Command::Gateway(args) => leasehold_gateway::command::run(args),
+        Command::Dashboard(args) => dashboard::run(args),
+        Command::Demo(args) => demo::run(args),
         Command::Admin(command) => admin::run(command),
     };
     result.unwrap_or_else(|error| {

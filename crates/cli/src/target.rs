@@ -22,6 +22,7 @@ impl Target {
     /// Runs `work` with a client, and lets its last rollbacks and verdicts out before the process ends.
     pub fn with_client<T>(&self, builder: ClientBuilder, work: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
+            let builder = self.tls.iter().fold(builder, ClientBuilder::tls);
             let db = match builder.connect(&self.endpoints).await {
                 unreachable @ Err(Error::Unavailable(_)) => unreachable.context(
                     "cannot reach a cluster (start one with `leasehold up --dir DIR`, or check --endpoints)",
@@ -49,6 +50,10 @@ pub struct Dialler {
 }
 
 impl Dialler {
+    pub fn plain(endpoints: Vec<String>) -> Dialler {
+        Dialler { endpoints, tls: None, routes: Routes::default() }
+    }
+
     pub fn open(&self, address: &str, timeout: Duration) -> io::Result<Session> {
         Session::open(self.routes.resolve(address), self.tls.as_ref(), timeout)
     }

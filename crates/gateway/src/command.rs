@@ -59,7 +59,7 @@ async fn serve(args: Args) -> Result<()> {
     let (metrics, (health, health_service)) = (Arc::new(Metrics::new()?), health_reporter());
     let (stop, stopping) = tokio::sync::watch::channel(());
     let shared = Shared {
-        client: Client::builder(),
+        client: args.security.tls.into_iter().fold(Client::builder(), |client, folder| client.tls(folder)),
         endpoints: args.endpoints,
         tls: tls.as_ref().map(acceptor),
         metrics: metrics.clone(),

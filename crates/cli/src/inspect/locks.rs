@@ -40,24 +40,24 @@ struct Report {
 
 #[derive(Serialize)]
 pub struct Lock {
-    key: String,
-    shard: GroupId,
-    holder: String,
+    pub key: String,
+    pub shard: GroupId,
+    pub holder: String,
     /// This and the lease are `None` once the holder has a verdict, or if its primary does not answer.
-    name: Option<String>,
-    primary: GroupId,
-    lease_ms: Option<u32>,
-    lease_left_ms: Option<u64>,
-    committing: bool,
-    waiting: u32,
+    pub name: Option<String>,
+    pub primary: GroupId,
+    pub lease_ms: Option<u32>,
+    pub lease_left_ms: Option<u64>,
+    pub committing: bool,
+    pub waiting: u32,
     /// The first few in line.
-    waiters: Vec<Waiter>,
+    pub waiters: Vec<Waiter>,
 }
 
 #[derive(Serialize)]
-struct Waiter {
-    id: String,
-    name: Option<String>,
+pub struct Waiter {
+    pub id: String,
+    pub name: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {

@@ -1,0 +1,69 @@
+//! `leasehold dashboard`: a read-only web page with no outside assets.
+//!
+//! One thread surveys the cluster each second, so the load on it does not grow with the viewers.
+
+mod sampler;
+
+use crate::output;
+use crate::target::{Dialler, Target};
+use anyhow::{Result, ensure};
+use leasehold_server::http::{self, Page, StatusCode};
+use sampler::Sampler;
+use std::net::SocketAddr;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// Serve a read-only web page with the cluster's health, rate, queues and handoffs
+#[derive(clap::Args)]
+pub struct Args {
+    /// IP address and port to listen on
+    #[arg(long, default_value = "127.0.0.1:7600", value_name = "ADDRESS")]
+    listen: SocketAddr,
+    /// Allow listening beyond loopback. Anyone who can connect can then read keys and names, but no values
+    #[arg(long)]
+    insecure: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    ensure!(
+        args.insecure || args.listen.ip().to_canonical().is_loopback(),
+        "refusing to listen on {}, since the page has no TLS: reach it through a tunnel, or give --insecure",
+        args.listen
+    );
+    output::line(format!("The page is at http://{}/", serve(args.target.dialler()?, args.listen)?))?;
+    loop {
+        std::thread::park();
+    }
+}
+
+/// Serves until the process ends. Returns the address that it listens on.
+pub fn serve(dialler: Dialler, listen: SocketAddr) -> Result<SocketAddr> {
+    let (publish, latest) = tokio::sync::watch::channel((Instant::now(), "null".to_owned()));
+    let bound = http::serve(listen, None, move |path| {
+        let page = |content_type, body: &str| Page { status: StatusCode::OK, content_type, body: body.into() };
+        std::future::ready(match path.as_str() {
+            "/" => page("text/html; charset=utf-8", include_str!("page.html")),
+            "/page.css" => page("text/css; charset=utf-8", include_str!("page.css")),
+            "/page.js" => page("text/javascript; charset=utf-8", include_str!("page.js")),
+            "/state.json" => {
+                let (at, state) = &*latest.borrow();
+                page("application/json", &format!(r#"{{"age_ms":{},"state":{state}}}"#, at.elapsed().as_millis()))
+            }
+            _ => Page::text(StatusCode::NOT_FOUND, "there is no such page"),
+        })
+    })?;
+    std::thread::spawn(move || {
+        let mut sampler = Sampler::default();
+        loop {
+            let next = Instant::now() + PERIOD;
+            let state = sampler.sample(&dialler).unwrap_or_else(|error| output::failure(&error));
+            publish.send_replace((Instant::now(), state.to_string()));
+            std::thread::sleep(next.saturating_duration_since(Instant::now()));
+        }
+    });
+    Ok(bound)
+}

@@ -1,0 +1,97 @@
+// Keys and names come from applications, so they only ever become text nodes.
+"use strict";
+
+const POLL_MS = 500;
+const STALE_MS = 10000;
+const $ = (id) => document.getElementById(id);
+const number = (value) => Math.round(value).toLocaleString("en");
+const who = (name, id) => name || id;
+
+let countdowns = [];
+
+function element(tag, properties, ...children) {
+  const node = Object.assign(document.createElement(tag), properties);
+  node.append(...children);
+  return node;
+}
+
+function fill(id, rows, whenEmpty) {
+  const cell = (content) => element("td", { title: content.textContent ?? content }, content);
+  const row = ([key, ...rest]) => element("tr", {}, ...[element("code", {}, key), ...rest].map(cell));
+  const empty = element("tr", {}, element("td", { colSpan: 3, className: "quiet" }, whenEmpty));
+  $(id).replaceChildren(...(rows.length ? rows.map(row) : [empty]));
+}
+
+function plot(id, values) {
+  const top = Math.max(...values) || 1;
+  const points = values.map((value, index) => `${120 - values.length + index},${30 - (30 * value) / top}`);
+  $(id).firstElementChild.setAttribute("points", points.join(" "));
+}
+
+function verdict(className, textContent) {
+  Object.assign($("verdict"), { className, textContent });
+}
+
+function shard(group) {
+  const ready = group.replicas.filter(({ state }) => ["leader", "follower", "candidate"].includes(state)).length;
+  const className = !group.leader ? "bad" : ready < group.replicas.length ? "warn" : "good";
+  const title = group.replicas.map(({ address, state }) => `${address}: ${state}`).join("\n");
+  const text = ` ${ready}/${group.replicas.length}${group.leader ? "" : ", no leader"}`;
+  return element("li", { className, title }, element("b", {}, String(group.id ?? "meta")), text);
+}
+
+function countdown(lock, sampledAt) {
+  const meter = element("meter", { max: lock.lease_ms, low: lock.lease_ms * 0.3, high: lock.lease_ms * 0.6, optimum: lock.lease_ms });
+  const text = element("span", {});
+  const update = () => {
+    meter.value = lock.lease_left_ms - (performance.now() - sampledAt);
+    text.textContent = `${(meter.value / 1000).toFixed(1)} s`;
+  };
+  update();
+  countdowns.push(update);
+  return element("span", {}, meter, text);
+}
+
+function show({ health, history, hottest, leases, handoffs }, sampledAt) {
+  const up = health.nodes.filter((node) => node.up).length;
+  const size = `${health.shards.length} shards, ${up} of ${health.nodes.length} nodes up`;
+  if (health.healthy) verdict("good", `Healthy: ${size}`);
+  else if (health.serving) verdict("warn", `Serving, but needs attention: ${size}`);
+  else verdict("bad", `Not fully serving: ${size}`);
+  $("problems").replaceChildren(...health.problems.map(({ what, advice }) => element("li", {}, element("b", {}, what), " ", advice)));
+
+  const now = history.at(-1);
+  const total = (field) => number(health.shards.reduce((sum, group) => sum + group[field], 0));
+  $("rate").textContent = now ? number(now.commits_per_sec) : "–";
+  $("p99").textContent = now?.p99_ms ? `≤ ${Number(now.p99_ms.toPrecision(3))} ms` : "–";
+  $("open").textContent = total("open");
+  $("held").textContent = `${total("locks")} rows locked, ${total("waiters")} waiting`;
+  plot("rate-plot", history.map((point) => point.commits_per_sec));
+  plot("p99-plot", history.map((point) => point.p99_ms ?? 0));
+  $("shards").replaceChildren(...[...health.shards, health.meta].map(shard));
+
+  const line = (lock) => `${lock.waiting}: ${lock.waiters.map(({ name, id }) => who(name, id)).join(", ")}`;
+  fill("hottest", hottest.map((lock) => [lock.key, who(lock.name, lock.holder), line(lock)]), "Nobody is waiting.");
+  countdowns = [];
+  fill("leases", leases.map((lock) => [lock.key, who(lock.name, lock.holder), countdown(lock, sampledAt)]), "No row is locked.");
+  const handoff = ({ key, from, to, ago_ms }) => [key, who(from.name, from.id), to ? who(to.name, to.id) : "nobody waited", `${number(ago_ms / 1000)} s ago`];
+  fill("handoffs", handoffs.map(handoff), "No lease has run out.");
+}
+
+async function poll() {
+  let failure;
+  try {
+    const response = await fetch("state.json", { cache: "no-store", signal: AbortSignal.timeout(STALE_MS) });
+    const { state, age_ms } = await response.json();
+    if (state?.ok) show(state, performance.now() - age_ms);
+    else if (state) failure = state.error;
+  } catch {
+    failure = "The leasehold process that serves this page does not answer.";
+  }
+  if (failure) verdict("bad", failure);
+  document.querySelector("main").classList.toggle("stale", Boolean(failure));
+  setTimeout(poll, POLL_MS);
+}
+
+setInterval(() => countdowns.forEach((update) => update()), 100);
+poll();
