@@ -53,7 +53,7 @@ impl Default for Options {
             marks: if cfg!(target_os = "linux") { "/dev/shm" } else { "/tmp" }.into(),
             memtable_bytes: 16 << 20,
             table_bytes: 32 << 20,
-            segment_bytes: 16 << 20,
+            segment_bytes: 8 << 20,
         }
     }
 }

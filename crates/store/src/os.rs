@@ -41,3 +41,14 @@ pub fn user() -> u32 {
     // SAFETY: takes no argument, and cannot fail.
     unsafe { libc::geteuid() }
 }
+
+/// Drops the file's cached pages. They may be large ones, which are slow to write a block of.
+#[cfg(target_os = "linux")]
+pub fn uncache(file: &File) {
+    use std::os::fd::AsRawFd;
+    // SAFETY: takes no pointer, and the descriptor is open. It is only advice, so failure is harmless.
+    unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn uncache(_: &File) {}

@@ -1,130 +1,172 @@
-//! The log that a node's replicas share, on `raft-engine`.
-//!
-//! Invariant: one thread writes, in order, and reports a write only after the sync that covers it.
+//! The log that a node's replicas share.
+
+mod index;
+mod janitor;
+mod record;
+mod recovery;
+mod segment;
+mod writer;
 
 use crate::Options;
 use crate::error::{At, Fault, Result, damaged};
 use crate::report::Reporter;
-use bytes::Bytes;
-use leasehold_core::node::disk::{Change, Entry, LogWrite, Recovered, RecoveredReplica};
+use index::{Chunk, Index};
+use janitor::Janitor;
+use leasehold_core::node::disk::{Entry, LogWrite, Recovered, RecoveredReplica};
 use leasehold_proto::GroupId;
-use protobuf::well_known_types::BytesValue;
-use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use recovery::Found;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use writer::{Message, Writer};
 
-/// The engine's group for the node's own records.
-const NODE: u64 = 1 << 32;
-const RECORD: &[u8] = b"record";
-const POSITION: &[u8] = b"position";
-
-struct Stored;
-
-impl MessageExt for Stored {
-    type Entry = BytesValue;
-
-    fn index(entry: &BytesValue) -> u64 {
-        postcard::take_from_bytes(&entry.value).map_or(0, |(index, _)| index)
-    }
+struct Shared {
+    folder: PathBuf,
+    reporter: Arc<Reporter>,
+    /// Never held while waiting for the disk.
+    index: Mutex<Index>,
+    /// Held from looking entries up until they have been read.
+    reading: Mutex<()>,
+    /// The oldest segment that the last durable record needs, and the one being written.
+    oldest: AtomicU64,
+    newest: AtomicU64,
 }
 
 pub struct Log {
-    folder: PathBuf,
-    engine: Arc<Engine>,
-    writes: Option<(mpsc::Sender<LogWrite>, [JoinHandle<()>; 2])>,
+    shared: Arc<Shared>,
+    writer: mpsc::Sender<Message>,
+    threads: Vec<JoinHandle<()>>,
 }
 
 impl Log {
+    /// A damaged log is set aside, and an empty one takes its place.
     pub fn open(folder: &Path, options: &Options, reporter: Arc<Reporter>) -> Result<(Log, Recovered)> {
-        let config = Config {
-            dir: folder.to_string_lossy().into(),
-            batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize(options.segment_bytes as u64),
-            purge_threshold: ReadableSize(32 * options.segment_bytes as u64),
-            enable_log_recycle: true,
-            prefill_for_recycle: true,
-            prefill_limit: Some(ReadableSize(4 * options.segment_bytes as u64)),
-            ..Config::default()
+        let segment_bytes = options.segment_bytes.next_multiple_of(segment::BLOCK_BYTES).max(4 * segment::BLOCK_BYTES);
+        let Found { index, files, tail, spares } = match recovery::recover(folder, segment_bytes) {
+            Err(Fault::Damaged(why)) => {
+                let aside = set_aside(folder)?;
+                tracing::error!(
+                    "{why}; the log is now in {}, and this node must be rebuilt from its peers",
+                    aside.display()
+                );
+                recovery::recover(folder, segment_bytes)?
+            }
+            found => found?,
         };
-        let engine = Arc::new(Engine::open(config).map_err(|error| damaged(folder, error))?);
-        let replica = |group: u64| {
-            let record = engine.get(group, RECORD)?.into();
-            Some(RecoveredReplica { group: group.try_into().ok()?, record, last_index: engine.last_index(group) })
+        let replica = |(&group, record): (&GroupId, &bytes::Bytes)| RecoveredReplica {
+            group,
+            record: record.clone(),
+            last_index: index.last_index(group),
         };
         let recovered = Recovered {
-            position: engine.get(NODE, POSITION).and_then(|bytes| postcard::from_bytes(&bytes).ok()),
-            node: engine.get(NODE, RECORD).map(Bytes::from),
-            replicas: engine.raft_groups().into_iter().filter_map(replica).collect(),
+            position: tail.last.map(|head| head.position),
+            node: index.node.clone(),
+            replicas: index.replicas.iter().map(replica).collect(),
             stores: Vec::new(),
         };
-        let (writes, inbox) = mpsc::channel::<LogWrite>();
-        let (alive, stopped) = mpsc::channel::<()>();
-        let (writer, purger) = (engine.clone(), engine.clone());
-        let writing = thread::Builder::new().name("log".into()).spawn(move || {
-            let _alive = alive;
-            while let Ok(first) = inbox.recv() {
-                match commit(&writer, [first].into_iter().chain(inbox.try_iter().take(1024))) {
-                    Ok(sequence) => reporter.synced(sequence),
-                    Err(error) => return reporter.fail(&Fault::Failed(format!("cannot write the log: {error}"))),
-                }
-            }
+        let shared = Arc::new(Shared {
+            folder: folder.into(),
+            reporter,
+            index: Mutex::new(index),
+            reading: Mutex::default(),
+            oldest: tail.last.map_or(0, |head| head.oldest).into(),
+            newest: tail.segment.number.into(),
         });
-        let purging = thread::Builder::new().name("purge".into()).spawn(move || {
-            while stopped.recv_timeout(Duration::from_millis(500)) == Err(mpsc::RecvTimeoutError::Timeout) {
-                let _ = purger.purge_expired_files();
-            }
-        });
-        let writes = Some((writes, [writing.writing(folder)?, purging.writing(folder)?]));
-        Ok((Log { folder: folder.into(), engine, writes }, recovered))
+        let ((messages, inbox), (prepared, ready), (nudge, nudges)) =
+            (mpsc::channel(), mpsc::channel(), mpsc::sync_channel(1));
+        spares.into_iter().for_each(|spare| drop(prepared.send(spare)));
+        let writer = Writer { shared: shared.clone(), tail, inbox, spares: ready, nudge };
+        let mut janitor = Janitor {
+            shared: shared.clone(),
+            segment_bytes,
+            files,
+            spares: prepared,
+            writer: messages.clone(),
+            nudges,
+        };
+        let mut log = Log { shared, writer: messages, threads: Vec::new() };
+        log.spawn("janitor", move |reporter| janitor.run().unwrap_or_else(|fault| reporter.fail(&fault)))?;
+        log.spawn("log", move |reporter| writer.run().unwrap_or_else(|fault| reporter.fail(&fault)))?;
+        Ok((log, recovered))
+    }
+
+    fn spawn(&mut self, name: &str, run: impl FnOnce(&Reporter) + Send + 'static) -> Result<()> {
+        let reporter = self.shared.reporter.clone();
+        self.threads
+            .push(thread::Builder::new().name(name.into()).spawn(move || run(&reporter)).writing(&self.shared.folder)?);
+        Ok(())
     }
 
     pub fn write(&mut self, write: LogWrite) {
-        // The thread ends early only after it has reported a failure.
-        let _ = self.writes.as_ref().expect("it is taken only on drop").0.send(write);
+        // The writer leaves early only after a failure has been reported.
+        let _ = self.writer.send(Message::Write(write));
     }
 
     pub fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>> {
-        let mut stored = Vec::new();
-        let fetched = self.engine.fetch_entries_to::<Stored>(group.into(), low, high, Some(max_bytes), &mut stored);
-        fetched.map_err(|error| damaged(&self.folder, error))?;
-        stored
-            .iter()
-            .map(|entry| postcard::from_bytes(&entry.value).map_err(|error| damaged(&self.folder, error)))
-            .collect()
+        let _reading = self.shared.reading.lock().unwrap();
+        let (mut chunks, mut stored) = (Vec::new(), 0);
+        for (first, chunk) in self.shared.index.lock().unwrap().chunks(group, low, high) {
+            chunks.push((first, chunk));
+            stored += chunk.bytes as usize;
+            if stored > max_bytes {
+                break;
+            }
+        }
+        let (mut found, mut bytes) = (Vec::<Entry>::new(), 0);
+        for in_segment in chunks.chunk_by(|(_, one), (_, other)| one.segment == other.segment) {
+            let path = segment::path(&self.shared.folder, in_segment[0].1.segment);
+            let file = File::open(&path).reading(&path)?;
+            for (first, chunk) in in_segment {
+                let wanted = low.max(*first)..high.min(chunk.last + 1);
+                for entry in read_chunk(&file, &path, chunk)?.into_iter().filter(|entry| wanted.contains(&entry.index))
+                {
+                    if entry.index != low + found.len() as u64 {
+                        return Err(self.missing(group, low + found.len() as u64));
+                    }
+                    bytes += entry.data.len();
+                    if bytes > max_bytes && !found.is_empty() {
+                        return Ok(found);
+                    }
+                    found.push(entry);
+                }
+            }
+        }
+        if found.is_empty() { Err(self.missing(group, low)) } else { Ok(found) }
+    }
+
+    fn missing(&self, group: GroupId, index: u64) -> Fault {
+        damaged(&self.shared.folder, format_args!("it lacks entry {index} of group {group}"))
     }
 }
 
 impl Drop for Log {
     fn drop(&mut self) {
-        if let Some((writes, threads)) = self.writes.take() {
-            drop(writes);
-            threads.into_iter().for_each(|thread| drop(thread.join()));
+        let _ = self.writer.send(Message::Stop);
+        for thread in self.threads.drain(..) {
+            // A thread that panicked has said so already.
+            let _ = thread.join();
         }
     }
 }
 
-fn commit(engine: &Engine, writes: impl Iterator<Item = LogWrite>) -> raft_engine::Result<u64> {
-    let mut batch = LogBatch::default();
-    let mut last = None;
-    for write in writes {
-        last = Some(write.position);
-        for change in write.changes {
-            match change {
-                Change::Node(record) => batch.put(NODE, RECORD.into(), record.into())?,
-                Change::Replica(group, record) => batch.put(group.into(), RECORD.into(), record.into())?,
-                Change::Append(group, entries) => {
-                    let store = |entry| BytesValue { value: postcard::to_stdvec(entry).unwrap(), ..Default::default() };
-                    batch.add_entries::<Stored>(group.into(), &entries.iter().map(store).collect::<Vec<_>>())?;
-                }
-                Change::Trim(group, index) => batch.add_command(group.into(), Command::Compact { index }),
-                Change::Remove(group) => batch.add_command(group.into(), Command::Clean),
-            }
-        }
+fn read_chunk(file: &File, path: &Path, chunk: &Chunk) -> Result<Vec<Entry>> {
+    let mut encoded = vec![0; chunk.bytes as usize];
+    file.read_exact_at(&mut encoded, chunk.offset.into()).reading(path)?;
+    if xxhash_rust::xxh3::xxh3_64(&encoded) != chunk.sum {
+        return Err(damaged(path, format_args!("the entries at byte {} fail their checksum", chunk.offset)));
     }
-    let position = last.expect("there is at least one write");
-    batch.put(NODE, POSITION.into(), postcard::to_stdvec(&position).unwrap())?;
-    engine.write(&mut batch, true)?;
-    Ok(position.sequence)
+    postcard::from_bytes(&encoded).map_err(|error| damaged(path, error))
+}
+
+/// Keeps only the latest damaged log.
+fn set_aside(folder: &Path) -> Result<PathBuf> {
+    let aside = folder.with_extension("damaged");
+    if aside.exists() {
+        fs::remove_dir_all(&aside).writing(&aside)?;
+    }
+    fs::rename(folder, &aside).writing(&aside)?;
+    Ok(aside)
 }

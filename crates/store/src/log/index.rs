@@ -1,0 +1,148 @@
+//! What the log holds, and where.
+//!
+//! Invariant: applying the records of any run of segments that includes [`Index::oldest`] and
+//! ends at the newest gives the same index. Segments go oldest first, so whatever undid an item
+//! outlasts it, and every segment begins with all the node's and replicas' records.
+
+use super::record::{Entries, Item};
+use bytes::Bytes;
+use leasehold_proto::GroupId;
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// About what a chunk takes in a record beyond its entries.
+const CHUNK_OVERHEAD: u64 = 32;
+
+/// Where some consecutive entries are.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Chunk {
+    pub last: u64,
+    pub segment: u64,
+    pub offset: u32,
+    pub bytes: u32,
+    pub sum: u64,
+}
+
+#[derive(Default)]
+pub struct Index {
+    pub node: Option<Bytes>,
+    pub replicas: BTreeMap<GroupId, Bytes>,
+    /// By each chunk's first index.
+    chunks: BTreeMap<GroupId, BTreeMap<u64, Chunk>>,
+    live: LiveBytes,
+    /// Chunks that have been trimmed but still count as live. Going through them would delay a sync.
+    trimmed: Vec<BTreeMap<u64, Chunk>>,
+}
+
+/// For each segment that has any.
+#[derive(Default)]
+struct LiveBytes(BTreeMap<u64, u64>);
+
+impl LiveBytes {
+    fn add(&mut self, chunk: &Chunk) {
+        *self.0.entry(chunk.segment).or_default() += u64::from(chunk.bytes) + CHUNK_OVERHEAD;
+    }
+
+    fn remove(&mut self, chunk: &Chunk) {
+        self.subtract(chunk.segment, u64::from(chunk.bytes) + CHUNK_OVERHEAD);
+    }
+
+    fn subtract(&mut self, segment: u64, bytes: u64) {
+        let live = self.0.get_mut(&segment).expect("every chunk is counted");
+        *live -= bytes;
+        if *live == 0 {
+            self.0.remove(&segment);
+        }
+    }
+}
+
+/// Stops counting the trimmed chunks, without holding the lock for long.
+pub fn release_trimmed(index: &Mutex<Index>) {
+    let trimmed = std::mem::take(&mut index.lock().unwrap().trimmed);
+    let mut released = LiveBytes::default();
+    trimmed.into_iter().flat_map(BTreeMap::into_values).for_each(|chunk| released.add(&chunk));
+    let mut index = index.lock().unwrap();
+    released.0.into_iter().for_each(|(segment, bytes)| index.live.subtract(segment, bytes));
+}
+
+impl Index {
+    /// Applies the item that ends at offset `end` of `segment`.
+    pub fn apply(&mut self, item: &Item, segment: u64, end: usize) {
+        match *item {
+            Item::Node(record) => self.node = Some(Bytes::copy_from_slice(record)),
+            Item::Replica(group, record) => drop(self.replicas.insert(group, Bytes::copy_from_slice(record))),
+            Item::Append(entries) => {
+                self.truncate(entries.group, entries.first);
+                self.insert(entries, segment, end);
+            }
+            Item::Moved(entries) => self.insert(entries, segment, end),
+            Item::Trim(group, below) => self.trim(group, below),
+            Item::Remove(group) => {
+                self.replicas.remove(&group);
+                self.trimmed.extend(self.chunks.remove(&group));
+            }
+        }
+    }
+
+    fn insert(&mut self, entries: Entries, segment: u64, end: usize) {
+        let bytes = entries.encoded.len();
+        let (offset, sum) = ((end - bytes) as u32, xxh3_64(entries.encoded));
+        let chunk = Chunk { last: entries.last, segment, offset, bytes: bytes as u32, sum };
+        self.live.add(&chunk);
+        if let Some(replaced) = self.chunks.entry(entries.group).or_default().insert(entries.first, chunk) {
+            self.live.remove(&replaced);
+        }
+    }
+
+    fn truncate(&mut self, group: GroupId, from: u64) {
+        let chunks = self.chunks.entry(group).or_default();
+        while let Some(mut newest) = chunks.last_entry().filter(|newest| newest.get().last >= from) {
+            if *newest.key() < from {
+                newest.get_mut().last = from - 1;
+            } else {
+                self.live.remove(&newest.remove());
+            }
+        }
+    }
+
+    fn trim(&mut self, group: GroupId, below: u64) {
+        let chunks = self.chunks.entry(group).or_default();
+        let kept = chunks.split_off(&below);
+        let mut trimmed = std::mem::replace(chunks, kept);
+        if let Some(straddling) = trimmed.last_entry().filter(|chunk| chunk.get().last >= below) {
+            chunks.insert(below, straddling.remove());
+        }
+        self.trimmed.push(trimmed);
+    }
+
+    /// The chunks that hold the entries `low..high`, each with its first index.
+    pub fn chunks(&self, group: GroupId, low: u64, high: u64) -> impl Iterator<Item = (u64, Chunk)> {
+        let from_low = self.chunks.get(&group).into_iter().flat_map(move |chunks| {
+            let start = chunks.range(..=low).next_back().filter(|(_, chunk)| chunk.last >= low);
+            chunks.range(start.map_or(low, |(&first, _)| first)..)
+        });
+        from_low.map(|(&first, &chunk)| (first, chunk)).take_while(move |&(first, _)| first < high)
+    }
+
+    /// What is still needed of the entries that end at offset `end` of `segment`.
+    pub fn live_part<'a>(&self, entries: Entries<'a>, segment: u64, end: usize) -> Option<Entries<'a>> {
+        let here = |chunk: &Chunk| chunk.segment == segment && (chunk.offset + chunk.bytes) as usize == end;
+        let (first, chunk) =
+            self.chunks(entries.group, entries.first, entries.last + 1).find(|(_, chunk)| here(chunk))?;
+        Some(Entries { first, last: chunk.last, ..entries })
+    }
+
+    pub fn last_index(&self, group: GroupId) -> Option<u64> {
+        Some(self.chunks.get(&group)?.last_key_value()?.1.last)
+    }
+
+    /// The oldest segment with entries that are needed, and about how many bytes of them.
+    pub fn oldest(&self) -> Option<(u64, u64)> {
+        self.live.0.first_key_value().map(|(&segment, &bytes)| (segment, bytes))
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.live.0.values().sum()
+    }
+}

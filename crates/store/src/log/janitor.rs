@@ -1,0 +1,103 @@
+//! The thread that does the log's slow work, so that the writer only ever overwrites and syncs.
+//!
+//! Invariant: a segment is reused or removed only after a durable record has said that it is not
+//! needed, and only after all older ones.
+//!
+//! A quiet group's few entries would keep old segments for ever, so they are copied forward.
+
+use super::record::Item;
+use super::segment::{self, Contents, Segment};
+use super::writer::{Message, Move};
+use super::{Shared, index};
+use crate::error::{At, Result};
+use crate::file;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{Receiver, Sender, TryRecvError};
+use std::time::Duration;
+
+/// Segments that are ready before the writer wants them.
+const SPARES: u64 = 3;
+
+/// Unneeded segments that are kept for reuse, since trimming frees them in bursts.
+const KEPT: u64 = 32;
+
+/// Copying is spread out, in pieces of this size with a pause after each.
+const MOVE_BYTES: usize = 64 << 10;
+const MOVE_PAUSE: Duration = Duration::from_millis(1);
+
+pub struct Janitor {
+    pub shared: Arc<Shared>,
+    pub segment_bytes: usize,
+    /// The numbers of the files that exist.
+    pub files: std::ops::Range<u64>,
+    pub spares: Sender<Segment>,
+    pub writer: Sender<Message>,
+    pub nudges: Receiver<()>,
+}
+
+impl Janitor {
+    /// Returns when the writer has.
+    pub fn run(&mut self) -> Result<()> {
+        let mut moved = None;
+        while self.nudges.try_recv() != Err(TryRecvError::Disconnected) {
+            index::release_trimmed(&self.shared.index);
+            let movable = self.worth_moving().filter(|&number| Some(number) > moved);
+            if self.files.end <= self.shared.newest.load(SeqCst) + SPARES {
+                let reuse = self.take_unneeded(0);
+                let spare = Segment::prepare(&self.shared.folder, self.files.end, self.segment_bytes, reuse)?;
+                self.files.end += 1;
+                let _ = self.spares.send(spare);
+            } else if let Some(number) = self.take_unneeded(KEPT) {
+                let path = segment::path(&self.shared.folder, number);
+                std::fs::remove_file(&path).writing(&path)?;
+                file::sync_parent(&path)?;
+            } else if let Some(number) = movable {
+                moved = movable;
+                self.move_entries(number)?;
+            } else {
+                let _ = self.nudges.recv();
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives up the oldest file, if more than `keep` are unneeded.
+    fn take_unneeded(&mut self, keep: u64) -> Option<u64> {
+        if self.files.start + keep >= self.shared.oldest.load(SeqCst) {
+            return None;
+        }
+        // A read that began while the file was needed must end first.
+        drop(self.shared.reading.lock());
+        self.files.next()
+    }
+
+    /// The oldest needed segment, if little of it is needed, or little of the whole log.
+    fn worth_moving(&self) -> Option<u64> {
+        let index = self.shared.index.lock().unwrap();
+        let (oldest, live) = index.oldest()?;
+        let (behind, bytes) = (self.shared.newest.load(SeqCst) - oldest, self.segment_bytes as u64);
+        (behind > SPARES && (live < bytes / 8 || index.live_bytes() * 2 < behind * bytes)).then_some(oldest)
+    }
+
+    fn move_entries(&self, segment: u64) -> Result<()> {
+        let (mut moves, mut bytes) = (Vec::new(), 0);
+        Contents::read(&self.shared.folder, segment)?.records(|record, _| {
+            for (item, end) in record.items {
+                let (Item::Append(entries) | Item::Moved(entries)) = item else { continue };
+                let Some(live) = self.shared.index.lock().unwrap().live_part(entries, segment, end) else { continue };
+                let (indexes, encoded) = (live.first..live.last + 1, live.encoded.to_vec());
+                bytes += encoded.len();
+                moves.push(Move { group: live.group, indexes, encoded, segment, end });
+                if bytes >= MOVE_BYTES {
+                    bytes = 0;
+                    let _ = self.writer.send(Message::Move(std::mem::take(&mut moves)));
+                    std::thread::sleep(MOVE_PAUSE);
+                }
+            }
+            Ok(())
+        })?;
+        let _ = self.writer.send(Message::Move(moves));
+        Ok(())
+    }
+}

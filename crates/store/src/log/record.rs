@@ -1,0 +1,99 @@
+//! What one sync writes.
+//!
+//! A record is its segment's salt, a checksum, a length and a body. The body is a [`Head`] and then
+//! [`Item`]s. The salt is drawn anew each time a file is reused, so neither an earlier life's
+//! records nor a user's bytes can pass for one.
+
+use leasehold_core::node::disk::Position;
+use leasehold_proto::GroupId;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub type Salt = [u8; 8];
+
+const FRAME_BYTES: usize = 20;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Head {
+    /// One more than in the record before.
+    pub serial: u64,
+    /// No segment before this one was needed when the record was written.
+    pub oldest: u64,
+    pub position: Position,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Item<'a> {
+    Node(#[serde(with = "serde_bytes")] &'a [u8]),
+    Replica(GroupId, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Replaces the group's entries from `first` on.
+    Append(#[serde(borrow)] Entries<'a>),
+    /// Copied from an old segment, so that it can be reused.
+    Moved(#[serde(borrow)] Entries<'a>),
+    Trim(GroupId, u64),
+    Remove(GroupId),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Entries<'a> {
+    pub group: GroupId,
+    pub first: u64,
+    pub last: u64,
+    /// A list of entries that includes `first..=last`.
+    #[serde(with = "serde_bytes")]
+    pub encoded: &'a [u8],
+}
+
+/// Builds a record on the end of a buffer.
+pub struct Builder<'a> {
+    buffer: &'a mut Vec<u8>,
+    start: usize,
+}
+
+impl<'a> Builder<'a> {
+    pub fn new(buffer: &'a mut Vec<u8>, head: Head) -> Builder<'a> {
+        let start = buffer.len();
+        buffer.resize(start + FRAME_BYTES, 0);
+        encode(&head, buffer);
+        Builder { buffer, start }
+    }
+
+    pub fn add(&mut self, item: Item) {
+        encode(&item, self.buffer);
+    }
+
+    pub fn finish(self, salt: Salt) {
+        let record = &mut self.buffer[self.start..];
+        let length = u32::try_from(record.len() - FRAME_BYTES).expect("a batch is far below 4 GiB");
+        record[16..20].copy_from_slice(&length.to_le_bytes());
+        let sum = xxh3_64(&record[16..]);
+        record[8..16].copy_from_slice(&sum.to_le_bytes());
+        record[..8].copy_from_slice(&salt);
+    }
+}
+
+pub fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("writing to memory cannot fail");
+}
+
+pub struct Record<'a> {
+    pub head: Head,
+    /// Each with the offset at which it ends.
+    pub items: Vec<(Item<'a>, usize)>,
+    pub end: usize,
+}
+
+/// The record at `offset`, if a whole one is there.
+pub fn parse(bytes: &[u8], offset: usize, salt: Salt) -> Option<Record<'_>> {
+    let (sum, checked) = bytes.get(offset..)?.strip_prefix(&salt)?.split_first_chunk()?;
+    let length = u32::from_le_bytes(*checked.first_chunk()?) as usize;
+    let checked = checked.get(..4 + length).filter(|checked| xxh3_64(checked) == u64::from_le_bytes(*sum))?;
+    let (head, mut rest) = postcard::take_from_bytes(&checked[4..]).ok()?;
+    let mut record = Record { head, items: Vec::new(), end: offset + FRAME_BYTES + length };
+    while !rest.is_empty() {
+        let item;
+        (item, rest) = postcard::take_from_bytes(rest).ok()?;
+        record.items.push((item, record.end - rest.len()));
+    }
+    Some(record)
+}

@@ -1,0 +1,69 @@
+//! Reads the log when the node starts.
+//!
+//! Invariant: what comes back is the log as it was after some sync, or an error. Segments are
+//! numbered, records are numbered, and the last record names the oldest segment that it needs, so
+//! nothing can go missing unnoticed except from the very end. The node's mark notices that.
+
+use super::index::Index;
+use super::record::Head;
+use super::segment::{self, BLOCK_BYTES, Contents, Segment};
+use super::writer::Tail;
+use crate::error::{Result, damaged};
+use crate::file;
+use std::ops::Range;
+use std::path::Path;
+
+pub struct Found {
+    pub index: Index,
+    pub files: Range<u64>,
+    pub tail: Tail,
+    pub spares: Vec<Segment>,
+}
+
+pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
+    file::create_folder(folder)?;
+    let numbers = segment::list(folder)?;
+    let Some((&first, &last)) = numbers.first().zip(numbers.last()) else {
+        let tail = Tail::empty(Segment::prepare(folder, 0, segment_bytes, None)?);
+        return Ok(Found { index: Index::default(), files: 0..1, tail, spares: Vec::new() });
+    };
+    let mut index = Index::default();
+    let mut newest: Option<Head> = None;
+    // The segment with the newest record, and where in it that record is.
+    let mut written: Option<(Contents, Range<usize>)> = None;
+    let mut spares = Vec::new();
+    for number in first..=last {
+        let contents = Contents::read(folder, number)?;
+        let mut start = None;
+        let end = contents.records(|record, offset| {
+            if !spares.is_empty() || newest.is_some_and(|head| head.serial + 1 != record.head.serial) {
+                return Err(damaged(&contents.path, "records before this one are missing"));
+            }
+            record.items.iter().for_each(|(item, end)| index.apply(item, number, *end));
+            (newest, start) = (Some(record.head), Some(offset));
+            Ok(())
+        })?;
+        match start {
+            Some(start) => written = Some((contents, start..end)),
+            None => spares.push(contents.open_for_writing()?),
+        }
+    }
+    let needed = newest.map_or(0, |head| head.oldest);
+    if needed < first {
+        return Err(damaged(&segment::path(folder, needed), "it is missing"));
+    }
+    let tail = match written {
+        None => Tail::empty(spares.remove(0)),
+        Some((contents, record)) => {
+            // The last record may have been read from memory, its sync having failed or not ended.
+            let block = record.start - record.start % BLOCK_BYTES;
+            let buffer = contents.data[block..record.end].to_vec();
+            let mut tail = Tail { segment: contents.open_for_writing()?, block, buffer, last: newest };
+            tail.sync(|_| ())?;
+            tail
+        }
+    };
+    // So may the newest segment's name.
+    file::sync_parent(&tail.segment.path)?;
+    Ok(Found { index, files: first..last + 1, tail, spares })
+}

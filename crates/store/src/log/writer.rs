@@ -1,0 +1,171 @@
+//! The one thread that appends to the log.
+//!
+//! Invariant: a write is reported only after the sync that covers it, and after the index shows it.
+//!
+//! Whatever has queued up during one sync becomes a single record for the next.
+
+use super::Shared;
+use super::record::{self, Builder, Entries, Head, Item};
+use super::segment::{BLOCK_BYTES, FIRST_RECORD, Segment};
+use crate::error::Result;
+use leasehold_core::node::disk::{Change, LogWrite};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{Receiver, SyncSender};
+
+/// A batch takes no more writes once it has this much, and the buffers keep no more than this.
+const BATCH_BYTES: usize = 1 << 20;
+
+pub enum Message {
+    Write(LogWrite),
+    Move(Vec<Move>),
+    Stop,
+}
+
+/// Entries to copy forward, if they are still needed when their turn comes.
+pub struct Move {
+    pub group: leasehold_proto::GroupId,
+    pub indexes: Range<u64>,
+    pub encoded: Vec<u8>,
+    pub segment: u64,
+    pub end: usize,
+}
+
+/// Where the next record goes.
+pub struct Tail {
+    pub segment: Segment,
+    /// The offset of the block in which the last record ends, and its bytes up to there. The next
+    /// write repeats them, so even if it is torn they stay as they are.
+    pub block: usize,
+    pub buffer: Vec<u8>,
+    pub last: Option<Head>,
+}
+
+impl Tail {
+    pub fn empty(segment: Segment) -> Tail {
+        Tail { segment, block: FIRST_RECORD, buffer: Vec::new(), last: None }
+    }
+
+    /// Makes the buffer durable, shows it to `written`, and keeps its last partial block.
+    pub fn sync(&mut self, written: impl FnOnce(&[u8])) -> Result<()> {
+        let length = self.buffer.len();
+        self.buffer.resize(length.next_multiple_of(BLOCK_BYTES), 0);
+        self.segment.write_durably(&self.buffer, self.block)?;
+        self.buffer.truncate(length);
+        written(&self.buffer);
+        self.block += self.buffer.drain(..length - length % BLOCK_BYTES).len();
+        self.buffer.shrink_to(2 * BATCH_BYTES);
+        Ok(())
+    }
+}
+
+pub struct Writer {
+    pub shared: Arc<Shared>,
+    pub tail: Tail,
+    pub inbox: Receiver<Message>,
+    pub spares: Receiver<Segment>,
+    /// Tells the janitor that a spare was taken, or that a segment is no longer needed.
+    pub nudge: SyncSender<()>,
+}
+
+impl Writer {
+    pub fn run(mut self) -> Result<()> {
+        let mut stop = false;
+        while !stop && !self.shared.reporter.has_failed() {
+            let (mut writes, mut moves, mut bytes) = (Vec::new(), Vec::new(), 0);
+            for message in self.inbox.recv().into_iter().chain(self.inbox.try_iter()) {
+                match message {
+                    Message::Write(write) => {
+                        bytes += entry_bytes(&write);
+                        writes.push(write);
+                    }
+                    Message::Move(more) => moves.extend(more),
+                    Message::Stop => stop = true,
+                }
+                if bytes >= BATCH_BYTES {
+                    break;
+                }
+            }
+            if !writes.is_empty() || !moves.is_empty() {
+                self.commit(&writes, &moves)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self, writes: &[LogWrite], moves: &[Move]) -> Result<()> {
+        // A record that does not fit in the room left makes the file longer, which is only slower.
+        if self.tail.block >= self.tail.segment.bytes - self.tail.segment.bytes / 64 {
+            // The janitor leaves only after it has reported a failure.
+            let Ok(segment) = self.spares.recv() else { return Ok(()) };
+            self.tail = Tail { last: self.tail.last, ..Tail::empty(segment) };
+            self.shared.newest.store(self.tail.segment.number, SeqCst);
+            let _ = self.nudge.try_send(());
+        }
+        let (start, block, number, salt) =
+            (self.tail.buffer.len(), self.tail.block, self.tail.segment.number, self.tail.segment.salt);
+        let head = self.encode(writes, moves);
+        self.tail.sync(|buffer| {
+            let record = record::parse(buffer, start, salt).expect("the record was just built");
+            let mut index = self.shared.index.lock().unwrap();
+            record.items.iter().for_each(|(item, end)| index.apply(item, number, block + end));
+        })?;
+        self.tail.last = Some(head);
+        if !writes.is_empty() {
+            self.shared.reporter.synced(head.position.sequence);
+        }
+        if self.shared.oldest.swap(head.oldest, SeqCst) != head.oldest {
+            let _ = self.nudge.try_send(());
+        }
+        Ok(())
+    }
+
+    fn encode(&mut self, writes: &[LogWrite], moves: &[Move]) -> Head {
+        let Tail { segment, block, buffer, last } = &mut self.tail;
+        let begins_segment = *block == FIRST_RECORD && buffer.is_empty();
+        let index = self.shared.index.lock().unwrap();
+        let position = writes.last().map(|write| write.position).or(last.map(|head| head.position));
+        let head = Head {
+            serial: last.map_or(0, |head| head.serial + 1),
+            oldest: index.oldest().map_or(segment.number, |(oldest, _)| oldest),
+            position: position.expect("only what was written can be moved"),
+        };
+        let mut record = Builder::new(buffer, head);
+        if begins_segment {
+            index.node.iter().for_each(|node| record.add(Item::Node(node)));
+            index.replicas.iter().for_each(|(&group, replica)| record.add(Item::Replica(group, replica)));
+        }
+        // Moves go first, so that the index says exactly what is needed at their place in the log.
+        for Move { group, indexes, encoded, segment, end } in moves {
+            let entries = Entries { group: *group, first: indexes.start, last: indexes.end - 1, encoded };
+            index.live_part(entries, *segment, *end).into_iter().for_each(|live| record.add(Item::Moved(live)));
+        }
+        drop(index);
+        let mut encoded = Vec::new();
+        for change in writes.iter().flat_map(|write| &write.changes) {
+            record.add(match change {
+                Change::Node(node) => Item::Node(node),
+                Change::Replica(group, replica) => Item::Replica(*group, replica),
+                Change::Append(group, entries) => {
+                    encoded.clear();
+                    record::encode(entries, &mut encoded);
+                    let (first, last) = (entries[0].index, entries[entries.len() - 1].index);
+                    Item::Append(Entries { group: *group, first, last, encoded: &encoded })
+                }
+                Change::Trim(group, below) => Item::Trim(*group, *below),
+                Change::Remove(group) => Item::Remove(*group),
+            });
+        }
+        record.finish(segment.salt);
+        head
+    }
+}
+
+fn entry_bytes(write: &LogWrite) -> usize {
+    let bytes = |change: &Change| match change {
+        Change::Append(_, entries) => entries.iter().map(|entry| entry.data.len()).sum(),
+        _ => 0,
+    };
+    write.changes.iter().map(bytes).sum()
+}
