@@ -16,6 +16,7 @@ mod log;
 mod mark;
 mod os;
 mod report;
+#[cfg_attr(feature = "rocksdb", path = "rocks.rs")]
 mod state;
 
 pub use error::Fault;
