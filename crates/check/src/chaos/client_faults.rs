@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::recorded::Session;
-use super::stage::{Stage, node_name, random_cut};
+use super::stage::{Stage, node_names, random_cut};
 use super::tail::Tail;
 use super::workload::OWN;
 use super::{Args, audit, load};
@@ -137,13 +137,13 @@ impl Fleet<'_> {
         let (kind, sends, hears) = random_cut(rng);
         let count = rng.random_range(1..self.endpoints.len());
         let nodes = rand::seq::index::sample(rng, self.endpoints.len(), count).into_vec();
-        self.stage.say(&format!("{}: {kind:?} from nodes {nodes:?}", victim.name));
+        self.stage.say(&format!("{}: {kind:?} from {}", victim.name, node_names(&nodes).join(", ")));
         let from = now();
         nodes.iter().for_each(|&node| victim.links.to(node).set(sends, hears));
         self.stage.sleep(rng, 500..8_000);
         victim.links.heal();
         let fault = Fault::new(kind, &victim.name, from, Some(now()), &format!("sends {sends:?}, hears {hears:?}"));
-        self.stage.record(Fault { peers: nodes.into_iter().map(node_name).collect(), ..fault })
+        self.stage.record(Fault { peers: node_names(&nodes), ..fault })
     }
 
     /// Has the auditor ask for the rows of most transactions that a silent coordinator has open. The

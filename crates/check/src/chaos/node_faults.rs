@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::disks;
-use super::stage::{Stage, node_name, random_cut};
+use super::stage::{Stage, node_name, node_names, random_cut};
 use crate::history::{Fault, FaultKind, Micros, now};
 
 /// Something that can be done to the nodes.
@@ -124,7 +124,7 @@ impl Nemesis<'_> {
     }
 
     fn kill(&mut self, nodes: &[usize]) -> Result<()> {
-        let from = self.announce(&format!("kill {nodes:?}"));
+        let from = self.announce("kill", nodes);
         nodes.iter().for_each(|&node| self.cluster.kill(node));
         nodes.iter().try_for_each(|&node| {
             self.sleep(0..4_000 / nodes.len() as u64);
@@ -134,7 +134,7 @@ impl Nemesis<'_> {
     }
 
     fn pause(&mut self, nodes: &[usize]) -> Result<()> {
-        let from = self.announce(&format!("pause {nodes:?}"));
+        let from = self.announce("pause", nodes);
         nodes.iter().for_each(|&node| self.cluster.pause(node));
         self.sleep(100..6_000);
         nodes.iter().for_each(|&node| self.cluster.resume(node));
@@ -142,7 +142,7 @@ impl Nemesis<'_> {
     }
 
     fn terminate(&mut self, node: usize) -> Result<()> {
-        let from = self.announce(&format!("terminate {node}"));
+        let from = self.announce("terminate", &[node]);
         self.cluster.terminate(node)?;
         self.cluster.restart(node)?;
         self.record(FaultKind::Kill, node, from, "SIGTERM")?;
@@ -154,7 +154,7 @@ impl Nemesis<'_> {
         let (kind, sends, hears) = random_cut(&mut self.rng);
         let detail = format!("sends {sends:?}, hears {hears:?}");
         let also = if from_coordinators { " and the coordinators" } else { "" };
-        let from = self.announce(&format!("cut {node} from {peers:?}{also}: {detail}"));
+        let from = self.announce(&format!("cut from {}{also}: {detail}", node_names(peers).join(", ")), &[node]);
         for &peer in peers {
             self.cluster.cut(node, peer, sends);
             self.cluster.cut(peer, node, hears);
@@ -165,12 +165,12 @@ impl Nemesis<'_> {
         self.sleep(300..7_000);
         self.cluster.heal();
         self.doors[node].heal();
-        let peers = peers.iter().filter(|_| !from_coordinators).copied().map(node_name).collect();
+        let peers = if from_coordinators { Vec::new() } else { node_names(peers) };
         self.stage.record(Fault { peers, ..Fault::new(kind, &node_name(node), from, Some(now()), &detail) })
     }
 
     fn save_disk(&mut self, node: usize) -> Result<()> {
-        let from = self.announce(&format!("kill {node} and copy its folder"));
+        let from = self.announce("kill, and copy its folder", &[node]);
         self.cluster.kill(node);
         disks::copy(&self.cluster.node(node).dir, self.spare)?;
         self.cluster.restart(node)?;
@@ -194,7 +194,7 @@ impl Nemesis<'_> {
             }
             _ => disks::empty(&dir).map(|()| "an empty folder".to_owned())?,
         };
-        self.announce(&format!("restart {node} with {detail}"));
+        self.announce(&format!("restart with {detail}"), &[node]);
         self.cluster.restart(node)?;
         if self.rng.random_bool(0.3) {
             // A second start must not make the disk look sound.
@@ -207,10 +207,10 @@ impl Nemesis<'_> {
     /// Afterwards only `keeper` has the latest commits, and the other two must wait for it.
     fn lone_copy(&mut self, keeper: usize, loser: usize, behind: usize) -> Result<()> {
         self.save_disk(loser)?;
-        let cut_from = self.announce(&format!("cut {behind} off"));
+        let cut_from = self.announce("cut from the other nodes", &[behind]);
         self.cluster.isolate(behind, Flow::Drop, Flow::Drop);
         self.sleep(1_500..2_500);
-        let killed_from = self.announce(&format!("kill {keeper}"));
+        let killed_from = self.announce("kill", &[keeper]);
         self.cluster.kill(keeper);
         let how = if self.rng.random_bool(0.5) { NodeFault::OldDisk } else { NodeFault::EmptyDisk };
         self.spoil_disk(loser, how)?;
@@ -233,8 +233,8 @@ impl Nemesis<'_> {
     }
 
     /// Returns the time before the fault.
-    fn announce(&self, what: &str) -> Micros {
-        self.stage.say(&format!("nodes: {what}"));
+    fn announce(&self, what: &str, nodes: &[usize]) -> Micros {
+        self.stage.say(&format!("{}: {what}", node_names(nodes).join(", ")));
         now()
     }
 

@@ -64,8 +64,13 @@ impl Stage {
     }
 }
 
+/// As the node's folder and log are named.
 pub fn node_name(node: usize) -> String {
-    format!("node{node}")
+    format!("node{}", node + 1)
+}
+
+pub fn node_names(nodes: &[usize]) -> Vec<String> {
+    nodes.iter().copied().map(node_name).collect()
 }
 
 /// What a cut does to what its target sends, and to what it hears.

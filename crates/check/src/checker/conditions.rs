@@ -40,6 +40,7 @@ impl Spans {
 /// A fault at its widest.
 struct Effect<'a> {
     fault: &'a Fault,
+    line: Line,
     from: Micros,
     until: Micros,
 }
@@ -95,11 +96,15 @@ impl Silence {
     }
 }
 
+/// A fault's widest span, and its line.
+type Cited = (Micros, Micros, Line);
+
 #[derive(Default)]
 struct Client {
     faulty: Spans,
     out_of_touch: Spans,
     silences: Vec<Silence>,
+    lines: Vec<Cited>,
 }
 
 pub struct Conditions {
@@ -107,8 +112,7 @@ pub struct Conditions {
     node_faults: Spans,
     no_majority: Spans,
     clients: Vec<Client>,
-    /// The lines of the faults, with their widest spans.
-    lines: Vec<(Micros, Micros, Line)>,
+    lines: Vec<Cited>,
 }
 
 impl Conditions {
@@ -120,6 +124,8 @@ impl Conditions {
         let of_nodes: Vec<&Effect> = effects.iter().filter(|effect| nodes.contains(&effect.fault.target)).collect();
         let mut by_target = FxHashMap::<&str, Vec<&Effect>>::default();
         effects.iter().for_each(|effect| by_target.entry(&effect.fault.target).or_default().push(effect));
+        let cited =
+            |effects: &[&Effect]| effects.iter().map(|effect| (effect.from, effect.until, effect.line)).collect();
         let client = |name: &str| {
             let Some(own) = by_target.get(name) else { return Client::default() };
             let reaches = |active: &[&Effect], node: &str| !active.iter().any(|effect| effect.separates(name, node));
@@ -128,6 +134,7 @@ impl Conditions {
                 faulty: Spans::when(own, |active| !active.is_empty()),
                 out_of_touch: Spans::when(&[&of_nodes[..], own].concat(), lost),
                 silences: silences(history, name),
+                lines: cited(own),
             }
         };
         Self {
@@ -135,7 +142,7 @@ impl Conditions {
             node_faults: Spans::when(&of_nodes, |active| !active.is_empty()),
             no_majority: Spans::when(&of_nodes, |active| !every_shard(nodes, active, |_| true)),
             clients: history.clients.iter().map(|name| client(name)).collect(),
-            lines: history.faults.iter().map(|(f, line)| (f.from, f.until.unwrap_or(NEVER) + REJOIN, *line)).collect(),
+            lines: cited(&of_nodes),
         }
     }
 
@@ -164,9 +171,10 @@ impl Conditions {
         &self.client(txn).silences
     }
 
-    /// The last few faults that touch this span, to be cited.
-    pub fn faults_during(&self, from: Micros, until: Micros) -> impl Iterator<Item = Line> {
-        self.lines.iter().rev().filter(move |span| span.0 <= until && from <= span.1).map(|span| span.2).take(6)
+    /// The last few faults of the nodes and of the transaction's client that touch this span, to be cited.
+    pub fn faults_during(&self, txn: &Txn, from: Micros, until: Micros) -> impl Iterator<Item = Line> {
+        let all = self.lines.iter().chain(&self.client(txn).lines);
+        all.rev().filter(move |span| span.0 <= until && from <= span.1).map(|span| span.2).take(6)
     }
 
     fn client(&self, txn: &Txn) -> &Client {
@@ -175,8 +183,9 @@ impl Conditions {
 }
 
 fn widest(history: &History) -> Vec<Effect<'_>> {
-    let effects = history.faults.iter().map(|(fault, _)| Effect {
+    let effects = history.faults.iter().map(|(fault, line)| Effect {
         fault,
+        line: *line,
         from: fault.from.saturating_sub(history.clock_error),
         until: fault.until.map_or(NEVER, |until| until + history.clock_error + REJOIN),
     });

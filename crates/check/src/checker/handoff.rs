@@ -137,7 +137,7 @@ fn judge(history: &History, rules: &Conditions, findings: &mut Findings, txn: &T
             None => format!("{:?} was refused rows that nobody else had asked for", txn.name),
         };
         let lines = rival.into_iter().flat_map(|rival| [history.txn(rival.txn).began.line, rival.asked, rival.reason]);
-        let faults = rules.faults_during(sent, answered.t);
+        let faults = rules.faults_during(txn, sent.saturating_sub(HANDOFF), answered.t);
         findings.violation(Kind::LateHandoff, message, lines.chain([call.sent.line, answered.line]).chain(faults));
     }
 }

@@ -112,7 +112,7 @@ fn kept(txn: &Txn, conditions: &Conditions, findings: &mut Findings) {
     if expired.is_some() {
         let message = format!("the lease of {:?} ran out although its client was in touch with the shards", txn.name);
         let lines = [txn.began.line, first.answered.line, end.line];
-        findings.violation(Kind::LostLiveLock, message, conditions.faults_during(txn.began.t, end.t).chain(lines));
+        findings.violation(Kind::LostLiveLock, message, conditions.faults_during(txn, txn.began.t, end.t).chain(lines));
     }
 }
 
