@@ -138,6 +138,8 @@ pub(super) struct Beat {
     pub matched: u64,
     /// How much log every member has acknowledged.
     pub everyone: u64,
+    /// The leader could send a snapshot.
+    pub has_store: bool,
     pub round: u64,
 }
 

@@ -140,7 +140,13 @@ impl Replica {
         self.state.as_ref().ok()?.machine.cluster_map()
     }
 
+    /// A leader that can send a snapshot has been heard.
+    pub(super) fn postpone_reopening(&mut self, io: &Io) {
+        self.reopen_at = io.now + REOPEN;
+    }
+
     pub(super) fn open_store(&mut self, io: &mut Io) {
+        self.postpone_reopening(io);
         if let Some(id) = self.store_id()
             && let Err(error) = self.try_open_store(io, id)
         {
@@ -165,8 +171,9 @@ impl Replica {
         if self.has_store() {
             self.state = Err(format!("its store is damaged: {error}"));
             io.outputs.events.push(Event::Damaged { group: self.group, error: error.0 });
-            self.step_down(io, "its store is damaged");
+            self.postpone_reopening(io);
         }
+        self.step_down(io, "its store is damaged");
     }
 
     /// Some of `range`, from its start, as the disk has it.
@@ -233,8 +240,7 @@ impl Replica {
     pub(super) fn tick_store(&mut self, io: &mut Io) {
         self.tick_receiving(io);
         let Ok(state) = &mut self.state else {
-            if io.now >= self.election.leader_heard_at + REOPEN {
-                self.election.leader_heard_at = io.now;
+            if io.now >= self.reopen_at && self.receiving.is_none() {
                 self.open_store(io);
             }
             return;

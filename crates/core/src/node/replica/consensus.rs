@@ -51,7 +51,10 @@ impl Replica {
             Body::Append { prev_index, prev_term, commit, entries } => {
                 self.append(io, from, LogEnd { term: prev_term, index: prev_index }, commit, entries);
             }
-            Body::Beat(Beat { commit, matched, everyone, round }) => {
+            Body::Beat(Beat { commit, matched, everyone, has_store, round }) => {
+                if has_store {
+                    self.postpone_reopening(io);
+                }
                 if commit.term != 0 {
                     self.raft.raft_log.maybe_commit(commit.index, commit.term);
                 }

@@ -31,6 +31,10 @@ const RETRY: u64 = 50 * MS;
 /// A candidate's patience doubles this often, for voters with slow disks.
 const MAX_DOUBLINGS: u32 = 5;
 
+/// A replica without a store stands after this long without a leader. Its log may be the only one new
+/// enough to win. It then copies that log to the others, and hands over.
+const LAST_RESORT: u64 = 600 * MS;
+
 /// A disk or store that makes no progress for this long has stalled.
 pub(super) const STALL: u64 = 300 * MS;
 
@@ -153,7 +157,8 @@ impl Replica {
     }
 
     fn may_lead(&self, io: &Io) -> bool {
-        self.trust == Trust::Proven && self.has_store() && !io.leaving && self.members.voters.contains(&io.id)
+        let needed = self.has_store() || io.now >= self.election.leader_heard_at + LAST_RESORT;
+        self.trust == Trust::Proven && needed && !io.leaving && self.members.voters.contains(&io.id)
     }
 
     pub(super) fn tick_election(&mut self, io: &mut Io) {

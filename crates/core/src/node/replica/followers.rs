@@ -125,11 +125,8 @@ impl Replica {
         for follower in &leading.followers {
             let matched = self.matched(follower.id);
             let commit = self.log().at(matched.min(self.committed())).unwrap_or_default();
-            self.send(
-                io,
-                follower.id,
-                Body::Beat(Beat { commit, matched, everyone: self.everyone, round: leading.round }),
-            );
+            let (everyone, has_store, round) = (self.everyone, self.has_store(), leading.round);
+            self.send(io, follower.id, Body::Beat(Beat { commit, matched, everyone, has_store, round }));
         }
     }
 
@@ -166,6 +163,7 @@ impl Replica {
             && heir.fit_since.is_some_and(|since| io.now >= since + PROBATION);
         let why = match () {
             _ if io.leaving => "the node is shutting down",
+            _ if !self.has_store() => "its store is damaged",
             _ if self.is_stalled(io) => "its disk has stalled",
             _ if io.now < self.election.settled_until => return None,
             _ if preferred => "another replica is preferred",

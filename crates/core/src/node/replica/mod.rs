@@ -60,6 +60,8 @@ pub(super) struct Replica {
     generation: Option<u64>,
     /// The machine and its rows, or why there are none.
     state: Result<State, String>,
+    /// When it tries its own store again, if that has failed.
+    reopen_at: u64,
 
     /// The term and vote in the last record.
     saved: (u64, NodeId),
@@ -100,6 +102,7 @@ impl Replica {
             proposed,
             generation,
             state: Err("it has no copy of the data yet".into()),
+            reopen_at: 0,
             saved: (term, vote),
             unsaved: true,
             last_write: 0,

@@ -294,8 +294,8 @@ impl Replica {
 
     pub(super) fn begin_handover(&mut self, io: &mut Io, to: NodeId, why: &'static str) {
         self.flush(io);
-        let (Some(leading), Ok(state)) = (&mut self.leading, &mut self.state) else { return };
-        if leading.phase == Phase::Serving {
+        let Some(leading) = &mut self.leading else { return };
+        if let (Phase::Serving, Ok(state)) = (leading.phase, &mut self.state) {
             state.machine.follow();
         }
         (leading.phase, leading.ends_because) = (Phase::HandingOver { to, since: io.now, invited: false }, why);

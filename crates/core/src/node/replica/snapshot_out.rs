@@ -85,9 +85,10 @@ impl Replica {
         }
     }
 
+    /// A leader need not be serving: it may have no majority until the snapshot has arrived.
     fn begin_snapshot(&mut self, io: &mut Io, to: NodeId) {
         let Ok(state) = &self.state else { return };
-        if io.snapshot_slots == 0 || !self.is_serving() || self.members.index > state.applied {
+        if io.snapshot_slots == 0 || self.members.index > state.applied {
             return;
         }
         io.snapshot_slots -= 1;
