@@ -191,8 +191,9 @@ impl Replica {
     }
 
     pub(super) fn tick_receiving(&mut self, io: &mut Io) {
-        let copying = |receiving: &&Receiving| matches!(receiving.stage, Stage::Copying { .. });
-        if self.receiving.as_ref().filter(copying).is_some_and(|receiving| io.now >= receiving.heard_at + SILENCE) {
+        if let Some(Receiving { stage: Stage::Copying { .. }, heard_at, at, .. }) = self.receiving
+            && (io.now >= heard_at + SILENCE || self.reaches(at))
+        {
             self.abandon_snapshot(io);
         }
     }
