@@ -7,7 +7,7 @@ use leasehold::limits::CHUNK_BYTES;
 use leasehold::{Error, Expect, Key, Range, Result, Transaction, Value};
 use std::time::Duration;
 
-const PAGE_ROWS: usize = 1_024;
+const PAGE_ROWS: u64 = 1_024;
 
 /// The last message of the call's answer. Those before it go to `outbox`.
 pub async fn execute(txn: &mut Transaction, call: Call, outbox: &Outbox) -> Result<Response> {
@@ -21,10 +21,9 @@ pub async fn execute(txn: &mut Transaction, call: Call, outbox: &Outbox) -> Resu
         Call::Scan(api::Scan { start, end, limit }) => {
             let (mut rest, mut left) = (Some(Range { start, end }), limit.unwrap_or(u64::MAX));
             while let Some(range) = rest.filter(|_| left > 0 && !outbox.is_closed()) {
-                let page = txn.scan(range.clone(), left.min(PAGE_ROWS as u64) as usize).await?;
-                rest = page.get(PAGE_ROWS - 1).map(|(last, _)| range.after(last));
-                left -= page.len() as u64;
-                rows.extend(page.into_iter().map(|(key, value)| (key, Some(value)))).await;
+                let page = txn.scan_page(range, left.min(PAGE_ROWS) as usize).await?;
+                (rest, left) = (page.rest, left - page.rows.len() as u64);
+                rows.extend(page.rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
             }
             rows.finish()
         }

@@ -89,10 +89,13 @@ impl Sampler {
     fn record<'a>(&mut self, nodes: impl Iterator<Item = &'a NodeStatus>) {
         let commits = |node: &NodeStatus| node.replicas.iter().map(|one| one.activity.counters.commits).sum::<u64>();
         let previous = std::mem::replace(&mut self.previous, nodes.map(|node| (node.start, node.clone())).collect());
-        let (mut point, within) = (Point::default(), BTreeMap::<u64, u64>::new());
+        let (mut point, mut within) = (Point::default(), BTreeMap::<u64, u64>::new());
         for (now, before) in self.previous.values().filter_map(|node| Some((node, previous.get(&node.start)?))) {
             let seconds = now.uptime_ms.saturating_sub(before.uptime_ms).max(1) as f64 / 1e3;
             point.commits_per_sec += commits(now).saturating_sub(commits(before)) as f64 / seconds;
+            for (&(bound, count), &(_, earlier)) in now.commit_latency.iter().zip(&before.commit_latency) {
+                *within.entry(bound).or_default() += count.saturating_sub(earlier);
+            }
         }
         let total = within.values().copied().max().filter(|&total| total > 0);
         let bucket = total.and_then(|total| within.iter().find(|&(_, count)| count * 100 >= total * 99));

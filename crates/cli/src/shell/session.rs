@@ -8,7 +8,7 @@
 use super::syntax::{HELP, Statement};
 use crate::data::{PAGE_ROWS, write_one};
 use anyhow::{Result, bail, ensure};
-use leasehold::{Client, Key, Range, Timestamp, Transaction, TxnOptions, Value};
+use leasehold::{Client, Key, Page, Range, Timestamp, Transaction, TxnOptions, Value};
 
 /// A scan's answer is held in memory.
 const MAX_SCAN_BYTES: usize = 64 << 20;
@@ -114,8 +114,7 @@ impl Session {
 async fn scan(txn: &mut Transaction, mut range: Range) -> Result<Answer> {
     let (mut rows, mut bytes) = (Vec::new(), 0);
     loop {
-        let page = txn.scan(range.clone(), PAGE_ROWS).await?;
-        let rest = page.get(PAGE_ROWS - 1).map(|(last, _)| range.after(last));
+        let Page { rows: page, rest } = txn.scan_page(range, PAGE_ROWS).await?;
         bytes += page.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
         ensure!(
             bytes <= MAX_SCAN_BYTES,
