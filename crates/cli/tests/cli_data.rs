@@ -1,0 +1,121 @@
+//! `get`, `put`, `delete`, `scan` and `shell` against a real cluster.
+
+mod cli_support;
+
+use cli_support::{BINARY, Site, eventually, run};
+use serde_json::json;
+use std::time::Duration;
+
+#[test]
+fn rows_go_in_and_come_out_in_key_order() {
+    let site = Site::start(1, 4);
+    for key in ["b/2", "a", "b/1", "c", "b/3"] {
+        site.ok(&["put", key, "-5"]);
+    }
+    site.ok(&["delete", "b/3"]);
+    assert_eq!(site.ok(&["get", "a"]), "-5\n");
+    assert_eq!(site.run(&["get", "b/3"]).code, 3);
+    assert_eq!(site.report(&["get", "b/3"]), json!({ "ok": true, "value": null }));
+    assert_eq!(site.ok(&["scan", "a", "c"]), "a\t-5\nb/1\t-5\nb/2\t-5\n");
+    assert_eq!(site.ok(&["scan", "--prefix", "b/", "--limit", "1", "--json"]), "{\"key\":\"b/1\",\"value\":\"-5\"}\n");
+    assert_eq!(site.ok(&["scan", "c", "a"]), "");
+}
+
+#[test]
+fn every_byte_survives_and_none_reaches_the_terminal() {
+    let site = Site::start(1, 2);
+    let bytes: Vec<u8> = (0..=255).collect();
+    std::fs::write(site.folder.path().join("value"), &bytes).unwrap();
+    site.ok(&["put", r"\x1b[2J\xff", "--file", "value"]);
+
+    let row = site.ok(&["scan"]);
+    let (key, value) = row.strip_suffix('\n').unwrap().split_once('\t').unwrap();
+    assert_eq!(key, r"\x1b[2J\xff");
+    assert!(!value.contains(char::is_control));
+    site.ok(&["put", "copy", value]);
+    assert_eq!(site.run(&["get", "copy", "--raw"]).bytes, bytes);
+}
+
+#[test]
+fn bad_input_is_refused_and_writes_nothing() {
+    let site = Site::start(1, 2);
+    std::fs::write(site.folder.path().join("big"), vec![0; (1 << 20) + 1]).unwrap();
+    assert!(site.refused(&["put", "k", "--file", "big"]).contains("limit"));
+    assert!(site.refused(&["put", "k", r"C:\dir"]).contains("backslash"));
+    assert_eq!(site.report(&["put", &"k".repeat(4_097), "v"])["kind"], "invalid");
+    assert_eq!(site.report(&["put", "", "v"])["kind"], "invalid");
+    assert!(site.refused(&["shell", "--lease", "1s"]).contains("lease"));
+    assert_eq!(site.ok(&["scan"]), "");
+}
+
+#[test]
+fn a_missing_cluster_is_named() {
+    let address = format!("127.0.0.1:{}", leasehold_local::free_ports(1).unwrap()[0]);
+    for args in [&["get", "k"][..], &["shell"], &["status"], &["locks"]] {
+        let mut command = std::process::Command::new(BINARY);
+        command.args(args).args(["--endpoints", &address]);
+        let ran = run(command, b"");
+        assert!(ran.code == 1 && ran.err.contains(&address) && ran.err.contains("leasehold up"), "{ran:?}");
+    }
+}
+
+#[test]
+fn a_script_from_windows_runs() {
+    let site = Site::start(1, 4);
+    let ran = site.script("\u{feff}begin\r\n\r\nput a 'two words'\r\nput b \"\"\r\nlock b c\r\ncommit\r\nscan a z");
+    let answers = ran.lines();
+    assert_eq!((ran.code, answers.len()), (0, 6), "{ran:?}");
+    assert_eq!(answers[3]["values"], json!(["", null]));
+    assert_eq!(answers[5], json!({ "ok": true, "keys": ["a", "b"], "values": ["two words", ""] }));
+}
+
+#[test]
+fn a_script_never_commits_part_of_a_transaction() {
+    let site = Site::start(1, 4);
+    let too_long = [b"put b ", &vec![b'x'; 9 << 20][..]].concat();
+    for bad in [&b"ptu b 1"[..], b"put b two words", b"put b \xff", b"put '' 1", &too_long] {
+        let ran = site.script([b"begin\nput a 1\n", bad, b"\ncommit\nget a\n"].concat());
+        let oks: Vec<_> = ran.lines().iter().map(|answer| answer["ok"] == true).collect();
+        assert_eq!((ran.code, oks), (1, vec![true, true, false, false, true]));
+    }
+    assert!(site.script("begin\nlock a\nput a 1\n").err.contains("rolled back"));
+    assert_eq!(site.ok(&["scan"]), "");
+    assert_eq!(site.report(&["locks"])["locks"], json!([]));
+}
+
+#[test]
+fn begin_fixes_what_the_transaction_reads() {
+    let site = Site::start(1, 4);
+    site.ok(&["put", "k", "old"]);
+    let mut shell = site.shell(&[]);
+    shell.ok(&["begin"]);
+    site.ok(&["put", "k", "new"]);
+    assert_eq!(shell.ok(&["get k"])["value"], "old");
+    shell.ok(&["put k mine"]);
+    assert_eq!(shell.ask("commit")["kind"], "conflict");
+}
+
+#[test]
+fn an_idle_shell_keeps_its_lock_and_a_frozen_one_loses_it() {
+    let site = Site::start(1, 4);
+    let (mut ann, mut bob) = (site.shell(&["--lease", "2s"]), site.shell(&["--lock-wait", "4s"]));
+    ann.ok(&["begin", "lock seat", "put seat ann"]);
+    bob.ok(&["begin"]);
+    assert_eq!(bob.ask("lock seat")["kind"], "lock_timeout");
+
+    ann.process.pause();
+    bob.ok(&["lock seat", "put seat bob", "commit"]);
+    ann.process.resume();
+    assert_eq!(ann.ask("commit")["kind"], "expired");
+    assert_eq!(site.ok(&["get", "seat"]), "bob\n");
+}
+
+#[test]
+fn a_shell_that_is_told_to_stop_frees_its_locks_first() {
+    let site = Site::start(1, 4);
+    let mut ann = site.shell(&["--lease", "10m"]);
+    ann.ok(&["begin", "lock a b c d"]);
+    ann.process.terminate();
+    assert_eq!(ann.process.wait(Duration::from_secs(10)).unwrap().code(), Some(143));
+    eventually(|| site.report(&["locks"]), |report| report["locks"] == json!([]));
+}
