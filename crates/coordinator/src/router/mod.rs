@@ -161,6 +161,11 @@ impl Router {
             }
             return None;
         }
+        if call.target == Target::AnyNode && matches!(reply.response, Response::NotLeader { .. }) {
+            // The node has been wiped. The next tick tries another.
+            call.node = None;
+            return None;
+        }
         let (owner, repeated) = (call.owner, call.repeated);
         if matches!(reply.response, Response::Queued { .. }) {
             call.patience = QUEUED_RESEND;
