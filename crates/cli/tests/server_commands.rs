@@ -1,0 +1,133 @@
+//! Starting and stopping nodes, as an operator does.
+
+mod server_support;
+
+use leasehold::Client;
+use leasehold_local::{Cluster, NodeEntry, Options, Process, free_ports};
+use server_support::*;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+fn free_address() -> String {
+    format!("127.0.0.1:{}", free_ports(1).unwrap()[0])
+}
+
+#[test]
+fn a_node_says_why_it_cannot_start() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::start(options(dir.path(), 1)).unwrap();
+    write_and_read(&cluster, "seat", b"ann");
+    let NodeEntry { address, dir: folder, .. } = cluster.node(0).clone();
+    let (folder, spare) = (folder.to_str().unwrap(), dir.path().join("spare"));
+    let node = |folder: &str, address: &str| refusal(&["node", "--dir", folder, "--listen", address]);
+
+    assert!(node(spare.to_str().unwrap(), &address).contains(&format!("cannot listen on {address}")));
+    assert!(node(folder, &free_address()).contains("in use by another process"));
+    assert!(refusal(&["init", "--nodes", &address, "--replicas", "1"]).contains("already belongs to cluster"));
+    assert!(refusal(&["init", "--nodes", &address]).contains("need at least as many nodes"));
+    cluster.kill(0);
+    assert!(node(folder, &free_address()).contains("belongs to node 1 of cluster"));
+
+    cluster.restart(0).unwrap();
+    assert_eq!(run(&["get", "seat", "--endpoints", &address]).stdout, b"ann\n");
+}
+
+fn up(dir: &Path) -> (Process, Vec<NodeEntry>) {
+    let mut command = Command::new(BINARY);
+    command.args(["up", "--port", "0", "--shards", "2", "--dir"]).arg(dir).stdout(Stdio::null());
+    let process = Process::spawn(command).unwrap();
+    eventually("the cluster serves", || dir.join("cluster.json").exists());
+    let manifest: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(dir.join("cluster.json")).unwrap()).unwrap();
+    (process, serde_json::from_value(manifest["nodes"].clone()).unwrap())
+}
+
+#[test]
+fn up_reopens_its_folder_and_leaves_no_node_behind() {
+    let dir = tempfile::tempdir().unwrap();
+    let gone = |nodes: &[NodeEntry]| nodes.iter().all(|node| TcpListener::bind(&node.address).is_ok());
+    let (mut first, nodes) = up(dir.path());
+    assert!(run(&["put", "seat", "ann", "--endpoints", &nodes[0].address]).status.success());
+    assert!(refusal(&["up", "--dir", dir.path().to_str().unwrap()]).contains("is in use"));
+    first.terminate();
+    assert!(first.wait(PATIENCE).unwrap().success());
+    assert!(gone(&nodes));
+
+    let (mut second, nodes) = up(dir.path());
+    assert_eq!(run(&["get", "seat", "--endpoints", &nodes[1].address]).stdout, b"ann\n");
+    second.kill();
+    if cfg!(target_os = "linux") {
+        eventually("the nodes have died with their parent", || gone(&nodes));
+    }
+}
+
+#[test]
+fn a_rolling_restart_fails_no_transaction() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::start(options(dir.path(), 3)).unwrap();
+    let (endpoints, done) = (cluster.endpoints(), AtomicBool::new(false));
+    let count = async || {
+        let db = Client::connect(endpoints).await.unwrap();
+        let mut commits = 0u64;
+        while !done.load(SeqCst) {
+            let mut txn = db.begin().await.unwrap();
+            for value in txn.lock(["a", "b", "c"]).await.unwrap() {
+                assert_eq!(value.as_deref().unwrap_or(b"0"), commits.to_string().as_bytes());
+            }
+            commits += 1;
+            ["a", "b", "c"].into_iter().for_each(|key| txn.put(key, commits.to_string()));
+            txn.commit().await.unwrap();
+        }
+        commits
+    };
+    std::thread::scope(|scope| {
+        let counter = scope.spawn(|| tokio::runtime::Runtime::new().unwrap().block_on(count()));
+        let rolled = (0..3).try_for_each(|node| {
+            std::thread::sleep(Duration::from_millis(300));
+            cluster.terminate(node)?;
+            cluster.restart(node)?;
+            cluster.wait_until_serving(PATIENCE)
+        });
+        done.store(true, SeqCst);
+        rolled.unwrap();
+        assert!(counter.join().unwrap() > 0);
+    });
+}
+
+#[test]
+fn metrics_and_the_log_show_a_commit_and_an_expiry() {
+    let (dir, address) = (tempfile::tempdir().unwrap(), free_address());
+    let node_args = vec!["--metrics".to_owned(), address.clone()];
+    let cluster = Cluster::start(Options { node_args, shards: 1, ..options(dir.path(), 1) }).unwrap();
+    let get = |path: &str| {
+        let (mut stream, mut page) = (TcpStream::connect(&address).unwrap(), String::new());
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        stream.read_to_string(&mut page).unwrap();
+        page
+    };
+    write_and_read(&cluster, "card", b"a secret value");
+
+    let (runtime, links) = (tokio::runtime::Runtime::new().unwrap(), cluster.links().unwrap());
+    let _holder = runtime.block_on(async {
+        let builder = Client::builder().name("shop\nforged line").lease(Duration::from_secs(2));
+        let builder = builder.route(&cluster.node(0).address, links.to(0).address());
+        let mut txn = builder.connect(cluster.endpoints()).await.unwrap().begin().await.unwrap();
+        txn.lock(["card"]).await.unwrap();
+        txn
+    });
+    links.set(leasehold_local::Flow::Drop, leasehold_local::Flow::Drop);
+    let log = || std::fs::read_to_string(&cluster.node(0).log).unwrap();
+    eventually("the expiry is logged", || log().contains("lease expired"));
+    assert!(log().contains(r#"name="shop\nforged line" lease_ms=2000"#) && !log().contains("secret"));
+
+    let metrics = get("/metrics");
+    for line in ["commit_seconds_count 1", "commits_total{group=\"0\"} 1", "expiries_total{group=\"0\"} 1"] {
+        assert!(metrics.contains(&format!("\nleasehold_{line}\n")), "no {line} in {metrics}");
+    }
+    assert!(get("/health").starts_with("HTTP/1.1 200") && get("/ready").starts_with("HTTP/1.1 200"));
+    assert!(get("/other").starts_with("HTTP/1.1 404"));
+}

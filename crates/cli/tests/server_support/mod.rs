@@ -1,0 +1,72 @@
+//! Real nodes, and raw connections to them.
+#![allow(dead_code, reason = "each test file uses some of it")]
+
+use leasehold::Client;
+use leasehold_local::{Cluster, Options};
+use leasehold_proto::wire::{self, Hello, Lane};
+use serde::Serialize;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_leasehold");
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+pub fn options(dir: &Path, nodes: usize) -> Options {
+    Options { binary: Some(BINARY.into()), nodes, shards: 3, ..Options::new(dir) }
+}
+
+pub fn run(args: &[&str]) -> Output {
+    Command::new(BINARY).args(args).output().unwrap()
+}
+
+/// Runs a command that must fail, and returns what it said.
+pub fn refusal(args: &[&str]) -> String {
+    let output = run(args);
+    assert!(!output.status.success(), "{args:?} succeeded");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "waited in vain until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = Vec::new();
+    wire::encode(message, &mut frame);
+    frame
+}
+
+/// A connection that has sent a client's hello.
+pub fn connect(address: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.write_all(&frame(&Hello::new(0, None, Lane::Work))).unwrap();
+    stream
+}
+
+/// All that the node sends before it closes the connection. Panics if it stays open.
+pub fn until_closed(mut stream: impl Read) -> Vec<u8> {
+    let mut received = Vec::new();
+    if let Err(error) = stream.read_to_end(&mut received) {
+        assert_ne!(error.kind(), std::io::ErrorKind::WouldBlock, "the node kept the connection");
+    }
+    received
+}
+
+/// Commits `key`, and reads it back.
+pub fn write_and_read(cluster: &Cluster, key: &str, value: &[u8]) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let db = Client::connect(cluster.endpoints()).await.unwrap();
+        let mut txn = db.begin().await.unwrap();
+        txn.put(key, value);
+        txn.commit().await.unwrap();
+        assert_eq!(db.snapshot().await.unwrap().get(key).await.unwrap().unwrap(), value);
+    });
+}

@@ -1,0 +1,85 @@
+//! Each certificate opens only its own doors.
+
+mod server_support;
+
+use leasehold_local::{Cluster, Options};
+use leasehold_net::{Session, Tls, rustls};
+use leasehold_proto::wire::{Hello, Lane};
+use leasehold_proto::{Command, META, Request, Response};
+use server_support::*;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+
+fn issue(dir: PathBuf) -> PathBuf {
+    assert!(run(&["certs", "--dir", dir.to_str().unwrap()]).status.success());
+    dir
+}
+
+fn load(certs: &Path, name: &str) -> Tls {
+    Tls::load(certs.join(name)).unwrap()
+}
+
+#[test]
+fn a_cluster_admits_each_certificate_only_in_its_role() {
+    let dir = tempfile::tempdir().unwrap();
+    let (certs, foreign) = (issue(dir.path().join("certs")), issue(dir.path().join("foreign")));
+    let cluster =
+        Cluster::start(Options { certs: Some(certs.clone()), ..options(&dir.path().join("data"), 3) }).unwrap();
+    let (address, client) = (&cluster.node(0).address, certs.join("client"));
+
+    let (value, flags) = ("x".repeat(100_000), ["--endpoints", address, "--tls", client.to_str().unwrap()]);
+    assert!(run(&[&["put", "seat", &value][..], &flags].concat()).status.success());
+    assert_eq!(run(&[&["get", "seat"][..], &flags].concat()).stdout.trim_ascii_end(), value.as_bytes());
+
+    assert!(Session::open(address, None, PATIENCE).is_err());
+    // This caller trusts the cluster, so only the node can be the one that refuses.
+    std::fs::copy(client.join("ca.pem"), foreign.join("node/ca.pem")).unwrap();
+    assert!(Session::open(address, Some(&load(&foreign, "node")), PATIENCE).is_err());
+
+    let command = |name| {
+        let mut session = Session::open(address, Some(&load(&certs, name)), PATIENCE).unwrap();
+        session.call(META, Request::Command(Box::new(Command::AcceptRisk { group: Some(0) }))).unwrap()
+    };
+    let forbidden = Response::Invalid("this needs an operator's certificate".to_owned());
+    assert_eq!([command("client"), command("gateway")], [forbidden.clone(), forbidden.clone()]);
+    assert_ne!(command("operator"), forbidden);
+
+    for name in ["client", "operator", "gateway"] {
+        let socket = TcpStream::connect(address).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        let tls = rustls::ClientConnection::new(load(&certs, name).client_config(), Tls::server_name()).unwrap();
+        let mut stream = rustls::StreamOwned::new(tls, socket);
+        stream.write_all(&frame(&Hello::new(0, Some(2), Lane::Work))).unwrap();
+        until_closed(stream);
+    }
+    let log = || std::fs::read_to_string(&cluster.node(0).log).unwrap();
+    eventually("the refusals are logged", || log().matches("its certificate is not a node's").count() == 3);
+}
+
+#[test]
+fn a_gateway_certificate_cannot_answer_as_a_node() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, config) = (listener.local_addr().unwrap().to_string(), load(&certs, "gateway").server_config());
+    let impostor = std::thread::spawn(move || {
+        rustls::ServerConnection::new(config).unwrap().complete_io(&mut listener.accept().unwrap().0).is_ok()
+    });
+    let error = Session::open(&address, Some(&load(&certs, "client")), PATIENCE).err().unwrap();
+    assert!(error.to_string().contains("not valid for name"), "{error}");
+    assert!(!impostor.join().unwrap());
+}
+
+#[test]
+fn certs_replaces_nothing_and_sells_no_role_as_a_host() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    let again = ["certs", "--dir", certs.to_str().unwrap(), "--role", "gateway"];
+    assert!(refusal(&again).contains("already exists"));
+    for host in ["node.leasehold.invalid", "*.Leasehold.invalid"] {
+        assert!(refusal(&[&again[..], &["--name", "edge", "--host", host]].concat()).contains("reserved"));
+    }
+    assert!(run(&[&again[..], &["--name", "edge"]].concat()).status.success());
+    assert_eq!(load(&certs, "edge").role(), leasehold_net::Role::Client);
+}
