@@ -30,13 +30,44 @@ impl Doorbell {
     }
 
     /// Waits for a socket, a ring or the timeout.
-    pub fn wait(&self, poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<()> {
-        self.asleep.store(!timeout.is_zero(), SeqCst);
-        let timeout = if self.rung.load(SeqCst) { Duration::ZERO } else { timeout };
-        let result = poll.poll(events, Some(timeout));
+    pub fn wait(&self, poll: &mut Poll, events: &mut Events, timeout: Duration, spin: &mut Spin) -> io::Result<()> {
+        let (start, window) = (Instant::now(), spin.window().min(timeout));
+        let result = loop {
+            let spinning = !window.is_zero() && start.elapsed() < window;
+            let timeout = if spinning { Duration::ZERO } else { timeout - window };
+            self.asleep.store(!timeout.is_zero(), SeqCst);
+            let rung = self.rung.load(SeqCst);
+            let result = poll.poll(events, Some(if rung { Duration::ZERO } else { timeout }));
+            if !spinning || rung || result.is_err() || !events.is_empty() {
+                break result;
+            }
+            std::thread::yield_now();
+        };
         self.asleep.store(false, SeqCst);
         self.rung.store(false, SeqCst);
+        spin.waited(start.elapsed());
         result.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })
+    }
+}
+
+/// Decides whether the loop polls for a moment before it sleeps: only while most of its waits are that short.
+pub struct Spin {
+    longest: Duration,
+    /// One bit for each of the last waits, set if it was short.
+    short: u8,
+}
+
+impl Spin {
+    pub fn new(longest: Duration) -> Spin {
+        Spin { longest, short: 0 }
+    }
+
+    fn window(&self) -> Duration {
+        if self.short.count_ones() >= 4 { self.longest } else { Duration::ZERO }
+    }
+
+    fn waited(&mut self, time: Duration) {
+        self.short = self.short << 1 | u8::from(time < self.longest);
     }
 }
 

@@ -2,7 +2,8 @@
 
 use crate::admission::Admission;
 use crate::callers::{Bounds, Callers};
-use crate::doorbell::{Clock, Doorbell};
+use crate::couriers::{Couriers, knob};
+use crate::doorbell::{Clock, Doorbell, Spin};
 use crate::logging;
 use crate::metrics::{Endpoints, Probe, Report};
 use crate::peers::{self, Peers};
@@ -68,7 +69,14 @@ impl Driver {
         signal_hook::flag::register(SIGTERM, stop.clone())?;
         signal_hook::flag::register(SIGINT, stop.clone())?;
         Ok(Driver {
-            callers: Callers::new(listener, poll.registry().try_clone()?, tls.clone(), bounds, clock),
+            callers: Callers::new(
+                listener,
+                poll.registry().try_clone()?,
+                tls.clone(),
+                bounds,
+                clock,
+                Couriers::start(knob("LH_COURIERS", 0), Duration::from_micros(knob("LH_CSPIN", 0) as u64))?,
+            ),
             peers: Peers::new(routes, tls, poll.registry().try_clone()?),
             syncs: Arc::new(Syncs { doorbell: doorbell.clone(), sequence: 0.into(), failure: OnceLock::new() }),
             probes: None,
@@ -96,11 +104,12 @@ impl Driver {
         let mut events = Events::with_capacity(1024);
         let mut outputs = Outputs::default();
         let (mut due, mut next_sweep, mut synced, mut accepting) = (0u64, 0, 0, true);
+        let mut spin = Spin::new(Duration::from_micros(knob("LH_SPIN", 0) as u64));
         let (mut exit_at, mut admission) = (None, Admission::default());
         loop {
             let busy = accepting || self.callers.has_work();
             let idle = if busy { 0 } else { due.min(next_sweep).saturating_sub(self.clock.now()) };
-            self.doorbell.wait(&mut self.poll, &mut events, Duration::from_micros(idle))?;
+            self.doorbell.wait(&mut self.poll, &mut events, Duration::from_micros(idle), &mut spin)?;
 
             let now = self.clock.now();
             for event in &events {

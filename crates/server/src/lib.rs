@@ -4,8 +4,10 @@
 //! socket once, so the busier it is, the less each request costs.
 
 mod admission;
+mod buffer;
 mod callers;
 pub mod command;
+mod couriers;
 mod doorbell;
 mod driver;
 mod frames;

@@ -1,5 +1,7 @@
 //! One non-blocking connection, with or without TLS, and its two buffers.
 
+use crate::buffer::{self, Buffer};
+use crate::couriers::Outlet;
 use crate::frames::{self, Limit};
 use leasehold_net::{Role, rustls};
 use leasehold_proto::wire::{self, Hello};
@@ -8,40 +10,16 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, ErrorKind, Read, Write};
-
-/// Bytes that are added at one end and taken from the other.
-#[derive(Default)]
-struct Buffer {
-    bytes: Vec<u8>,
-    taken: usize,
-}
-
-impl Buffer {
-    fn rest(&self) -> &[u8] {
-        &self.bytes[self.taken..]
-    }
-
-    /// Drops what has been taken, once that costs no more than taking it did.
-    fn compact(&mut self) {
-        if self.taken >= self.rest().len() {
-            self.bytes.drain(..std::mem::take(&mut self.taken));
-        }
-    }
-
-    fn shrink(&mut self) {
-        self.compact();
-        self.bytes.shrink_to((2 * self.bytes.len()).max(4 << 10));
-    }
-}
+use std::sync::Arc;
 
 pub struct Link {
-    socket: TcpStream,
+    outlet: Arc<Outlet>,
     tls: Option<Box<rustls::Connection>>,
     inbox: Buffer,
-    outbox: Buffer,
+    /// Frames that are still to be encrypted.
+    plain: Vec<u8>,
     /// The poll reports only changes, so these remember what it last said.
     readable: bool,
-    writable: bool,
     hung_up: bool,
 }
 
@@ -54,14 +32,13 @@ impl Link {
     ) -> io::Result<Link> {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        let (inbox, outbox) = Default::default();
-        Ok(Link { socket, tls: tls.map(Box::new), inbox, outbox, readable: false, writable: false, hung_up: false })
+        let (outlet, tls) = (Arc::new(Outlet::new(socket)), tls.map(Box::new));
+        Ok(Link { outlet, tls, inbox: Buffer::default(), plain: Vec::new(), readable: false, hung_up: false })
     }
 
     pub fn note(&mut self, event: &Event) {
         self.hung_up |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.hung_up;
-        self.writable |= event.is_writable();
     }
 
     pub fn readable(&self) -> bool {
@@ -78,7 +55,7 @@ impl Link {
         if !self.readable {
             return Ok(0);
         }
-        let count = match self.socket.read(scratch) {
+        let count = match (&self.outlet.socket).read(scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => count,
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
@@ -109,34 +86,36 @@ impl Link {
     }
 
     pub fn push(&mut self, message: &impl Serialize) {
-        wire::encode(message, &mut self.outbox.bytes);
+        match self.tls {
+            Some(_) => wire::encode(message, &mut self.plain),
+            None => self.outlet.queue(|queued| wire::encode(message, queued)),
+        }
+    }
+
+    /// The outlet, with all that has been pushed and can be sent.
+    pub fn seal(&mut self) -> io::Result<&Arc<Outlet>> {
+        let Some(tls) = &mut self.tls else { return Ok(&self.outlet) };
+        let mut taken = 0;
+        loop {
+            if taken < self.plain.len() {
+                taken += tls.writer().write(&self.plain[taken..])?;
+            }
+            if !tls.wants_write() {
+                break;
+            }
+            self.outlet.queue(|queued| tls.write_tls(queued))?;
+        }
+        self.plain.drain(..taken);
+        Ok(&self.outlet)
     }
 
     /// Writes all that the socket will take.
     pub fn flush(&mut self) -> io::Result<()> {
-        while self.writable {
-            let written = match &mut self.tls {
-                None if self.outbox.rest().is_empty() => break,
-                None => self.socket.write(self.outbox.rest()).map(|count| self.outbox.taken += count),
-                Some(tls) => {
-                    self.outbox.taken += tls.writer().write(self.outbox.rest())?;
-                    if !tls.wants_write() {
-                        break;
-                    }
-                    tls.write_tls(&mut self.socket).map(drop)
-                }
-            };
-            match written {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
-                other => other?,
-            }
-        }
-        self.outbox.compact();
-        Ok(())
+        self.seal()?.send()
     }
 
     pub fn unsent(&self) -> usize {
-        self.outbox.rest().len()
+        self.plain.len() + self.outlet.unsent()
     }
 
     pub fn buffered(&self) -> usize {
@@ -146,7 +125,8 @@ impl Link {
     /// Gives back the memory that a burst took.
     pub fn shrink(&mut self) {
         self.inbox.shrink();
-        self.outbox.shrink();
+        self.outlet.shrink();
+        buffer::shrink(&mut self.plain);
     }
 }
 

@@ -8,6 +8,7 @@
 
 mod connection;
 
+use crate::couriers::Couriers;
 use crate::doorbell::Clock;
 use crate::frames::invalid;
 use crate::link::Link;
@@ -40,6 +41,7 @@ const READ_BYTES: usize = 256 << 10;
 const PAUSE_BYTES: usize = 4 << 20;
 /// Past this, its reads are refused instead of answered.
 const REFUSE_BYTES: usize = 32 << 20;
+const COURIER_BYTES: usize = 256 << 10;
 const CLOSE_BYTES: usize = 96 << 20;
 
 pub struct Bounds {
@@ -54,6 +56,7 @@ pub struct Callers {
     tls: Option<Tls>,
     bounds: Bounds,
     clock: Clock,
+    couriers: Couriers,
     connections: FxHashMap<u64, Connection>,
     next_id: u64,
     /// For each class, the connections that may have input.
@@ -68,13 +71,21 @@ pub struct Callers {
 }
 
 impl Callers {
-    pub fn new(listener: TcpListener, registry: Registry, tls: Option<Tls>, bounds: Bounds, clock: Clock) -> Callers {
+    pub fn new(
+        listener: TcpListener,
+        registry: Registry,
+        tls: Option<Tls>,
+        bounds: Bounds,
+        clock: Clock,
+        couriers: Couriers,
+    ) -> Callers {
         Callers {
             listener,
             registry,
             tls,
             bounds,
             clock,
+            couriers,
             connections: FxHashMap::default(),
             next_id: FIRST_TOKEN,
             ready: Default::default(),
@@ -195,7 +206,12 @@ impl Callers {
         for id in dirty.drain(..) {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.dirty = false;
-            let flushed = connection.link.flush();
+            // The loop must see for itself when a long backlog has drained.
+            let flushed = if connection.link.unsent() > COURIER_BYTES {
+                connection.link.flush()
+            } else {
+                connection.link.seal().map(|outlet| self.couriers.add(outlet))
+            };
             connection.recount(&mut self.buffered);
             if connection.paused && connection.link.unsent() <= PAUSE_BYTES {
                 connection.paused = false;
@@ -206,6 +222,7 @@ impl Callers {
             }
         }
         self.dirty = dirty;
+        self.couriers.dispatch();
         self.enforce_budget();
     }
 
@@ -218,10 +235,13 @@ impl Callers {
                     connection.link.push(&());
                     connection.mark_dirty(id, &mut self.dirty);
                 }
+                // A courier may have drained it unseen.
+                _ if connection.paused => connection.mark_dirty(id, &mut self.dirty),
                 (Kind::Stranger { since }, _) if now > since + HELLO_MICROS => silent.push(id),
                 _ => {}
             }
             connection.link.shrink();
+            connection.recount(&mut self.buffered);
         }
         silent.into_iter().for_each(|id| self.close(id, &invalid("it never said hello".to_owned())));
         self.stopwatch.sweep(now);
