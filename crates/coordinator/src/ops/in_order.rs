@@ -14,8 +14,9 @@ use crate::txn::{Transaction, World};
 use crate::*;
 use leasehold_proto::*;
 
-/// Keys are held out of order for at most this long, since word that they are wanted can be lost.
-const OUT_OF_ORDER: Micros = 150 * MS;
+/// Keys that are held out of order are asked for again this often, since word that they are wanted
+/// can be lost. The new grant says whether they are.
+const RECHECK: Micros = 500 * MS;
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -25,7 +26,7 @@ enum State {
         wait: Wait,
         queued: bool,
     },
-    /// It was refused or given back, and is not tried again until the prefix grows.
+    /// It was refused or given back, and is not tried again until the prefix grows or a recheck is due.
     Missed,
 }
 
@@ -81,8 +82,8 @@ pub(super) struct InOrder {
     wait_until: Option<Micros>,
     /// The transaction holds keys from before this call.
     earlier: bool,
-    /// When the first part after the prefix was found to be held by another.
-    blocked_at: Option<Micros>,
+    /// Set once the first part after the prefix is found to be held by another.
+    recheck_at: Option<Micros>,
 }
 
 impl InOrder {
@@ -91,7 +92,7 @@ impl InOrder {
         let part = |(shard, keys)| Part { shard, keys, found: Vec::new(), asked: 0, state: State::Idle, wanted: false };
         let parts = by_shard(world, keys.into_iter(), |(key, _)| key).into_iter().map(part).collect();
         let wait_until = (wait > 0).then(|| world.now().saturating_add(wait));
-        InOrder { parts, prefix: 0, wait_until, earlier, blocked_at: None }
+        InOrder { parts, prefix: 0, wait_until, earlier, recheck_at: None }
     }
 
     pub fn primary(&self, world: &World) -> Option<GroupId> {
@@ -143,7 +144,7 @@ impl InOrder {
     pub fn reset(&mut self) -> bool {
         let waiting = self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. }));
         self.parts.iter_mut().for_each(|part| part.clear(State::Idle));
-        (self.prefix, self.blocked_at) = (0, None);
+        (self.prefix, self.recheck_at) = (0, None);
         waiting
     }
 
@@ -164,7 +165,7 @@ impl InOrder {
             return Ok(Progress::Done(()));
         }
         if prefix > self.prefix {
-            (self.prefix, self.blocked_at) = (prefix, None);
+            (self.prefix, self.recheck_at) = (prefix, None);
             let missed = self.parts[prefix + 1..].iter_mut().filter(|part| part.state == State::Missed);
             missed.for_each(|part| part.state = State::Idle);
         }
@@ -174,14 +175,11 @@ impl InOrder {
         }
         let mut wake = self.wait_until.filter(|_| blocked).unwrap_or(Micros::MAX);
         if self.parts[prefix].is_blocked() && txn.identity().opened {
-            self.blocked_at.get_or_insert(now);
+            self.recheck_at.get_or_insert(now + RECHECK);
         }
-        if let Some(since) = self.blocked_at {
-            let patient = !self.earlier && now < since + OUT_OF_ORDER;
-            self.make_way(txn, world, patient);
-            if patient && self.parts[prefix + 1..].iter().any(|part| part.asked > 0) {
-                wake = wake.min(since + OUT_OF_ORDER);
-            }
+        if let Some(at) = self.recheck_at.filter(|_| prefix + 1 < self.parts.len()) {
+            self.make_way(txn, world, now >= at);
+            wake = wake.min(*self.recheck_at.insert(if now >= at { now + RECHECK } else { at }));
         }
         for index in prefix..self.parts.len() {
             self.ask(txn, world, stamps, index);
@@ -194,15 +192,18 @@ impl InOrder {
 
     /// Before waiting at the lowest missing shard: leaves any other line, and gives back what should
     /// not be held meanwhile.
-    fn make_way(&mut self, txn: &mut Transaction, world: &mut World, patient: bool) {
+    fn make_way(&mut self, txn: &mut Transaction, world: &mut World, recheck: bool) {
         for part in &mut self.parts[self.prefix + 1..] {
             let in_line = matches!(part.state, State::Asking { wait: Wait::InLine(_), .. });
             // Even a request that was refused may be granted, if a copy of it is still on its way.
-            if in_line || (part.asked > 0 && (part.wanted || !patient)) {
+            if in_line || (part.asked > 0 && (part.wanted || self.earlier)) {
                 world.router.stats.yields += 1;
                 part.give_back(txn, world);
-            } else if !patient {
+            } else if self.earlier {
                 part.state = State::Missed;
+            } else if recheck && !matches!(part.state, State::Asking { .. }) {
+                part.found.clear();
+                part.state = State::Idle;
             }
         }
     }
