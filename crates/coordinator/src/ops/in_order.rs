@@ -18,10 +18,6 @@ use leasehold_proto::*;
 /// can be lost. The new grant says whether they are.
 const RECHECK: Micros = 500 * MS;
 
-/// The design on trial: `order`, `lowest`, `brief`, or anything else for the default.
-static TRIAL: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("LEASEHOLD_TRIAL").unwrap_or_default());
-
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Idle,
@@ -100,9 +96,6 @@ impl InOrder {
     }
 
     pub fn primary(&self, world: &World) -> Option<GroupId> {
-        if *TRIAL == "order" || *TRIAL == "lowest" {
-            return self.parts.first().map(|part| part.shard);
-        }
         world.contention.primary(self.parts.iter().map(|part| (part.shard, part.keys.iter().map(|(key, _)| key))))
     }
 
@@ -182,13 +175,13 @@ impl InOrder {
         }
         let mut wake = self.wait_until.filter(|_| blocked).unwrap_or(Micros::MAX);
         if self.parts[prefix].is_blocked() && txn.identity().opened {
-            self.recheck_at.get_or_insert(now + if *TRIAL == "brief" { 150 * MS } else { RECHECK });
+            self.recheck_at.get_or_insert(now + RECHECK);
         }
         if let Some(at) = self.recheck_at.filter(|_| prefix + 1 < self.parts.len()) {
             self.make_way(txn, world, now >= at);
             wake = wake.min(*self.recheck_at.insert(if now >= at { now + RECHECK } else { at }));
         }
-        for index in prefix..if *TRIAL == "order" { prefix + 1 } else { self.parts.len() } {
+        for index in prefix..self.parts.len() {
             self.ask(txn, world, stamps, index);
         }
         if self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. })) {
@@ -203,12 +196,12 @@ impl InOrder {
         for part in &mut self.parts[self.prefix + 1..] {
             let in_line = matches!(part.state, State::Asking { wait: Wait::InLine(_), .. });
             // Even a request that was refused may be granted, if a copy of it is still on its way.
-            if in_line || (part.asked > 0 && (part.wanted || self.earlier || (recheck && *TRIAL == "brief"))) {
+            if in_line || (part.asked > 0 && (part.wanted || self.earlier)) {
                 world.router.stats.yields += 1;
                 part.give_back(txn, world);
             } else if self.earlier {
                 part.state = State::Missed;
-            } else if recheck && *TRIAL != "brief" && !matches!(part.state, State::Asking { .. }) {
+            } else if recheck && !matches!(part.state, State::Asking { .. }) {
                 part.found.clear();
                 part.state = State::Idle;
             }
