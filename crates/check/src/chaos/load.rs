@@ -24,6 +24,8 @@ use crate::history::{Event, Fault, FaultKind, Micros, Recorder, now};
 const HOLDERS: u32 = 5;
 /// A process that did not run for this long was not a live coordinator meanwhile.
 const STALL: Micros = 300_000;
+/// How long a commit waits for rows that it has not locked. Much longer, and one dead holder would idle the load.
+const COMMIT_WAIT: Duration = Duration::from_millis(300);
 /// How long the last transactions get to end.
 const WIND_DOWN: Duration = Duration::from_secs(20);
 /// How long to keep trying to connect.
@@ -73,7 +75,7 @@ pub async fn connect(endpoints: &[String], name: &str, recorder: &Arc<Recorder>,
     let trusting = rand::Rng::random_bool(&mut rng(seed, name), 0.5);
     let start = Instant::now();
     loop {
-        let builder = Client::builder().name(name);
+        let builder = Client::builder().name(name).lock_wait(COMMIT_WAIT);
         match if trusting { builder.without_lease_check() } else { builder }.connect(endpoints).await {
             Ok(db) => return Ok(Session::new(db, name, recorder.clone())),
             Err(error) if error.is_transient() && start.elapsed() < CONNECT_PATIENCE => {

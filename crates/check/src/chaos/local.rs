@@ -16,7 +16,8 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::client_faults::Fleet;
-use super::node_faults::Nemesis;
+use super::node_faults::{Nemesis, NodeFault};
+use super::operator::Operator;
 use super::stage::{Stage, node_name};
 use super::tail::Tail;
 use super::{Args, audit, load};
@@ -27,26 +28,32 @@ use crate::history::{Event, Fault, FaultKind, Micros, Recorder, now};
 const AUDITOR: &str = "auditor";
 /// A disk that takes this long to sync has stalled, and with it every node.
 const DISK_STALL: Micros = 400_000;
+/// How long the replicas get to catch up at the end.
+const HEALING: Duration = Duration::from_secs(30);
 
 #[derive(Serialize)]
 struct Summary {
     seed: u64,
     secs: u64,
-    /// Processes that ended unasked. Each also counts as a violation.
-    crashes: Vec<String>,
+    /// Processes that ended unasked, and replicas that did not catch up. Each also counts as a violation.
+    incidents: Vec<String>,
     #[serde(flatten)]
     report: Report,
 }
 
 pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
+    let least = if args.local.faults.iter().any(NodeFault::needs_a_spare_node) { 4 } else { 3 };
+    let by_seed = [3, 3, 3, 4, 4, 5][load::rng(seed, "size").random_range(0..6)].max(least);
+    let nodes = args.local.nodes.unwrap_or(by_seed) as usize;
+    ensure!(nodes >= least as usize, "these faults need at least {least} nodes");
     let temporary = tempfile::Builder::new().prefix("leasehold-chaos-").tempdir()?;
     let dir = args.dir.clone().unwrap_or_else(|| temporary.path().to_owned());
     fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
     ensure!(dir.read_dir()?.next().is_none(), "{} is not empty; name a new folder", dir.display());
-    let result = record(args, seed, &dir).and_then(|crashes| {
+    let result = record(args, seed, nodes, &dir).and_then(|incidents| {
         let mut report = checker::check(&[dir.join("history")])?;
-        report.violations += crashes.len() as u64;
-        Ok(Summary { seed, secs: args.secs, crashes, report })
+        report.violations += incidents.len() as u64;
+        Ok(Summary { seed, secs: args.secs, incidents, report })
     });
     if result.as_ref().is_ok_and(|summary| summary.report.violations == 0) {
         fs::remove_dir_all(dir.join("cluster"))?;
@@ -60,22 +67,19 @@ pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
     if args.json {
         println!("{}", serde_json::to_string(&summary)?);
     } else {
-        summary.crashes.iter().for_each(|crash| println!("Crash: {crash}"));
+        summary.incidents.iter().for_each(|incident| println!("Incident: {incident}"));
         println!("{}", summary.report);
     }
     Ok(exit_code(&summary.report))
 }
 
-/// Writes the history, and returns the crashes.
-fn record(args: &Args, seed: u64, dir: &Path) -> Result<Vec<String>> {
+/// Writes the history, and returns the incidents.
+fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String>> {
     let (history, logs, data) = (dir.join("history"), dir.join("logs"), dir.join("cluster"));
     [&history, &logs].into_iter().try_for_each(fs::create_dir)?;
-    eprintln!(
-        "Seed {seed}: {} nodes and {} coordinators for {} s",
-        args.local.nodes, args.local.coordinators, args.secs
-    );
+    eprintln!("Seed {seed}: {nodes} nodes and {} coordinators for {} s", args.local.coordinators, args.secs);
     let mut cluster = Cluster::start(Options {
-        nodes: args.local.nodes as usize,
+        nodes,
         shards: args.local.shards,
         history: Some(args.local.history),
         proxied: true,
@@ -100,29 +104,42 @@ fn record(args: &Args, seed: u64, dir: &Path) -> Result<Vec<String>> {
         auditor,
         runtime: runtime.handle().clone(),
     };
-    let (nodes, done) = (cluster.node_count(), AtomicBool::new(false));
+    let operator = Operator { binary: std::env::current_exe()?, endpoints: cluster.endpoints() };
+    let (spare, done) = (data.join("spare"), AtomicBool::new(false));
     std::thread::scope(|scope| {
         let disk = scope.spawn(|| record_disk_stalls(&stage, &data, nodes, &done));
         let rng = load::rng(seed, "nodes");
-        let nemesis = Nemesis { cluster: &mut cluster, doors: &doors, stage: &stage, rng, spare: &data.join("spare") };
+        let nemesis = Nemesis {
+            cluster: &mut cluster,
+            doors: &doors,
+            stage: &stage,
+            rng,
+            spare: &spare,
+            operator: &operator,
+            change: None,
+        };
         let result = harm(&fleet, nemesis).and_then(|()| finish(&fleet, &runtime, watcher));
         done.store(true, Ordering::Relaxed);
         result.and(disk.join().expect("the disk's watcher does not panic"))
     })?;
+    if let Some(problems) = operator.wait_until_healthy(HEALING)? {
+        stage.incident(format!("the cluster is not healthy {} s after the audit: {problems}", HEALING.as_secs()));
+    }
     for node in 0..nodes {
         if let Some(status) = cluster.reap(node) {
-            stage.crashed(format!("{} ended unasked ({status})", node_name(node)));
+            stage.incident(format!("{} ended unasked ({status})", node_name(node)));
         }
     }
     recorder.record(&Event::Cluster { nodes: (0..nodes).map(node_name).collect() })?;
-    Ok(stage.crashes())
+    Ok(stage.incidents())
 }
 
-/// Small buffers, so that a short run flushes, trims its logs and catches up by snapshot.
+/// Small buffers, so that a short run flushes, trims its logs and catches up by snapshot, and
+/// little patience, so that a spare node takes over replicas during many a fault.
 fn node_args(seed: u64) -> Vec<String> {
     let mut rng = load::rng(seed, "options");
     let (checkpoint, memory) = (32 << rng.random_range(0..8), 16 << rng.random_range(0..4));
-    vec![format!("--checkpoint-kib={checkpoint}"), format!("--memory-mib={memory}")]
+    vec![format!("--checkpoint-kib={checkpoint}"), format!("--memory-mib={memory}"), "--dead-after=4s".into()]
 }
 
 /// Runs the coordinators and the faults until the time is up, or one of them fails.

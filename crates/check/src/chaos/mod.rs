@@ -11,8 +11,10 @@ mod client_faults;
 pub mod disks;
 mod load;
 mod local;
+mod membership;
 mod node_faults;
-pub mod recorded;
+pub mod operator;
+mod recorded;
 mod stage;
 mod tail;
 mod workload;
@@ -54,8 +56,10 @@ pub struct Args {
 #[command(next_help_heading = "On a local cluster of its own")]
 #[group(conflicts_with = "endpoints")]
 pub struct LocalArgs {
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(3..=9))]
-    pub nodes: u32,
+    /// With more than 3, replicas also move and nodes are replaced [default: 3 to 5, by the seed]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(3..=9))]
+    pub nodes: Option<u32>,
+    /// Shards, of three replicas each
     #[arg(long, default_value_t = 6)]
     pub shards: u32,
     /// Coordinator processes

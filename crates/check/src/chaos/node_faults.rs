@@ -13,6 +13,8 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::disks;
+use super::membership::Change;
+use super::operator::Operator;
 use super::stage::{Stage, node_name, node_names, random_cut};
 use crate::history::{Fault, FaultKind, Micros, now};
 
@@ -47,15 +49,25 @@ pub enum NodeFault {
     Truncate,
     /// Two nodes commit without the third; then one dies and the other loses those commits from its disk
     LoneCopy,
+    /// A node is drained, removed, wiped and added again, while other faults go on. Needs 4 nodes
+    Replace,
+    /// A node stays dead until its replicas are rebuilt elsewhere. Needs 4 nodes
+    StayDead,
 }
 
 impl NodeFault {
+    pub(super) fn needs_a_spare_node(&self) -> bool {
+        matches!(self, Self::Replace | Self::StayDead)
+    }
+
     /// The faults of one node come up more often, because the timed promises are judged under them.
-    fn weight(&self) -> u32 {
+    fn weight(&self, nodes: usize) -> u32 {
         match self {
             Self::None => 0,
+            _ if self.needs_a_spare_node() && nodes == 3 => 0,
+            Self::Replace => 6,
             Self::Kill | Self::Pause | Self::Isolate => 4,
-            Self::CutLink => 2,
+            Self::CutLink | Self::StayDead => 3,
             _ => 1,
         }
     }
@@ -69,21 +81,25 @@ pub struct Nemesis<'a> {
     pub rng: SmallRng,
     /// Where an old copy of a data folder is kept.
     pub spare: &'a Path,
+    pub operator: &'a Operator,
+    pub change: Option<Change>,
 }
 
 impl Nemesis<'_> {
     pub fn run(mut self, allowed: &[NodeFault]) -> Result<()> {
-        let bad_disk = self.rng.random_range(0..self.cluster.node_count());
+        let nodes = self.cluster.node_count();
+        let bad_disk = self.rng.random_range(0..nodes);
         loop {
             let quiet_since = now();
             let goes_on = self.stage.sleep(&mut self.rng, 500..5_500);
             self.restart_crashed(quiet_since)?;
+            self.advance_change()?;
             if !goes_on {
                 return Ok(());
             }
             let fault = match allowed.choose(&mut self.rng) {
                 Some(fault) => *fault,
-                None => *NodeFault::value_variants().choose_weighted(&mut self.rng, NodeFault::weight)?,
+                None => *NodeFault::value_variants().choose_weighted(&mut self.rng, |fault| fault.weight(nodes))?,
             };
             let since = now();
             self.cause(fault, bad_disk)?;
@@ -116,6 +132,8 @@ impl Nemesis<'_> {
                 self.spoil_disk(bad_disk, fault)
             }
             NodeFault::EmptyDisk | NodeFault::FlipByte | NodeFault::Truncate => self.spoil_disk(bad_disk, fault),
+            NodeFault::Replace => self.replace(nodes[0]),
+            NodeFault::StayDead => self.stay_dead(nodes[0], nodes[1] < nodes[2]),
             NodeFault::LoneCopy => {
                 nodes.retain(|&node| node != bad_disk);
                 self.lone_copy(nodes[0], bad_disk, nodes[1])
@@ -183,7 +201,9 @@ impl Nemesis<'_> {
         let dir = self.cluster.node(node).dir.clone();
         let mut rng = super::load::rng(self.rng.random(), ());
         // The log has few files and the state stores have many, but each should get its share.
-        let files = disks::files_in_use(&dir.join(if rng.random_bool(0.5) { "log" } else { "stores" }))?;
+        let (part, mut files) =
+            (dir.join(if rng.random_bool(0.5) { "log" } else { "stores" }), disks::files_in_use(&dir)?);
+        files.retain(|file| file.starts_with(&part));
         let detail = match (how, files.choose(&mut rng)) {
             (NodeFault::OldDisk, _) => disks::copy(self.spare, &dir).map(|()| "an old folder".to_owned())?,
             (NodeFault::FlipByte, Some(file)) => {
@@ -224,7 +244,7 @@ impl Nemesis<'_> {
     fn restart_crashed(&mut self, since: Micros) -> Result<()> {
         for node in 0..self.cluster.node_count() {
             if let Some(status) = self.cluster.reap(node).filter(|_| !self.stage.is_aborted()) {
-                self.stage.crashed(format!("{} ended unasked ({status})", node_name(node)));
+                self.stage.incident(format!("{} ended unasked ({status})", node_name(node)));
                 self.cluster.restart(node)?;
                 self.record(FaultKind::Disk, node, since, "it ended unasked")?;
             }
@@ -233,16 +253,16 @@ impl Nemesis<'_> {
     }
 
     /// Returns the time before the fault.
-    fn announce(&self, what: &str, nodes: &[usize]) -> Micros {
+    pub(super) fn announce(&self, what: &str, nodes: &[usize]) -> Micros {
         self.stage.say(&format!("{}: {what}", node_names(nodes).join(", ")));
         now()
     }
 
-    fn record(&self, kind: FaultKind, node: usize, from: Micros, detail: &str) -> Result<()> {
+    pub(super) fn record(&self, kind: FaultKind, node: usize, from: Micros, detail: &str) -> Result<()> {
         self.stage.record(Fault::new(kind, &node_name(node), from, Some(now()), detail))
     }
 
-    fn sleep(&mut self, millis: Range<u64>) {
+    pub(super) fn sleep(&mut self, millis: Range<u64>) {
         self.stage.sleep(&mut self.rng, millis);
     }
 }

@@ -1,4 +1,4 @@
-//! What the threads that cause faults share: the history, the time left, and a list of crashes.
+//! What the threads that cause faults share: the history, the time left, and a list of incidents.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,12 +16,12 @@ pub struct Stage {
     start: Instant,
     length: Duration,
     aborted: AtomicBool,
-    crashes: Mutex<Vec<String>>,
+    incidents: Mutex<Vec<String>>,
 }
 
 impl Stage {
     pub fn new(recorder: Arc<Recorder>, length: Duration) -> Self {
-        Self { recorder, start: Instant::now(), length, aborted: AtomicBool::new(false), crashes: Mutex::default() }
+        Self { recorder, start: Instant::now(), length, aborted: AtomicBool::new(false), incidents: Mutex::default() }
     }
 
     pub fn time_left(&self) -> Duration {
@@ -53,14 +53,14 @@ impl Stage {
         self.recorder.record(&Event::Fault(fault))
     }
 
-    /// Notes a process that ended although nobody asked it to.
-    pub fn crashed(&self, what: String) {
+    /// Notes something wrong that the history does not show, such as a process that ended unasked.
+    pub fn incident(&self, what: String) {
         self.say(&what);
-        self.crashes.lock().expect("no holder panics").push(what);
+        self.incidents.lock().expect("no holder panics").push(what);
     }
 
-    pub fn crashes(&self) -> Vec<String> {
-        self.crashes.lock().expect("no holder panics").clone()
+    pub fn incidents(&self) -> Vec<String> {
+        self.incidents.lock().expect("no holder panics").clone()
     }
 }
 

@@ -234,8 +234,8 @@ impl<'a> Workload<'a> {
         match self.rng.random_range(0..20) {
             0..3 => Mode::Wait(Duration::ZERO),
             3 | 4 => Mode::Cancel(self.millis(0..10)),
-            5 => Mode::Wait(self.millis(1_000..8_000)),
-            _ => Mode::Wait(self.millis(1..200)),
+            5 if self.chance(0.1) => Mode::Wait(self.millis(1_000..8_000)),
+            _ => Mode::Wait(self.millis(1..100)),
         }
     }
 

@@ -1,0 +1,74 @@
+//! Replaces nodes while the other faults go on: drain, remove, wipe, add.
+//!
+//! Invariant: a folder is wiped only after the cluster has said that it forgot the node.
+//!
+//! A command may fail and still take effect, so each step starts from what `status` shows.
+
+use anyhow::Result;
+
+use super::disks;
+use super::node_faults::Nemesis;
+use crate::history::FaultKind;
+
+/// The one replacement that is under way.
+#[derive(Clone, Copy)]
+pub enum Change {
+    Leaving(usize),
+    Joining(usize),
+}
+
+impl Nemesis<'_> {
+    pub(super) fn replace(&mut self, node: usize) -> Result<()> {
+        self.change.get_or_insert(Change::Leaving(node));
+        self.advance_change()
+    }
+
+    /// The node is dead for long enough that its replicas are rebuilt elsewhere. It then comes back,
+    /// unless it has been replaced by then.
+    pub(super) fn stay_dead(&mut self, node: usize, replace: bool) -> Result<()> {
+        let from = self.announce("kill, and leave it dead", &[node]);
+        self.cluster.kill(node);
+        if replace {
+            self.change.get_or_insert(Change::Leaving(node));
+        }
+        for _ in 0..3 {
+            self.sleep(2_500..3_500);
+            self.advance_change()?;
+        }
+        self.cluster.restart(node)?;
+        self.record(FaultKind::Kill, node, from, "it stayed dead")
+    }
+
+    /// Takes the next step, if the cluster is ready for it.
+    pub(super) fn advance_change(&mut self) -> Result<()> {
+        let Some(change @ (Change::Leaving(node) | Change::Joining(node))) = self.change else { return Ok(()) };
+        let (address, status) = (self.cluster.node(node).address.clone(), self.operator.status()?);
+        let Some(members) = status["nodes"].as_array().filter(|_| status["serving"] == true) else { return Ok(()) };
+        let member = members.iter().find(|member| member["address"] == *address);
+        let command: &[&str] = match (change, member) {
+            (Change::Leaving(_), Some(member)) if member["draining"] == true => &["remove-node", &address],
+            (Change::Leaving(_), Some(_)) => &["drain-node", &address, "--no-wait"],
+            (Change::Leaving(_), None) => {
+                let from = self.announce("restart as a new, empty node", &[node]);
+                self.cluster.kill(node);
+                disks::empty(&self.cluster.node(node).dir)?;
+                self.cluster.restart(node)?;
+                self.record(FaultKind::Kill, node, from, "replaced")?;
+                self.change = Some(Change::Joining(node));
+                &["add-node", &address]
+            }
+            (Change::Joining(_), None) => &["add-node", &address],
+            (Change::Joining(_), Some(_)) => {
+                self.change = None;
+                return Ok(());
+            }
+        };
+        if self.operator.run(command)? {
+            self.announce(command[0], &[node]);
+            if command[0] == "remove-node" {
+                return self.advance_change();
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,46 @@
+//! The commands that an operator would type, run as processes.
+
+use std::path::PathBuf;
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+
+pub struct Operator {
+    /// The `leasehold` program.
+    pub binary: PathBuf,
+    pub endpoints: Vec<String>,
+}
+
+impl Operator {
+    /// Returns whether the command succeeded.
+    pub fn run(&self, args: &[&str]) -> Result<bool> {
+        Ok(self.output(args)?.status.success())
+    }
+
+    /// What `status --json` prints, or null.
+    pub fn status(&self) -> Result<Value> {
+        Ok(serde_json::from_slice(&self.output(&["status", "--json"])?.stdout).unwrap_or_default())
+    }
+
+    /// Waits until every replica has caught up. If that takes too long, returns what is still wrong.
+    pub fn wait_until_healthy(&self, patience: Duration) -> Result<Option<String>> {
+        let start = Instant::now();
+        loop {
+            let status = self.status()?;
+            if status["healthy"] == true {
+                return Ok(None);
+            } else if start.elapsed() > patience {
+                return Ok(Some(status["problems"].to_string()));
+            }
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    fn output(&self, args: &[&str]) -> Result<Output> {
+        let mut command = Command::new(&self.binary);
+        command.args(args).args(["--endpoints", &self.endpoints.join(",")]).stdin(Stdio::null());
+        command.output().with_context(|| format!("cannot run {}", self.binary.display()))
+    }
+}
