@@ -1,0 +1,88 @@
+"""A real cluster for the whole run, and gateways and victims for single tests."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import time
+import uuid
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+import leasehold
+
+BINARY = os.environ["LEASEHOLD_BINARY"]
+Process = subprocess.Popen[str]
+Spawn = Callable[..., Process]
+
+
+def read_line(process: Process) -> str:
+    assert process.stdout is not None
+    line = process.stdout.readline()
+    assert line, "the process has ended"
+    return line.strip()
+
+
+def eventually(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 20
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+class Cluster:
+    def __init__(self, up: Process, folder: Path) -> None:
+        manifest = folder / "cluster.json"
+        eventually(lambda: up.poll() is not None or (manifest.exists() and "gateway" in manifest.read_text()))
+        described = json.loads(manifest.read_text())
+        self.gateway: str = described["gateway"]["address"]
+        self.endpoints = ",".join(node["address"] for node in described["nodes"])
+
+    def locks(self, prefix: str) -> list[dict[str, object]]:
+        output = subprocess.check_output([BINARY, "locks", prefix, "--json", "--endpoints", self.endpoints])
+        return list(json.loads(output)["locks"])
+
+
+class Gateway:
+    def __init__(self, spawn: Spawn, endpoints: str, *arguments: str) -> None:
+        self.process = spawn(BINARY, "gateway", "--listen", "127.0.0.1:0", "--endpoints", endpoints, *arguments)
+        self.address = read_line(self.process).removeprefix("Listening on ").removesuffix(".")
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    folder = tmp_path_factory.mktemp("cluster")
+    with subprocess.Popen([BINARY, "up", "--dir", str(folder), "--shards", "4", "--port", "0"], text=True) as up:
+        try:
+            yield Cluster(up, folder)
+        finally:
+            up.terminate()
+
+
+@pytest.fixture
+def db(cluster: Cluster) -> Iterator[leasehold.Client]:
+    with leasehold.Client(cluster.gateway) as client:
+        yield client
+
+
+@pytest.fixture
+def key() -> str:
+    """A key, or a prefix, that no other test uses."""
+    return f"{uuid.uuid4()}/"
+
+
+@pytest.fixture
+def spawn() -> Iterator[Spawn]:
+    with contextlib.ExitStack() as stack:
+
+        def start(*argv: str) -> Process:
+            argv = (sys.executable, *argv) if argv[0].endswith(".py") else argv
+            process = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            return process
+
+        yield start

@@ -1,0 +1,27 @@
+"""The examples run as they stand, and say what they should."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from conftest import Cluster
+
+
+def run(cluster: Cluster, name: str) -> list[str]:
+    example = Path(__file__).parents[1] / "examples" / name
+    environment = {**os.environ, "LEASEHOLD_GATEWAY": cluster.gateway}
+    return subprocess.check_output([sys.executable, example], env=environment, text=True).splitlines()
+
+
+def test_checkout(cluster: Cluster) -> None:
+    assert run(cluster, "checkout.py") == ["Ann: bought", "Ann, clicking twice: already done", "Bob: sold out"]
+
+
+def test_best_available(cluster: Cluster) -> None:
+    seats = sorted(seat for line in run(cluster, "best_available.py") for seat in line.split()[1:])
+    assert seats == [*(f"A-{number}" for number in range(1, 9)), "B-1", "B-2"]
+
+
+def test_unknown_commit(cluster: Cluster) -> None:
+    assert run(cluster, "unknown_commit.py") == ["ann: send the tickets", "bob: refund the card"]

@@ -1,0 +1,124 @@
+"""Gateways that die, stop or ask for certificates, and what else they serve."""
+
+import signal
+import socket
+import subprocess
+import threading
+import urllib.request
+from pathlib import Path
+
+import grpc
+import pytest
+from conftest import BINARY, Cluster, Gateway, Spawn, eventually, read_line
+from google.protobuf.descriptor_pb2 import FileDescriptorProto
+from grpc_health.v1 import health_pb2, health_pb2_grpc
+from grpc_reflection.v1alpha.proto_reflection_descriptor_database import ProtoReflectionDescriptorDatabase
+from proxy import Proxy
+
+import leasehold
+from leasehold.v1 import gateway_pb2
+
+
+@pytest.mark.parametrize("others", [1, 0])
+def test_a_gateway_dies_with_the_answer_to_a_commit(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, others: int
+) -> None:
+    doomed, runs = Gateway(spawn, cluster.endpoints), []
+
+    def kill_once_committed() -> None:
+        eventually(lambda: db.get(key))
+        doomed.process.kill()
+        proxy.close()
+
+    def work(txn: leasehold.Transaction) -> None:
+        runs.append(txn.lock([key]))
+        txn.put(key, "once")
+        proxy.replies.clear()
+        threading.Thread(target=kill_once_committed).start()
+
+    with (
+        Proxy(doomed.address) as proxy,
+        leasehold.Client([proxy.address, *[cluster.gateway] * others], timeout=2) as app,
+    ):
+        if others:
+            app.run(work)
+        else:
+            with pytest.raises(leasehold.CommitUnknown) as unknown:
+                app.run(work)
+            assert db.outcome(unknown.value.token) is leasehold.Outcome.COMMITTED
+    assert runs == [[None]]
+
+
+def test_a_commit_stuck_in_a_paused_gateway_is_settled_for_good(cluster: Cluster, spawn: Spawn, key: str) -> None:
+    paused = Gateway(spawn, cluster.endpoints)
+    with leasehold.Client([paused.address, cluster.gateway], lease=60, timeout=2) as db:
+        txn = db.transaction()
+        txn.put(key, "late")
+        token = txn.token()
+        paused.process.send_signal(signal.SIGSTOP)
+        with pytest.raises(leasehold.RolledBack):
+            txn.commit()
+        paused.process.send_signal(signal.SIGCONT)
+        paused.process.terminate()
+        paused.process.wait()
+        assert (db.get(key), db.outcome(token)) == (None, leasehold.Outcome.ROLLED_BACK)
+
+
+def test_sigterm_lets_open_transactions_finish_and_new_ones_move(cluster: Cluster, spawn: Spawn, key: str) -> None:
+    leaving = Gateway(spawn, cluster.endpoints)
+    with leasehold.Client([leaving.address, cluster.gateway]) as db:
+        with db.transaction() as txn:
+            txn.lock([key])
+            leaving.process.terminate()
+            with pytest.raises(subprocess.TimeoutExpired):
+                leaving.process.wait(1)
+            txn.put(key, "finished")
+        assert leaving.process.wait(10) == 0
+        assert db.get(key) == b"finished"
+
+
+def test_health_and_reflection_and_the_generated_code_is_current(cluster: Cluster) -> None:
+    with grpc.insecure_channel(cluster.gateway) as channel:
+        health = health_pb2_grpc.HealthStub(channel).Check(health_pb2.HealthCheckRequest())
+        assert health.status == health_pb2.HealthCheckResponse.SERVING
+        served = ProtoReflectionDescriptorDatabase(channel).FindFileContainingSymbol("leasehold.v1.Gateway")
+    generated = FileDescriptorProto.FromString(gateway_pb2.DESCRIPTOR.serialized_pb)
+    for message in served.message_type:
+        for field in message.field:
+            field.ClearField("json_name")
+    assert list(served.message_type) == list(generated.message_type), "run python/generate"
+
+
+def test_metrics_count_commits_and_errors(cluster: Cluster, spawn: Spawn, key: str) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    gateway = Gateway(spawn, cluster.endpoints, "--metrics", address)
+    with leasehold.Client(gateway.address) as db, db.transaction() as txn:
+        txn.put(key, "1")
+        with pytest.raises(leasehold.Unexpected):
+            txn.lock_if({key + "absent": "there"})
+    fetch = urllib.request.build_opener(urllib.request.ProxyHandler({})).open
+    with fetch(f"http://{address}/metrics") as metrics, fetch(f"http://{address}/ready") as ready:
+        lines = metrics.read().decode().splitlines()
+        assert ready.status == 200
+    assert "leasehold_gateway_commit_seconds_count 1" in lines
+    assert 'leasehold_gateway_errors_total{kind="unexpected"} 1' in lines
+
+
+def test_only_a_certificate_from_the_authority_gets_in(spawn: Spawn, tmp_path: Path) -> None:
+    ours, theirs = tmp_path / "ours", tmp_path / "theirs"
+    for folder in ours, theirs:
+        subprocess.check_call([BINARY, "certs", "--dir", folder])
+    (theirs / "client/ca.pem").write_bytes((ours / "client/ca.pem").read_bytes())
+    node = spawn(BINARY, "node", "--dir", f"{tmp_path}/node", "--listen", "127.0.0.1:0", "--tls", f"{ours}/node")
+    address = read_line(node).removeprefix("Listening on ").removesuffix(".")
+    subprocess.check_call([BINARY, "init", "--nodes", address, "--replicas", "1", "--tls", ours / "operator"])
+    gateway = Gateway(spawn, address, "--tls", f"{ours}/gateway")
+
+    with leasehold.Client(gateway.address, tls=ours / "client") as db, db.transaction() as txn:
+        txn.put("seat", "ann")
+    get = [BINARY, "get", "seat", "--endpoints", address, "--tls", f"{ours}/client"]
+    assert subprocess.check_output(get) == b"ann\n"
+    for stranger in None, theirs / "client":
+        with leasehold.Client(gateway.address, tls=stranger) as db, pytest.raises(leasehold.Unavailable):
+            db.get("seat")

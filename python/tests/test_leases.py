@@ -1,0 +1,112 @@
+"""The lease promises, with a Python process as the holder and a healthy gateway."""
+
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from conftest import Cluster, Process, Spawn, eventually, read_line
+from proxy import Proxy
+
+import leasehold
+
+LEASE = 2.0
+STYLES = ["threads", "asyncio"]
+
+
+def hold(spawn: Spawn, style: str, gateway: str, key: str, lease: float = LEASE) -> Process:
+    victim = spawn(str(Path(__file__).with_name("victim.py")), style, gateway, str(lease), key)
+    assert read_line(victim) == "holding"
+    return victim
+
+
+def commit(victim: Process) -> str:
+    return victim.communicate("\n", timeout=30)[0].strip()
+
+
+def take_over(db: leasehold.Client, key: str) -> None:
+    with db.transaction() as txn:
+        assert txn.lock([key], wait=LEASE + 2) == [None]
+        txn.put(key, "rival")
+
+
+@pytest.mark.parametrize("style", STYLES)
+def test_a_holder_that_is_only_slow_keeps_its_lock(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, style: str
+) -> None:
+    victim = hold(spawn, style, cluster.gateway, key)
+    with pytest.raises(leasehold.LockTimeout), db.transaction(lease=LEASE) as txn:
+        txn.lock([key], wait=2.5 * LEASE)
+    assert commit(victim) == "committed"
+    assert db.get(key) == b"victim"
+
+
+@pytest.mark.parametrize("style", STYLES)
+def test_a_paused_holder_loses_its_lock_to_the_next(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, style: str
+) -> None:
+    victim = hold(spawn, style, cluster.gateway, key)
+    victim.send_signal(signal.SIGSTOP)
+    take_over(db, key)
+    victim.send_signal(signal.SIGCONT)
+    assert commit(victim) == "Expired"
+    assert db.get(key) == b"rival"
+
+
+def test_a_killed_holder_loses_its_lock(cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str) -> None:
+    hold(spawn, "threads", cluster.gateway, key, lease=600).kill()
+    take_over(db, key)
+
+
+@pytest.mark.parametrize("cut", [["requests"], ["replies"], ["requests", "replies"]], ids="+".join)
+def test_a_cut_off_holder_loses_its_lock(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, cut: list[str]
+) -> None:
+    with Proxy(cluster.gateway) as proxy:
+        victim = hold(spawn, "threads", proxy.address, key)
+        for direction in cut:
+            getattr(proxy, direction).clear()
+        take_over(db, key)
+        proxy.heal()
+        assert commit(victim) == "Expired"
+
+
+def test_zombies_cannot_commit_even_if_nobody_wanted_their_rows(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str
+) -> None:
+    victims = [hold(spawn, style, cluster.gateway, key + style, lease=5) for style in STYLES]
+    for victim in victims:
+        victim.send_signal(signal.SIGSTOP)
+    time.sleep(7)
+    assert cluster.locks(key) == []
+    time.sleep(6)
+    for victim in victims:
+        victim.send_signal(signal.SIGCONT)
+        assert commit(victim) == "Expired"
+    assert [db.get(key + style) for style in STYLES] == [None, None]
+
+
+def test_a_holder_cut_off_while_its_commit_waits_loses_its_locks(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=LEASE, timeout=2) as cut_off:
+        blocker, txn = db.transaction(), cut_off.transaction()
+        blocker.lock([key + "busy"])
+        txn.lock([key + "held"])
+        txn.put(key + "busy", "victim")
+        proxy.replies.clear()
+        with pytest.raises(leasehold.CommitUnknown) as unknown:
+            txn.commit()
+        take_over(db, key + "held")
+        blocker.rollback()
+        assert db.outcome(unknown.value.token) is leasehold.Outcome.ROLLED_BACK
+
+
+def test_the_holder_is_told_when_its_lease_is_in_doubt(cluster: Cluster, key: str) -> None:
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=LEASE) as db:
+        txn = db.transaction()
+        txn.lock([key])
+        time.sleep(LEASE)
+        assert not txn.lease_lost
+        proxy.replies.clear()
+        eventually(lambda: txn.lease_lost)

@@ -1,0 +1,142 @@
+"""What transactions read, write and raise."""
+
+import asyncio
+import concurrent.futures
+import gc
+
+import pytest
+from conftest import Cluster, eventually
+
+import leasehold
+from leasehold import ABSENT, ANY
+
+
+def put(db: leasehold.Client, key: str, value: bytes | str) -> None:
+    with db.transaction() as txn:
+        txn.put(key, value)
+
+
+def test_reads_see_a_snapshot_and_their_own_writes(db: leasehold.Client, key: str) -> None:
+    put(db, key + "a", "old")
+    put(db, key + "b", "doomed")
+    with db.transaction() as txn:
+        start = txn.start_ts()
+        put(db, key + "a", "new")
+        txn.delete(key + "b")
+        txn.put(key + "c", b"")
+        assert txn.batch_get([key + "c", key + "b", key + "a"]) == [b"", None, b"old"]
+        assert txn.scan(prefix=key) == [(f"{key}a".encode(), b"old"), (f"{key}c".encode(), b"")]
+        assert txn.start_ts() == start
+        assert (txn.commit() or 0) > start
+    assert [db.get(key + one) for one in "abc"] == [b"new", None, b""]
+
+
+def test_rows_and_writes_larger_than_a_grpc_message(db: leasehold.Client, key: str) -> None:
+    rows = [(f"{key}big/{index:02}".encode(), bytes([index]) * 2**20) for index in range(20)]
+    rows += [(f"{key}small/{index:04}".encode(), b"\xff") for index in range(3000)]
+    with db.transaction() as txn:
+        for row in rows:
+            txn.put(*row)
+    with db.transaction() as txn:
+        assert txn.scan(prefix=key) == rows
+        assert txn.scan(key + "small/", limit=1500) == rows[20:1520]
+        assert txn.lock([row[0] for row in rows]) == [row[1] for row in rows]
+
+
+def test_an_exception_rolls_back(db: leasehold.Client, cluster: Cluster, key: str) -> None:
+    with pytest.raises(ZeroDivisionError), db.transaction(name="ann") as txn:
+        txn.lock([key])
+        assert [lock["name"] for lock in cluster.locks(key)] == ["ann"]
+        txn.put(key, str(1 / 0))
+    with db.transaction() as txn:
+        assert txn.lock([key], wait=0) == [None]
+
+
+def test_a_forgotten_transaction_frees_its_locks(db: leasehold.Client, cluster: Cluster, key: str) -> None:
+    db.transaction(lease=600).lock([key])
+    gc.collect()
+    eventually(lambda: cluster.locks(key) == [])
+
+
+def test_a_refused_lock_call_leaves_the_transaction_usable(db: leasehold.Client, key: str) -> None:
+    held, sold, free = key + "held", key + "sold", key + "free"
+    put(db, sold, "ann")
+    with db.transaction() as other, db.transaction() as txn:
+        other.lock([held])
+        with pytest.raises(leasehold.Locked) as locked:
+            txn.lock([free, held], wait=0)
+        with pytest.raises(leasehold.Unexpected) as unexpected:
+            txn.lock_if({sold: ABSENT})
+        assert locked.value.keys + unexpected.value.keys == [held.encode(), sold.encode()]
+        assert txn.skip_locked({held: ANY, sold: ABSENT, free: ABSENT}, limit=2) == [(free.encode(), None)]
+        assert txn.lock_if({sold: "ann"}) == [b"ann"]
+        txn.put(sold, "bob")
+    assert db.get(sold) == b"bob"
+
+
+@pytest.mark.parametrize("size", [2**20 + 1, 20 * 2**20])
+def test_a_value_over_the_limit_commits_nothing(db: leasehold.Client, key: str, size: int) -> None:
+    with pytest.raises(leasehold.Invalid), db.transaction() as txn:
+        txn.put(key + "small", "1")
+        txn.put(key + "large", bytes(size))
+        with pytest.raises(leasehold.Invalid):
+            txn.get(key)
+    assert db.get(key + "small") is None
+
+
+def test_misuse_is_named(db: leasehold.Client, key: str) -> None:
+    with pytest.raises(leasehold.Invalid, match="lease"):
+        db.transaction(lease=0).get(key)
+    with pytest.raises(leasehold.Invalid, match="token"):
+        db.outcome("nonsense")
+    with db.transaction() as txn, pytest.raises(TypeError, match="list of keys"):
+        txn.lock(key)
+    with pytest.raises(leasehold.Invalid, match="has ended"):
+        txn.put(key, "late")
+
+
+def test_run_retries_conflicts_until_every_increment_counts(db: leasehold.Client, key: str) -> None:
+    def increment(txn: leasehold.Transaction) -> int:
+        value = int(txn.get(key) or 0) + 1
+        txn.put(key, str(value))
+        return value
+
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        assert sorted(pool.map(lambda _: db.run(increment), range(80))) == list(range(1, 81))
+
+
+def test_run_does_not_repeat_work_that_committed_by_itself(db: leasehold.Client, key: str) -> None:
+    runs = []
+
+    def work(txn: leasehold.Transaction) -> None:
+        runs.append(1)
+        txn.put(key, "once")
+        txn.commit()
+        raise leasehold.Unavailable("from some later call")
+
+    with pytest.raises(leasehold.Unavailable):
+        db.run(work)
+    assert runs == [1]
+
+
+def test_asyncio_holds_many_transactions_open_and_cancels_cleanly(cluster: Cluster, key: str) -> None:
+    async def increment(txn: leasehold.aio.Transaction) -> None:
+        [value] = await txn.lock([key])
+        txn.put(key, str(int(value or 0) + 1))
+
+    async def main() -> None:
+        async with leasehold.aio.Client(cluster.gateway) as db:
+            await asyncio.gather(*(db.run(increment) for _ in range(300)))
+            assert await db.get(key) == b"300"
+
+            async with db.transaction() as holder:
+                await holder.lock([key])
+                txn = db.transaction(lease=600)
+                await txn.lock([key + "mine"])
+                with pytest.raises(TimeoutError):
+                    await asyncio.wait_for(txn.lock([key]), 0.2)
+                assert await holder.lock([key + "mine"], wait=5) == [None]
+                with pytest.raises(leasehold.RolledBack):
+                    await txn.commit()
+
+    asyncio.run(main())
