@@ -66,6 +66,8 @@ impl Shard {
                 std::thread::sleep(std::time::Duration::from_millis(1));
             }
         }
+        // A store's first read costs more, as it does once after each election.
+        assert_eq!(store.get(Space::Rows, b"absent").unwrap(), None);
         Shard { store, versions: vec![0; accounts], sold: vec![0; SHOWS * SEATS / 64] }
     }
 

@@ -81,22 +81,12 @@ impl Segment {
     }
 
     fn open(path: PathBuf, number: u64, salt: Salt, bytes: usize) -> Result<Segment> {
-        let mut options = File::options();
-        #[cfg(feature = "direct-log")]
-        std::os::unix::fs::OpenOptionsExt::custom_flags(&mut options, libc::O_DIRECT | libc::O_DSYNC);
-        let file = options.write(true).open(&path).writing(&path)?;
+        let file = File::options().write(true).open(&path).writing(&path)?;
         os::uncache(&file);
         Ok(Segment { number, salt, bytes, path, file })
     }
 
     pub fn write_durably(&self, blocks: &[u8], offset: usize) -> Result<()> {
-        if cfg!(feature = "direct-log") {
-            let mut room = Vec::<u8>::with_capacity(blocks.len() + BLOCK_BYTES);
-            let start = room.as_ptr().align_offset(BLOCK_BYTES);
-            room.resize(start, 0);
-            room.extend_from_slice(blocks);
-            return self.file.write_all_at(&room[start..], offset as u64).writing(&self.path);
-        }
         self.file.write_all_at(blocks, offset as u64).and_then(|()| self.file.sync_data()).writing(&self.path)
     }
 }
