@@ -57,7 +57,7 @@ impl Leader {
                     if cx.now.saturating_sub(open.reading) > 2 * heartbeat_interval_ms(txn.lease_ms) {
                         return self.answer(from, Response::Stale);
                     }
-                    if fresh.is_none() && self.is_full(cx) {
+                    if self.out.is_full() || fresh.is_none() && self.is_full(cx) {
                         return self.refuse_as_overloaded(from);
                     }
                     let Some(start_ts) = Some(lock.start_ts).filter(|&ts| ts != Timestamp::NONE).or(fresh) else {

@@ -132,6 +132,7 @@ impl Machine for Shard {
     fn disconnected(&mut self, cx: &Context, caller: Caller) -> Result {
         self.step(cx, |leader| {
             leader.lines.leave_all(caller);
+            leader.stamps.forget(caller);
             Ok(())
         })
     }

@@ -5,8 +5,12 @@
 use super::effect::{self, Effect};
 use crate::format;
 use crate::machine::{Output, ReplyTo};
-use leasehold_proto::{Response, limits::CHUNK_BYTES};
+use leasehold_proto::{Found, Response, limits::CHUNK_BYTES};
 use std::collections::VecDeque;
+
+/// A small request can ask for a large answer. Past this many bytes of values in one round, reads and
+/// new transactions are refused.
+const MAX_VALUE_BYTES_A_ROUND: usize = 32 << 20;
 
 #[derive(Default)]
 pub struct Draft {
@@ -21,6 +25,7 @@ pub struct Outbox {
     full: VecDeque<Draft>,
     open: Draft,
     pub advice: Vec<Output>,
+    value_bytes: usize,
 }
 
 impl Outbox {
@@ -39,12 +44,17 @@ impl Outbox {
         self.open.entry.is_some()
     }
 
+    pub fn is_full(&self) -> bool {
+        self.value_bytes >= MAX_VALUE_BYTES_A_ROUND
+    }
+
     /// Sent once everything decided so far is certain.
     pub fn send(&mut self, output: Output) {
         self.open.certain.push(output);
     }
 
     pub fn reply(&mut self, to: ReplyTo, response: Response) {
+        self.value_bytes += value_bytes(&response);
         if to.id != 0 {
             self.send(Output::Reply(to, response));
         }
@@ -59,9 +69,21 @@ impl Outbox {
 
     /// The next draft, and whether another follows.
     pub fn take(&mut self) -> (Draft, bool) {
+        self.value_bytes = 0;
         match self.full.pop_front() {
             Some(draft) => (draft, true),
             None => (std::mem::take(&mut self.open), false),
         }
+    }
+}
+
+fn value_bytes(response: &Response) -> usize {
+    match response {
+        Response::Values { values, .. } => values.iter().flatten().map(|value| value.len()).sum(),
+        Response::Rows { rows, .. } => rows.iter().map(|(key, value)| key.len() + value.len()).sum(),
+        Response::Granted(granted) => {
+            granted.rows.iter().map(|row| if let Found::Value(value) = &row.value { value.len() } else { 0 }).sum()
+        }
+        _ => 0,
     }
 }

@@ -65,6 +65,9 @@ impl Leader {
     /// Serves a [`Request::Get`] or a [`Request::Scan`].
     pub fn read(&mut self, cx: &Context, from: ReplyTo, mut request: Request, fresh: Option<Timestamp>) -> Result {
         let (Request::Get(Get { at, .. }) | Request::Scan(Scan { at, .. })) = &mut request else { return Ok(()) };
+        if self.out.is_full() {
+            return self.refuse_as_overloaded(from);
+        }
         if *at == Timestamp::NONE {
             match fresh {
                 Some(fresh) => *at = fresh,

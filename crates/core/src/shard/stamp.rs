@@ -8,7 +8,7 @@
 
 use super::Result;
 use super::leader::Leader;
-use crate::machine::{Context, ReplyTo};
+use crate::machine::{Caller, Context, ReplyTo};
 use leasehold_proto::*;
 use std::collections::VecDeque;
 
@@ -34,6 +34,10 @@ impl Stamps {
 
     pub fn is_full(&self) -> bool {
         self.parked.len() >= MAX_PARKED
+    }
+
+    pub fn forget(&mut self, caller: Caller) {
+        self.parked.retain(|(_, from, _)| from.caller != caller);
     }
 
     pub fn refresh(&mut self) {

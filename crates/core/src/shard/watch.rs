@@ -17,7 +17,8 @@ use std::collections::{BTreeMap, VecDeque};
 /// How long a transaction may be in somebody's way before it is watched.
 const PATIENCE_MS: u64 = 50;
 const SWEEP_MS: u64 = 100;
-/// Watches are sent again this often if somebody is blocked, by every route.
+/// Watches are sent again, to every replica in case the link between the two leaders is down: this
+/// often if somebody is blocked, and more slowly otherwise.
 const URGENT_REPEAT_MS: u64 = 250;
 const REPEAT_MS: u64 = 1_000;
 
@@ -98,7 +99,7 @@ impl Leader {
             self.watches.next_repeat = now + REPEAT_MS;
             let (txns, lines) = (&self.tip.txns, &self.lines);
             self.watches.watching.retain(|txn, _| txns.contains_key(txn) || lines.waiter(*txn).is_some());
-            self.ask(self.watches.asks(|watch| !watch.urgent), Route::Leader);
+            self.ask(self.watches.asks(|watch| !watch.urgent), Route::AllReplicas);
         }
         if now >= self.watches.next_urgent_repeat {
             self.watches.next_urgent_repeat = now + URGENT_REPEAT_MS;
@@ -124,7 +125,7 @@ impl Leader {
     }
 
     pub fn watch_again(&mut self, primary: GroupId) {
-        self.ask(self.watches.asks(|watch| watch.primary == primary), Route::Leader);
+        self.ask(self.watches.asks(|watch| watch.primary == primary), Route::AllReplicas);
     }
 
     fn ask(&mut self, asks: Asks, route: Route) {
