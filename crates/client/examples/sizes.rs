@@ -1,0 +1,92 @@
+//! Times large operations at two sizes, to show whether cost grows faster than the work.
+//!
+//! `cargo run --release --example sizes -- 127.0.0.1:7400`, on a cluster that may be filled with 1 GB.
+
+use leasehold::{Client, Error, Range};
+use rand::RngCore;
+use std::time::Instant;
+use tokio::task::JoinSet;
+
+async fn timed<T>(what: &str, count: usize, work: impl IntoFuture<Output = Result<T, Error>>) -> Result<T, Error> {
+    let began = Instant::now();
+    let value = work.await?;
+    let ms = began.elapsed().as_secs_f64() * 1e3;
+    println!("{what:<36} {count:>8} {ms:>9.1} ms {:>9.2} us each", ms * 1e3 / count as f64);
+    Ok(value)
+}
+
+fn noise(bytes: usize) -> Vec<u8> {
+    let mut value = vec![0; bytes];
+    rand::rng().fill_bytes(&mut value);
+    value
+}
+
+fn keys(prefix: &str, numbers: std::ops::Range<usize>) -> Vec<String> {
+    numbers.map(|number| format!("{prefix}{number:08}")).collect()
+}
+
+/// Writes 200-byte rows, a thousand to a transaction, from eight tasks.
+async fn load(db: &Client, prefix: &str, rows: usize) -> Result<(), Error> {
+    let mut tasks = JoinSet::new();
+    for task in 0..8 {
+        let (db, prefix) = (db.clone(), prefix.to_owned());
+        tasks.spawn(async move {
+            for first in (task * 1000..rows).step_by(8000) {
+                let mut txn = db.begin().await?;
+                keys(&prefix, first..first + 1000).iter().for_each(|key| txn.put(key, noise(200)));
+                txn.commit().await?;
+            }
+            Ok(())
+        });
+    }
+    tasks.join_all().await.into_iter().collect()
+}
+
+async fn many_rows(db: &Client, prefix: &str, rows: usize) -> Result<(), Error> {
+    timed("load", rows, load(db, prefix, rows)).await?;
+    let (snapshot, keys) = (db.snapshot().await?, keys(prefix, 0..rows));
+    let one_by_one = async {
+        for key in keys.iter().step_by(rows / 1000) {
+            assert!(snapshot.get(key).await?.is_some());
+        }
+        Ok(())
+    };
+    timed("get, one at a time", 1000, one_by_one).await?;
+    assert!(timed("batch_get", rows, snapshot.batch_get(&keys)).await?.iter().all(Option::is_some));
+    assert_eq!(timed("scan of all shards", rows, snapshot.scan(Range::prefix(prefix), usize::MAX)).await?.len(), rows);
+    let paged = async {
+        let (mut pages, mut seen) = (snapshot.pages(Range::prefix(prefix), 1000), 0);
+        while let Some(page) = pages.next().await? {
+            seen += page.len();
+        }
+        Ok(seen)
+    };
+    assert_eq!(timed("scan in pages of 1,000", rows, paged).await?, rows);
+    Ok(())
+}
+
+async fn one_transaction(db: &Client, what: &str, keys: &[String], bytes: usize) -> Result<(), Error> {
+    let (mut txn, value) = (db.begin().await?, noise(bytes));
+    timed(&format!("{what}: lock"), keys.len(), txn.lock(keys)).await?;
+    keys.iter().for_each(|key| txn.put(key, &value));
+    timed(&format!("{what}: commit"), keys.len(), txn.commit()).await?;
+    let values = timed(&format!("{what}: read"), keys.len(), db.snapshot().await?.batch_get(keys)).await?;
+    assert!(values.iter().all(|read| read.as_deref() == Some(&value)));
+    Ok(())
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Error> {
+    let db = Client::connect([std::env::args().nth(1).unwrap_or("127.0.0.1:7400".into())]).await?;
+    db.warm_up().await;
+    for (rows, locks, megabytes) in [(100_000, 10_000, 6), (1_000_000, 100_000, 63)] {
+        let run = format!("sizes/{:08x}", rand::random::<u32>());
+        many_rows(&db, &format!("{run}/row/"), rows).await?;
+        one_transaction(&db, "keys on all shards", &keys(&format!("{run}/spread/"), 0..locks), 20).await?;
+        one_transaction(&db, "keys on one shard", &keys(&format!("{run}/{{tag}}/"), 0..locks), 20).await?;
+        one_transaction(&db, "1 MiB values", &keys(&format!("{run}/large/"), 0..megabytes), 1 << 20).await?;
+        println!();
+    }
+    db.close().await;
+    Ok(())
+}
