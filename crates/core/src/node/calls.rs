@@ -77,11 +77,13 @@ impl Node {
             return replica.work(io, work);
         }
         match (leader.filter(|_| hops > 0), work) {
-            (Some(leader), work) => {
-                if let Work::Call(from, _) = &work
-                    && from.caller.node == self.io.id
-                {
-                    self.relayed.insert((from.caller.connection, leader));
+            (Some(leader), mut work) => {
+                match &mut work {
+                    Work::Call(from, _) if from.caller.node == self.io.id => {
+                        self.relayed.insert((from.caller.connection, leader));
+                    }
+                    Work::Timestamp { via, .. } => *via = self.io.id,
+                    _ => {}
                 }
                 self.io.send(leader, Part::ForLeader { group, hops: hops - 1, work });
             }
@@ -101,9 +103,9 @@ impl Node {
         let Some(request) = self.io.oracle.request(self.io.now) else { return };
         self.io.traffic.oracle_requests += 1;
         let vouch = self.replicas.get(&META).and_then(|replica| replica.vouch());
-        let work = Work::Timestamp { asker: self.io.id, id: request.id, vouch };
+        let work = Work::Timestamp { asker: self.io.id, via: self.io.id, id: request.id, vouch };
         match self.leader_of(META) {
-            Some(leader) if !request.retry => self.io.send(leader, Part::ForLeader { group: META, hops: 1, work }),
+            Some(leader) if !request.detour => self.io.send(leader, Part::ForLeader { group: META, hops: 1, work }),
             _ => self.io.send_to_replicas(META, work),
         }
     }

@@ -2,7 +2,7 @@
 
 use super::journal::Journal;
 use super::message::{Part, PeerMessage, Work};
-use super::oracle::Oracle;
+use super::oracle::{Asker, Oracle};
 use super::{Disk, Event, Outputs, Tuning};
 use crate::machine::{Caller, ReplyTo};
 use leasehold_proto::wire::Lane;
@@ -99,10 +99,12 @@ impl Io {
             self.outputs.notices.push((connection & u64::from(u32::MAX), notice));
         } else if node != self.id {
             self.send(node, Part::Notice { connection, notice });
-        } else if Oracle::is_asker(connection)
-            && let Notice::Reply(Reply { id, response: Response::Timestamp(at), .. }) = notice
-        {
-            self.oracle.answered(id, at);
+        } else if let Some(asker) = Asker::of(connection) {
+            match notice {
+                _ if asker.node != self.id => self.send(asker.node, Part::Notice { connection, notice }),
+                Notice::Reply(Reply { id, response: Response::Timestamp(at), .. }) => self.oracle.answered(id, at),
+                _ => {}
+            }
         }
     }
 

@@ -60,6 +60,8 @@ pub(super) enum Work {
     /// Asks the oracle. `vouch` is the term of the asker's own meta replica, if that has proved its disk.
     Timestamp {
         asker: NodeId,
+        /// The node that the answer goes back through.
+        via: NodeId,
         id: u64,
         vouch: Option<u64>,
     },

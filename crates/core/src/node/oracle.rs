@@ -6,7 +6,7 @@
 //! waits for that request or an earlier one, so a lost request is made up for by any later one.
 
 use super::io::MS;
-use crate::machine::{Caller, ReplyTo};
+use crate::machine::ReplyTo;
 use leasehold_proto::{GroupId, NodeId, Timestamp};
 use std::collections::VecDeque;
 
@@ -15,12 +15,28 @@ const MAX_IN_FLIGHT: u64 = 2;
 const RETRY: u64 = 40 * MS;
 const MAX_CALLS: usize = 100_000;
 
-/// The connection of a node's own requests.
-const ASKER: u64 = 0;
+/// After a retry, requests take every way to the leader for this long, since a link may be cut.
+const DETOUR: u64 = 1_000 * MS;
 
-/// The same, where the asker and the leader are a majority. The asker's term was no higher than the
-/// leader's when it asked, so no later leader had been elected, and nobody else need confirm that.
-const VOUCHING_ASKER: u64 = 1;
+/// Stands for a node's own request where a client's connection would.
+#[derive(Clone, Copy)]
+pub(super) struct Asker {
+    pub node: NodeId,
+    /// It and the leader are a majority. Its term was no higher than the leader's when it asked, so no
+    /// later leader had been elected, and nobody else need confirm that.
+    pub vouches: bool,
+}
+
+impl Asker {
+    /// Below `1 << 32`, where no client's is.
+    pub fn connection(self) -> u64 {
+        (self.node << 1 | u64::from(self.vouches)) & u64::from(u32::MAX)
+    }
+
+    pub fn of(connection: u64) -> Option<Asker> {
+        (connection >> 32 == 0).then_some(Asker { node: connection >> 1, vouches: connection & 1 == 1 })
+    }
+}
 
 pub(super) enum Waiter {
     Call(ReplyTo),
@@ -29,15 +45,17 @@ pub(super) enum Waiter {
 
 pub(super) struct Request {
     pub id: u64,
-    /// The last one went unanswered, so this one should go to every replica.
-    pub retry: bool,
+    /// It should go to every replica.
+    pub detour: bool,
 }
 
+#[derive(Default)]
 pub(super) struct Oracle {
     next: u64,
     /// The highest request that has been answered.
     answered: u64,
     sent_at: u64,
+    detour_until: u64,
     /// The last request may have gone to a leader that is no more.
     lost: bool,
     waiters: VecDeque<(u64, Waiter)>,
@@ -48,20 +66,7 @@ pub(super) struct Oracle {
 impl Oracle {
     /// `first` is random, so that an answer to an earlier start of the node matches nothing.
     pub fn new(first: u64) -> Oracle {
-        let waiters = VecDeque::new();
-        Oracle { next: first + 1, answered: first, sent_at: 0, lost: false, waiters, calls: 0, served: Vec::new() }
-    }
-
-    pub fn asker(node: NodeId, vouching: bool) -> Caller {
-        Caller { node, connection: if vouching { VOUCHING_ASKER } else { ASKER } }
-    }
-
-    pub fn is_asker(connection: u64) -> bool {
-        connection == ASKER || connection == VOUCHING_ASKER
-    }
-
-    pub fn vouches(caller: Caller) -> bool {
-        caller.connection == VOUCHING_ASKER
+        Oracle { next: first + 1, answered: first, ..Oracle::default() }
     }
 
     pub fn is_full(&self) -> bool {
@@ -89,7 +94,10 @@ impl Oracle {
             return None;
         }
         (self.next, self.sent_at, self.lost) = (self.next + 1, now, false);
-        Some(Request { id: self.next - 1, retry })
+        if retry {
+            self.detour_until = now + DETOUR;
+        }
+        Some(Request { id: self.next - 1, detour: now < self.detour_until })
     }
 
     pub fn leader_changed(&mut self) {

@@ -200,11 +200,14 @@ impl Replica {
     }
 
     fn try_apply(&mut self, io: &mut Io) -> Result<(), StoreError> {
-        let (committed, first_cached) = (self.committed(), self.log().first_cached());
-        let next = match &self.state {
-            Ok(state) if state.applied < committed && state.backlog <= MAX_BACKLOG => state.applied + 1,
-            _ => return Ok(()),
-        };
+        let (first_cached, Ok(state)) = (self.log().first_cached(), &self.state) else { return Ok(()) };
+        // A leader whose disk is always last would otherwise never be at an entry that it may checkpoint.
+        let overdue = state.bytes >= state.due.0;
+        let committed = self.committed().min(if overdue { self.raft.raft_log.persisted } else { u64::MAX });
+        let next = state.applied + 1;
+        if next > committed || state.backlog > MAX_BACKLOG {
+            return Ok(());
+        }
         let old =
             if next < first_cached { self.read_entries(io, next..first_cached, APPLY_BYTES)? } else { Vec::new() };
         let (log, Ok(state)) = (self.raft.store(), &mut self.state) else { return Ok(()) };
@@ -258,7 +261,7 @@ impl Replica {
         self.trim(io);
     }
 
-    /// Called before a round applies anything, when a busy leader is least likely to be ahead of its disk.
+    /// Called before a round applies anything, so that it follows a round which stopped at what is durable.
     pub(super) fn checkpoint_if_due(&mut self, io: &mut Io) {
         let Ok(state) = &self.state else { return };
         let idle = state.checkpoints.back().is_none_or(|(index, _)| *index <= state.checkpointed);

@@ -15,7 +15,7 @@ use crate::node::disk::Entry;
 use crate::node::io::{Io, MS, encoded_size};
 use crate::node::log;
 use crate::node::message::{Body, Leadership, Part, Work};
-use crate::node::oracle::{Oracle, Waiter};
+use crate::node::oracle::{Asker, Waiter};
 use crate::node::record::Trust;
 use crate::rows::StoreError;
 use leasehold_proto::*;
@@ -148,11 +148,12 @@ impl Replica {
             Work::Message(message) => self.with_machine(io, |machine, cx| machine.message(cx, message)),
             Work::Moved(done) => self.serving_meta().map(|meta| meta.moved(done)),
             Work::Timestamp { .. } if self.group != META => None,
-            Work::Timestamp { asker, id, vouch } => {
-                let vouching = vouch.is_some_and(|term| term <= self.raft.term)
+            Work::Timestamp { asker, via, id, vouch } => {
+                let vouches = vouch.is_some_and(|term| term <= self.raft.term)
                     && self.proposed.is_empty()
                     && self.has_majority(|follower| follower.id == asker);
-                let from = ReplyTo { caller: Oracle::asker(asker, vouching), id };
+                let connection = Asker { node: asker, vouches }.connection();
+                let from = ReplyTo { caller: Caller { node: via, connection }, id };
                 self.with_machine(io, |machine, cx| machine.request(cx, from, Request::Timestamp))
             }
         };
@@ -241,7 +242,10 @@ impl Replica {
         }
         let index = self.raft.raft_log.last_index();
         if self.group == META && index == self.committed() {
-            let vouched = |output: &mut Output| matches!(output, Output::Reply(to, _) if Oracle::vouches(to.caller));
+            let vouched = |output: &mut Output| match output {
+                Output::Reply(to, _) => Asker::of(to.caller.connection).is_some_and(|asker| asker.vouches),
+                _ => false,
+            };
             self.deliver(io, certain.extract_if(.., vouched).collect());
         }
         let leading = self.leading.as_mut().expect("it serves");
