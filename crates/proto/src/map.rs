@@ -2,6 +2,7 @@
 
 use crate::{GroupId, META, NodeId};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Keys hash to this many slots, which the map assigns to shards.
@@ -86,7 +87,7 @@ impl ClusterMap {
         if nodes.len() < replicas {
             return Err(MapError::TooFewNodes { replicas, nodes: nodes.len() });
         }
-        let mut seen = std::collections::BTreeSet::new();
+        let mut seen = BTreeSet::new();
         if let Some((address, _)) = nodes.iter().find(|(address, _)| !seen.insert(address)) {
             return Err(MapError::Duplicate(address.clone()));
         }
@@ -104,23 +105,31 @@ impl ClusterMap {
             history_ms,
             moves: Vec::new(),
         };
-        // Replicas and leaders so far, by node.
-        let mut loads = vec![(0, 0); map.nodes.len()];
+        let mut held = vec![0; map.nodes.len()];
         for _ in 0..=shards {
-            let mut group: Vec<NodeId> = Vec::new();
+            let (mut group, led) = (Vec::new(), map.leader_loads());
             for place in 0..replicas {
-                let free = map.nodes.iter().zip(&mut loads).filter(|(node, _)| !group.contains(&node.id));
-                let rank = |node: &NodeInfo, (held, led)| {
-                    (map.zone_clashes(node.id, &group), if place == 0 { led } else { 0 }, held)
-                };
-                let (node, load) = free.min_by_key(|(node, load)| rank(node, **load)).expect("there are enough nodes");
-                *load = (load.0 + 1, load.1 + u32::from(place == 0));
+                let free = map.nodes.iter().zip(&mut held).filter(|(node, _)| !group.contains(&node.id));
+                let rank = |id, held| (map.zone_clashes(id, &group), (place == 0).then(|| led[&id]), held);
+                let (node, held) =
+                    free.min_by_key(|(node, held)| rank(node.id, **held)).expect("there are enough nodes");
+                *held += 1;
                 group.push(node.id);
             }
             map.shards.push(group);
         }
         map.meta = map.shards.pop().expect("one group more than the shards was placed");
         Ok(map)
+    }
+
+    /// For each node, the shards that it should lead, and those that its zone should.
+    pub fn leader_loads(&self) -> BTreeMap<NodeId, (usize, usize)> {
+        let mut by_node = BTreeMap::<NodeId, usize>::new();
+        self.shards.iter().for_each(|replicas| *by_node.entry(replicas[0]).or_default() += 1);
+        let led = |node: &NodeInfo| by_node.get(&node.id).copied().unwrap_or(0);
+        let mut by_zone = BTreeMap::<&str, usize>::new();
+        self.nodes.iter().for_each(|node| *by_zone.entry(&node.zone).or_default() += led(node));
+        self.nodes.iter().map(|node| (node.id, (led(node), by_zone[&node.zone[..]]))).collect()
     }
 
     /// How many of `others` are in the zone of `node`.
@@ -199,6 +208,15 @@ mod tests {
             assert_eq!(map.shards.iter().filter(|replicas| replicas.contains(&node)).count(), 30);
         }
         assert!(map.shards.iter().all(|replicas| replicas.iter().all(|&node| map.zone_clashes(node, replicas) == 0)));
+    }
+
+    #[test]
+    fn leaders_spread_over_zones_where_nodes_outnumber_them() {
+        let nodes = (0..180).map(|node| (format!("n{node}:1"), format!("z{}", node / 3))).collect();
+        let map = ClusterMap::new(1, nodes, 60, 3, 0).unwrap();
+        assert!(map.leader_loads().values().all(|&(_, zone)| zone == 1));
+        let held = |node| map.shards.iter().filter(|replicas| replicas.contains(&node)).count();
+        assert!((1..=180).all(|node| held(node) == 1));
     }
 
     #[test]

@@ -128,20 +128,18 @@ fn next_move(
     chosen.filter(|&(_, to)| has_room(to))
 }
 
-/// Each change lowers the sum of the squared counts, so this ends.
+/// Each change lowers the sum of the nodes' squared counts, or keeps it and lowers the zones'. So this ends.
 fn spread_leaders(map: &mut ClusterMap, health: &Health) {
-    let mut led: BTreeMap<NodeId, usize> = map.nodes.iter().map(|node| (node.id, 0)).collect();
-    for replicas in &map.shards {
-        *led.entry(replicas[0]).or_default() += 1;
-    }
-    for replicas in &mut map.shards {
+    let mut led = map.leader_loads();
+    for shard in 0..map.shards.len() {
+        let replicas = &mut map.shards[shard];
+        let (node, zone) = led[&replicas[0]];
         let candidates = (1..replicas.len()).filter(|&at| !health.silent.contains(&replicas[at]));
-        if let Some(at) = candidates.min_by_key(|&at| led[&replicas[at]])
-            && led[&replicas[at]] + 2 <= led[&replicas[0]]
+        if let Some((at, load)) = candidates.map(|at| (at, led[&replicas[at]])).min_by_key(|(_, load)| *load)
+            && (load.0 + 1, load.1 + 1) < (node, zone)
         {
-            led.entry(replicas[0]).and_modify(|count| *count -= 1);
-            led.entry(replicas[at]).and_modify(|count| *count += 1);
             replicas.swap(0, at);
+            led = map.leader_loads();
         }
     }
 }

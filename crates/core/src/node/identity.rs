@@ -44,6 +44,7 @@ impl Node {
             founding,
             start: rng.random::<u64>() | 1 << 32,
             now: micros,
+            waking_until: 0,
             tuning: config.tuning,
             disk,
             journal: Journal::new(position),

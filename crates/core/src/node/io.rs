@@ -39,6 +39,8 @@ pub(super) struct Io {
     /// Names this start of the node. Its high half is never zero.
     pub start: u64,
     pub now: u64,
+    /// The node has just been standing still, so before this it takes nobody's silence for a failure.
+    pub waking_until: u64,
     pub tuning: Tuning,
     pub rng: SmallRng,
     pub disk: Box<dyn Disk>,

@@ -36,6 +36,9 @@ const TICK: u64 = TICK_MS * MS;
 /// Leaders beat on the same tick, so that their beats share a message.
 const BEAT: u64 = 50 * MS;
 
+/// A node whose tick is this late has stood still, and gives its peers as long to be heard again.
+const WAKING: u64 = 120 * MS;
+
 /// How often a node tells all others what it leads.
 const GREETING: u64 = 1_000 * MS;
 
@@ -159,6 +162,10 @@ impl Node {
 
     fn tick(&mut self) {
         let now = self.io.now;
+        // When a whole machine stalls, its nodes would otherwise all wake to an election.
+        if now >= self.next_tick + WAKING && now >= self.io.waking_until + 4 * WAKING {
+            self.io.waking_until = now + WAKING;
+        }
         let beat = now >= self.next_beat;
         self.next_tick = now + TICK;
         if beat {

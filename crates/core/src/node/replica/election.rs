@@ -178,7 +178,8 @@ impl Replica {
     }
 
     pub(super) fn campaign_if_due(&mut self, io: &mut Io) {
-        if io.now < self.election.campaign_at || self.is_leader() {
+        let waking = io.now < io.waking_until && self.leader().is_some() && !self.election.invited;
+        if io.now < self.election.campaign_at || waking || self.is_leader() {
             return;
         }
         let synced = self.raft.raft_log.persisted == self.log_end().index && io.journal.is_synced(self.last_write);

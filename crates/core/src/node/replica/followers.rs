@@ -132,7 +132,7 @@ impl Replica {
 
     pub(super) fn tick_followers(&mut self, io: &mut Io, beat: bool) {
         let Some(leading) = &self.leading else { return };
-        if !self.has_majority(|follower| follower.is_live(io.now)) {
+        if io.now >= io.waking_until && !self.has_majority(|follower| follower.is_live(io.now)) {
             return self.step_down(io, "it hears no majority");
         }
         if let Phase::HandingOver { since, .. } = leading.phase {
