@@ -5,7 +5,7 @@
 //! the same [`check`]s.
 
 pub mod check;
-mod disk;
+pub mod disk;
 mod history;
 mod net;
 pub mod story;

@@ -1,7 +1,8 @@
 //! The faults of a run on a timeline, which tells the checks when a timed promise applied.
 
 use crate::time::{MS, Micros, NEVER};
-use leasehold_proto::NodeId;
+use leasehold_proto::{ClusterMap, GroupId, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trouble {
@@ -30,9 +31,21 @@ pub const RECOVERY: Micros = 1_000 * MS;
 #[derive(Default)]
 pub struct Timeline {
     pub spells: Vec<Spell>,
+    /// Every node that has ever had a replica of the group.
+    hosts: BTreeMap<GroupId, BTreeSet<NodeId>>,
 }
 
 impl Timeline {
+    /// Returns how many of the map's replicas are new.
+    pub fn place(&mut self, map: &ClusterMap) -> usize {
+        let replicas = map.groups().flat_map(|group| map.replicas(group).iter().map(move |&node| (group, node)));
+        replicas.filter(|&(group, node)| self.hosts.entry(group).or_default().insert(node)).count()
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.hosts.keys().copied()
+    }
+
     pub fn begin(&mut self, trouble: Trouble, now: Micros) {
         self.spells.push(Spell { trouble, from: now, until: NEVER });
     }
@@ -59,27 +72,31 @@ impl Timeline {
         onsets.chain([from]).all(holds)
     }
 
-    fn majority_at(&self, replicas: &[NodeId], at: Micros) -> bool {
-        let sound = replicas.iter().filter(|&&node| !self.has(Trouble::Node(node), at)).count();
-        sound > replicas.len() / 2 && !self.has(Trouble::Noise, at)
+    fn majority_at(&self, group: GroupId, at: Micros) -> bool {
+        let troubled = self.hosts[&group].iter().filter(|&&node| self.has(Trouble::Node(node), at));
+        troubled.count() <= 1 && !self.has(Trouble::Noise, at)
     }
 
-    /// Whether a group of these replicas had a majority on a timely network all the while.
-    pub fn majority(&self, replicas: &[NodeId], from: Micros, until: Micros) -> bool {
-        self.always(from, until, |at| self.majority_at(replicas, at))
+    /// Whether the group had a majority on a timely network all the while.
+    pub fn majority(&self, group: GroupId, from: Micros, until: Micros) -> bool {
+        self.always(from, until, |at| self.majority_at(group, at))
     }
 
     /// Whether the coordinator had a round trip with a member of that majority all the while.
-    pub fn reached(&self, app: usize, replicas: &[NodeId], from: Micros, until: Micros) -> bool {
+    pub fn reached(&self, app: usize, group: GroupId, from: Micros, until: Micros) -> bool {
+        let hosts = &self.hosts[&group];
         self.always(from, until, |at| {
-            let open = |&node: &NodeId| !self.has(Trouble::Node(node), at) && !self.has(Trouble::Link(app, node), at);
-            self.majority_at(replicas, at) && !self.has(Trouble::Silent(app), at) && replicas.iter().any(open)
+            let closed = |&&node: &&NodeId| self.has(Trouble::Node(node), at) || self.has(Trouble::Link(app, node), at);
+            // Of a group that has moved, any three may have been the members.
+            self.majority_at(group, at)
+                && !self.has(Trouble::Silent(app), at)
+                && hosts.iter().filter(closed).count() < 3
         })
     }
 
-    /// How many faults struck these replicas in `from..=until`.
-    pub fn failures(&self, replicas: &[NodeId], from: Micros, until: Micros) -> usize {
-        let strikes = |spell: &&Spell| matches!(spell.trouble, Trouble::Node(node) if replicas.contains(&node));
+    /// How many faults struck the group in `from..=until`.
+    pub fn failures(&self, group: GroupId, from: Micros, until: Micros) -> usize {
+        let strikes = |spell: &&Spell| matches!(spell.trouble, Trouble::Node(it) if self.hosts[&group].contains(&it));
         self.spells.iter().filter(strikes).filter(|spell| (from..=until).contains(&spell.from)).count()
     }
 

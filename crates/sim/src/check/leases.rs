@@ -4,7 +4,7 @@ use super::{Findings, Promise, name};
 use crate::history::{History, Inspection, TxnRecord};
 use crate::time::{At, MS, Micros, SECOND};
 use crate::trouble::{Spell, Timeline};
-use leasehold_proto::{AbortReason, ClusterMap, GroupId, TxnId, Verdict};
+use leasehold_proto::{AbortReason, GroupId, TxnId, Verdict};
 
 /// P4 frees a silent coordinator's locks this long after its lease.
 pub const HANDOFF: Micros = 2 * SECOND;
@@ -15,11 +15,10 @@ const ZOMBIE: Micros = 8 * SECOND;
 struct Run<'a> {
     history: &'a History,
     timeline: &'a Timeline,
-    map: &'a ClusterMap,
 }
 
-pub fn check(history: &History, timeline: &Timeline, map: &ClusterMap, findings: &mut Findings) {
-    let run = Run { history, timeline, map };
+pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
+    let run = Run { history, timeline };
     for txn in &history.txns {
         run.kept(txn, findings);
         for silence in timeline.silences(txn.app).filter(|silence| txn.began <= silence.from) {
@@ -42,7 +41,7 @@ impl Run<'_> {
         let Some((verdict, decided)) = self.history.verdict(txn) else { return };
         let from = decided.saturating_sub(lease(txn) + SECOND).max(txn.began.saturating_sub(SECOND));
         let abandoned = txn.ended.is_some_and(|when| when < decided);
-        if abandoned || !self.timeline.reached(txn.app, self.map.replicas(primary), from, decided) {
+        if abandoned || !self.timeline.reached(txn.app, primary, from, decided) {
             return;
         }
         let taken = match verdict {
@@ -63,8 +62,7 @@ impl Run<'_> {
     fn no_zombie(&self, txn: &TxnRecord, silence: &Spell, findings: &mut Findings) {
         let (Some(&(_, primary)), Some((_, granted))) = (txn.identities.last(), txn.locks.first()) else { return };
         let due = silence.from + lease(txn);
-        let sound =
-            self.timeline.majority(self.map.replicas(primary), silence.from.saturating_sub(SECOND), due + HANDOFF);
+        let sound = self.timeline.majority(primary, silence.from.saturating_sub(SECOND), due + HANDOFF);
         let limit = due + if sound { HANDOFF } else { ZOMBIE };
         let woke = self.history.commit_arrived(txn).or(txn.let_go).is_some_and(|when| when >= limit);
         if *granted > silence.from || silence.until < limit || !woke {
@@ -82,14 +80,22 @@ impl Run<'_> {
     /// most one leader as the lease ran out.
     fn handoff_promised(&self, shards: [GroupId; 2], from: Micros, lease: Micros) -> bool {
         let due = from + lease + HANDOFF;
-        shards.map(|shard| self.map.replicas(shard)).iter().all(|replicas| {
-            self.timeline.majority(replicas, from.saturating_sub(SECOND), due)
-                && self.timeline.failures(replicas, from + lease - SECOND, due) <= 1
+        shards.into_iter().all(|shard| {
+            self.timeline.majority(shard, from.saturating_sub(SECOND), due)
+                && self.timeline.failures(shard, from + lease - SECOND, due) <= 1
         })
     }
 
     fn freed(&self, txn: &TxnRecord, silence: &Spell, findings: &mut Findings) {
         let due = silence.from + lease(txn) + HANDOFF;
+        if let (Some(&(id, primary)), Some((_, decided))) = (txn.identities.last(), self.history.verdict(txn))
+            && txn.locks.first().is_some_and(|(_, granted)| *granted <= silence.from)
+            && decided.min(silence.until) > due
+            && self.handoff_promised([primary; 2], silence.from, lease(txn))
+        {
+            let (from, decided) = (At(silence.from), At(decided));
+            findings.broken(Promise::Freed, format!("{id}, silent since {from}, had no verdict until {decided}"));
+        }
         for inspection in self.history.inspections.iter().filter(|it| (due..=silence.until).contains(&it.at)) {
             let Some(locks) = &inspection.locks else { continue };
             for &(id, primary) in &txn.identities {
@@ -117,10 +123,9 @@ impl Run<'_> {
 
     /// A shard with a majority has a leader a second after its last failure.
     fn led(&self, inspection: &Inspection, findings: &mut Findings) {
-        let replicas = self.map.replicas(inspection.shard);
+        let shard = inspection.shard;
         let (from, until) = (inspection.at.saturating_sub(SECOND), inspection.at + 500 * MS);
-        let settled =
-            self.timeline.majority(replicas, from, until) && self.timeline.failures(replicas, from, until) == 0;
+        let settled = self.timeline.majority(shard, from, until) && self.timeline.failures(shard, from, until) == 0;
         if settled && inspection.locks.is_none() {
             let evidence = format!("shard {} had a majority but no leader at {}", inspection.shard, At(inspection.at));
             findings.broken(Promise::Freed, evidence);

@@ -10,7 +10,6 @@ pub use leases::HANDOFF;
 use crate::history::{History, TxnRecord};
 use crate::time::At;
 use crate::trouble::Timeline;
-use leasehold_proto::ClusterMap;
 use std::fmt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,11 +71,11 @@ impl Findings {
     }
 }
 
-pub fn judge(history: &History, timeline: &Timeline, map: &ClusterMap, findings: &mut Findings) {
+pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     outcomes::check(history, findings);
     snapshots::check(history, findings);
-    leases::check(history, timeline, map, findings);
-    service::check(history, timeline, map, findings);
+    leases::check(history, timeline, findings);
+    service::check(history, timeline, findings);
 }
 
 /// Names a transaction so that it can be found in a trace.

@@ -5,14 +5,13 @@ use crate::history::History;
 use crate::time::{At, SECOND};
 use crate::trouble::{Timeline, Trouble};
 use leasehold_coordinator::Error;
-use leasehold_proto::ClusterMap;
 
-pub fn check(history: &History, timeline: &Timeline, map: &ClusterMap, findings: &mut Findings) {
+pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
     for txn in &history.txns {
         for (error, when) in &txn.errors {
             let from = txn.began.saturating_sub(SECOND);
             let undisturbed = || {
-                map.groups().all(|group| timeline.reached(txn.app, map.replicas(group), from, *when))
+                timeline.groups().all(|group| timeline.reached(txn.app, group, from, *when))
                     && !timeline.began(Trouble::Jump(txn.app), from, *when)
             };
             let groundless = match error {

@@ -27,13 +27,15 @@ impl Run {
         let lease = Micros::from(self.mix.lease_ms.max(2_500)) * MS;
         self.await_that("no lock is left", 6 * SECOND + lease + HANDOFF, Run::is_unlocked)?;
         self.audit()?;
-        self.await_that("replicas hold the same rows", 5 * SECOND, |run| run.world.replicas_agree())
+        self.await_that("replicas hold the same rows", 15 * SECOND, |run| run.world.replicas_agree())
     }
 
     pub(super) fn await_whole(&mut self) -> Step {
         let whole = |run: &mut Run| {
             let world = &run.world;
-            world.nodes().all(|node| world.is_whole(node)) && world.map.groups().all(|it| world.leader(it).is_some())
+            world.newest_map().moves.is_empty()
+                && world.nodes().all(|node| world.is_whole(node))
+                && world.map.groups().all(|it| world.leader(it).is_some())
         };
         self.await_that("every replica is a full member", 15 * SECOND, whole).map_err(|evidence| {
             let statuses = self.world.nodes().filter_map(|node| self.world.status(node));

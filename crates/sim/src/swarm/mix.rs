@@ -46,6 +46,9 @@ pub struct Mix {
     pub app_gap: Micros,
     pub app_faults: Vec<AppFault>,
     pub noisy: bool,
+    /// Nodes are added, drained and removed, and dead ones are replaced.
+    pub operated: bool,
+    pub spares: usize,
 }
 
 pub fn pick<T: Clone>(rng: &mut SmallRng, choices: &[T]) -> T {
@@ -85,7 +88,9 @@ impl Mix {
     }
 
     fn small(rng: &mut SmallRng) -> Mix {
+        let operated = rng.random_ratio(1, 4);
         let tuning = Tuning {
+            dead_after_ms: if operated && rng.random() { 2_000 } else { 300_000 },
             checkpoint_bytes: pick(rng, &[200, 2_000, 20_000, 64 << 20]),
             checkpoint_ms: pick(rng, &[1_000, 300_000]),
             retained_bytes: pick(rng, &[0, 500, 5_000, 128 << 20]),
@@ -123,6 +128,8 @@ impl Mix {
             app_gap: pick(rng, &[SECOND, 4 * SECOND, 10 * SECOND]),
             app_faults: if rng.random_ratio(1, 6) { Vec::new() } else { some(rng, &AppFault::ALL) },
             noisy: rng.random_ratio(2, 5),
+            operated,
+            spares: if operated { rng.random_range(1..=2) } else { 0 },
         }
     }
 }

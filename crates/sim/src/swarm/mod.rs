@@ -4,6 +4,7 @@ mod finale;
 mod load;
 mod mix;
 mod nemesis;
+mod operator;
 mod plan;
 
 pub use mix::Shape;
@@ -13,6 +14,7 @@ use crate::time::{MS, Micros, Queue, SECOND};
 use crate::trouble::Trouble;
 use crate::world::{Fault, Happening, TxnIndex, World};
 use leasehold_coordinator::{Answer, Error};
+use leasehold_proto::NodeId;
 use mix::Mix;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -27,11 +29,17 @@ pub struct Report {
 }
 
 enum Cue {
-    Work { worker: usize, turn: u64 },
+    Work {
+        worker: usize,
+        turn: u64,
+    },
     Thaw(TxnIndex),
     NodeFault,
     AppFault,
     Noise,
+    Operate,
+    /// Ends a node that has been handing over.
+    Terminate(NodeId, Micros),
     Relieve(usize),
     Inspect,
 }
@@ -86,10 +94,15 @@ impl Run {
         if let Err(evidence) = self.await_whole() {
             return self.world.findings.broken(Promise::Recovery, evidence);
         }
+        (0..self.mix.spares).for_each(|_| _ = self.world.add_machine());
         (0..self.mix.apps).for_each(|_| self.add_app());
-        let Mix { node_faults, app_faults, noisy, .. } = &self.mix;
-        let tracks =
-            [(!node_faults.is_empty(), Cue::NodeFault), (!app_faults.is_empty(), Cue::AppFault), (*noisy, Cue::Noise)];
+        let Mix { node_faults, app_faults, noisy, operated, .. } = &self.mix;
+        let tracks = [
+            (!node_faults.is_empty(), Cue::NodeFault),
+            (!app_faults.is_empty(), Cue::AppFault),
+            (*noisy, Cue::Noise),
+            (*operated, Cue::Operate),
+        ];
         for (_, cue) in tracks.into_iter().filter(|track| track.0) {
             self.cues.push(self.world.now + self.world.rng.random_range(0..2 * SECOND), cue);
         }
@@ -119,10 +132,12 @@ impl Run {
             Cue::Thaw(txn) => self.thaw(txn),
             Cue::Relieve(fault) => self.relieve(fault),
             Cue::Inspect => self.world.inspect(),
+            Cue::Terminate(node, lasting) => self.terminate(node, lasting),
             _ if self.calm => {}
             Cue::NodeFault => self.node_fault(),
             Cue::AppFault => self.app_fault(),
             Cue::Noise => self.noise(),
+            Cue::Operate => self.operate(),
         }
     }
 

@@ -14,6 +14,8 @@ use rand::seq::IteratorRandom;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeFault {
     Kill,
+    /// It hands over its groups first.
+    Terminate,
     PowerLoss,
     /// Two or three replicas of a group die together.
     Blackout,
@@ -32,9 +34,9 @@ pub enum NodeFault {
 }
 
 impl NodeFault {
-    pub const ALL: [NodeFault; 11] = {
+    pub const ALL: [NodeFault; 12] = {
         use NodeFault::*;
-        [Kill, PowerLoss, Blackout, BadDisk, Rot, Pause, Isolate, Depose, Partial, StallLog, StallStores]
+        [Kill, Terminate, PowerLoss, Blackout, BadDisk, Rot, Pause, Isolate, Depose, Partial, StallLog, StallStores]
     };
 }
 
@@ -113,6 +115,11 @@ impl Run {
                 Fault::Crash { node, power, damage: Some(pick(&mut self.world.rng, &Damage::ALL)) }
             }
             NodeFault::Rot if !self.world.has_bad_disk() => return self.world.damage_store(node),
+            NodeFault::Terminate => {
+                self.world.hand_over(node);
+                let patience = self.within(200 * MS);
+                return self.cues.push(self.world.now + patience, Cue::Terminate(node, lasting));
+            }
             NodeFault::PowerLoss => Fault::Crash { node, power: true, damage: None },
             NodeFault::Kill | NodeFault::Blackout | NodeFault::BadDisk | NodeFault::Rot => {
                 Fault::Crash { node, power: false, damage: None }
@@ -128,6 +135,12 @@ impl Run {
             NodeFault::StallStores => Fault::StallStores(node),
         };
         self.strike(fault, lasting);
+    }
+
+    pub(super) fn terminate(&mut self, node: NodeId, lasting: Micros) {
+        if self.world.status(node).is_some() {
+            self.strike(Fault::Crash { node, power: false, damage: None }, lasting);
+        }
     }
 
     fn blackout(&mut self, replicas: &[NodeId], longest: Micros) {

@@ -9,6 +9,7 @@ use leasehold_proto::wire::Lane;
 use leasehold_proto::{NodeId, TxnId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// Coordinators' ids count up from this, so that a trace shows whose a transaction is.
 const FIRST_ID: u64 = 0xc000;
@@ -28,9 +29,11 @@ impl World {
     pub fn add_app(&mut self, speed: u64, check_lease: bool) -> usize {
         let (index, clock) = (self.apps.len(), self.clock(speed));
         let config = Config { check_lease, ..Config::new(FIRST_ID + index as u64) };
+        let newest = self.newest_map();
+        let map = if newest.epoch == self.map.epoch { self.map.clone() } else { Arc::new(newest.clone()) };
         self.apps.push(App {
             process: Process::new(clock),
-            coordinator: Some(Coordinator::new(config, self.map.clone(), clock.read(self.now))),
+            coordinator: Some(Coordinator::new(config, map, clock.read(self.now))),
             connections: BTreeMap::new(),
             txns: FxHashMap::default(),
             going_deaf: false,

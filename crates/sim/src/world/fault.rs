@@ -5,7 +5,7 @@ use super::links::{on_app, on_node};
 use crate::disk::Folder;
 use crate::net::{Cut, Host, Noise};
 use crate::time::Micros;
-use crate::trouble::{RECOVERY, Trouble};
+use crate::trouble::{RECOVERY, Spell, Trouble};
 use leasehold_proto::NodeId;
 
 /// Lasts from [`World::inflict`] to [`World::relieve`].
@@ -210,6 +210,14 @@ impl World {
     pub(super) fn tally_node(&mut self, node: NodeId) {
         let installed = self.status(node).map_or(0, |status| status.traffic.snapshots_installed);
         (0..installed).for_each(|_| self.findings.tally.count("snapshots installed"));
+    }
+
+    /// Tells a running node that it is about to be stopped.
+    pub fn hand_over(&mut self, node: NodeId) {
+        self.note(format_args!("! n{node} hands over"));
+        self.findings.tally.count("fault: node terminated");
+        self.timeline.spells.push(Spell { trouble: Trouble::Node(node), from: self.now, until: self.now + RECOVERY });
+        self.server(node).node.as_mut().expect("it runs").hand_over();
     }
 
     /// Copies the node's folder as a crash would leave it.

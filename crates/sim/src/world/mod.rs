@@ -14,6 +14,7 @@ mod witness;
 
 pub use fault::{Damage, Fault, Way};
 pub use links::{Filter, Message, Packet};
+pub use server::address;
 pub use session::TxnIndex;
 
 use crate::check::{self, Findings};
@@ -28,6 +29,9 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::VecDeque;
 use std::fmt::{self, Write};
 use std::sync::Arc;
+
+/// Many times what the busiest run needs.
+const EVENTS_PER_NODE: u64 = 1_000_000;
 
 /// What a cluster is made of.
 #[derive(Clone, Debug)]
@@ -83,6 +87,7 @@ pub enum Happening {
 enum Event {
     Arrive(Box<Packet>),
     Wake(Host),
+    Inspect(usize),
     /// Ends a node's sync of the writes up to `sequence`, unless it has restarted since.
     Synced {
         node: NodeId,
@@ -161,8 +166,10 @@ impl World {
                 break;
             };
             (self.now, self.events) = (at, self.events + 1);
+            assert!(self.events < self.setup.nodes * EVENTS_PER_NODE, "messages multiply without end");
             match event {
                 Event::Arrive(packet) => self.arrive(*packet),
+                Event::Inspect(inspection) => self.ask_for_locks(inspection),
                 Event::Wake(host) => self.run(host),
                 Event::Synced { node, life, sequence } => self.synced(node, life, sequence),
             }
@@ -174,7 +181,7 @@ impl World {
     pub fn judge(&mut self) {
         (0..self.sessions.len()).for_each(|txn| self.note_identity(txn));
         self.nodes().for_each(|node| self.tally_node(node));
-        check::judge(&self.history, &self.timeline, &self.map, &mut self.findings);
+        check::judge(&self.history, &self.timeline, &mut self.findings);
     }
 
     pub fn note(&mut self, line: fmt::Arguments) {

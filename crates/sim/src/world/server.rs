@@ -35,7 +35,7 @@ pub(super) struct Server {
     pub bad_disk: bool,
 }
 
-pub(super) fn address(node: NodeId) -> String {
+pub fn address(node: NodeId) -> String {
     format!("n{node}:7400")
 }
 
@@ -69,7 +69,8 @@ impl World {
     }
 
     pub(super) fn found(&mut self) {
-        let nodes: Vec<_> = (0..self.setup.nodes).map(|_| self.add_machine().0).collect();
+        self.timeline.place(&self.map);
+        let nodes: Vec<_> = (0..self.setup.nodes).map(|_| self.add_machine()).collect();
         let starts = nodes.iter().filter_map(|&node| self.status(node)).map(|status| status.start).collect();
         let founding = Founding { map: (*self.map).clone(), starts };
         for node in nodes {
@@ -77,8 +78,8 @@ impl World {
         }
     }
 
-    /// Starts an empty node that is in no cluster. Returns the number that it should get, and its address.
-    pub fn add_machine(&mut self) -> (NodeId, String) {
+    /// Starts an empty node that is in no cluster. Returns the number that it should get.
+    pub fn add_machine(&mut self) -> NodeId {
         let server = Server {
             process: Process::new(self.clock(SECOND)),
             node: None,
@@ -96,7 +97,7 @@ impl World {
         self.servers.push(server);
         let node = self.servers.len() as NodeId;
         self.start_node(node);
-        (node, address(node))
+        node
     }
 
     pub(super) fn start_node(&mut self, id: NodeId) {
@@ -176,6 +177,11 @@ impl World {
                 node::Event::Leading { .. } => self.findings.tally.count("elections"),
                 node::Event::Expired { .. } => self.findings.tally.count("leases expired"),
                 node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
+                node::Event::Map { .. } => {
+                    let map = self.servers[id as usize - 1].node.as_ref().and_then(Node::map).expect("it has a map");
+                    let moved = self.timeline.place(map);
+                    (0..moved).for_each(|_| self.findings.tally.count("replicas moved"));
+                }
                 _ => {}
             }
         }

@@ -1,6 +1,6 @@
 //! Looks at what no application can see: each verdict that a replica applies, and each shard's locks.
 
-use super::{Happening, World};
+use super::{Event, Happening, World};
 use crate::check::Promise;
 use crate::history::Inspection;
 use crate::time::MS;
@@ -12,10 +12,18 @@ impl World {
     pub fn inspect(&mut self) {
         for shard in 0..self.map.shards.len() as GroupId {
             self.history.inspections.push(Inspection { at: self.now, shard, locks: None });
-            for node in self.newest_map().replicas(shard).to_vec() {
-                let request = Request::Locks { prefix: Key::new(), limit: 10_000 };
-                self.ask(node, self.history.inspections.len() as u64, shard, request);
-            }
+            self.ask_for_locks(self.history.inspections.len() - 1);
+        }
+    }
+
+    /// Asks again for a while, since a leader may be handing over.
+    pub(super) fn ask_for_locks(&mut self, inspection: usize) {
+        let Inspection { at, shard, locks: None } = self.history.inspections[inspection] else { return };
+        for node in self.newest_map().replicas(shard).to_vec() {
+            self.ask(node, inspection as u64 + 1, shard, Request::Locks { prefix: Key::new(), limit: 10_000 });
+        }
+        if self.now < at + 300 * MS {
+            self.queue.push(self.now + 100 * MS, Event::Inspect(inspection));
         }
     }
 
