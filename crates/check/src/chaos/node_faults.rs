@@ -60,15 +60,14 @@ impl NodeFault {
         matches!(self, Self::Replace | Self::StayDead)
     }
 
-    /// The faults of one node come up more often, because the timed promises are judged under them.
-    fn weight(&self, nodes: usize) -> u32 {
+    /// A gentle choice leaves every shard a majority, which P4 and P5 need in order to be judged.
+    fn weight(&self, nodes: usize, gentle: bool) -> u32 {
         match self {
             Self::None => 0,
             _ if self.needs_a_spare_node() && nodes == 3 => 0,
-            Self::Replace => 6,
-            Self::Kill | Self::Pause | Self::Isolate => 4,
-            Self::CutLink | Self::StayDead => 3,
-            _ => 1,
+            Self::Kill | Self::Pause | Self::Isolate | Self::CutLink | Self::Replace if gentle => 3,
+            Self::Rolling | Self::StayDead => 1,
+            _ => u32::from(!gentle),
         }
     }
 }
@@ -88,6 +87,7 @@ pub struct Nemesis<'a> {
 impl Nemesis<'_> {
     pub fn run(mut self, allowed: &[NodeFault]) -> Result<()> {
         let nodes = self.cluster.node_count();
+        let half = self.stage.time_left() / 2;
         let bad_disk = self.rng.random_range(0..nodes);
         loop {
             let quiet_since = now();
@@ -97,9 +97,12 @@ impl Nemesis<'_> {
             if !goes_on {
                 return Ok(());
             }
+            let gentle = self.stage.time_left() > half;
             let fault = match allowed.choose(&mut self.rng) {
                 Some(fault) => *fault,
-                None => *NodeFault::value_variants().choose_weighted(&mut self.rng, |fault| fault.weight(nodes))?,
+                None => {
+                    *NodeFault::value_variants().choose_weighted(&mut self.rng, |fault| fault.weight(nodes, gentle))?
+                }
             };
             let since = now();
             self.cause(fault, bad_disk)?;
