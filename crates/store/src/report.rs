@@ -5,7 +5,7 @@
 
 use crate::error::{Fault, Result};
 use leasehold_core::rows::StoreError;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Mutex;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -16,27 +16,30 @@ pub enum Event {
 }
 
 pub(crate) struct Reporter {
-    failed: AtomicBool,
+    /// Held while notifying, so that the events are in order.
+    failed: Mutex<bool>,
     notify: Box<dyn Fn(Event) + Send + Sync>,
 }
 
 impl Reporter {
     pub fn new(notify: impl Fn(Event) + Send + Sync + 'static) -> Reporter {
-        Reporter { failed: AtomicBool::new(false), notify: Box::new(notify) }
+        Reporter { failed: Mutex::new(false), notify: Box::new(notify) }
     }
 
     pub fn has_failed(&self) -> bool {
-        self.failed.load(Ordering::SeqCst)
+        *self.failed.lock().unwrap()
     }
 
     pub fn synced(&self, sequence: u64) {
-        if !self.has_failed() {
+        let failed = self.failed.lock().unwrap();
+        if !*failed {
             (self.notify)(Event::Synced(sequence));
         }
     }
 
     pub fn fail(&self, fault: &Fault) {
-        if !self.failed.swap(true, Ordering::SeqCst) {
+        let mut failed = self.failed.lock().unwrap();
+        if !std::mem::replace(&mut *failed, true) {
             (self.notify)(Event::Failed(fault.to_string()));
         }
     }

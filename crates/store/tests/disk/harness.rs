@@ -1,12 +1,10 @@
 //! A data folder with tiny files, so that a short test passes through many of them.
 
 use bytes::Bytes;
-use leasehold_core::node::disk::{Change, Disk, Entry, LogWrite, Position, Recovered, Store, StoreId};
+use leasehold_core::node::disk::{Change, Disk, LogWrite, Position, Recovered, Store, StoreId};
 use leasehold_core::rows::{EXPIRES, Space, StoreError};
-use leasehold_proto::GroupId;
 use leasehold_store::{DataFolder, Event, OpenError, Options};
 use rand::prelude::*;
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -39,6 +37,11 @@ impl Node {
 
     pub fn open(root: &Path) -> Node {
         Node::try_open(root).unwrap()
+    }
+
+    pub fn open_store(&mut self) -> Result<(Box<dyn Store>, u64), StoreError> {
+        let opened = self.disk.open(STORE)?;
+        Ok((opened.store, opened.checkpoint.map_or(0, |blob| u64::from_le_bytes(blob[..].try_into().unwrap()))))
     }
 
     pub fn write(&mut self, changes: Vec<Change>) {
@@ -111,77 +114,4 @@ pub fn files(folder: &Path) -> Vec<(PathBuf, u64)> {
 
 pub fn bytes_in(folder: &Path) -> u64 {
     files(folder).iter().map(|(_, bytes)| bytes).sum()
-}
-
-/// What a log should hold after the changes that [`LogModel::draw`] has made up.
-#[derive(Clone, Default)]
-pub struct LogModel {
-    node: Option<Bytes>,
-    groups: BTreeMap<GroupId, (Bytes, Vec<Entry>)>,
-}
-
-impl LogModel {
-    /// Group 0 is seldom written, so its entries grow old while the others are trimmed.
-    pub fn draw(&mut self, rng: &mut SmallRng) -> Vec<Change> {
-        let mut changes = Vec::new();
-        for _ in 0..rng.random_range(0..4) {
-            let group = if rng.random_ratio(1, 200) { 0 } else { *[1, 2, GroupId::MAX].choose(rng).unwrap() };
-            let known = self.groups.contains_key(&group);
-            let (record, log) = self.groups.entry(group).or_default();
-            match if known { rng.random_range(0..200) } else { 0 } {
-                0..10 => {
-                    *record = noise(rng, 20);
-                    changes.push(Change::Replica(group, record.clone()));
-                }
-                10 => {
-                    self.node = Some(noise(rng, 100));
-                    changes.push(Change::Node(self.node.clone().unwrap()));
-                }
-                11 => {
-                    self.groups.remove(&group);
-                    changes.push(Change::Remove(group));
-                }
-                12..24 if !log.is_empty() => {
-                    let below = log[0].index + rng.random_range(0..=log.len() as u64);
-                    log.retain(|entry| entry.index >= below);
-                    changes.push(Change::Trim(group, below));
-                }
-                _ => {
-                    let replaced = if rng.random_ratio(1, 10) { rng.random_range(0..=log.len().min(5)) } else { 0 };
-                    let next = log.last().map_or(rng.random_range(1..1000), |last| last.index + 1 - replaced as u64);
-                    log.truncate(log.len() - replaced);
-                    let entries = (next..next + rng.random_range(1..4)).map(|index| {
-                        let bytes = if rng.random_ratio(1, 500) { 150_000 } else { rng.random_range(0..600) };
-                        Entry { index, term: rng.random_range(1..9), members: rng.random(), data: noise(rng, bytes) }
-                    });
-                    let entries: Vec<_> = entries.collect();
-                    log.extend(entries.clone());
-                    changes.push(Change::Append(group, entries));
-                }
-            }
-        }
-        changes
-    }
-
-    /// Panics at a wrong answer, and passes on a refusal.
-    pub fn check_entries(&self, disk: &DataFolder) -> Result<(), StoreError> {
-        for (&group, (_, log)) in &self.groups {
-            if let (Some(first), Some(last)) = (log.first(), log.last()) {
-                assert!(disk.entries(group, first.index, last.index + 1, 1 << 30)? == *log, "group {group} differs");
-                assert!(disk.entries(group, first.index, last.index + 1, 0)?[0] == *first);
-                assert!(disk.entries(group, last.index, last.index + 1, 0)? == [last.clone()]);
-            }
-        }
-        Ok(())
-    }
-
-    pub fn check_recovered(&self, node: &Node) -> Result<(), StoreError> {
-        assert_eq!(node.recovered.node, self.node);
-        let found =
-            node.recovered.replicas.iter().map(|replica| (replica.group, (&replica.record, replica.last_index)));
-        let wanted =
-            self.groups.iter().map(|(&group, (record, log))| (group, (record, log.last().map(|last| last.index))));
-        assert_eq!(found.collect::<BTreeMap<_, _>>(), wanted.collect());
-        self.check_entries(&node.disk)
-    }
 }

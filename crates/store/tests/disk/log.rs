@@ -1,4 +1,6 @@
 use crate::harness::*;
+use crate::model::*;
+use leasehold_core::node::disk::{Change, Disk, Entry};
 use rand::prelude::*;
 
 #[test]
@@ -20,4 +22,28 @@ fn the_log_returns_what_was_written_across_restarts() {
             sequence = node.sequence;
         }
     }
+}
+
+#[test]
+fn a_quiet_group_does_not_keep_the_log_from_levelling_off() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut node, mut rng) = (Node::open(root.path()), SmallRng::seed_from_u64(1));
+    let mut entry = |index, bytes| Entry { index, term: 1, members: false, data: noise(&mut rng, bytes) };
+    let mut quiet = Vec::new();
+    for index in 1..=2_000 {
+        node.write(vec![Change::Append(1, vec![entry(index, 10_000)]), Change::Trim(1, index.saturating_sub(10))]);
+        if index % 20 == 1 {
+            quiet.push(entry(quiet.len() as u64 + 1, 300));
+            node.write(vec![Change::Append(2, quiet[quiet.len() - 1..].into())]);
+        }
+        node.sync().unwrap();
+    }
+    // 20 MB went in. What stays is the spares, and the segments kept for reuse.
+    eventually("the log has shrunk", || {
+        node.write(Vec::new());
+        node.sync().unwrap();
+        bytes_in(&root.path().join("data/log")) < 4 << 20
+    });
+    drop(node);
+    assert_eq!(Node::open(root.path()).disk.entries(2, 1, 101, usize::MAX).unwrap(), quiet);
 }

@@ -1,6 +1,8 @@
 //! The data folder, used only as a node uses it.
 
+mod damage;
 mod folder;
 mod harness;
 mod log;
+mod model;
 mod stores;

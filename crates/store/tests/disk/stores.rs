@@ -1,65 +1,9 @@
 use crate::harness::*;
-use bytes::Bytes;
+use crate::model::*;
 use leasehold_core::node::disk::{Disk, Store, StoreId};
-use leasehold_core::rows::{Put, Space, expired};
+use leasehold_core::rows::{Put, Space};
 use leasehold_proto::Timestamp;
 use rand::prelude::*;
-use std::collections::BTreeMap;
-
-/// Some keys repeat, some only ascend, and one is empty.
-fn draw_key(rng: &mut SmallRng, index: u64) -> Bytes {
-    match rng.random_range(0..100) {
-        0 => Bytes::new(),
-        1..50 => format!("order/{:08}", index * 10 + rng.random_range(0..10)).into(),
-        _ => format!("seat/{}", rng.random_range(0..600)).into(),
-    }
-}
-
-/// The writes of one log entry, which depend on nothing else, so that they can be replayed.
-pub fn entry(seed: u64, index: u64) -> Vec<Put> {
-    let mut rng = SmallRng::seed_from_u64(seed << 32 | index);
-    let put = |_| {
-        let space = *[Space::Rows, Space::Rows, Space::History, Space::Verdicts].choose(&mut rng).unwrap();
-        let key = draw_key(&mut rng, index);
-        let expires = space != Space::Rows || key.starts_with(b"seat") && rng.random_ratio(1, 3);
-        let bytes = if rng.random_ratio(1, 2000) { 70_000 } else { rng.random_range(0..200) };
-        Put { space, key, value: value(expires, index, &noise(&mut rng, bytes)) }
-    };
-    (0..8).map(put).collect()
-}
-
-#[derive(Default)]
-pub struct Model {
-    spaces: [BTreeMap<Bytes, Bytes>; 3],
-    pub horizon: Timestamp,
-}
-
-impl Model {
-    pub fn apply(&mut self, puts: Vec<Put>) {
-        for put in puts {
-            self.spaces[put.space as usize].insert(put.key, put.value);
-        }
-    }
-
-    /// An expired value may be absent. Panics at a wrong answer, and returns `false` at a refusal.
-    fn check_range(&self, store: &dyn Store, space: Space, start: &[u8], end: Option<&[u8]>) -> bool {
-        let Ok(found) = scan(store, space, start, end) else { return false };
-        let mut found = found.into_iter().peekable();
-        let wanted = self.spaces[space as usize].range(Bytes::copy_from_slice(start)..);
-        for (key, value) in wanted.take_while(|(key, _)| end.is_none_or(|end| ***key < *end)) {
-            let Ok(got) = store.get(space, key) else { return false };
-            for seen in [got, found.next_if(|(other, _)| other == key).map(|(_, value)| value)] {
-                assert!(seen.map_or(expired(value, self.horizon), |seen| seen == value), "{space:?} {key:?} is wrong");
-            }
-        }
-        assert_eq!(found.next(), None);
-        true
-    }
-
-    pub fn check_all(&self, store: &dyn Store) -> bool {
-        Space::ALL.into_iter().all(|space| self.check_range(store, space, b"", None))
-    }
-}
 
 fn write_patiently(store: &mut dyn Store, index: u64, puts: Vec<Put>) {
     store.write(index, puts);
@@ -70,16 +14,12 @@ fn write_patiently(store: &mut dyn Store, index: u64, puts: Vec<Put>) {
 fn reads_match_a_model_through_merges_expiry_and_restarts() {
     for seed in 0..3 {
         let root = tempfile::tempdir().unwrap();
-        let (mut rng, mut model, mut last) = (SmallRng::seed_from_u64(seed), Model::default(), 0);
+        let (mut rng, mut model, mut last) = (SmallRng::seed_from_u64(seed), StoreModel::default(), 0);
         let mut checkpointed = 0;
         for _ in 0..6 {
             let mut node = Node::open(root.path());
-            let opened = node.disk.open(STORE).unwrap();
-            assert_eq!(
-                opened.checkpoint.map_or(0, |blob| u64::from_le_bytes(blob[..].try_into().unwrap())),
-                checkpointed
-            );
-            let mut store = opened.store;
+            let (mut store, found) = node.open_store().unwrap();
+            assert_eq!(found, checkpointed);
             (checkpointed + 1..=last).for_each(|index| store.write(index, entry(seed, index)));
             for _ in 0..rng.random_range(100..400) {
                 last += 1;

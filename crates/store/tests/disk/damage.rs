@@ -1,0 +1,116 @@
+//! A flipped bit, or a shortened or missing file, is refused or harmless, and never a wrong answer.
+
+use crate::harness::*;
+use crate::model::*;
+use leasehold_core::node::disk::Disk;
+use rand::prelude::*;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const SEED: u64 = 5;
+const WRITES: u64 = 400;
+
+/// Every file of a folder that has seen some use, with the last write in a sync of its own.
+fn used_folder() -> Vec<(PathBuf, Vec<u8>)> {
+    let root = tempfile::tempdir().unwrap();
+    let (mut node, (mut log, mut rng)) = (Node::open(root.path()), LogModel::after(SEED, 0));
+    let (mut store, _) = node.open_store().unwrap();
+    for index in 1..=WRITES {
+        node.write(log.draw(&mut rng));
+        node.sync().unwrap();
+        store.write(index, entry(SEED, index));
+    }
+    checkpoint(&mut *store, WRITES);
+    drop((store, node));
+    let read = |(path, _): (PathBuf, u64)| (path.strip_prefix(root.path()).unwrap().into(), fs::read(&path).unwrap());
+    files(&root.path().join("data")).into_iter().map(read).collect()
+}
+
+/// Copies the folder, and harms one file under `part`.
+fn harmed_copy(folder: &[(PathBuf, Vec<u8>)], part: &str, rng: &mut SmallRng) -> tempfile::TempDir {
+    let root = tempfile::tempdir().unwrap();
+    let kinds = folder.iter().filter(|(path, _)| path.starts_with(part)).map(|(path, _)| path.extension());
+    let kind = kinds.collect::<std::collections::BTreeSet<_>>().into_iter().choose(rng).unwrap();
+    let victim =
+        folder.iter().filter(|(path, _)| path.starts_with(part) && path.extension() == kind).choose(rng).unwrap();
+    for file in folder {
+        let (path, mut bytes) = (root.path().join(&file.0), file.1.clone());
+        if file.0 == victim.0 && !bytes.is_empty() {
+            // Headers and footers are small, so they get extra attention.
+            let edge = rng.random_range(0..bytes.len().min(200));
+            let at = *[edge, bytes.len() - 1 - edge, rng.random_range(0..bytes.len())].choose(rng).unwrap();
+            match rng.random_range(0..8) {
+                0 => continue,
+                1 => bytes.truncate(at),
+                _ => bytes[at] ^= 1 << rng.random_range(0..8),
+            }
+        }
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+    root
+}
+
+#[test]
+fn a_harmed_log_comes_back_whole_or_says_that_it_is_behind() {
+    let (folder, mut rng) = (used_folder(), SmallRng::seed_from_u64(1));
+    let mut set_aside = 0;
+    for _ in 0..150 {
+        let root = harmed_copy(&folder, "data/log", &mut rng);
+        let mut node = Node::open(root.path());
+        assert!([0, WRITES - 1, WRITES].contains(&node.sequence), "the log stops at {}", node.sequence);
+        LogModel::after(SEED, node.sequence).0.check_recovered(&node).unwrap();
+        assert_eq!(root.path().join("data/log.damaged").exists(), node.sequence == 0);
+        assert_eq!(node.recovered.stores, [STORE]);
+        set_aside += u32::from(node.sequence == 0);
+        node.write(Vec::new());
+        node.sync().unwrap();
+    }
+    assert!(set_aside > 50, "only {set_aside} were noticed");
+}
+
+#[test]
+fn a_harmed_store_is_right_or_refuses_even_after_merging() {
+    let (folder, mut rng) = (used_folder(), SmallRng::seed_from_u64(2));
+    let (before, after) = (StoreModel::after(SEED, WRITES), StoreModel::after(SEED, 2 * WRITES));
+    let mut refused = 0;
+    for _ in 0..150 {
+        let root = harmed_copy(&folder, "data/stores", &mut rng);
+        let mut node = Node::open(root.path());
+        let sound = node.open_store().is_ok_and(|(mut store, checkpointed)| {
+            assert_eq!(checkpointed, WRITES);
+            let sound = before.check_all(&*store);
+            if !sound {
+                (WRITES + 1..=2 * WRITES).for_each(|index| store.write(index, entry(SEED, index)));
+                store.checkpoint(2 * WRITES, Vec::new());
+                eventually("the flush ends", || !matches!(store.checkpointed(), Ok(0)));
+                assert!(!after.check_all(&*store) || store.checkpointed().is_ok());
+            }
+            sound
+        });
+        refused += u32::from(!sound);
+        assert!(node.events.try_recv().is_err(), "damage must not stop the node");
+    }
+    assert!(refused > 100, "only {refused} were noticed");
+}
+
+fn flip_every_hundredth_byte(folder: &Path) {
+    for (path, _) in files(folder) {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.iter_mut().step_by(100).for_each(|byte| *byte ^= 1);
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[test]
+fn entries_harmed_while_the_node_runs_are_refused() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut node, (mut log, mut rng)) = (Node::open(root.path()), LogModel::after(SEED, 0));
+    (0..30).for_each(|_| node.write(log.draw(&mut rng)));
+    node.sync().unwrap();
+    log.check_entries(&node.disk).unwrap();
+    eventually("the spares are ready", || root.path().join("data/log/0000000003.segment").exists());
+    flip_every_hundredth_byte(&root.path().join("data/log"));
+    assert!(log.check_entries(&node.disk).unwrap_err().0.contains("checksum"));
+    assert!(node.disk.entries(99, 1, 2, 100).is_err());
+}

@@ -1,0 +1,151 @@
+//! Seeded traffic, and what the disk should hold after it.
+
+use crate::harness::*;
+use bytes::Bytes;
+use leasehold_core::node::disk::{Change, Disk, Entry, Store};
+use leasehold_core::rows::{Put, Space, StoreError, expired};
+use leasehold_proto::{GroupId, Timestamp};
+use leasehold_store::DataFolder;
+use rand::prelude::*;
+use std::collections::BTreeMap;
+
+/// Some keys repeat, some only ascend, and one is empty.
+pub fn draw_key(rng: &mut SmallRng, index: u64) -> Bytes {
+    match rng.random_range(0..100) {
+        0 => Bytes::new(),
+        1..50 => format!("order/{:08}", index * 10 + rng.random_range(0..10)).into(),
+        _ => format!("seat/{}", rng.random_range(0..600)).into(),
+    }
+}
+
+/// The writes of one log entry, which depend on nothing else, so that they can be replayed.
+pub fn entry(seed: u64, index: u64) -> Vec<Put> {
+    let mut rng = SmallRng::seed_from_u64(seed << 32 | index);
+    let put = |_| {
+        let space = *[Space::Rows, Space::Rows, Space::History, Space::Verdicts].choose(&mut rng).unwrap();
+        let key = draw_key(&mut rng, index);
+        let expires = space != Space::Rows || key.starts_with(b"seat") && rng.random_ratio(1, 3);
+        let bytes = if rng.random_ratio(1, 2000) { 70_000 } else { rng.random_range(0..200) };
+        Put { space, key, value: value(expires, index, &noise(&mut rng, bytes)) }
+    };
+    (0..8).map(put).collect()
+}
+
+#[derive(Default)]
+pub struct StoreModel {
+    spaces: [BTreeMap<Bytes, Bytes>; 3],
+    pub horizon: Timestamp,
+}
+
+impl StoreModel {
+    pub fn after(seed: u64, entries: u64) -> StoreModel {
+        let mut model = StoreModel::default();
+        (1..=entries).for_each(|index| model.apply(entry(seed, index)));
+        model
+    }
+
+    pub fn apply(&mut self, puts: Vec<Put>) {
+        for put in puts {
+            self.spaces[put.space as usize].insert(put.key, put.value);
+        }
+    }
+
+    /// An expired value may be absent. Panics at a wrong answer, and returns `false` at a refusal.
+    pub fn check_range(&self, store: &dyn Store, space: Space, start: &[u8], end: Option<&[u8]>) -> bool {
+        let Ok(found) = scan(store, space, start, end) else { return false };
+        let mut found = found.into_iter().peekable();
+        let wanted = self.spaces[space as usize].range(Bytes::copy_from_slice(start)..);
+        for (key, value) in wanted.take_while(|(key, _)| end.is_none_or(|end| ***key < *end)) {
+            let Ok(got) = store.get(space, key) else { return false };
+            for seen in [got, found.next_if(|(other, _)| other == key).map(|(_, value)| value)] {
+                assert!(seen.map_or(expired(value, self.horizon), |seen| seen == value), "{space:?} {key:?} is wrong");
+            }
+        }
+        assert_eq!(found.next(), None);
+        true
+    }
+
+    pub fn check_all(&self, store: &dyn Store) -> bool {
+        Space::ALL.into_iter().all(|space| self.check_range(store, space, b"", None))
+    }
+}
+
+/// What a log should hold after the changes that [`LogModel::draw`] has made up.
+#[derive(Clone, Default)]
+pub struct LogModel {
+    node: Option<Bytes>,
+    groups: BTreeMap<GroupId, (Bytes, Vec<Entry>)>,
+}
+
+impl LogModel {
+    /// The model after this many writes from a seed, and the generator for the next.
+    pub fn after(seed: u64, writes: u64) -> (LogModel, SmallRng) {
+        let (mut model, mut rng) = (LogModel::default(), SmallRng::seed_from_u64(seed));
+        (0..writes).for_each(|_| drop(model.draw(&mut rng)));
+        (model, rng)
+    }
+
+    /// Group 0 is seldom written, so its entries grow old while the others are trimmed.
+    pub fn draw(&mut self, rng: &mut SmallRng) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for _ in 0..rng.random_range(0..4) {
+            let group = if rng.random_ratio(1, 200) { 0 } else { *[1, 2, GroupId::MAX].choose(rng).unwrap() };
+            let known = self.groups.contains_key(&group);
+            let (record, log) = self.groups.entry(group).or_default();
+            match if known { rng.random_range(0..200) } else { 0 } {
+                0..10 => {
+                    *record = noise(rng, 20);
+                    changes.push(Change::Replica(group, record.clone()));
+                }
+                10 => {
+                    self.node = Some(noise(rng, 100));
+                    changes.push(Change::Node(self.node.clone().unwrap()));
+                }
+                11 => {
+                    self.groups.remove(&group);
+                    changes.push(Change::Remove(group));
+                }
+                12..24 if !log.is_empty() => {
+                    let below = log[0].index + rng.random_range(0..=log.len() as u64);
+                    log.retain(|entry| entry.index >= below);
+                    changes.push(Change::Trim(group, below));
+                }
+                _ => {
+                    let replaced = if rng.random_ratio(1, 10) { rng.random_range(0..=log.len().min(5)) } else { 0 };
+                    let next = log.last().map_or(rng.random_range(1..1000), |last| last.index + 1 - replaced as u64);
+                    log.truncate(log.len() - replaced);
+                    let entries = (next..next + rng.random_range(1..4)).map(|index| {
+                        let bytes = if rng.random_ratio(1, 500) { 150_000 } else { rng.random_range(0..600) };
+                        Entry { index, term: rng.random_range(1..9), members: rng.random(), data: noise(rng, bytes) }
+                    });
+                    let entries: Vec<_> = entries.collect();
+                    log.extend(entries.clone());
+                    changes.push(Change::Append(group, entries));
+                }
+            }
+        }
+        changes
+    }
+
+    /// Panics at a wrong answer, and passes on a refusal.
+    pub fn check_entries(&self, disk: &DataFolder) -> Result<(), StoreError> {
+        for (&group, (_, log)) in &self.groups {
+            if let (Some(first), Some(last)) = (log.first(), log.last()) {
+                assert!(disk.entries(group, first.index, last.index + 1, 1 << 30)? == *log, "group {group} differs");
+                assert!(disk.entries(group, first.index, last.index + 1, 0)?[0] == *first);
+                assert!(disk.entries(group, last.index, last.index + 1, 0)? == [last.clone()]);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_recovered(&self, node: &Node) -> Result<(), StoreError> {
+        assert_eq!(node.recovered.node, self.node);
+        let found =
+            node.recovered.replicas.iter().map(|replica| (replica.group, (&replica.record, replica.last_index)));
+        let wanted =
+            self.groups.iter().map(|(&group, (record, log))| (group, (record, log.last().map(|last| last.index))));
+        assert_eq!(found.collect::<BTreeMap<_, _>>(), wanted.collect());
+        self.check_entries(&node.disk)
+    }
+}
