@@ -24,7 +24,7 @@ fn tell_all(folder: &str) {
         if env::var_os("REWRITE").is_some() {
             fs::write(&path, &told.script).unwrap();
         }
-        if told.script != script || !told.violations.is_empty() {
+        if told.script != fs::read_to_string(&path).unwrap() || !told.violations.is_empty() {
             println!("{name} went like this:\n\n{}", told.script);
             told.violations.iter().for_each(|violation| println!("{name} broke {violation}"));
             failed.push(name);

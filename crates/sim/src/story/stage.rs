@@ -64,8 +64,8 @@ impl Story {
             ["restore", who] => self.crash(who, false, Some(Damage::Old)),
             ["back", "up", who] => self.hosts(who).into_iter().for_each(|host| self.world.back_up(node(host))),
             [verb @ ("cut" | "deafen" | "mute"), who, ref rest @ ..] => self.cut(verb, who, rest),
-            ["resume" | "restart" | "heal", who] => {
-                let over: Vec<_> = self.faults.extract_if(.., |(struck, _)| struck == who).collect();
+            [verb @ ("resume" | "restart" | "heal"), who] => {
+                let over: Vec<_> = self.faults.extract_if(.., |(struck, fault)| struck == who && cure(fault) == verb).collect();
                 assert!(!over.is_empty(), "nothing ails {who}");
                 over.iter().for_each(|(_, fault)| self.world.relieve(fault));
             }
@@ -173,6 +173,14 @@ impl Story {
         if let Some(before) = self.counted.insert((words::group(shard).expect("a shard"), counter.into()), total) {
             self.output.push(format!("{shard}: {counter} +{}", total - before));
         }
+    }
+}
+
+fn cure(fault: &Fault) -> &'static str {
+    match fault {
+        Fault::Crash { .. } => "restart",
+        Fault::Cut { .. } => "heal",
+        _ => "resume",
     }
 }
 

@@ -1,0 +1,30 @@
+# Ann loses her seat while she is paused, and Bob buys it.
+ann: lock order/7
+copy ann's lock to seat
+ann: lock seat/A1
+pause ann
+bob: lock seat/A1
+advance 6s
+bob: put seat/A1 bob
+bob: commit
+---
+ann: holds order/7=free
+ann: holds seat/A1=free
+verdict: ann rolled back (lease expired)
+bob: holds seat/A1=free
+bob: committed
+
+# A copy of her request locks the seat again. She still cannot commit what she read before.
+deliver
+locks
+resume ann &
+ann: put seat/A1 ann &
+ann: commit
+advance 6s
+cat: get seat/A1
+locks
+---
+seat/A1: held by ann
+ann: fails (conflict)
+cat: reads seat/A1=bob
+no locks

@@ -1,0 +1,23 @@
+# Bob can reach only a leader that has been paused and replaced.
+bob: get seat/A2
+pause seat1
+advance 1s
+ann: put seat/A1 ann
+ann: commit
+advance 1s
+cut bob from seat2 seat3
+cut seat1 from seat2 seat3
+bob: begin
+bob: get order/7
+bob: get seat/A1
+resume seat1
+advance 1s
+---
+bob: reads seat/A2=free
+ann: committed
+bob: reads order/7=free
+
+heal bob
+advance 1s
+---
+bob: reads seat/A1=ann
