@@ -1,0 +1,188 @@
+//! Nodes in lockstep, a millisecond at a time, with a test's hands on every message between them.
+
+use leasehold_core::node::{Config, Event, Node, Outputs, PeerMessage, Tuning};
+use leasehold_proto::*;
+use leasehold_sim::disk::MemoryDisk;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::collections::BTreeMap;
+
+pub const SHARD: GroupId = 0;
+
+pub struct Host {
+    pub node: Option<Node>,
+    pub disk: MemoryDisk,
+    pub log_stalled: bool,
+}
+
+pub struct Cluster {
+    pub rng: SmallRng,
+    pub now_ms: u64,
+    hosts: Vec<Host>,
+    /// To be delivered in the next step.
+    pub in_flight: Vec<PeerMessage>,
+    /// The links that lose everything, as sender and receiver.
+    pub cuts: Vec<(NodeId, NodeId)>,
+    pub events: Vec<(NodeId, Event)>,
+    replies: BTreeMap<u64, Response>,
+    calls: u64,
+}
+
+impl Cluster {
+    /// Three nodes with one shard, serving.
+    pub fn new(seed: u64) -> Cluster {
+        let rng = SmallRng::seed_from_u64(seed);
+        let (hosts, in_flight, cuts, events) = Default::default();
+        let mut cluster =
+            Cluster { rng, now_ms: 0, hosts, in_flight, cuts, events, replies: BTreeMap::new(), calls: 0 };
+        let nodes = (0..3).map(|_| (cluster.add_host(), String::new())).collect();
+        let starts = (1..=3).map(|id| cluster.node(id).status().start).collect();
+        let founding = Founding { map: ClusterMap::new(seed + 1, nodes, 1, 3, 600_000).unwrap(), starts };
+        for id in 1..=3 {
+            assert_eq!(cluster.command(id, Command::Init(founding.clone())), Some(Response::Done));
+        }
+        cluster.wait_for(1_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());
+        cluster
+    }
+
+    /// Starts an empty node, and returns its address.
+    pub fn add_host(&mut self) -> String {
+        self.hosts.push(Host { node: None, disk: MemoryDisk::new(self.rng.random(), 0), log_stalled: false });
+        self.start(self.hosts.len() as NodeId);
+        format!("n{}:1", self.hosts.len())
+    }
+
+    pub fn start(&mut self, id: NodeId) {
+        let tuning = Tuning {
+            checkpoint_bytes: 4_000,
+            retained_bytes: 4_000,
+            cached_bytes: 1_000,
+            snapshot_chunk_bytes: 300,
+            dead_after_ms: 5_000,
+            ..Tuning::default()
+        };
+        let config = Config { address: format!("n{id}:1"), zone: String::new(), seed: self.rng.random(), tuning };
+        let (micros, host) = (self.now_ms * 1_000, self.host(id));
+        host.node = Some(Node::start(config, Box::new(host.disk.clone()), micros).unwrap());
+    }
+
+    pub fn kill(&mut self, id: NodeId) {
+        self.host(id).node = None;
+        self.host(id).disk.medium().crash();
+    }
+
+    pub fn wipe(&mut self, id: NodeId) {
+        self.kill(id);
+        self.host(id).disk.medium().folder = Default::default();
+        self.start(id);
+    }
+
+    pub fn host(&mut self, id: NodeId) -> &mut Host {
+        &mut self.hosts[id as usize - 1]
+    }
+
+    pub fn node(&mut self, id: NodeId) -> &mut Node {
+        self.host(id).node.as_mut().expect("the node is down")
+    }
+
+    pub fn replica(&self, id: NodeId, group: GroupId) -> Option<ReplicaStatus> {
+        let node = self.hosts[id as usize - 1].node.as_ref()?;
+        node.status().replicas.into_iter().find(|replica| replica.group == group)
+    }
+
+    pub fn leader(&self, group: GroupId) -> Option<NodeId> {
+        let led = |id| self.replica(id, group).filter(|it| it.role == Role::Leader).map(|it| (it.term, id));
+        (1..=self.hosts.len() as NodeId).filter_map(led).max().map(|(_, id)| id)
+    }
+
+    pub fn step(&mut self) {
+        self.now_ms += 1;
+        let micros = self.now_ms * 1_000;
+        for message in std::mem::take(&mut self.in_flight) {
+            let host = self.hosts.get_mut((message.to as usize).wrapping_sub(1));
+            if let Some(node) = host.and_then(|host| host.node.as_mut())
+                && !self.cuts.contains(&(message.from, message.to))
+            {
+                node.peer(micros, message);
+            }
+        }
+        let mut outputs = Outputs::default();
+        for (id, Host { node, disk, log_stalled }) in (1..).zip(&mut self.hosts) {
+            let Some(node) = node else { continue };
+            disk.medium().advance(micros);
+            let unsynced = disk.medium().unsynced().filter(|_| !*log_stalled);
+            if let Some(sequence) = unsynced {
+                disk.medium().sync(sequence);
+                node.synced(micros, sequence);
+            }
+            node.poll(micros, &mut outputs);
+            self.events.extend(outputs.events.drain(..).map(|event| (id, event)));
+        }
+        self.in_flight.extend(outputs.peers.into_iter().map(|(_, message)| message));
+        for (_, notice) in outputs.notices {
+            if let Notice::Reply(reply) = notice {
+                self.replies.insert(reply.id, reply.response);
+            }
+        }
+    }
+
+    /// Returns how long it took.
+    #[track_caller]
+    pub fn wait_for(&mut self, limit_ms: u64, mut done: impl FnMut(&mut Cluster) -> bool) -> u64 {
+        let began = self.now_ms;
+        while !done(self) {
+            assert!(self.now_ms - began < limit_ms, "nothing came of {limit_ms} ms: {:#?}", self.events);
+            self.step();
+        }
+        self.now_ms - began
+    }
+
+    pub fn pass(&mut self, ms: u64) {
+        (0..ms).for_each(|_| self.step());
+    }
+
+    /// A node that does not lead relays it.
+    pub fn send(&mut self, id: NodeId, group: GroupId, request: Request) -> u64 {
+        self.calls += 1;
+        let (micros, call) = (self.now_ms * 1_000, Call { id: self.calls, group, relay: true, request });
+        self.node(id).call(micros, 1, call);
+        self.calls
+    }
+
+    /// `None` if no reply comes within 100 ms.
+    pub fn call(&mut self, id: NodeId, group: GroupId, request: Request) -> Option<Response> {
+        let call = self.send(id, group, request);
+        (0..100).find_map(|_| {
+            self.step();
+            self.replies.remove(&call)
+        })
+    }
+
+    pub fn command(&mut self, id: NodeId, command: Command) -> Option<Response> {
+        self.call(id, META, Request::Command(Box::new(command)))
+    }
+
+    /// A transaction that writes the new row `key`.
+    pub fn writing(&mut self, key: &str) -> Request {
+        let txn = Txn { id: TxnId { coordinator: 1, number: self.calls }, primary: SHARD, lease_ms: 2_000 };
+        let key = Bytes::from(key.to_owned());
+        let writes = vec![Mutation { value: Some(key.clone()), key, held: false }];
+        let start_ts = Timestamp::from_tick(1);
+        Request::Commit(Commit { txn, start_ts, min_commit: Timestamp::NONE, writes, one_shot: true })
+    }
+
+    /// Whether the commit was acknowledged.
+    pub fn put(&mut self, id: NodeId, key: &str) -> bool {
+        let request = self.writing(key);
+        matches!(self.call(id, SHARD, request), Some(Response::Decided(Verdict::Committed(_))))
+    }
+
+    /// Whether the row exists, once the node can say.
+    pub fn has(&mut self, id: NodeId, key: &str) -> bool {
+        let get = Get { at: Timestamp::NONE, keys: vec![Bytes::from(key.to_owned())] };
+        let answer = (0..2_000).find_map(|_| match self.call(id, SHARD, Request::Get(get.clone())) {
+            Some(Response::Values { values, .. }) => Some(values[0].is_some()),
+            _ => None,
+        });
+        answer.expect("the shard does not serve")
+    }
+}

@@ -1,0 +1,136 @@
+//! What nodes promise each other, apart from any coordinator.
+
+mod cluster;
+mod garbled;
+
+use cluster::{Cluster, SHARD};
+use leasehold_proto::*;
+use rand::Rng;
+
+/// The slowest replacement of the shard's leader, under a write every millisecond.
+fn worst_failover(fail: impl Fn(&mut Cluster, NodeId, [NodeId; 2])) -> u64 {
+    let failover = |seed| {
+        let mut cluster = Cluster::new(seed);
+        let before = cluster.rng.random_range(100..200);
+        cluster.pass(before);
+        let old = cluster.leader(SHARD).unwrap();
+        let others = [old % 3 + 1, (old + 1) % 3 + 1];
+        fail(&mut cluster, old, others);
+        cluster.wait_for(700, |cluster| {
+            let write = cluster.writing(&format!("row{}", cluster.now_ms));
+            cluster.send(others[0], SHARD, write);
+            cluster.leader(SHARD).is_some_and(|leader| leader != old)
+        })
+    };
+    (0..25).map(failover).max().unwrap()
+}
+
+#[test]
+fn any_failed_leader_is_replaced_within_700_ms() {
+    let killed = worst_failover(|cluster, old, _| cluster.kill(old));
+    let mute = worst_failover(|cluster, old, others| cluster.cuts.extend(others.map(|to| (old, to))));
+    let deaf = worst_failover(|cluster, old, others| cluster.cuts.extend(others.map(|from| (from, old))));
+    let log = worst_failover(|cluster, old, _| cluster.host(old).log_stalled = true);
+    let store = worst_failover(|cluster, old, _| cluster.host(old).disk.medium().stores_stalled = true);
+    println!("at worst, in ms: killed {killed}, mute {mute}, deaf {deaf}, stalled log {log}, stalled store {store}");
+}
+
+#[test]
+fn a_follower_that_cannot_hear_the_leader_does_not_depose_it() {
+    let mut cluster = Cluster::new(1);
+    let term = cluster.replica(1, SHARD).unwrap().term;
+    cluster.cuts.push((1, 2));
+    cluster.pass(3_000);
+    cluster.cuts.clear();
+    cluster.pass(500);
+    assert_eq!((cluster.leader(SHARD), cluster.replica(2, SHARD).unwrap().term), (Some(1), term));
+}
+
+#[test]
+fn a_node_that_is_cut_off_from_the_oracle_reaches_it_through_another() {
+    let mut cluster = Cluster::new(2);
+    let oracle = cluster.leader(META).unwrap();
+    let asker = oracle % 3 + 1;
+    cluster.cuts.extend([(oracle, asker), (asker, oracle)]);
+    assert!(matches!(cluster.call(asker, META, Request::Timestamp), Some(Response::Timestamp(_))));
+}
+
+#[test]
+fn a_node_hands_over_within_a_few_round_trips() {
+    let mut cluster = Cluster::new(3);
+    cluster.pass(100);
+    cluster.node(1).hand_over();
+    cluster.wait_for(30, |cluster| cluster.node(1).handed_over() && cluster.leader(SHARD).is_some_and(|id| id != 1));
+    cluster.pass(8_000);
+    assert_ne!(cluster.leader(SHARD), Some(1));
+}
+
+#[test]
+fn a_wiped_replica_waits_for_the_only_other_copy_until_an_operator_gives_it_up() {
+    let mut cluster = Cluster::new(4);
+    assert!(cluster.put(1, "everywhere"));
+    cluster.cuts.extend([(1, 3), (2, 3)]);
+    assert!(cluster.put(1, "on two"));
+    cluster.kill(1);
+    cluster.wipe(2);
+    cluster.cuts.clear();
+    cluster.pass(10_000);
+    assert_eq!(cluster.leader(SHARD), None);
+    assert_eq!(
+        cluster.replica(2, SHARD).unwrap().waiting.unwrap(),
+        "its disk is empty or old; it waits to hear from node 1"
+    );
+
+    assert_eq!(cluster.command(2, Command::AcceptRisk { group: None }), Some(Response::Done));
+    cluster.wait_for(2_000, |cluster| cluster.leader(SHARD).is_some());
+    assert!(cluster.has(3, "everywhere") && !cluster.has(3, "on two"));
+
+    // The disk that was given up comes back after all, and is brought into line.
+    assert!(cluster.put(3, "afterwards"));
+    cluster.start(1);
+    cluster.wait_for(10_000, |cluster| cluster.leader(SHARD) == Some(1));
+    assert!(cluster.has(1, "afterwards") && !cluster.has(1, "on two"));
+}
+
+#[test]
+fn two_wiped_replicas_wait_even_when_all_answer() {
+    let mut cluster = Cluster::new(5);
+    cluster.wipe(1);
+    cluster.wipe(2);
+    cluster.pass(10_000);
+    assert_eq!(cluster.leader(SHARD), None);
+    assert!(cluster.replica(1, SHARD).unwrap().waiting.unwrap().ends_with("it waits for an operator"));
+}
+
+#[test]
+fn a_late_copy_of_the_founding_does_not_make_a_wiped_node_trusted() {
+    let mut cluster = Cluster::new(6);
+    let starts = (1..=3).map(|id| cluster.node(id).status().start).collect();
+    let founding = Founding { map: cluster.node(1).map().unwrap().clone(), starts };
+    cluster.wipe(2);
+    assert!(matches!(cluster.command(2, Command::Init(founding)), Some(Response::Invalid(_))));
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_elsewhere_and_a_drained_one_can_go() {
+    let mut cluster = Cluster::new(7);
+    for _ in 0..2 {
+        let address = cluster.add_host();
+        assert_eq!(cluster.command(3, Command::AddNode { address, zone: String::new() }), Some(Response::Done));
+    }
+    cluster.kill(1);
+    cluster.pass(500);
+    assert_eq!(cluster.command(3, Command::Drain { node: 2 }), Some(Response::Done));
+    let mut acknowledged = Vec::new();
+    cluster.wait_for(30_000, |cluster| {
+        let key = format!("row{}", cluster.now_ms);
+        acknowledged.extend(cluster.put(3, &key).then_some(key));
+        cluster.pass(50);
+        let map = cluster.node(3).map().unwrap();
+        map.groups().all(|group| map.replicas(group).iter().all(|&id| id >= 3))
+    });
+    assert_eq!(cluster.command(3, Command::RemoveNode { node: 2 }), Some(Response::Done));
+    cluster.kill(2);
+    cluster.kill(3);
+    assert!(acknowledged.len() > 50 && acknowledged.iter().all(|key| cluster.has(4, key)));
+}
