@@ -78,6 +78,7 @@ impl Stores {
         options.set_bytes_per_sync(512 << 10);
         let db =
             DB::open_cf_descriptors(&options, &path, FAMILIES.map(family)).map_err(|error| damaged(&path, error))?;
+        file::sync_parent(&path)?;
         let checkpoint = db.get("checkpoint").map_err(|error| damaged(&path, error))?.map(Bytes::from);
         let store = RocksStore { db: Arc::new(db), horizon, visible: 0, progress: Arc::default(), flushing: None };
         Ok(Opened { store: Box::new(store), checkpoint })
