@@ -1,0 +1,47 @@
+//! The commands that change a cluster's nodes.
+
+mod cli_support;
+
+use cli_support::{Site, Talk, eventually};
+
+#[test]
+fn a_machine_is_replaced_and_the_rows_stay() {
+    let mut site = Site::start(3, 2);
+    site.ok(&["put", "seat", "ann"]);
+    let old = site.cluster.endpoints().remove(0);
+    assert!(site.refused(&["remove-node", &old]).contains("replica"));
+
+    let mut fresh = Talk::start(site.command(&["node", "--dir", "fresh", "--listen", "127.0.0.1:0"]));
+    let new = fresh.line().trim_start_matches("Listening on ").trim_end_matches('.').to_owned();
+    assert!(site.refused(&["drain-node", &new]).contains("has no node"));
+    site.ok(&["add-node", &new]);
+    site.ok(&["drain-node", &old]);
+    site.ok(&["remove-node", &old]);
+    site.cluster.kill(0);
+    eventually(|| site.report(&["status"]), |status| status["healthy"] == true);
+
+    // Now every shard's majority needs the new node.
+    site.cluster.kill(1);
+    assert_eq!(site.ok(&["get", "seat"]), "ann\n");
+}
+
+#[test]
+fn only_an_explicit_yes_accepts_the_risk_of_an_empty_disk() {
+    let mut site = Site::start(3, 2);
+    site.ok(&["put", "seat", "ann"]);
+    let wiped = site.cluster.node(1).clone();
+    assert!(site.refused(&["accept-risk", &wiped.address, "--yes"]).contains("no risk"));
+    site.cluster.kill(0);
+    // The survivor has every commit once it has been part of a majority for each shard.
+    assert_eq!(site.script("begin\nput a 1\nput b 1\nput c 1\nput d 1\ncommit\n").code, 0);
+    site.cluster.kill(1);
+    std::fs::remove_dir_all(&wiped.dir).unwrap();
+    site.cluster.restart(1).unwrap();
+
+    let advice = format!("leasehold accept-risk {}", wiped.address);
+    eventually(|| site.run(&["status"]), |ran| ran.code == 1 && ran.out.contains(&advice));
+    assert!(site.refused(&["accept-risk", &wiped.address]).contains("--yes"));
+    assert_eq!(site.run(&["status"]).code, 1);
+    site.ok(&["accept-risk", &wiped.address, "--yes"]);
+    assert_eq!(site.ok(&["get", "seat"]), "ann\n");
+}
