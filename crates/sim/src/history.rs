@@ -1,6 +1,6 @@
 //! The record of a run, which the checks judge once it is over.
 
-use crate::time::Micros;
+use crate::time::{Micros, NEVER};
 use leasehold_coordinator::Error;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
@@ -14,6 +14,8 @@ pub struct History {
     pub txns: Vec<TxnRecord>,
     /// Each verdict, and when a replica first applied it. It settles commits whose outcome nobody heard.
     pub verdicts: FxHashMap<TxnId, (Verdict, Micros)>,
+    /// When a verdict on it first entered a log. A leader may act on one before it applies it.
+    pub proposed: FxHashMap<TxnId, Micros>,
     /// When a request that takes locks last reached a node.
     pub last_asked: FxHashMap<(TxnId, GroupId), Micros>,
     /// When a commit request first reached a node.
@@ -102,6 +104,11 @@ impl History {
     /// The verdict on the transaction's last identity.
     pub fn verdict(&self, txn: &TxnRecord) -> Option<(Verdict, Micros)> {
         self.verdicts.get(&txn.identities.last()?.0).copied()
+    }
+
+    /// The earliest that anybody can have acted on its verdict.
+    pub fn undecided_until(&self, txn: &TxnRecord) -> Micros {
+        txn.identities.last().and_then(|(id, _)| self.proposed.get(id)).copied().unwrap_or(NEVER)
     }
 
     pub fn committed_at(&self, txn: &TxnRecord) -> Option<Timestamp> {

@@ -41,7 +41,7 @@ fn told_the_verdict(history: &History, txn: &TxnRecord, findings: &mut Findings)
 fn one_holder(history: &History, findings: &mut Findings) {
     let mut tenures: BTreeMap<&Key, Vec<(Micros, Micros, &TxnRecord)>> = BTreeMap::new();
     for txn in &history.txns {
-        let decided = history.verdict(txn).map_or(NEVER, |(_, when)| when);
+        let decided = history.undecided_until(txn);
         let until = decided.min(txn.let_go.filter(|_| history.commit_arrived(txn).is_none()).unwrap_or(NEVER));
         for (key, from) in txn.locks.iter().filter(|(_, from)| *from < until) {
             tenures.entry(key).or_default().push((*from, until, txn));

@@ -130,7 +130,7 @@ fn refused_rightly(
     findings.tally.count("judged: refusals");
     let versions = versions.of(&refusal.key);
     let oldest = versions.iter().rposition(|it| it.writer.acknowledged().is_some_and(|when| when < txn.began));
-    let decided = |it: &&Version| history.verdict(it.writer).is_some_and(|(_, when)| when <= refusal.answered);
+    let decided = |it: &&Version| history.undecided_until(it.writer) <= refusal.answered;
     let candidates = versions[oldest.unwrap_or(0)..].iter().filter(decided).map(|version| version.value);
     if candidates.chain(oldest.is_none().then_some(None)).all(|value| refusal.expected.allows(value.map(|it| &it[..])))
     {

@@ -23,7 +23,9 @@ pub struct Medium {
     unsynced: VecDeque<LogWrite>,
     /// Stands for the file on tmpfs.
     pub mark: Option<(u64, NodeId, Position)>,
-    /// The writes of applied entries, until the simulator takes them.
+    /// The entries that have been written, until the simulator takes them.
+    pub written: Vec<(GroupId, Entry)>,
+    /// The verdicts that have been applied, likewise.
     pub applied: Vec<Put>,
     /// The most that a store's writes take to become visible.
     store_lag: Micros,
@@ -122,6 +124,7 @@ impl MemoryDisk {
             folder: Folder::default(),
             unsynced: VecDeque::new(),
             mark: None,
+            written: Vec::new(),
             applied: Vec::new(),
             store_lag,
             stores_stalled: false,
@@ -148,7 +151,13 @@ impl Disk for MemoryDisk {
     }
 
     fn write(&mut self, write: LogWrite) {
-        self.medium().unsynced.push_back(write);
+        let mut medium = self.medium();
+        for change in &write.changes {
+            if let Change::Append(group, entries) = change {
+                medium.written.extend(entries.iter().map(|entry| (*group, entry.clone())));
+            }
+        }
+        medium.unsynced.push_back(write);
     }
 
     fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {

@@ -65,7 +65,8 @@ impl Story {
             ["back", "up", who] => self.hosts(who).into_iter().for_each(|host| self.world.back_up(node(host))),
             [verb @ ("cut" | "deafen" | "mute"), who, ref rest @ ..] => self.cut(verb, who, rest),
             [verb @ ("resume" | "restart" | "heal"), who] => {
-                let over: Vec<_> = self.faults.extract_if(.., |(struck, fault)| struck == who && cure(fault) == verb).collect();
+                let over: Vec<_> =
+                    self.faults.extract_if(.., |(struck, fault)| struck == who && cure(fault) == verb).collect();
                 assert!(!over.is_empty(), "nothing ails {who}");
                 over.iter().for_each(|(_, fault)| self.world.relieve(fault));
             }

@@ -26,6 +26,7 @@ use leasehold_coordinator::{Answer, Error};
 use leasehold_core::node::Tuning;
 use leasehold_proto::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
 use std::fmt::{self, Write};
 use std::sync::Arc;
@@ -130,6 +131,8 @@ pub struct World {
     servers: Vec<server::Server>,
     apps: Vec<app::App>,
     sessions: Vec<session::Session>,
+    /// By group, term and index.
+    entries_seen: FxHashSet<(GroupId, u64, u64)>,
     happenings: VecDeque<Happening>,
 }
 
@@ -152,6 +155,7 @@ impl World {
             servers: Vec::new(),
             apps: Vec::new(),
             sessions: Vec::new(),
+            entries_seen: FxHashSet::default(),
             happenings: VecDeque::new(),
         };
         world.found();

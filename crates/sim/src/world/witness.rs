@@ -4,7 +4,8 @@ use super::{Event, Happening, World};
 use crate::check::Promise;
 use crate::history::Inspection;
 use crate::time::MS;
-use leasehold_core::shard::verdict_in;
+use leasehold_core::machine::Machine;
+use leasehold_core::shard::{Shard, verdict_in};
 use leasehold_proto::*;
 
 impl World {
@@ -44,7 +45,20 @@ impl World {
     }
 
     pub(super) fn witness_writes(&mut self, node: NodeId) {
-        let applied = std::mem::take(&mut self.server(node).disk.medium().applied);
+        let mut medium = self.servers[node as usize - 1].disk.medium();
+        let (written, applied) = (std::mem::take(&mut medium.written), std::mem::take(&mut medium.applied));
+        drop(medium);
+        for (group, entry) in written {
+            let for_shard = group != META && !entry.members && !entry.data.is_empty();
+            if for_shard && self.entries_seen.insert((group, entry.term, entry.index)) {
+                // A verdict is stored whatever state it is applied to.
+                let mut puts = Vec::new();
+                Shard::new(group).apply(&entry.data, &mut puts).expect("a leader logs sound entries");
+                for (txn, _) in puts.iter().filter_map(verdict_in) {
+                    self.history.proposed.entry(txn).or_insert(self.now);
+                }
+            }
+        }
         for (txn, verdict) in applied.iter().filter_map(verdict_in) {
             self.witness_verdict(node, txn, verdict);
         }
