@@ -4,7 +4,7 @@ use super::Leader;
 use crate::clock::{self, MILLISECOND, Micros, SECOND};
 use crate::retry::patiently;
 use crate::rows::STAGED;
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use leasehold::{Error, Key, Range};
 use leasehold_proto::{Counters, GroupId, LockInfo, Request, Response};
@@ -57,6 +57,24 @@ impl Leader {
             clock::sleep(POLL).await;
         }
         Ok(())
+    }
+
+    /// Returns just after the lease on one of the scene's rows has been renewed, which is the worst time for a cut.
+    pub async fn until_renewed(&self, scene: u32) -> Result<()> {
+        let lock = self.locks(self.run.scene(scene), 1).await?.pop().context("a live coordinator lost its locks")?;
+        let mut least = u64::MAX;
+        loop {
+            let ask = || self.db.call_leader(lock.primary, Request::Leases { txns: vec![lock.holder] });
+            let Response::Leases(leases) = patiently(ask).await?.response else {
+                bail!("a shard did not list its leases")
+            };
+            let left = leases.first().context("a live coordinator lost its lease")?.left_ms;
+            if left > least {
+                return Ok(());
+            }
+            least = left;
+            clock::sleep(5 * MILLISECOND).await;
+        }
     }
 
     /// It is a violation unless just `count` of the scene's rows have been written.

@@ -79,6 +79,7 @@ impl Storm {
         let grants = (0..size.waiters).map(wait).collect::<FuturesUnordered<_>>().try_collect::<Vec<_>>();
         let cut = async {
             leader.clock.sleep_until(cut_at).await;
+            leader.until_renewed(scene).await?;
             holder.cut(Cut::OFF).await
         };
         let (grants, cut) = tokio::try_join!(grants, cut)?;
