@@ -155,15 +155,20 @@ impl Router {
         }
         let reached_leader = self.observe(from, reply);
         let call = self.calls.get_mut(&reply.id)?;
-        if let (Target::Leader(group), false) = (call.target, reached_leader) {
-            if call.node == Some(from) {
-                self.refused(group, from, reply.id);
+        let refused = matches!(reply.response, Response::NotLeader { .. });
+        let astray = match call.target {
+            Target::Leader(_) => !reached_leader,
+            Target::AnyNode => refused,
+            Target::Node(..) => false,
+        };
+        if astray {
+            // The next tick sends it again, unless a leader is named before that.
+            let was_latest = call.node.take_if(|node| *node == from).is_some();
+            if let (Target::Leader(group), true) = (call.target, refused && was_latest)
+                && self.route(group).via == from
+            {
+                self.lose(group);
             }
-            return None;
-        }
-        if call.target == Target::AnyNode && matches!(reply.response, Response::NotLeader { .. }) {
-            // The node has been wiped. The next tick tries another.
-            call.node = None;
             return None;
         }
         let (owner, repeated) = (call.owner, call.repeated);

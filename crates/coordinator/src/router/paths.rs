@@ -17,6 +17,9 @@ const PROBE_PATIENCE: Micros = 150 * MS;
 const SEARCH_PACE: Micros = 40 * MS;
 const LONG_SEARCH: Micros = 1_500 * MS;
 const LONG_SEARCH_PACE: Micros = 200 * MS;
+/// Within one term no call is sent more often than this, so replies that contradict each other cannot
+/// feed a storm.
+const RESEND_GAP: Micros = 20 * MS;
 const MAP_PACE: Micros = 200 * MS;
 /// A lower reading replaces a higher one only after this long, since it is most likely just late.
 const READING_HOLD: Micros = 200 * MS;
@@ -197,23 +200,13 @@ impl Router {
             if guessed && call.target == Target::Leader(group) {
                 call.term = term;
             }
-            call.target == Target::Leader(group) && (call.node.is_none() || call.term != term)
+            let rested = call.node.is_none() && now - call.sent_at >= RESEND_GAP;
+            call.target == Target::Leader(group) && (rested || call.term != term)
         });
     }
 
-    /// `from` would not take a call that was sent to it.
-    pub(super) fn refused(&mut self, group: GroupId, from: NodeId, id: u64) {
-        let route = self.route(group);
-        if route.via == from && route.lost.is_none() {
-            self.lose(group);
-        } else if let Some(mut call) = self.calls.remove(&id) {
-            self.transmit(id, &mut call);
-            self.calls.insert(id, call);
-        }
-    }
-
     /// Holds the group's calls back until a replica names a leader.
-    fn lose(&mut self, group: GroupId) {
+    pub(super) fn lose(&mut self, group: GroupId) {
         let now = self.now;
         let route = self.route(group);
         if route.lost.is_some() {
