@@ -30,6 +30,8 @@ const NOTES: Table = ("note/", 24);
 const SHOWS: [Table; 2] = [("seat/{a}/", 24), ("seat/{b}/", 24)];
 /// Held for seconds, so the short transactions only read them.
 const ROOMS: Table = ("room/", 40);
+/// Written and read by the megabyte, so that one call takes several messages.
+const ARCHIVE: [Table; 2] = [("archive/", 1_500), ("archive{c}/", 1_500)];
 const BUSY: [Table; 5] = [ACCOUNTS, HOT, NOTES, SHOWS[0], SHOWS[1]];
 
 /// All the keys of a run start with this.
@@ -79,13 +81,16 @@ impl<'a> Workload<'a> {
         self.finish(txn, to_write).await
     }
 
-    /// Runs one transaction that outlasts its lease, or one snapshot that outlasts the history window.
+    /// Runs one transaction that is big or outlasts its lease, or one snapshot that outlasts the history window.
     pub async fn long(&mut self) -> Result<()> {
         if self.chance(0.1) {
             let hold = self.millis(1_000..14_000);
             return self.snapshot(hold).await;
         }
         let Some(mut txn) = self.begin().await? else { return Ok(()) };
+        if self.chance(0.08) {
+            return self.big(txn).await;
+        }
         let mut held = Vec::new();
         for keys in [vec![self.own(&txn, 0)], vec![self.own(&txn, 1), self.own(&txn, 2)], self.keys(ROOMS, 1)] {
             held.extend(txn.lock(&keys, Mode::Wait(self.millis(300..3_000))).await?.into_iter().flat_map(keys_of));
@@ -119,6 +124,19 @@ impl<'a> Workload<'a> {
         self.pause(hold).await;
         self.read(&mut snapshot).await?;
         snapshot.rollback(false).await
+    }
+
+    async fn big(&mut self, mut txn: Recorded<'_>) -> Result<()> {
+        let (table, count) = (self.pick(&ARCHIVE), self.rng.random_range(100..1_500));
+        let keys = [self.keys(table, count), vec![self.own(&txn, 0)]].concat();
+        let (from, to) = (self.key(table, 0), self.key(table, table.1));
+        let to_write = match self.rng.random_range(0..4) {
+            0 => txn.scan(&from, &to, table.1).await?.and(None),
+            1 => txn.get(&keys).await?.map(keys_of),
+            2 => txn.lock(&keys, self.mode()).await?.map(keys_of),
+            _ => Some(keys),
+        };
+        self.finish(txn, to_write).await
     }
 
     async fn payment(&mut self, txn: &mut Recorded<'_>) -> Result<Option<Vec<String>>> {
@@ -224,7 +242,8 @@ impl<'a> Workload<'a> {
 
     fn write(&mut self, txn: &mut Recorded<'_>, key: &str) -> Result<()> {
         self.values += 1;
-        let padding = if self.chance(0.05) { self.rng.random_range(1..30_000) } else { 0 };
+        let padded = self.chance(if key.contains("/archive") { 0.3 } else { 0.05 });
+        let padding = if padded { self.rng.random_range(1..30_000) } else { 0 };
         let value = format!("{}.{}{}", txn.name(), self.values, " ".repeat(padding));
         let delete = self.chance(if key.contains("/seat/") { 0.6 } else { 0.05 });
         txn.write(key, (!delete).then_some(value))
@@ -250,7 +269,7 @@ impl<'a> Workload<'a> {
     }
 
     fn key(&self, table: Table, row: u32) -> String {
-        format!("{}{}{row:02}", self.prefix, table.0)
+        format!("{}{}{row:04}", self.prefix, table.0)
     }
 
     fn own(&self, txn: &Recorded<'_>, row: u32) -> String {
