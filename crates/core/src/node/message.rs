@@ -30,7 +30,7 @@ pub struct PeerMessage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Part {
     /// Between the replicas of a group.
-    Replica { group: GroupId, term: u64, clock: Reading, body: Body },
+    Replica { group: GroupId, term: u64, gossip: Gossip, body: Body },
     /// Who leads which group. Also a sign of life, so it may be empty.
     Leaders(Vec<Leadership>),
     /// `starts` are the founders', while the map is the first.
@@ -41,6 +41,14 @@ pub(super) enum Part {
     Notice { connection: u64, notice: Notice },
     /// A client that the sender relayed for has gone.
     Closed { connection: u64 },
+}
+
+/// What every message between replicas spreads.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Gossip {
+    pub clock: Reading,
+    /// As in the sender's record.
+    pub risked: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -59,9 +59,9 @@ impl Node {
     /// `since_start`: the part is known to have been sent after this node started.
     fn receive(&mut self, from: NodeId, since_start: bool, part: Part) {
         match part {
-            Part::Replica { group, term, clock, body } => {
+            Part::Replica { group, term, gossip, body } => {
                 if let Some((replica, io)) = self.wake(group) {
-                    replica.hear_clock(io, clock, since_start);
+                    replica.hear_gossip(io, gossip, since_start);
                     replica.receive(io, from, term, body);
                 }
             }

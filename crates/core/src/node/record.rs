@@ -81,6 +81,8 @@ pub(super) struct ReplicaRecord {
     pub term: u64,
     pub vote: NodeId,
     pub trust: Trust,
+    /// An operator has accepted that commits from before this term may be lost. Usually zero.
+    pub risked: u64,
     /// Of its store, if it has one.
     pub generation: Option<u64>,
     /// The entry before the log's first, then the first entry of each later term.
@@ -107,6 +109,7 @@ impl ReplicaRecord {
             term: 0,
             vote: 0,
             trust: Trust::Bad,
+            risked: 0,
             generation: None,
             terms: vec![LogEnd::default()],
             members: Members::default(),

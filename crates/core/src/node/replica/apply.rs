@@ -176,6 +176,15 @@ impl Replica {
         self.step_down(io, "its store is damaged");
     }
 
+    /// For a store that reads well, but may hold what the group's log does not.
+    pub(super) fn discard_store(&mut self, io: &mut Io) {
+        self.fail(io, StoreError("it may hold commits that the group has given up".into()));
+        let old = self.store_id();
+        (self.generation, self.unsaved) = (None, true);
+        self.persist(io);
+        self.retired.extend(old.map(|old| (self.last_write, old)));
+    }
+
     /// Some of `range`, from its start, as the disk has it.
     pub(super) fn read_entries(&self, io: &Io, range: Range<u64>, bytes: usize) -> Result<Vec<Entry>, StoreError> {
         let entries = io.disk.entries(self.group, range.start, range.end, bytes)?;

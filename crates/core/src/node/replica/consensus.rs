@@ -9,7 +9,6 @@ use crate::node::io::Io;
 use crate::node::log;
 use crate::node::message::{Beat, BeatAck, Body, MAX_NUMBER};
 use crate::node::record::LogEnd;
-use crate::rows::StoreError;
 use leasehold_proto::NodeId;
 use raft::eraftpb::{Message, MessageType};
 
@@ -86,10 +85,14 @@ impl Replica {
         if !well_formed || self.log().cached_bytes() > MAX_CACHED_BYTES {
             return;
         }
-        // Only after an operator has accepted the loss of commits that this replica still has.
-        let differs = |end: LogEnd| self.log().at(end.index).is_some_and(|own| own != end);
-        if ends().take_while(|end| end.index <= self.committed()).any(differs) {
-            return self.fail(io, StoreError("its log differs from the group's".into()));
+        // A disk that an operator gave up on may come back, with rows from commits that the group has lost.
+        let own_term = |index| self.raft.raft_log.term(index).ok().filter(|&term| term != 0);
+        let replaced = ends().find_map(|end| Some((end.index, own_term(end.index).filter(|&own| own != end.term)?)));
+        if let Some((index, _)) = replaced.filter(|&(index, own)| index <= self.committed() || own < self.risked) {
+            self.discard_store(io);
+            if index <= self.committed() {
+                return;
+            }
         }
         let entries = entries.into_iter().map(log::to_raft).collect();
         let message =

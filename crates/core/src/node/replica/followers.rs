@@ -39,6 +39,8 @@ pub(super) struct Follower {
     pub round: u64,
     pub last_ack: BeatAck,
     fit_since: Option<u64>,
+    /// How much log it had acknowledged at its last answer to a beat.
+    matched_at_beat: u64,
     pub sending: Option<Sending>,
     pub no_snapshot_before: u64,
 }
@@ -89,6 +91,7 @@ impl Replica {
     pub(super) fn hear_follower(&mut self, io: &mut Io, from: NodeId, body: Body) {
         let (term, last) = (self.raft.term, self.log_end().index);
         let Some(asked) = self.leading.as_ref().map(|leading| leading.round) else { return };
+        let (matched, first_cached) = (self.matched(from), self.log().first_cached());
         let Some(follower) = self.follower(from) else { return };
         let was_live = follower.is_live(io.now);
         follower.heard_at = io.now;
@@ -105,11 +108,14 @@ impl Replica {
             Body::BeatAck(ack) if ack.round <= asked => {
                 (follower.round, follower.last_ack) = (follower.round.max(ack.round), ack);
                 follower.fit_since = ack.fit.then(|| follower.fit_since.filter(|_| was_live).unwrap_or(io.now));
-                if ack.lost
-                    && let Some(progress) = self.raft.mut_prs().get_mut(from)
-                {
+                let stuck = std::mem::replace(&mut follower.matched_at_beat, matched) == matched;
+                let progress = self.raft.mut_prs().get_mut(from).expect("it is a member");
+                if ack.lost {
                     progress.become_probe();
                     (progress.matched, progress.next_idx) = (0, last + 1);
+                } else if stuck && progress.ins.count() > 0 && progress.next_idx < first_cached {
+                    // Raft finds a loss by sending the next entry, which it cannot do once that has left the cache.
+                    progress.become_probe();
                 }
                 // Raft sends again what may have been lost.
                 self.step(io, MessageType::MsgHeartbeatResponse, message);

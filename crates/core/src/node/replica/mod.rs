@@ -20,11 +20,11 @@ mod serve;
 mod snapshot_in;
 mod snapshot_out;
 
-use super::clock::{LeaseClock, Reading};
+use super::clock::LeaseClock;
 use super::disk::{Change, StoreId};
 use super::io::Io;
 use super::log::{self, Log};
-use super::message::{Body, Part};
+use super::message::{Body, Gossip, Part};
 use super::record::{self, LogEnd, Members, ReplicaRecord, Trust};
 use apply::State;
 use leasehold_proto::*;
@@ -55,6 +55,7 @@ pub(super) struct Replica {
     raft: Raft<Log>,
     clock: LeaseClock,
     trust: Trust,
+    risked: u64,
     members: Members,
     proposed: Vec<Members>,
     generation: Option<u64>,
@@ -90,7 +91,7 @@ pub(super) struct Replica {
 
 impl Replica {
     pub fn open(io: &mut Io, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) -> Replica {
-        let ReplicaRecord { term, vote, trust, generation, terms, members, proposed } = record;
+        let ReplicaRecord { term, vote, trust, risked, generation, terms, members, proposed } = record;
         let base = terms[0].index;
         let log = Log::new(terms, last_index.map_or(base, |last| last.max(base)));
         let mut replica = Replica {
@@ -98,6 +99,7 @@ impl Replica {
             raft: start_raft(io.id, log, (term, vote), &members),
             clock: LeaseClock::default(),
             trust,
+            risked,
             members,
             proposed,
             generation,
@@ -154,9 +156,11 @@ impl Replica {
     }
 
     /// A first reading must have been sent since the node started, or it could be of any age.
-    pub fn hear_clock(&mut self, io: &Io, reading: Reading, since_start: bool) {
+    pub fn hear_gossip(&mut self, io: &Io, Gossip { clock, risked }: Gossip, since_start: bool) {
         let may_replace = since_start && self.leadership().is_none();
-        self.clock.hear(io.now, reading, may_replace);
+        self.clock.hear(io.now, clock, may_replace);
+        self.unsaved |= risked > self.risked;
+        self.risked = self.risked.max(risked);
     }
 
     pub fn tick(&mut self, io: &mut Io, beat: bool) {
@@ -260,6 +264,7 @@ impl Replica {
                 term: self.raft.term,
                 vote: self.raft.vote,
                 trust: self.trust,
+                risked: self.risked,
                 generation: self.generation,
                 terms: self.log().terms().to_vec(),
                 members: self.members.clone(),
@@ -277,7 +282,8 @@ impl Replica {
     }
 
     fn send_in_term(&self, io: &mut Io, to: NodeId, term: u64, body: Body) {
-        io.send(to, Part::Replica { group: self.group, term, clock: self.clock.reading(io.now), body });
+        let gossip = Gossip { clock: self.clock.reading(io.now), risked: self.risked };
+        io.send(to, Part::Replica { group: self.group, term, gossip, body });
     }
 
     /// Sends once the log write is durable.
@@ -305,7 +311,7 @@ impl Replica {
 }
 
 fn start_raft(id: NodeId, mut log: Log, (term, vote): (u64, NodeId), members: &Members) -> Raft<Log> {
-    let hard_state = HardState { term, vote, commit: log.base().index, ..Default::default() };
+    let hard_state = HardState { term, vote, commit: log.base().index.max(members.index), ..Default::default() };
     log.initial = RaftState::new(hard_state, ConfState::from((members.voters.clone(), members.learners.clone())));
     let config = raft::Config {
         max_size_per_msg: APPEND_BYTES as u64,

@@ -134,15 +134,18 @@ impl Replica {
 
     fn try_to_rejoin(&mut self, io: &mut Io) {
         let Proof::Asking { reports, give_up_at, .. } = &self.proof else { return };
-        let voter = match self.weigh(io, reports) {
-            Ok(voter) => voter,
-            Err(_) if give_up_at.is_some_and(|at| io.now >= at) => true,
-            Err(_) => return,
-        };
-        let term = reports.values().map(|report| report.term).fold(self.raft.term, u64::max);
+        let weighed = self.weigh(io, reports);
+        if weighed.is_err() && give_up_at.is_none_or(|at| io.now < at) {
+            return;
+        }
+        let voter = !matches!(weighed, Ok(false));
+        let term = reports.values().map(|report| report.term).fold(self.raft.term, u64::max) + u64::from(voter);
+        if give_up_at.is_some() {
+            (self.risked, self.unsaved) = (term, true);
+        }
         let floor = reports.values().map(|report| report.log).max().filter(|_| voter).unwrap_or_default();
         self.proof = Proof::Rejoined(floor);
-        self.raft.become_follower(term + u64::from(voter), 0);
+        self.raft.become_follower(term, 0);
         self.notice_changes(io);
         self.start_election_timer(io);
     }
