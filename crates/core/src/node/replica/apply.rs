@@ -73,6 +73,8 @@ pub(super) struct State {
     pub checkpointed: u64,
     /// The index of each checkpoint whose log is still kept, and `bytes` then. The last may be under way.
     checkpoints: VecDeque<(u64, u64)>,
+    /// A checkpoint that waits for its entry to be durable here.
+    unwritten: Option<(u64, Vec<u8>)>,
     /// When the next checkpoint is due, in `bytes` and in time.
     due: (u64, u64),
 }
@@ -108,6 +110,7 @@ impl State {
             bytes: 0,
             checkpointed: at.index,
             checkpoints: VecDeque::from([(at.index, 0)]),
+            unwritten: None,
             due: (0, 0),
         };
         state.plan_checkpoint(io);
@@ -210,10 +213,7 @@ impl Replica {
 
     fn try_apply(&mut self, io: &mut Io) -> Result<(), StoreError> {
         let (first_cached, Ok(state)) = (self.log().first_cached(), &self.state) else { return Ok(()) };
-        // A leader whose disk is always last would otherwise never be at an entry that it may checkpoint.
-        let overdue = state.bytes >= state.due.0;
-        let committed = self.committed().min(if overdue { self.raft.raft_log.persisted } else { u64::MAX });
-        let next = state.applied + 1;
+        let (next, committed) = (state.applied + 1, self.committed());
         if next > committed || state.backlog > MAX_BACKLOG {
             return Ok(());
         }
@@ -267,22 +267,23 @@ impl Replica {
             state.progress = (visible, io.now);
         }
         state.store.set_horizon(state.machine.horizon());
+        self.checkpoint_if_due(io);
         self.trim(io);
     }
 
-    /// Called before a round applies anything, so that it follows a round which stopped at what is durable.
-    pub(super) fn checkpoint_if_due(&mut self, io: &mut Io) {
+    fn checkpoint_if_due(&mut self, io: &mut Io) {
         let Ok(state) = &self.state else { return };
         let idle = state.checkpoints.back().is_none_or(|(index, _)| *index <= state.checkpointed);
-        if idle
-            && (state.checkpointed + 1..=self.raft.raft_log.persisted).contains(&state.applied)
-            && (state.bytes >= state.due.0 || io.now >= state.due.1 || state.store.wants_checkpoint())
-        {
-            let (at, blob) = self.checkpoint(io, state);
-            let Ok(state) = &mut self.state else { return };
-            state.store.checkpoint(at.index, blob);
+        let due = || state.bytes >= state.due.0 || io.now >= state.due.1 || state.store.wants_checkpoint();
+        let taken = (idle && state.applied > state.checkpointed && due()).then(|| self.checkpoint(io, state));
+        let Ok(state) = &mut self.state else { return };
+        if let Some((at, blob)) = taken {
             state.checkpoints.push_back((at.index, state.bytes));
+            state.unwritten = Some((at.index, blob));
             state.plan_checkpoint(io);
+        }
+        if let Some((index, blob)) = state.unwritten.take_if(|(index, _)| *index <= self.raft.raft_log.persisted) {
+            state.store.checkpoint(index, blob);
         }
     }
 

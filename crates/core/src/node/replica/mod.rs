@@ -181,7 +181,6 @@ impl Replica {
             self.raft.on_persist_entries(end.index, end.term);
         }
         self.persist(io);
-        self.checkpoint_if_due(io);
         self.apply(io);
         self.finish_snapshot(io);
         self.campaign_if_due(io);
