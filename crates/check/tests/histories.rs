@@ -163,7 +163,9 @@ fn an_unknown_commit_may_go_either_way_but_only_one() {
     unknown().get("bob", 8, "y", "").get("cy", 9, "x", "ann").get("di", 9, "y", "ann").passes();
     unknown().scan("bob", 9, 9, &[("x", "ann")]).shows(&[Kind::TornSnapshot]);
     unknown().get("bob", 8, "x", "ann").get("cy", 9, "y", "").shows(&[Kind::StaleSnapshot]);
-    sold().delete("bob", "x").commit_is("bob", "unknown").get("cy", 12, "x", "").passes();
+    let deleted = || sold().lock("bob", 10, "x", "ann").delete("bob", "x").commit_is("bob", "unknown");
+    deleted().get("cy", 12, "x", "").passes();
+    deleted().put("cy", "x").commit("cy", 20).get("di", 21, "x", "").shows(&[Kind::LostCommit]);
 }
 
 #[test]

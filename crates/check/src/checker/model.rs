@@ -147,6 +147,10 @@ impl Txn {
         self.reads().filter(|read| read.call.is_lock() && !read.rows.is_empty())
     }
 
+    pub fn locked(&self, key: Key) -> bool {
+        self.grants().any(|grant| grant.rows.iter().any(|row| row.0 == key))
+    }
+
     /// Whether this read of its own fixed the start timestamp, by reaching a row that it neither
     /// held nor had written.
     pub fn pins(&self, read: &Read) -> bool {

@@ -140,8 +140,11 @@ impl Judge<'_> {
         let mut written_by = current.filter(|current| current.value == value).map_or(0, |current| current.latest);
         if value.is_none() {
             let may_explain = |delete: &&Version| {
-                let sent = history.txn(delete.txn).commit.is_some_and(|at| !history.before(read.answered.t, at.t));
-                delete.value.is_none() && delete.earliest <= ts && sent
+                let deleter = history.txn(delete.txn);
+                let sent = deleter.commit.is_some_and(|at| !history.before(read.answered.t, at.t));
+                // Its commit cannot follow a rival's write to a row that it had locked.
+                let overtaken = || current.is_some_and(|v| Some(v.latest) > deleter.start_ts()) && deleter.locked(key);
+                delete.value.is_none() && delete.earliest <= ts && sent && !overtaken()
             };
             let deletes = versions.unsettled(key).iter().filter(may_explain);
             written_by = deletes.map(|delete| delete.latest.min(ts)).fold(written_by, Ts::max);
