@@ -113,7 +113,7 @@ impl Acquire {
     /// Only opens the record.
     pub fn open(txn: &Transaction, world: &World) -> Acquire {
         let shards = world.router.map.shards.len() as u64;
-        let spread = (world.config.id.wrapping_add(world.last_number) % shards) as GroupId;
+        let spread = (world.config.id.wrapping_add(txn.handle.0) % shards) as GroupId;
         let opens = Some(txn.writes.keys().next().map_or(spread, |key| world.shard_of(key)));
         let plan = InOrder::new(world, Vec::new(), 0, false);
         Acquire { opens, ..Acquire::new(txn, world, Plan::InOrder(plan), txn.pinned) }
@@ -177,7 +177,7 @@ impl Acquire {
         }
         if txn.identity.is_none() {
             let primary = match &self.plan {
-                Plan::InOrder(plan) => plan.primary(world),
+                Plan::InOrder(plan) => plan.primary(world, txn.handle.0),
                 Plan::Skip(plan) => plan.primary(),
             };
             let Some(primary) = primary.or(self.opens) else { return Ok(Progress::Done(())) };

@@ -217,8 +217,9 @@ impl Committing {
     fn start(&mut self, txn: &mut Transaction, world: &mut World) -> bool {
         let shards = stage::writes(txn, world);
         if txn.identity.is_none() {
-            let keys = shards.iter().map(|(shard, writes)| (*shard, writes.iter().map(|write| &write.key)));
-            let primary = world.contention.primary(keys).expect("a commit without an identity has writes");
+            let rank = |writes: &[Mutation]| world.contention.rank(writes.iter().map(|write| &write.key));
+            let ranks = shards.iter().map(|(shard, writes)| (*shard, rank(writes)));
+            let primary = contention::primary(ranks, txn.handle.0).expect("a commit without an identity has writes");
             self.one_shot = matches!(&shards[..], [(_, writes)] if chunk::first(writes).len() == writes.len());
             if self.one_shot {
                 txn.identify(world, primary);
