@@ -4,9 +4,8 @@
 //! later. So the primary should be the shard of the key that others are most likely to wait for. Any
 //! choice is correct.
 
-use leasehold_proto::{GroupId, Key};
+use leasehold_proto::Key;
 use rustc_hash::FxHashMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 /// When this many keys are known, every score is halved and the coldest are forgotten.
 const KEYS: usize = 1024;
@@ -30,16 +29,11 @@ impl Contention {
     }
 
     /// How strongly `keys` ask for their shard to be the primary: by the hottest, then by their number.
-    pub fn rank<'a>(&self, keys: impl ExactSizeIterator<Item = &'a Key>) -> (u32, usize) {
-        let count = keys.len();
-        (keys.filter_map(|key| self.scores.get(key)).max().copied().unwrap_or(0), count)
+    /// Ties go by key rather than by shard, which spreads records evenly and makes rivals agree.
+    pub fn rank<'a>(&self, keys: impl ExactSizeIterator<Item = &'a Key> + Clone) -> (u32, (usize, Option<&'a Key>)) {
+        let heat = keys.clone().filter_map(|key| self.scores.get(key)).max().copied().unwrap_or(0);
+        (heat, (keys.len(), keys.last()))
     }
-}
-
-/// The shard with the highest rank. Ties go by `turn`, so that no shard gets more than its share of records.
-pub(crate) fn primary<R: Ord>(shards: impl Iterator<Item = (GroupId, R)>, turn: u64) -> Option<GroupId> {
-    let lot = |shard: GroupId| BuildHasherDefault::<DefaultHasher>::default().hash_one((turn, shard));
-    shards.map(|(shard, rank)| (rank, lot(shard), shard)).max().map(|(.., shard)| shard)
 }
 
 #[cfg(test)]
@@ -55,13 +49,5 @@ mod tests {
         }
         assert!(contention.scores.len() <= KEYS);
         assert!(contention.rank(hot.iter()) > contention.rank([Key::from("a"), Key::from("b")].iter()));
-    }
-
-    #[test]
-    fn ties_are_spread_evenly() {
-        for other in 1..60 {
-            let lower = (0..1000).filter(|&turn| primary([(0, ()), (other, ())].into_iter(), turn) == Some(0)).count();
-            assert!((400..600).contains(&lower), "{lower} against shard {other}");
-        }
     }
 }

@@ -177,7 +177,7 @@ impl Acquire {
         }
         if txn.identity.is_none() {
             let primary = match &self.plan {
-                Plan::InOrder(plan) => plan.primary(world, txn.handle.0),
+                Plan::InOrder(plan) => plan.primary(world),
                 Plan::Skip(plan) => plan.primary(),
             };
             let Some(primary) = primary.or(self.opens) else { return Ok(Progress::Done(())) };

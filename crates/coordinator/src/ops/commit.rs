@@ -217,9 +217,9 @@ impl Committing {
     fn start(&mut self, txn: &mut Transaction, world: &mut World) -> bool {
         let shards = stage::writes(txn, world);
         if txn.identity.is_none() {
-            let rank = |writes: &[Mutation]| world.contention.rank(writes.iter().map(|write| &write.key));
-            let ranks = shards.iter().map(|(shard, writes)| (*shard, rank(writes)));
-            let primary = contention::primary(ranks, txn.handle.0).expect("a commit without an identity has writes");
+            let best =
+                shards.iter().max_by_key(|&(_, writes)| world.contention.rank(writes.iter().map(|write| &write.key)));
+            let &(primary, _) = best.expect("a commit without an identity has writes");
             self.one_shot = matches!(&shards[..], [(_, writes)] if chunk::first(writes).len() == writes.len());
             if self.one_shot {
                 txn.identify(world, primary);

@@ -95,13 +95,13 @@ impl InOrder {
         InOrder { parts, prefix: 0, wait_until, earlier, recheck_at: None }
     }
 
-    pub fn primary(&self, world: &World, turn: u64) -> Option<GroupId> {
-        let rank = |part: &Part| {
-            let (heat, count) = world.contention.rank(part.keys.iter().map(|(key, _)| key));
+    pub fn primary(&self, world: &World) -> Option<GroupId> {
+        let best = self.parts.iter().max_by_key(|&part| {
+            let (heat, keys) = world.contention.rank(part.keys.iter().map(|(key, _)| key));
             // A primary that refuses the first request writes nothing.
-            (heat, part.keys.iter().any(|(_, expect)| *expect != Expect::Any), count)
-        };
-        contention::primary(self.parts.iter().map(|part| (part.shard, rank(part))), turn)
+            (heat, part.keys.iter().any(|(_, expect)| *expect != Expect::Any), keys)
+        });
+        best.map(|part| part.shard)
     }
 
     pub fn rows(&self) -> impl Iterator<Item = (&Key, &Found)> {
