@@ -140,3 +140,13 @@ def test_asyncio_holds_many_transactions_open_and_cancels_cleanly(cluster: Clust
                     await txn.commit()
 
     asyncio.run(main())
+
+
+def test_a_closed_client_has_freed_its_locks_and_refuses_more(cluster: Cluster, key: str) -> None:
+    with leasehold.Client(cluster.gateway, lease=600) as db:
+        txn = db.transaction()
+        txn.lock([key])
+    eventually(lambda: cluster.locks(key) == [])
+    assert txn.lease_lost
+    with pytest.raises(leasehold.Invalid, match="closed"):
+        db.get(key)

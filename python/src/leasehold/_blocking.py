@@ -1,38 +1,45 @@
-"""The client for threads.
+"""The client for threads: the asyncio client, on one event loop in the background.
 
-It runs the coroutines of `_transaction` over a transport that blocks and never suspends, so each
-ends at its first step and no event loop is needed.
+So pings are answered while the application's own thread is busy, and an open transaction costs no thread.
 """
 
+import asyncio
 import functools
 import os
-import queue
 import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable
 from types import TracebackType
-from typing import Any, Concatenate, ParamSpec, Self, TypeAlias, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-import grpc
-
-from leasehold import _transaction, _transport, errors
-from leasehold._gateways import Gateways
+from leasehold import aio, errors
+from leasehold._retry import Retries
 from leasehold._transaction import Transaction as _Inner
 from leasehold._values import Data, Outcome
-from leasehold.v1 import gateway_pb2 as pb
 
 T = TypeVar("T")
-_Transact: TypeAlias = "grpc.StreamStreamMultiCallable[pb.Request, pb.Response]"
 P = ParamSpec("P")
+
+_starting = threading.Lock()
+
+
+@functools.cache
+def _loop(process: int) -> asyncio.AbstractEventLoop:
+    """One for each process, since threads do not survive a fork."""
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, name="leasehold", daemon=True).start()
+    return loop
 
 
 def _finish(coroutine: Coroutine[Any, Any, T]) -> T:
+    with _starting:
+        loop = _loop(os.getpid())
+    future = asyncio.run_coroutine_threadsafe(coroutine, loop)
     try:
-        coroutine.send(None)
-    except StopIteration as done:
-        result: T = done.value
-        return result
-    raise AssertionError("the blocking transport never suspends")
+        return future.result()
+    finally:
+        # After a KeyboardInterrupt the call would otherwise go on unseen.
+        future.cancel()
 
 
 def _blocking(
@@ -104,8 +111,10 @@ class Client:
         timeout: float = 10.0,
         tls: str | os.PathLike[str] | None = None,
     ) -> None:
-        self._gateways = Gateways(gateways, tls, timeout, _Channel)
-        self._defaults = _transaction.Defaults(self._gateways, name, lease, lock_wait)
+        async def connect() -> aio.Client:
+            return aio.Client(gateways, name=name, lease=lease, lock_wait=lock_wait, timeout=timeout, tls=tls)
+
+        self._inner = _finish(connect())
 
     def __enter__(self) -> Self:
         return self
@@ -115,88 +124,32 @@ class Client:
 
     def transaction(self, *, name: str | None = None, lease: float | None = None, pinned: bool = False) -> Transaction:
         """Sends nothing until its first call."""
-        return Transaction(self._defaults.begin(name, lease, pinned))
+        return Transaction(self._inner.transaction(name=name, lease=lease, pinned=pinned))
 
     def run(self, work: Callable[[Transaction], T], *, attempts: int = 10) -> T:
         """Runs `work` and commits, again after transient errors, but never after `CommitUnknown`."""
-
-        async def attempt(txn: _Inner) -> T:
-            return work(Transaction(txn))
-
-        return _finish(_transaction.run(self._defaults.begin, attempt, attempts))
+        retries = Retries(attempts)
+        while True:
+            try:
+                with self.transaction() as txn:
+                    if retries.contested:
+                        txn.lock(retries.contested)
+                    return work(txn)
+            except errors.Error as error:
+                time.sleep(retries.delay_after(txn._inner, error))
 
     def get(self, key: Data) -> bytes | None:
         """Reads the latest committed value."""
-        with self.transaction() as txn:
-            return txn.get(key)
+        return _finish(self._inner.get(key))
 
     def outcome(self, token: str) -> Outcome:
         """What became of a transaction, whichever client ran it."""
-        return _finish(self._gateways.outcome(token, settle=False))
+        return _finish(self._inner.outcome(token))
 
     def settle(self, token: str) -> Outcome:
         """Like `outcome`, but rolls an undecided transaction back, so the answer is final."""
-        return _finish(self._gateways.outcome(token, settle=True))
+        return _finish(self._inner.settle(token))
 
     def close(self) -> None:
         """Open transactions are rolled back."""
-        _finish(self._gateways.close())
-
-
-class _Channel(_transport.Channel):
-    def __init__(self, address: str, secure: grpc.ChannelCredentials | None) -> None:
-        options = _transport.CHANNEL_OPTIONS
-        self._address = address
-        self._channel = (
-            grpc.secure_channel(address, secure, options) if secure else grpc.insecure_channel(address, options)
-        )
-        self._transact: _Transact = self._channel.stream_stream(
-            _transport.TRANSACT, pb.Request.SerializeToString, pb.Response.FromString
-        )
-        self._get_outcome = self._channel.unary_unary(
-            _transport.GET_OUTCOME, pb.GetOutcomeRequest.SerializeToString, pb.Outcome.FromString
-        )
-
-    def open(self) -> _transport.Stream:
-        return _Stream(self._address, self._transact)
-
-    async def get_outcome(self, request: pb.GetOutcomeRequest, seconds: float) -> pb.Outcome:
-        try:
-            return self._get_outcome(request, timeout=seconds)
-        except grpc.RpcError as error:
-            raise _transport.from_status(self._address, error.code(), error.details()) from None
-
-    async def sleep(self, seconds: float) -> None:
-        time.sleep(seconds)  # noqa: ASYNC251
-
-    async def close(self) -> None:
-        self._channel.close()
-
-
-class _Stream(_transport.Stream):
-    def __init__(self, address: str, transact: _Transact) -> None:
-        outbox: queue.SimpleQueue[pb.Request | None] = queue.SimpleQueue()
-        self._inbox: queue.SimpleQueue[_transport.Received] = queue.SimpleQueue()
-        super().__init__(outbox.put, self._inbox.put)
-        self._call = transact(iter(outbox.get, None))
-        threading.Thread(target=self._read, args=[address], name="leasehold", daemon=True).start()
-
-    def _read(self, address: str) -> None:
-        reason: errors.Error = errors.Unavailable(f"the stream to gateway {address} was closed")
-        try:
-            for response in self._call:
-                self.deliver(response)
-        except grpc.RpcError as error:
-            reason = _transport.from_status(address, error.code(), error.details())
-        finally:
-            self.deliver(reason)
-            self.send(None)
-
-    async def receive(self, seconds: float) -> _transport.Received | None:
-        try:
-            return self._inbox.get(timeout=seconds)
-        except queue.Empty:
-            return None
-
-    def cancel(self) -> None:
-        self._call.cancel()
+        _finish(self._inner.close())

@@ -1,14 +1,12 @@
-"""A client's gateways and settings."""
+"""A client's gateways."""
 
+import asyncio
 import os
-import random
 import time
-from collections.abc import Callable, Iterable
-
-import grpc
+from collections.abc import Iterable
 
 from leasehold import errors
-from leasehold._transport import Channel, credentials
+from leasehold._channel import Channel, credentials
 from leasehold._values import Outcome
 from leasehold.v1 import gateway_pb2 as pb
 
@@ -17,11 +15,7 @@ class Gateways:
     """Uses one gateway until it fails, and then the next."""
 
     def __init__(
-        self,
-        addresses: str | Iterable[str] | None,
-        tls: str | os.PathLike[str] | None,
-        timeout: float,
-        connect: Callable[[str, grpc.ChannelCredentials | None], Channel],
+        self, addresses: str | Iterable[str] | None, tls: str | os.PathLike[str] | None, timeout: float
     ) -> None:
         if addresses is None:
             addresses = os.environ.get("LEASEHOLD_GATEWAY", "127.0.0.1:7500")
@@ -32,16 +26,13 @@ class Gateways:
             raise errors.Invalid("the timeout must be above zero")
         tls = tls or os.environ.get("LEASEHOLD_TLS")
         secure = credentials(tls) if tls else None
-        self.channels = [connect(address, secure) for address in listed]
+        self.channels = [Channel(address, secure) for address in listed]
         self.current = self.channels[0]
         self.timeout = timeout
 
     def failed(self, channel: Channel) -> None:
         if channel is self.current:
             self.current = self.channels[(self.channels.index(channel) + 1) % len(self.channels)]
-
-    async def back_off(self, attempt: int) -> None:
-        await self.current.sleep(random.uniform(0, 0.002 * 2 ** min(attempt, 9)))
 
     async def outcome(self, token: str, *, settle: bool) -> Outcome:
         """Asks each gateway in turn until the timeout."""
@@ -55,7 +46,7 @@ class Gateways:
                 self.failed(channel)
                 if not error.transient or time.monotonic() >= deadline:
                     raise
-                await channel.sleep(0.05)
+                await asyncio.sleep(0.05)
                 continue
             if answer.state == pb.Outcome.TOO_OLD:
                 raise errors.TooOld("the store no longer remembers that transaction")

@@ -1,4 +1,4 @@
-"""The transaction and its retry loop, written once for both threads and asyncio.
+"""A transaction on one stream.
 
 Invariant: an error other than `CommitUnknown` means that the transaction never commits.
 
@@ -7,23 +7,19 @@ the transaction back unless the commit got there first, and says which.
 """
 
 import contextlib
-import dataclasses
 import time
 import weakref
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from types import TracebackType
-from typing import Self, TypeVar
+from typing import Self
 
 from leasehold import errors
+from leasehold._channel import Stream
 from leasehold._gateways import Gateways
-from leasehold._transport import Stream
 from leasehold._values import Data, Expect, Key, Outcome, Row, encode, encode_keys, lock_keys, milliseconds, prefix_end
 from leasehold.v1 import gateway_pb2 as pb
 
-T = TypeVar("T")
-
 _CHUNK_BYTES = 1 << 20
-_SLICE_SECONDS = 0.25
 
 
 class Transaction:
@@ -114,7 +110,7 @@ class Transaction:
         stream = self._stream
         if self._failure is not None or stream is None:
             return self._failure is not None
-        return stream.ended or stream.in_doubt or time.monotonic() - stream.heard_at > self._lease * 0.8
+        return stream.in_doubt or time.monotonic() - stream.heard_at > self._lease * 0.8
 
     async def commit(self) -> int | None:
         """Gives the commit timestamp, or `None` if there was nothing to commit or it was settled afterwards."""
@@ -217,9 +213,9 @@ class Transaction:
         try:
             for request in requests:
                 stream.send(request)
-            answers = [await self._receive(stream)]
+            answers = [await stream.receive(self._gateways.timeout)]
             while answers[-1].rows.more:
-                answers.append(await self._receive(stream))
+                answers.append(await stream.receive(self._gateways.timeout))
         except BaseException as error:
             self._on_drop()
             self._stream = None
@@ -228,18 +224,6 @@ class Transaction:
             raise
         self._answered = True
         return answers
-
-    async def _receive(self, stream: Stream) -> pb.Response:
-        # Silence is counted in slices, so that a pause of this process is not blamed on the gateway.
-        silence, heard_at = 0.0, stream.heard_at
-        while (received := await stream.receive(_SLICE_SECONDS)) is None:
-            silence = silence + _SLICE_SECONDS if stream.heard_at == heard_at else 0.0
-            heard_at = stream.heard_at
-            if silence > max(self._gateways.timeout, 2.0):
-                raise errors.Unavailable("the gateway has fallen silent")
-        if isinstance(received, errors.Error):
-            raise received
-        return received
 
     def _with_writes(self, call: pb.Request) -> list[pb.Request]:
         requests, size = [pb.Request()], 0
@@ -265,38 +249,3 @@ class Transaction:
         self._failure = None
         if self._stream is not None:
             self._on_drop()
-
-
-@dataclasses.dataclass(frozen=True)
-class Defaults:
-    """What a client's transactions have in common."""
-
-    gateways: Gateways
-    name: str
-    lease: float
-    lock_wait: float
-
-    def begin(self, name: str | None = None, lease: float | None = None, pinned: bool = False) -> Transaction:
-        name, lease = self.name if name is None else name, self.lease if lease is None else lease
-        return Transaction(self.gateways, name, lease, self.lock_wait, pinned)
-
-
-async def run(begin: Callable[[], Transaction], work: Callable[[Transaction], Awaitable[T]], attempts: int) -> T:
-    """Runs `work` again only after an error that proves that it did not commit."""
-    contested: set[bytes] = set()
-    attempt = 0
-    while True:
-        attempt += 1
-        txn = begin()
-        try:
-            async with txn:
-                if contested:
-                    await txn.lock(contested)
-                return await work(txn)
-        except errors.Error as error:
-            if not error.transient or attempt >= attempts or txn._may_have_committed:
-                raise
-            if isinstance(error, errors.Conflict):
-                contested.update(error.keys)
-            else:
-                await txn._gateways.back_off(attempt)
