@@ -49,6 +49,8 @@ pub(super) struct Gossip {
     pub clock: Reading,
     /// As in the sender's record.
     pub risked: u64,
+    /// The entry of its members, which is committed. A new voter may be needed before it has heard that.
+    pub members: LogEnd,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -44,6 +44,7 @@ impl LogEnd {
 pub(super) struct Members {
     /// Of the entry that made them the members. Zero for a replica that has not learned them.
     pub index: u64,
+    pub term: u64,
     /// Of the map that they were chosen under.
     pub epoch: u64,
     pub voters: Vec<NodeId>,
@@ -95,11 +96,12 @@ pub(super) struct ReplicaRecord {
 
 impl ReplicaRecord {
     pub fn founding(voters: &[NodeId]) -> ReplicaRecord {
+        let LogEnd { term, index } = LogEnd::FOUNDING;
         ReplicaRecord {
-            term: LogEnd::FOUNDING.term,
+            term,
             trust: Trust::Proven,
             terms: vec![LogEnd::FOUNDING],
-            members: Members { index: LogEnd::FOUNDING.index, voters: voters.to_vec(), ..Members::default() },
+            members: Members { index, term, voters: voters.to_vec(), ..Members::default() },
             ..ReplicaRecord::empty()
         }
     }

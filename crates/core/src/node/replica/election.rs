@@ -128,7 +128,7 @@ impl Replica {
     pub(super) fn asked_for_vote(&mut self, io: &mut Io, from: NodeId, term: u64, pre: bool, log: LogEnd) {
         let loyal = self.is_leader()
             || self.leader().is_some_and(|leader| leader != from) && io.now < self.election.leader_heard_at + LOYALTY;
-        if pre && loyal || log < self.proof.floor() {
+        if pre && loyal || !self.proof.allows(log) {
             return;
         }
         let kind = if pre { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };

@@ -17,7 +17,7 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
 pub(super) fn of_entry(entry: &Entry) -> Option<Members> {
     let (members, _): (Members, _) = record::decode(&entry.data).ok()?;
-    (members.index == entry.index && members.is_valid()).then_some(members)
+    ((members.index, members.term) == (entry.index, entry.term) && members.is_valid()).then_some(members)
 }
 
 impl Replica {
@@ -81,7 +81,8 @@ impl Replica {
         if !self.is_serving() || !flushed || !self.proposed.is_empty() || io.map.epoch < self.members.epoch {
             return;
         }
-        let mut new = Members { index: self.log_end().index + 1, epoch: io.map.epoch, ..self.members.clone() };
+        let (index, term) = (self.log_end().index + 1, self.raft.term);
+        let mut new = Members { index, term, epoch: io.map.epoch, ..self.members.clone() };
         let informed = |follower: &Follower| follower.last_ack.members == self.members.index;
         let live = || self.followers().iter().filter(|follower| follower.is_live(io.now));
         match (missing, under_way) {

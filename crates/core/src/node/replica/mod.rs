@@ -156,9 +156,12 @@ impl Replica {
     }
 
     /// A first reading must have been sent since the node started, or it could be of any age.
-    pub fn hear_gossip(&mut self, io: &Io, Gossip { clock, risked }: Gossip, since_start: bool) {
+    pub fn hear_gossip(&mut self, io: &Io, Gossip { clock, risked, members }: Gossip, since_start: bool) {
         let may_replace = since_start && self.leadership().is_none();
         self.clock.hear(io.now, clock, may_replace);
+        if members.index > self.committed() && members.term != 0 && !self.is_leader() {
+            self.raft.raft_log.maybe_commit(members.index, members.term);
+        }
         self.unsaved |= risked > self.risked;
         self.risked = self.risked.max(risked);
     }
@@ -281,7 +284,8 @@ impl Replica {
     }
 
     fn send_in_term(&self, io: &mut Io, to: NodeId, term: u64, body: Body) {
-        let gossip = Gossip { clock: self.clock.reading(io.now), risked: self.risked };
+        let members = LogEnd { term: self.members.term, index: self.members.index };
+        let gossip = Gossip { clock: self.clock.reading(io.now), risked: self.risked, members };
         io.send(to, Part::Replica { group: self.group, term, gossip, body });
     }
 

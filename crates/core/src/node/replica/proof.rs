@@ -23,17 +23,15 @@ const ASK_INTERVAL: u64 = 50 * MS;
 /// After an operator has accepted the risk, those who can answer get this long to do so.
 const LAST_CALL: u64 = 500 * MS;
 
-pub(super) enum Proof {
-    Asking {
-        /// Reports must echo it, so they were made after the replica started.
-        nonce: u64,
-        reports: BTreeMap<NodeId, Report>,
-        ask_at: u64,
-        /// When it goes on with the reports that it has.
-        give_up_at: Option<u64>,
-    },
-    /// It votes only for a log at least this new.
-    Rejoined(LogEnd),
+pub(super) struct Proof {
+    /// Once it has rejoined, it votes only for a log at least this new.
+    floor: Option<LogEnd>,
+    /// Reports must echo it, so they were made after the replica started.
+    nonce: u64,
+    reports: BTreeMap<NodeId, Report>,
+    ask_at: u64,
+    /// When it goes on with the reports that it has.
+    give_up_at: Option<u64>,
 }
 
 /// What stands between a replica and rejoining.
@@ -44,24 +42,19 @@ enum Lack {
 
 impl Proof {
     pub fn new(io: &mut Io, trust: Trust) -> Proof {
-        match trust {
-            Trust::Proven => Proof::Rejoined(LogEnd::default()),
-            _ => Proof::Asking { nonce: io.rng.random(), reports: BTreeMap::new(), ask_at: io.now, give_up_at: None },
-        }
+        let floor = (trust == Trust::Proven).then(LogEnd::default);
+        Proof { floor, nonce: io.rng.random(), reports: BTreeMap::new(), ask_at: io.now, give_up_at: None }
     }
 
-    pub fn floor(&self) -> LogEnd {
-        match self {
-            Proof::Asking { .. } => LogEnd { term: u64::MAX, index: u64::MAX },
-            Proof::Rejoined(floor) => *floor,
-        }
+    pub fn allows(&self, log: LogEnd) -> bool {
+        self.floor.is_some_and(|floor| log >= floor)
     }
 }
 
 impl Replica {
     /// Whether it votes, and answers leaders.
     pub fn takes_part(&self) -> bool {
-        matches!(self.proof, Proof::Rejoined(_))
+        self.proof.floor.is_some()
     }
 
     /// Reports only what is durable, since the asker will wait for a log that new.
@@ -78,36 +71,43 @@ impl Replica {
     }
 
     pub(super) fn hear_report(&mut self, io: &mut Io, from: NodeId, echoed: u64, report: Report) {
-        if let Proof::Asking { nonce, reports, .. } = &mut self.proof
-            && echoed == *nonce
+        if self.trust != Trust::Proven
+            && echoed == self.proof.nonce
             && report.term < MAX_NUMBER
             && report.log.term <= report.term
             && (report.members == Members::default() || report.members.is_valid())
             && report.proposed.iter().all(Members::is_valid)
         {
-            reports.insert(from, report);
+            self.proof.reports.insert(from, report);
             self.try_to_rejoin(io);
         }
     }
 
+    /// It goes on asking until there is a leader, since the best log that it heard of may be lost meanwhile.
     pub(super) fn tick_proof(&mut self, io: &mut Io) {
+        if self.trust == Trust::Proven || self.leader().is_some() {
+            return;
+        }
         self.try_to_rejoin(io);
-        let Proof::Asking { nonce, reports, ask_at, .. } = &mut self.proof else { return };
-        if io.now >= *ask_at {
-            *ask_at = io.now + ASK_INTERVAL;
-            let nonce = *nonce;
-            let mut asked: BTreeSet<NodeId> = reports.values().flat_map(|report| report.members.all()).collect();
+        if io.now >= self.proof.ask_at {
+            self.proof.ask_at = io.now + ASK_INTERVAL;
+            let mut asked: BTreeSet<_> = self.proof.reports.values().flat_map(|report| report.members.all()).collect();
             asked.extend(self.others(io));
             for to in asked.into_iter().filter(|&to| to != self.raft.id) {
-                self.send(io, to, Body::AskProof { nonce });
+                self.send(io, to, Body::AskProof { nonce: self.proof.nonce });
             }
         }
     }
 
+    fn newest_members(&self) -> &Members {
+        let reported = self.proof.reports.values().map(|report| &report.members);
+        reported.chain([&self.members]).max_by_key(|members| members.index).expect("it has its own")
+    }
+
     /// Whether it has been a voter in the members that count, or else what is missing to know that.
-    fn weigh(&self, io: &Io, reports: &BTreeMap<NodeId, Report>) -> Result<bool, Lack> {
-        let known = reports.values().map(|report| &report.members).chain([&self.members]);
-        let newest = known.max_by_key(|members| members.index).expect("it has its own");
+    fn weigh(&self, io: &Io) -> Result<bool, Lack> {
+        let reports = &self.proof.reports;
+        let newest = self.newest_members();
         let proposed = reports.values().flat_map(|report| &report.proposed).chain(&self.proposed);
         let possible = proposed.filter(|members| members.index > newest.index).chain([newest]);
         let mut voters: BTreeSet<NodeId> = possible.flat_map(|members| &members.voters).copied().collect();
@@ -133,18 +133,24 @@ impl Replica {
     }
 
     fn try_to_rejoin(&mut self, io: &mut Io) {
-        let Proof::Asking { reports, give_up_at, .. } = &self.proof else { return };
-        let weighed = self.weigh(io, reports);
+        let (Proof { reports, give_up_at, .. }, weighed) = (&self.proof, self.weigh(io));
         if weighed.is_err() && give_up_at.is_none_or(|at| io.now < at) {
             return;
         }
         let voter = !matches!(weighed, Ok(false));
         let term = reports.values().map(|report| report.term).fold(self.raft.term, u64::max) + u64::from(voter);
-        if give_up_at.is_some() {
+        // Even a learner needs a floor: a replica that is far behind may still take it for a voter.
+        // Only a voter's log can set it, since only that can win an election.
+        let logs = self.newest_members().voters.iter().filter_map(|id| reports.get(id)).map(|report| report.log);
+        let best = logs.max().unwrap_or_default();
+        if let Some(floor) = &mut self.proof.floor {
+            *floor = best.min(*floor);
+            return;
+        }
+        self.proof.floor = Some(best);
+        if self.proof.give_up_at.is_some() {
             (self.risked, self.unsaved) = (term, true);
         }
-        let floor = reports.values().map(|report| report.log).max().filter(|_| voter).unwrap_or_default();
-        self.proof = Proof::Rejoined(floor);
         self.raft.become_follower(term, 0);
         self.notice_changes(io);
         self.start_election_timer(io);
@@ -152,7 +158,7 @@ impl Replica {
 
     /// The record that says so is in the same write as the entries that make it true.
     pub(super) fn check_caught_up(&mut self, io: &mut Io) {
-        if self.trust != Trust::Proven && self.log_end() >= self.proof.floor() {
+        if self.trust != Trust::Proven && self.proof.allows(self.log_end()) {
             (self.trust, self.unsaved) = (Trust::Proven, true);
             io.tell(self.group, "the replica's log is now known to be current");
         }
@@ -164,8 +170,9 @@ impl Replica {
             return None;
         }
         io.tell(self.group, "an operator has accepted that commits may be lost");
-        let give_up_at = Some(io.now + LAST_CALL);
-        self.proof = Proof::Asking { nonce: io.rng.random(), reports: BTreeMap::new(), ask_at: io.now, give_up_at };
+        self.proof = Proof { give_up_at: Some(io.now + LAST_CALL), ..Proof::new(io, self.trust) };
+        self.raft.become_follower(self.raft.term, 0);
+        self.notice_changes(io);
         (self.trust, self.unsaved) = (Trust::Unproven, true);
         self.persist(io);
         Some(self.last_write)
@@ -179,9 +186,9 @@ impl Replica {
             Trust::Bad => "its disk is empty or old",
         };
         let names = |nodes: Vec<NodeId>| nodes.iter().map(|id| format!("node {id}")).collect::<Vec<_>>().join(" and ");
-        Some(match &self.proof {
-            Proof::Rejoined(floor) => format!("{disk}; it is catching up to entry {}", floor.index),
-            Proof::Asking { reports, .. } => match self.weigh(io, reports) {
+        Some(match self.proof.floor {
+            Some(floor) => format!("{disk}; it is catching up to entry {}", floor.index),
+            None => match self.weigh(io) {
                 Ok(_) => format!("{disk}; it is rejoining"),
                 Err(Lack::Answers(nodes)) => format!("{disk}; it waits to hear from {}", names(nodes)),
                 Err(Lack::GoodDisks(nodes)) => {
