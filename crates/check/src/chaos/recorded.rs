@@ -55,6 +55,7 @@ pub struct Recorded<'a> {
     session: &'a Session,
     name: String,
     view: View,
+    deletes: bool,
 }
 
 impl Session {
@@ -87,12 +88,17 @@ impl Session {
             Start::Now => TxnOptions::default().start_now(),
         };
         let txn = self.db.begin_with(options.lease(lease)).await.ok();
-        Ok(txn.map(|txn| Recorded { session: self, name, view: View::Txn(Box::new(txn)) }))
+        Ok(txn.map(|txn| Recorded { session: self, name, view: View::Txn(Box::new(txn)), deletes: false }))
     }
 
     pub async fn snapshot(&self) -> Result<Option<Recorded<'_>>> {
         let name = self.announce(None, false)?;
-        Ok(self.db.snapshot().await.ok().map(|view| Recorded { session: self, name, view: View::Snapshot(view) }))
+        Ok(self.db.snapshot().await.ok().map(|view| Recorded {
+            session: self,
+            name,
+            view: View::Snapshot(view),
+            deletes: false,
+        }))
     }
 
     /// Asks once what became of a transaction. With `force`, an undecided one is rolled back.
@@ -211,6 +217,7 @@ impl Recorded<'_> {
     /// Puts `value`, or deletes the row. The history leaves out a value's trailing spaces, and counts them.
     pub fn write(&mut self, key: &str, value: Option<String>) -> Result<()> {
         self.record(|_, txn| Event::Write { txn, key: key.to_owned(), value: value.as_ref().map(spell) })?;
+        self.deletes |= value.is_none();
         match value {
             Some(value) => self.txn()?.put(key, value),
             None => self.txn()?.delete(key),
@@ -220,9 +227,10 @@ impl Recorded<'_> {
 
     /// Commits, and settles an unknown outcome. With `cancel`, drops the call after that long.
     pub async fn commit(mut self, with_token: bool, cancel: Option<Duration>) -> Result<(Outcome, Option<Token>)> {
-        let mut token = if with_token { self.txn()?.token().await.ok() } else { None };
+        // A delete whose outcome stays unknown could explain any later absence of its row.
+        let mut token = if with_token || self.deletes { self.txn()?.token().await.ok() } else { None };
         self.record(|t, txn| Event::Commit { t, txn, token: token.map(|token| token.to_string()) })?;
-        let Self { session, name, view: View::Txn(txn) } = self else { anyhow::bail!("a snapshot cannot commit") };
+        let Self { session, name, view: View::Txn(txn), .. } = self else { anyhow::bail!("a snapshot cannot commit") };
         let outcome = match timeout(cancel.unwrap_or(Duration::MAX), txn.commit()).await {
             Ok(result) => {
                 if let Err(Error::Unknown { token: given }) = &result {

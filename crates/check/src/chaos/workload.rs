@@ -232,7 +232,7 @@ impl<'a> Workload<'a> {
         }
         let (name, cancel) = (txn.name().to_owned(), self.chance(0.02).then(|| self.millis(0..4)));
         if let (Outcome::Committed | Outcome::RolledBack | Outcome::Expired, Some(token)) =
-            txn.commit(self.chance(0.8), cancel).await?
+            txn.commit(self.chance(0.7), cancel).await?
             && self.chance(0.1)
         {
             self.session.ask(&name, token, self.chance(0.5)).await?;
