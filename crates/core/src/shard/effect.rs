@@ -23,7 +23,7 @@ pub enum Effect {
         numbers: Vec<u64>,
         from: LeaseTime,
     },
-    /// Each key comes with the version of its row.
+    /// Each key comes with the version of its row. Number zero gives a record its start timestamp.
     Grant {
         txn: TxnId,
         seq: u32,
@@ -59,6 +59,10 @@ pub enum Effect {
 pub struct Record {
     pub deadline: LeaseTime,
     pub name: String,
+    /// The first start timestamp, or `NONE` if the record was opened ahead of it.
+    pub start_ts: Timestamp,
+    /// For a record opened ahead of its timestamp: the highest that it can have been given.
+    pub ceiling: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! The sibling modules each add one job to [`Leader`]. All of it is dropped when the term ends.
 
 use super::Result;
+use super::early::EarlyGrants;
 use super::effect::{self, Effect, Record};
 use super::lease::Leases;
 use super::lines::Lines;
@@ -31,6 +32,7 @@ pub struct Leader {
     /// The highest timestamp that has been read at here, or seen in a verdict. Commits land above it.
     pub mark: Timestamp,
     pub out: Outbox,
+    pub early: EarlyGrants,
     pub lines: Lines,
     pub leases: Leases,
     pub watches: Watches,
@@ -49,6 +51,7 @@ impl Leader {
             id,
             mark: tip.high,
             out: Outbox::default(),
+            early: EarlyGrants::default(),
             lines: Lines::default(),
             leases: Leases::new(cx.now),
             watches: Watches::default(),
@@ -88,9 +91,11 @@ impl Leader {
     }
 
     /// Creates the record of a transaction whose primary this is.
-    pub fn open(&mut self, cx: &Context, txn: Txn, start_ts: Timestamp, record: Record) {
+    pub fn open(&mut self, cx: &Context, txn: Txn, record: Record) {
+        let early = self.stamps.last.filter(|_| record.start_ts == Timestamp::NONE);
+        let oldest = early.map_or(record.start_ts, |(stamp, _)| stamp);
         self.leases.expect(record.deadline);
-        self.emit(Effect::Enter { txn, since: cx.now, oldest: start_ts, record: Some(record) });
+        self.emit(Effect::Enter { txn, since: cx.now, oldest, record: Some(record) });
     }
 
     pub fn is_full(&self, cx: &Context) -> bool {
@@ -188,6 +193,7 @@ impl Leader {
         self.overlay.retire(cx.rows);
         self.log_renewals(cx.now);
         self.send_verdicts();
+        self.send_early_grants();
         let (mut draft, more) = self.out.take();
         if let Some(entry) = &mut draft.entry {
             effect::set_clock(entry, cx.now);

@@ -83,13 +83,13 @@ impl Leader {
         };
         let Some(record) = &holder.record else { return Ok(Standing::Unknown) };
         if cx.now <= record.deadline {
-            return Ok(Standing::Open { start_ts: holder.oldest });
+            return Ok(Standing::Open { start_ts: record.start_ts });
         }
         if self.leases.in_grace(cx.now) {
             return Ok(Standing::Overdue);
         }
         let event = Output::Expired { txn, name: record.name.clone(), lease_ms: holder.txn.lease_ms };
-        let verdict = self.rollback_verdict(AbortReason::Expired, holder.oldest);
+        let verdict = self.rollback_verdict(AbortReason::Expired, record.ceiling);
         self.counters.expiries += 1;
         self.decide(cx, txn, verdict)?;
         self.out.send(event);

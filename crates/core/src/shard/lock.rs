@@ -45,11 +45,16 @@ pub fn objection(lock: &Lock, index: usize, value: Option<&[u8]>, version: Times
 impl Leader {
     pub fn lock(&mut self, cx: &Context, from: ReplyTo, mut lock: Lock, fresh: Option<Timestamp>) -> Result {
         let txn = lock.txn;
-        let is_primary = txn.primary == self.id;
         let mut record = None;
-        if is_primary {
-            let first_start = match self.standing(cx, txn.id)? {
-                Standing::Open { start_ts } => start_ts,
+        if txn.primary == self.id {
+            let unstamped = lock.start_ts == Timestamp::NONE;
+            match self.standing(cx, txn.id)? {
+                Standing::Open { start_ts: Timestamp::NONE } if unstamped => {
+                    let Some(start_ts) = fresh else { return self.wait_for_stamp(from, Request::Lock(lock)) };
+                    self.emit(Effect::Grant { txn: txn.id, seq: 0, start_ts, keys: Vec::new() });
+                    lock.start_ts = start_ts;
+                }
+                Standing::Open { start_ts } => lock.start_ts = lock.start_ts.max(start_ts),
                 Standing::Overdue => return self.wait_for_grace(from, Request::Lock(lock)),
                 Standing::Decided(verdict) => return self.answer(from, Response::Decided(verdict)),
                 Standing::Unknown => {
@@ -60,15 +65,17 @@ impl Leader {
                     if self.out.is_full() || fresh.is_none() && self.is_full(cx) {
                         return self.refuse_as_overloaded(from);
                     }
-                    let Some(start_ts) = Some(lock.start_ts).filter(|&ts| ts != Timestamp::NONE).or(fresh) else {
-                        return self.wait_for_stamp(from, Request::Lock(lock));
-                    };
+                    let mut ceiling = Timestamp::NONE;
+                    match (fresh, self.ceiling(cx)) {
+                        _ if !unstamped => {}
+                        (Some(fresh), _) => lock.start_ts = fresh,
+                        (None, Some(early)) => ceiling = early,
+                        (None, None) => return self.wait_for_stamp(from, Request::Lock(lock)),
+                    }
                     let deadline = lease::counts_from(txn, open.reading, cx.now) + u64::from(txn.lease_ms);
-                    record = Some(Record { deadline, name: open.name.clone() });
-                    start_ts
+                    record = Some(Record { deadline, name: open.name.clone(), start_ts: lock.start_ts, ceiling });
                 }
-            };
-            lock.start_ts = lock.start_ts.max(first_start);
+            }
         } else if lock.start_ts == Timestamp::NONE && lock.wait == Wait::No && self.is_full(cx) {
             return self.refuse_as_overloaded(from);
         }
@@ -102,14 +109,21 @@ impl Leader {
         }
 
         let attempt = self.attempt(cx, &lock)?;
-        // A refused first call leaves nothing behind, so the losers of a sale cost no log write.
-        if let Some(record) = record.filter(|_| !matches!(attempt, Attempt::Refuse(_))) {
-            self.open(cx, txn, lock.start_ts, record);
+        let early = record.as_ref().is_some_and(|record| record.start_ts == Timestamp::NONE);
+        match (&attempt, record) {
+            // A waiter's timestamp is logged, so that it can be granted while the oracle is away.
+            (Attempt::Blocked(_), _) if early => return self.wait_for_stamp(from, Request::Lock(lock)),
+            // A refused first call leaves nothing behind, so the losers of a sale cost no log write.
+            (Attempt::Refuse(_), _) | (_, None) => {}
+            (_, Some(record)) => self.open(cx, txn, record),
         }
         match attempt {
             Attempt::Refuse(refusal) => self.out.reply(from, refusal),
-            Attempt::Grant(rows) => self.grant(cx, from, &lock, rows, None),
             Attempt::Blocked(key) => self.block(cx, from, lock, key),
+            Attempt::Grant(rows) => match self.grant(cx, from, &lock, rows, None) {
+                granted if early => self.answer_when_stamped(cx, from, lock, granted),
+                granted => self.out.reply(from, Response::Granted(granted)),
+            },
         }
         Ok(())
     }
@@ -190,7 +204,14 @@ impl Leader {
     }
 
     /// `waiting_since` is `Some` for a request that stood in line.
-    fn grant(&mut self, cx: &Context, to: ReplyTo, lock: &Lock, rows: Vec<Taken>, waiting_since: Option<LeaseTime>) {
+    fn grant(
+        &mut self,
+        cx: &Context,
+        to: ReplyTo,
+        lock: &Lock,
+        rows: Vec<Taken>,
+        waiting_since: Option<LeaseTime>,
+    ) -> Granted {
         let txn = lock.txn.id;
         let mut granted = granted(lock, &rows);
         granted.waited = waiting_since.is_some();
@@ -214,7 +235,7 @@ impl Leader {
             holder.yields_to = lock.yielding.then_some(to.caller);
         }
         self.counters.grants += 1;
-        self.out.reply(to, Response::Granted(granted));
+        granted
     }
 
     fn grant_again(&mut self, cx: &Context, from: ReplyTo, lock: Lock) -> Result {
@@ -261,11 +282,14 @@ impl Leader {
             let Some(waiter) = self.lines.waiter(txn) else { continue };
             let attempt = self.attempt(cx, &waiter.request)?;
             let Some(waiter) = self.lines.leave(txn) else { continue };
-            match attempt {
-                Attempt::Grant(rows) => self.grant(cx, waiter.reply, &waiter.request, rows, Some(waiter.since)),
-                Attempt::Refuse(refusal) => self.out.reply(waiter.reply, refusal),
+            let response = match attempt {
+                Attempt::Grant(rows) => {
+                    Response::Granted(self.grant(cx, waiter.reply, &waiter.request, rows, Some(waiter.since)))
+                }
+                Attempt::Refuse(refusal) => refusal,
                 Attempt::Blocked(_) => unreachable!("none of its keys is blocked"),
-            }
+            };
+            self.out.reply(waiter.reply, response);
         }
         Ok(())
     }

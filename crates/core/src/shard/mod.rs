@@ -7,6 +7,7 @@
 //!
 //! Every replica keeps the applied [`State`]. A leader also keeps a copy that runs ahead of the log.
 
+mod early;
 mod effect;
 mod inspect;
 mod leader;
@@ -63,6 +64,9 @@ impl Machine for Shard {
         self.applied.clock = self.applied.clock.max(clock);
         for effect in effects {
             self.applied.apply(effect?, puts);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.early.applied += 1;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@
 use super::effect::{self, Effect};
 use crate::format;
 use crate::machine::{Output, ReplyTo};
-use leasehold_proto::{Found, Response, limits::CHUNK_BYTES};
+use leasehold_proto::{Found, Granted, Response, limits::CHUNK_BYTES};
 use std::collections::VecDeque;
 
 /// A small request can ask for a large answer. Past this many bytes of values in one round, reads and
@@ -26,6 +26,7 @@ pub struct Outbox {
     open: Draft,
     pub advice: Vec<Output>,
     value_bytes: usize,
+    entries: u64,
 }
 
 impl Outbox {
@@ -33,6 +34,7 @@ impl Outbox {
         if self.open.entry.as_ref().is_some_and(|entry| entry.len() >= CHUNK_BYTES) {
             self.full.push_back(std::mem::take(&mut self.open));
         }
+        self.entries += u64::from(self.open.entry.is_none());
         format::append(effect, self.open.entry.get_or_insert_with(effect::new_entry));
     }
 
@@ -42,6 +44,16 @@ impl Outbox {
 
     pub fn has_entry(&self) -> bool {
         self.open.entry.is_some()
+    }
+
+    /// How many entries have been begun, which is the number of the one that has the last effect.
+    pub fn entries(&self) -> u64 {
+        self.entries
+    }
+
+    /// For a grant that is answered later.
+    pub fn count_granted(&mut self, granted: &Granted) {
+        self.value_bytes += granted_bytes(granted);
     }
 
     pub fn is_full(&self) -> bool {
@@ -81,9 +93,11 @@ fn value_bytes(response: &Response) -> usize {
     match response {
         Response::Values { values, .. } => values.iter().flatten().map(|value| value.len()).sum(),
         Response::Rows { rows, .. } => rows.iter().map(|(key, value)| key.len() + value.len()).sum(),
-        Response::Granted(granted) => {
-            granted.rows.iter().map(|row| if let Found::Value(value) = &row.value { value.len() } else { 0 }).sum()
-        }
+        Response::Granted(granted) => granted_bytes(granted),
         _ => 0,
     }
+}
+
+fn granted_bytes(granted: &Granted) -> usize {
+    granted.rows.iter().map(|row| if let Found::Value(value) = &row.value { value.len() } else { 0 }).sum()
 }

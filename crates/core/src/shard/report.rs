@@ -43,7 +43,7 @@ impl Leader {
             if oldest != Timestamp::NONE {
                 self.out.send(Output::Group(META, Route::Leader, GroupMessage::Oldest { from: self.id, oldest }));
             }
-            self.stamps.refresh();
+            self.stamps.ask();
         }
     }
 

@@ -23,13 +23,13 @@ pub struct Stamps {
     /// The ticket that has not been asked for yet.
     ticket: u64,
     wanted: bool,
-    /// A stamp has arrived in this term.
-    marked: bool,
+    /// The last stamp of this term, and the monotonic time at which it came.
+    pub last: Option<(Timestamp, u64)>,
 }
 
 impl Stamps {
     pub fn new() -> Stamps {
-        Stamps { parked: VecDeque::new(), ticket: 1, wanted: true, marked: false }
+        Stamps { parked: VecDeque::new(), ticket: 1, wanted: true, last: None }
     }
 
     pub fn is_full(&self) -> bool {
@@ -40,8 +40,10 @@ impl Stamps {
         self.parked.retain(|(_, from, _)| from.caller != caller);
     }
 
-    pub fn refresh(&mut self) {
+    /// Returns the ticket that the stamp will come with.
+    pub fn ask(&mut self) -> u64 {
         self.wanted = true;
+        self.ticket
     }
 
     pub fn take_request(&mut self) -> Option<u64> {
@@ -54,17 +56,18 @@ impl Stamps {
 
 impl Leader {
     pub fn wait_for_stamp(&mut self, from: ReplyTo, request: Request) -> Result {
+        let ticket = self.stamps.ask();
         if self.stamps.parked.len() < 2 * MAX_PARKED {
-            self.stamps.parked.push_back((self.stamps.ticket, from, request));
+            self.stamps.parked.push_back((ticket, from, request));
         }
-        self.stamps.refresh();
         Ok(())
     }
 
     pub fn stamped(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
         self.raise_mark(at);
-        self.stamps.marked = true;
+        self.stamps.last = Some((at, cx.micros));
         let ticket = ticket.min(self.stamps.ticket - 1);
+        self.stamp_early_grants(cx, ticket, at)?;
         while let Some((_, from, request)) = self.stamps.parked.pop_front_if(|(parked, ..)| *parked <= ticket) {
             self.serve(cx, from, request, Some(at))?;
         }
@@ -77,6 +80,6 @@ impl Leader {
 
     /// The lowest timestamp that a transaction may commit at here, or `None` if that needs a stamp first.
     pub fn lowest_commit(&self, start_ts: Timestamp) -> Option<Timestamp> {
-        self.mark.max(start_ts).step().filter(|_| self.stamps.marked)
+        self.mark.max(start_ts).step().filter(|_| self.stamps.last.is_some())
     }
 }

@@ -33,8 +33,8 @@ pub struct Holder {
     pub record: Option<Record>,
     /// When its first request arrived.
     pub since: LeaseTime,
-    /// The horizon may not pass this. At the primary it is the first start timestamp; elsewhere it is
-    /// below any timestamp that the transaction can commit at.
+    /// The horizon may not pass this. At the primary it is no higher than the start timestamp; elsewhere
+    /// it is below any timestamp that the transaction can commit at.
     pub oldest: Timestamp,
     /// The highest sequence number granted or released.
     pub seq: u32,
@@ -91,6 +91,11 @@ impl State {
             Effect::Grant { txn, seq, start_ts, keys } => {
                 let holder = self.txns.get_mut(&txn)?;
                 self.high = self.high.max(start_ts);
+                if let Some(record) =
+                    holder.record.as_mut().filter(|record| record.start_ts == Timestamp::NONE && seq == 0)
+                {
+                    record.start_ts = start_ts;
+                }
                 holder.seq = holder.seq.max(seq);
                 for (key, version) in keys {
                     holder.take(&mut self.locks, key, seq, version);

@@ -60,8 +60,8 @@ impl Leader {
             Ok(writes) => {
                 if !is_open {
                     // The log may end between the staging and the verdict, and then this lease ends it.
-                    let record = Record { deadline: cx.now + u64::from(txn.lease_ms), name: String::new() };
-                    self.open(cx, txn, start_ts, record);
+                    let deadline = cx.now + u64::from(txn.lease_ms);
+                    self.open(cx, txn, Record { deadline, name: String::new(), start_ts, ceiling: Timestamp::NONE });
                 }
                 self.stage(txn.id, lowest, writes);
                 Verdict::Committed(lowest.max(commit.min_commit))
