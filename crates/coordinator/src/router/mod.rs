@@ -62,7 +62,7 @@ pub(crate) struct Router {
     /// The shards', then the meta group's.
     routes: Vec<Route>,
     peers: FxHashMap<NodeId, Peer>,
-    /// Which of the map's nodes takes the calls that any node can answer.
+    /// Moves on when the node that takes [`Target::AnyNode`] calls does not answer.
     any_node: usize,
     map_asked_at: Micros,
     tick_at: Option<Micros>,
@@ -72,7 +72,7 @@ impl Router {
     pub fn new(map: Arc<ClusterMap>, seed: u64, now: Micros) -> Router {
         Router {
             routes: map.groups().map(|group| Route::new(map.replicas(group)[0])).collect(),
-            any_node: (seed % map.nodes.len() as u64) as usize,
+            any_node: (seed % map.shards.len() as u64) as usize,
             map,
             now,
             outputs: VecDeque::new(),

@@ -80,11 +80,13 @@ impl Router {
         lost.is_none().then_some((via, via != leader))
     }
 
+    /// Leaders come first: they have connections, and are asking the oracle anyway.
     pub(super) fn pick_any_node(&mut self) -> NodeId {
-        let nodes = &self.map.nodes;
-        let at = |index: usize| nodes[index % nodes.len()].id;
-        let trusted = (self.any_node..self.any_node + nodes.len()).find(|&index| !self.is_suspect(at(index)));
-        self.any_node = trusted.unwrap_or(self.any_node) % nodes.len();
+        let (routes, nodes) = (&self.routes, &self.map.nodes);
+        let choices = routes.len() + nodes.len();
+        let at = |index: usize| routes.get(index).map_or_else(|| nodes[index - routes.len()].id, |route| route.via);
+        let mut turns = (0..choices).map(|turn| (self.any_node + turn) % choices);
+        self.any_node = turns.find(|&index| !self.is_suspect(at(index))).unwrap_or(self.any_node % choices);
         at(self.any_node)
     }
 

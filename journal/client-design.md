@@ -1,0 +1,45 @@
+# The shape of the client
+
+## A state machine behind a mutex
+
+The simulator must drive the coordinator, and the same code must cost few thread hops, since waking a
+thread costs tens of microseconds here. I weighed three shapes on paper, and built one.
+
+| Shape | Why not, or why |
+|---|---|
+| An actor task with channels | Two more wake-ups for each call, on other threads under a multi-threaded runtime. |
+| The protocol as `async fn`s on a small deterministic executor | Reads best, but every step borrows shared state through a lock, and cancelling needs the state that the future hides. |
+| Explicit machines behind one mutex | Chosen. Whichever task has input steps the coordinator. On a single-threaded runtime there is no hop at all. |
+
+Each operation has `reply`, which only records, and `advance`, which looks at all that is known and sends
+what is missing. Replies in any order, timers, cancellation and the `testing` feature's freeze then need
+no paths of their own.
+
+A profile of one benchmark coordinator under `checkout`, on a busy machine, showed 81 us a transaction
+including the workload's own work: 40% in the kernel, about 15% allocating and freeing, and no function of
+the protocol above 1%. I left it at that, because the nodes' loops fill first.
+
+## Routing: what went wrong
+
+The first router sent a refused call again as soon as any reply named a leader. A leader that was elected
+but not yet serving named itself and still gave no reading. With two transactions waiting for one, each
+reply resent both calls, so probes doubled every round trip: the simulator saw 3 million messages in
+200 ms. All the tests on real processes had passed. The rule now is that a refusal never causes a send.
+A call goes again on a new term, or else at most once in 20 ms.
+
+The simulator also showed that a wiped node answers a request for a timestamp with "not leader", which
+the client took for an error. It now tries another node.
+
+## The client's own lease check
+
+I first meant the client to roll back by itself once its clock said that the lease must be over. But a
+clock that jumps forward would then take a live holder's locks (P5), and the check saves only a few
+prewrites. The client now acts only on a verdict that a heartbeat brought back. Its clock decides
+`lease_lost()`, which is advice.
+
+## `run` and `Send`
+
+`run` first took `AsyncFnMut(&mut Transaction)`. With Rust 1.95 a closure that borrows anything then cannot
+be used inside `tokio::spawn` ("implementation of `Send` is not general enough"), which is where a web
+server would use it. It now lends an owned `Attempt`, which gives the transaction back when dropped. The
+price is that the closure cannot change what it captures without a cell.
