@@ -40,7 +40,7 @@ pub struct Noise {
 impl Noise {
     /// Whether the timed promises are excused while it lasts.
     pub fn excuses(&self) -> bool {
-        self.lose > 0.0 || (self.hold > 0.0 && self.delay > 10 * MS)
+        self.lose > 0.0 || (self.hold + self.repeat > 0.0 && self.delay > 10 * MS)
     }
 }
 

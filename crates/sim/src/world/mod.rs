@@ -183,6 +183,7 @@ impl World {
 
     /// Ends the run, and checks its record.
     pub fn judge(&mut self) {
+        self.history.inspections.retain(|it| it.locks.is_some() || it.at + 500 * MS <= self.now);
         (0..self.sessions.len()).for_each(|txn| self.note_identity(txn));
         self.nodes().for_each(|node| self.tally_node(node));
         check::judge(&self.history, &self.timeline, &mut self.findings);

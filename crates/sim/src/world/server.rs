@@ -227,9 +227,13 @@ impl World {
     }
 
     /// Whether the node runs, and each replica that the map gives it is a full member with a sound store.
+    /// Nobody mends a node that is not in the cluster.
     pub fn is_whole(&self, node: NodeId) -> bool {
         let Some(status) = self.status(node) else { return false };
         let map = self.newest_map();
+        if map.node(node).is_none() {
+            return true;
+        }
         let member = |group| {
             let mut replicas = status.replicas.iter();
             replicas

@@ -1,0 +1,54 @@
+//! Fixed seeds. The `seeds` example runs new ones.
+
+use leasehold_sim::swarm::{Shape, run};
+use leasehold_sim::tally::Tally;
+
+fn run_all(seeds: impl IntoIterator<Item = u64>) -> Tally {
+    let mut tally = Tally::default();
+    for seed in seeds {
+        let findings = run(seed, Shape::Small, false).findings;
+        assert_eq!(findings.violations, [], "seed {seed}");
+        tally.add(&findings.tally);
+    }
+    tally
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
+    let tally = run_all(0..120);
+    for what in [
+        "judged: outcomes",
+        "judged: reads",
+        "judged: refusals",
+        "judged: handoffs",
+        "judged: locks freed on time",
+        "judged: locks kept past a lease",
+        "judged: zombies",
+        "fault: bad disk",
+        "fault: power loss",
+        "replicas moved",
+        "snapshots installed",
+        "deadlock",
+        "too_old",
+    ] {
+        assert!(tally.get(what) > 0, "no seed has any of: {what}");
+    }
+}
+
+/// A seed replays its failure only on the code that had it, but keeps its mix of faults.
+#[test]
+fn seeds_that_once_failed_pass() {
+    let list = include_str!("regression-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    run_all(list.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..4 {
+        let (first, second) = (run(seed, Shape::Small, true), run(seed, Shape::Small, true));
+        assert!(first.trace.lines().count() > 1_000);
+        assert_eq!(first.trace.lines().zip(second.trace.lines()).find(|(one, other)| one != other), None);
+        assert_eq!((first.events, first.findings.tally), (second.events, second.findings.tally));
+        assert_eq!(run(seed, Shape::Small, false).events, first.events, "tracing changes the run");
+    }
+}
