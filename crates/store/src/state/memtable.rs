@@ -1,10 +1,14 @@
 //! Writes that no table holds yet.
 //!
-//! A write is one copy onto the end of a buffer. Nothing is sorted until somebody reads, so a
-//! follower, which never reads, leaves all the sorting to the background flush.
+//! A write is one copy onto the end of a buffer. Each kind of read has an index, which is built only
+//! when that kind of read comes. So a follower, which never reads, builds none, and a leader keeps
+//! all its keys in order only if a scan crosses tags.
 
+use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 use lsm_tree::Slice;
+use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -43,12 +47,35 @@ impl Writes {
     }
 }
 
-/// [`Writes`], and an index of those that had been made by the last read.
+/// An index of the writes that had been made when it was last used.
+#[derive(Default)]
+struct Lazy<T>(RefCell<(T, usize)>);
+
+impl<T> Lazy<T> {
+    fn updated(&self, slots: &[Slot], mut add: impl FnMut(&mut T, Slot)) -> Ref<'_, T> {
+        // A read from inside a scan finds the scan's index complete, so it needs no mutable borrow.
+        if self.0.borrow().1 < slots.len() {
+            let (index, done) = &mut *self.0.borrow_mut();
+            slots[std::mem::replace(done, slots.len())..].iter().for_each(|&slot| add(index, slot));
+        }
+        Ref::map(self.0.borrow(), |(index, _)| index)
+    }
+}
+
+type Ordered = BTreeMap<Slice, Slot>;
+
 #[derive(Default)]
 pub struct Memtable {
     writes: Arc<Writes>,
-    index: BTreeMap<Slice, Slot>,
-    indexed: usize,
+    hasher: DefaultHashBuilder,
+    by_hash: Lazy<HashTable<(u64, Slot)>>,
+    by_tag: Lazy<HashMap<Box<[u8]>, Ordered>>,
+    by_key: Lazy<Ordered>,
+}
+
+/// The key up to the end of its `{tag}`.
+fn tagged_prefix(key: &[u8]) -> Option<&[u8]> {
+    Some(&key[..=memchr::memchr(b'}', key)?])
 }
 
 impl Memtable {
@@ -81,25 +108,46 @@ impl Memtable {
         self.writes.clone()
     }
 
-    pub fn is_indexed(&self) -> bool {
-        self.indexed == self.writes.slots.len()
-    }
-
-    /// Must come before [`Memtable::get`] and [`Memtable::range`].
-    pub fn update_index(&mut self) {
-        for &slot in &self.writes.slots[self.indexed..] {
-            self.index.insert(Slice::new(self.writes.entry(slot).0), slot);
-        }
-        self.indexed = self.writes.slots.len();
-    }
-
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.index.get(key).map(|&slot| self.writes.entry(slot).1)
+        let is = |key, hash| move |&(other, slot): &(u64, Slot)| other == hash && self.writes.entry(slot).0 == key;
+        let index = self.by_hash.updated(&self.writes.slots, |index, slot| {
+            let key = self.writes.entry(slot).0;
+            let hash = self.hasher.hash_one(key);
+            index.entry(hash, is(key, hash), |&(hash, _)| hash).insert((hash, slot));
+        });
+        let hash = self.hasher.hash_one(key);
+        index.find(hash, is(key, hash)).map(|&(_, slot)| self.writes.entry(slot).1)
     }
 
-    pub fn range(&self, start: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> + use<'_> {
-        self.index
-            .range::<[u8], _>((Bound::Included(start), Bound::Unbounded))
-            .map(|(_, &slot)| self.writes.entry(slot))
+    /// Something that has all the keys of `start..end` in order, unless there are none.
+    pub fn ordered(&self, start: &[u8], end: Option<&[u8]>) -> Option<OrderedWrites<'_>> {
+        let writes = &*self.writes;
+        let insert = |index: &mut Ordered, slot| {
+            index.insert(Slice::new(writes.entry(slot).0), slot);
+        };
+        let index = match tagged_prefix(start).filter(|prefix| end.is_some_and(|end| end.starts_with(prefix))) {
+            Some(prefix) => {
+                let tags = self.by_tag.updated(&writes.slots, |tags, slot| {
+                    if let Some(prefix) = tagged_prefix(writes.entry(slot).0) {
+                        insert(tags.entry_ref(prefix).or_default(), slot);
+                    }
+                });
+                Ref::filter_map(tags, |tags| tags.get(prefix)).ok()?
+            }
+            None => self.by_key.updated(&writes.slots, insert),
+        };
+        Some(OrderedWrites { writes, index })
+    }
+}
+
+pub struct OrderedWrites<'a> {
+    writes: &'a Writes,
+    index: Ref<'a, Ordered>,
+}
+
+impl OrderedWrites<'_> {
+    pub fn from(&self, start: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> + use<'_> {
+        let slots = self.index.range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
+        slots.map(|(_, &slot)| self.writes.entry(slot))
     }
 }

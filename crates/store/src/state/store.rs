@@ -12,7 +12,7 @@ use bytes::Bytes;
 use leasehold_core::node::disk::Store;
 use leasehold_core::rows::{Put, Rows, Space, StoreError, expired};
 use leasehold_proto::Timestamp;
-use std::cell::{Cell, Ref, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
@@ -86,17 +86,8 @@ impl TableStore {
         }
     }
 
-    fn indexed(&self, space: Space) -> Ref<'_, VecDeque<Memtable>> {
-        let memtables = &self.memtables[space as usize];
-        // A read from inside a scan finds them indexed, and so needs no second, mutable borrow.
-        if !memtables.borrow().iter().all(Memtable::is_indexed) {
-            memtables.borrow_mut().iter_mut().for_each(Memtable::update_index);
-        }
-        memtables.borrow()
-    }
-
     fn try_get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        if let Some(value) = self.indexed(space).iter().find_map(|memtable| memtable.get(key)) {
+        if let Some(value) = self.memtables[space as usize].borrow().iter().find_map(|memtable| memtable.get(key)) {
             return Ok(Some(Bytes::copy_from_slice(value)));
         }
         let probe = Probe::new(key);
@@ -116,8 +107,9 @@ impl TableStore {
         end: Option<&[u8]>,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
-        let memtables = self.indexed(space);
-        let mut fresh: Vec<_> = memtables.iter().map(|memtable| memtable.range(start).peekable()).collect();
+        let memtables = self.memtables[space as usize].borrow();
+        let ordered: Vec<_> = memtables.iter().filter_map(|memtable| memtable.ordered(start, end)).collect();
+        let mut fresh: Vec<_> = ordered.iter().map(|writes| writes.from(start).peekable()).collect();
         let mut stored =
             Merge::new(self.keeper.runs()[space as usize].iter().map(|run| Cursor::seek(run, start, end)))?;
         loop {

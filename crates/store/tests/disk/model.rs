@@ -9,12 +9,13 @@ use leasehold_store::DataFolder;
 use rand::prelude::*;
 use std::collections::BTreeMap;
 
-/// Some keys repeat, some only ascend, and one is empty.
+/// Some keys repeat, some have tags, some only ascend, and one is empty.
 pub fn draw_key(rng: &mut SmallRng, index: u64) -> Bytes {
     match rng.random_range(0..100) {
         0 => Bytes::new(),
         1..50 => format!("order/{:08}", index * 10 + rng.random_range(0..10)).into(),
-        _ => format!("seat/{}", rng.random_range(0..600)).into(),
+        50..60 => format!("seat/{}", rng.random_range(0..100)).into(),
+        _ => format!("seat/{{{}}}/{}", rng.random_range(0..2), rng.random_range(0..250)).into(),
     }
 }
 
