@@ -24,7 +24,7 @@ function fill(id, rows, whenEmpty) {
 
 function plot(id, values) {
   const top = Math.max(...values) || 1;
-  const points = values.map((value, index) => `${120 - values.length + index},${30 - (30 * value) / top}`);
+  const points = values.map((value, index) => `${(119 * index) / (values.length - 1 || 1)},${30 - (30 * value) / top}`);
   $(id).firstElementChild.setAttribute("points", points.join(" "));
 }
 
@@ -36,12 +36,13 @@ function shard(group) {
   const ready = group.replicas.filter(({ state }) => ["leader", "follower", "candidate"].includes(state)).length;
   const className = !group.leader ? "bad" : ready < group.replicas.length ? "warn" : "good";
   const title = group.replicas.map(({ address, state }) => `${address}: ${state}`).join("\n");
-  const text = ` ${ready}/${group.replicas.length}${group.leader ? "" : ", no leader"}`;
+  const text = `: ${ready}/${group.replicas.length}${group.leader ? "" : ", no leader"}`;
   return element("li", { className, title }, element("b", {}, String(group.id ?? "meta")), text);
 }
 
 function countdown(lock, sampledAt) {
-  const meter = element("meter", { max: lock.lease_ms, low: lock.lease_ms * 0.3, high: lock.lease_ms * 0.6, optimum: lock.lease_ms });
+  const max = lock.lease_ms;
+  const meter = element("meter", { max, low: max * 0.2, high: max * 0.4, optimum: max });
   const text = element("span", {});
   const update = () => {
     meter.value = lock.lease_left_ms - (performance.now() - sampledAt);

@@ -42,6 +42,9 @@ impl Sampler {
         let shards = 0..survey.map.shards.len() as GroupId;
         let activities = || shards.clone().filter_map(|shard| Some(&survey.leader(shard)?.1.activity));
         let mut handoffs: Vec<Handoff> = activities().flat_map(|activity| activity.handoffs.clone()).collect();
+        // Each of a holder's shards reports one row. The one to show is the first that somebody waited for.
+        handoffs.sort_by_key(|handoff| (handoff.from, handoff.to.is_none(), Reverse(handoff.ago_ms)));
+        handoffs.dedup_by_key(|handoff| handoff.from);
         handoffs.sort_by_key(|handoff| handoff.ago_ms);
         let mut found: BTreeMap<Key, LockInfo> =
             activities().flat_map(|activity| &activity.hottest).map(|lock| (lock.key.clone(), lock.clone())).collect();
