@@ -4,11 +4,16 @@
 //!
 //! A command may fail and still take effect, so each step starts from what `status` shows.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 
 use super::disks;
 use super::node_faults::Nemesis;
 use crate::history::FaultKind;
+
+/// How long the last replacement may take once the faults are over.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The one replacement that is under way.
 #[derive(Clone, Copy)]
@@ -37,6 +42,20 @@ impl Nemesis<'_> {
         }
         self.cluster.restart(node)?;
         self.record(FaultKind::Kill, node, from, "it stayed dead")
+    }
+
+    pub(super) fn finish_change(&mut self) -> Result<()> {
+        let start = Instant::now();
+        while self.change.is_some() && !self.stage.is_aborted() {
+            if start.elapsed() > PATIENCE {
+                let problems = &self.operator.status()?["problems"];
+                self.stage.incident(format!("a node is not replaced {PATIENCE:?} after the last fault: {problems}"));
+                break;
+            }
+            self.advance_change()?;
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        Ok(())
     }
 
     /// Takes the next step, if the cluster is ready for it.

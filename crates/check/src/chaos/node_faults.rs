@@ -93,10 +93,10 @@ impl Nemesis<'_> {
             let quiet_since = now();
             let goes_on = self.stage.sleep(&mut self.rng, 500..5_500);
             self.restart_crashed(quiet_since)?;
-            self.advance_change()?;
             if !goes_on {
-                return Ok(());
+                return self.finish_change();
             }
+            self.advance_change()?;
             let gentle = self.stage.time_left() > half;
             let fault = match allowed.choose(&mut self.rng) {
                 Some(fault) => *fault,
