@@ -100,13 +100,21 @@ impl Node {
     }
 
     pub(super) fn ask_oracle(&mut self) {
-        let Some(request) = self.io.oracle.request(self.io.now) else { return };
+        let Some(request) = self.io.oracle.request(self.io.now, self.io.map.nodes.len()) else { return };
         self.io.traffic.oracle_requests += 1;
-        let vouch = self.replicas.get(&META).and_then(|replica| replica.vouch());
-        let work = Work::Timestamp { asker: self.io.id, via: self.io.id, id: request.id, vouch };
-        match self.leader_of(META) {
-            Some(leader) if !request.detour => self.io.send(leader, Part::ForLeader { group: META, hops: 1, work }),
-            _ => self.io.send_to_replicas(META, work),
+        let (own, id) = (self.io.id, request.id);
+        let work = |witness| Work::Timestamp { asker: own, via: own, id, witness };
+        let Some(leader) = self.leader_of(META).filter(|_| !request.detour) else {
+            return self.io.send_to_replicas(META, work(None));
+        };
+        // The leader's own node needs no witness: confirming takes it one round trip, with the faster follower.
+        let followers = || self.io.map.meta.iter().copied().filter(|&id| id != leader && leader != own);
+        let witness = followers()
+            .find(|&id| id == own)
+            .or_else(|| followers().nth((own as usize + request.turn) % followers().count().max(1)));
+        self.io.send(leader, Part::ForLeader { group: META, hops: 1, work: work(witness) });
+        if let Some(witness) = witness {
+            self.io.send(witness, Part::AskTerm { id });
         }
     }
 

@@ -104,7 +104,13 @@ impl Io {
         } else if let Some(asker) = Asker::of(connection) {
             match notice {
                 _ if asker.node != self.id => self.send(asker.node, Part::Notice { connection, notice }),
-                Notice::Reply(Reply { id, response: Response::Timestamp(at), .. }) => self.oracle.answered(id, at),
+                Notice::Reply(Reply { id, term, response: Response::Timestamp(at), .. }) => {
+                    if asker.witnessed {
+                        self.oracle.issued(id, term, at)
+                    } else {
+                        self.oracle.confirmed(id, at)
+                    }
+                }
                 _ => {}
             }
         }

@@ -40,6 +40,10 @@ impl Journal {
         }
     }
 
+    pub fn next_write(&self) -> u64 {
+        self.next.sequence
+    }
+
     /// Returns the sequence of the write that will hold it.
     pub fn add(&mut self, change: Change) -> u64 {
         if let Change::Append(group, _) | Change::Replica(group, _) = &change

@@ -30,17 +30,42 @@ pub struct PeerMessage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Part {
     /// Between the replicas of a group.
-    Replica { group: GroupId, term: u64, gossip: Gossip, body: Body },
+    Replica {
+        group: GroupId,
+        term: u64,
+        gossip: Gossip,
+        body: Body,
+    },
     /// Who leads which group. Also a sign of life, so it may be empty.
     Leaders(Vec<Leadership>),
     /// `starts` are the founders', while the map is the first.
-    Map { map: Box<ClusterMap>, starts: Vec<u64> },
+    Map {
+        map: Box<ClusterMap>,
+        starts: Vec<u64>,
+    },
     /// For a group's leader. A replica that does not lead passes it on while `hops` are left.
-    ForLeader { group: GroupId, hops: u8, work: Work },
+    ForLeader {
+        group: GroupId,
+        hops: u8,
+        work: Work,
+    },
+    /// To the witness of a request to the oracle, and back with its meta replica's term.
+    AskTerm {
+        id: u64,
+    },
+    Term {
+        id: u64,
+        term: u64,
+    },
     /// For a client that the receiver relays for.
-    Notice { connection: u64, notice: Notice },
+    Notice {
+        connection: u64,
+        notice: Notice,
+    },
     /// A client that the sender relayed for has gone.
-    Closed { connection: u64 },
+    Closed {
+        connection: u64,
+    },
 }
 
 /// What every message between replicas spreads.
@@ -67,13 +92,13 @@ pub(super) enum Work {
     Message(GroupMessage),
     /// For the meta group: a group's members have completed this move.
     Moved(Move),
-    /// Asks the oracle. `vouch` is the term of the asker's own meta replica, if that has proved its disk.
+    /// Asks the oracle.
     Timestamp {
         asker: NodeId,
         /// The node that the answer goes back through.
         via: NodeId,
         id: u64,
-        vouch: Option<u64>,
+        witness: Option<NodeId>,
     },
 }
 
@@ -207,6 +232,7 @@ impl Part {
             },
             Part::Leaders(_) | Part::Map { .. } => Lane::Pulse,
             Part::Notice { notice: Notice::Reply(Reply { response: Response::Renewed { .. }, .. }), .. } => Lane::Pulse,
+            Part::AskTerm { .. } | Part::Term { .. } => Lane::Work,
             Part::ForLeader { .. } | Part::Notice { .. } | Part::Closed { .. } => Lane::Work,
         }
     }

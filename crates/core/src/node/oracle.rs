@@ -4,14 +4,19 @@
 //!
 //! Requests are numbered, and a waiter remembers the next number. An answer serves everybody who
 //! waits for that request or an earlier one, so a lost request is made up for by any later one.
+//!
+//! A timestamp is good if no later leader had been elected when it was asked for. Rather than have the
+//! leader confirm that, which takes a second round trip, the node asks a *witness* for its term at
+//! the same time. The leader and the witness are a majority, so a later leader would have needed one of
+//! their votes. A node with a meta follower is its own witness.
 
 use super::io::MS;
 use crate::machine::ReplyTo;
 use leasehold_proto::{GroupId, NodeId, Timestamp};
 use std::collections::VecDeque;
 
-/// New waiters share one request once this many are unanswered.
-const MAX_IN_FLIGHT: u64 = 2;
+/// With up to this many nodes each may have two requests unanswered. With more, one, to spare the leader.
+const FEW_NODES: usize = 16;
 const RETRY: u64 = 40 * MS;
 const MAX_CALLS: usize = 100_000;
 
@@ -22,19 +27,18 @@ const DETOUR: u64 = 1_000 * MS;
 #[derive(Clone, Copy)]
 pub(super) struct Asker {
     pub node: NodeId,
-    /// It and the leader are a majority. Its term was no higher than the leader's when it asked, so no
-    /// later leader had been elected, and nobody else need confirm that.
-    pub vouches: bool,
+    /// The answer is not confirmed, and counts only with the witness's.
+    pub witnessed: bool,
 }
 
 impl Asker {
     /// Below `1 << 32`, where no client's is.
     pub fn connection(self) -> u64 {
-        (self.node << 1 | u64::from(self.vouches)) & u64::from(u32::MAX)
+        (self.node << 1 | u64::from(self.witnessed)) & u64::from(u32::MAX)
     }
 
     pub fn of(connection: u64) -> Option<Asker> {
-        (connection >> 32 == 0).then_some(Asker { node: connection >> 1, vouches: connection & 1 == 1 })
+        (connection >> 32 == 0).then_some(Asker { node: connection >> 1, witnessed: connection & 1 == 1 })
     }
 }
 
@@ -47,6 +51,16 @@ pub(super) struct Request {
     pub id: u64,
     /// It should go to every replica.
     pub detour: bool,
+    /// Grows with each retry, so that another witness is tried.
+    pub turn: usize,
+}
+
+/// What has come of a request that has a witness.
+#[derive(Default)]
+struct Halves {
+    /// With the leader's term.
+    issued: Option<(u64, Timestamp)>,
+    witness_term: Option<u64>,
 }
 
 #[derive(Default)]
@@ -56,6 +70,9 @@ pub(super) struct Oracle {
     answered: u64,
     sent_at: u64,
     detour_until: u64,
+    retries: usize,
+    /// For the last requests, by their number's parity.
+    halves: [Halves; 2],
     /// The last request may have gone to a leader that is no more.
     lost: bool,
     waiters: VecDeque<(u64, Waiter)>,
@@ -86,25 +103,48 @@ impl Oracle {
     }
 
     /// The request to send now, if any.
-    pub fn request(&mut self, now: u64) -> Option<Request> {
+    pub fn request(&mut self, now: u64, nodes: usize) -> Option<Request> {
         let (newest, _) = self.waiters.back()?;
         let in_flight = self.next - 1 - self.answered;
         let retry = in_flight > 0 && now >= self.sent_at + RETRY;
-        if !(retry || self.lost || *newest == self.next && in_flight < MAX_IN_FLIGHT) {
+        let has_room = in_flight < if nodes <= FEW_NODES { 2 } else { 1 };
+        if !(retry || self.lost || *newest == self.next && has_room) {
             return None;
         }
+        self.halves[self.next as usize % 2] = Halves::default();
         (self.next, self.sent_at, self.lost) = (self.next + 1, now, false);
         if retry {
-            self.detour_until = now + DETOUR;
+            (self.detour_until, self.retries) = (now + DETOUR, self.retries + 1);
         }
-        Some(Request { id: self.next - 1, detour: now < self.detour_until })
+        Some(Request { id: self.next - 1, detour: now < self.detour_until, turn: self.retries })
     }
 
     pub fn leader_changed(&mut self) {
         self.lost = true;
     }
 
-    pub fn answered(&mut self, id: u64, at: Timestamp) {
+    pub fn issued(&mut self, id: u64, term: u64, at: Timestamp) {
+        self.complete(id, |halves| halves.issued = Some((term, at)));
+    }
+
+    pub fn witnessed(&mut self, id: u64, term: u64) {
+        self.complete(id, |halves| halves.witness_term = Some(term));
+    }
+
+    fn complete(&mut self, id: u64, add: impl FnOnce(&mut Halves)) {
+        if !(self.next.saturating_sub(2)..self.next).contains(&id) {
+            return;
+        }
+        let halves = &mut self.halves[id as usize % 2];
+        add(halves);
+        if let Halves { issued: Some((term, at)), witness_term: Some(witness_term) } = *halves
+            && witness_term <= term
+        {
+            self.confirmed(id, at);
+        }
+    }
+
+    pub fn confirmed(&mut self, id: u64, at: Timestamp) {
         if id <= self.answered || id >= self.next {
             return;
         }

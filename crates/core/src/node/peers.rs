@@ -69,6 +69,12 @@ impl Node {
             Part::Map { map, .. } => self.adopt_map(*map),
             Part::ForLeader { group, hops, work } => self.for_leader(group, hops.min(MAX_HOPS), work),
             Part::Notice { connection, notice } => self.io.notify(Caller { node: self.io.id, connection }, notice),
+            Part::AskTerm { id } => {
+                if let Some(term) = self.replicas.get(&META).and_then(|replica| replica.proven_term()) {
+                    self.io.send(from, Part::Term { id, term });
+                }
+            }
+            Part::Term { id, term } => self.io.oracle.witnessed(id, term),
             Part::Closed { connection } => self.disconnected(Caller { node: from, connection }),
         }
     }

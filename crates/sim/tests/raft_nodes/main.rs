@@ -134,3 +134,40 @@ fn a_dead_node_is_rebuilt_elsewhere_and_a_drained_one_can_go() {
     cluster.kill(3);
     assert!(acknowledged.len() > 50 && acknowledged.iter().all(|key| cluster.has(4, key)));
 }
+
+#[test]
+fn a_timestamp_takes_one_round_trip_from_any_node() {
+    let mut cluster = Cluster::new(8);
+    let address = cluster.add_host();
+    cluster.command(1, Command::AddNode { address, zone: String::new() });
+    cluster.pass(10_000);
+    for id in 1..=4 {
+        // The quicker of two, since one may have to log a new bound.
+        let took = [(); 2].map(|()| {
+            let asked = cluster.now_ms;
+            assert!(matches!(cluster.call(id, META, Request::Timestamp), Some(Response::Timestamp(_))));
+            cluster.now_ms - asked
+        });
+        assert_eq!(took.into_iter().min(), Some(3), "a step to ask, and one for each way");
+    }
+}
+
+#[test]
+fn a_deposed_oracle_gives_out_no_timestamp() {
+    let mut cluster = Cluster::new(9);
+    let old = cluster.leader(META).unwrap();
+    let (asker, other) = (old % 3 + 1, (old + 1) % 3 + 1);
+    let ask = |cluster: &mut Cluster, id| match cluster.call(id, META, Request::Timestamp) {
+        Some(Response::Timestamp(at)) => Some(at),
+        _ => None,
+    };
+    ask(&mut cluster, asker).unwrap();
+    let paused = cluster.host(old).node.take();
+    cluster.wait_for(700, |cluster| cluster.leader(META).is_some());
+    let newest = ask(&mut cluster, other).unwrap();
+    cluster.cuts.extend([(old, asker), (old, other), (asker, old), (other, old)]);
+    cluster.host(old).node = paused;
+    assert_eq!(cluster.replica(old, META).unwrap().role, Role::Leader);
+    assert_eq!(ask(&mut cluster, old), None);
+    assert!(ask(&mut cluster, asker).unwrap() > newest);
+}

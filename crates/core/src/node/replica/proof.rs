@@ -32,6 +32,8 @@ pub(super) struct Proof {
     ask_at: u64,
     /// When it goes on with the reports that it has.
     give_up_at: Option<u64>,
+    /// The log write that says it has caught up.
+    recorded_in: u64,
 }
 
 /// What stands between a replica and rejoining.
@@ -43,7 +45,14 @@ enum Lack {
 impl Proof {
     pub fn new(io: &mut Io, trust: Trust) -> Proof {
         let floor = (trust == Trust::Proven).then(LogEnd::default);
-        Proof { floor, nonce: io.rng.random(), reports: BTreeMap::new(), ask_at: io.now, give_up_at: None }
+        Proof {
+            floor,
+            nonce: io.rng.random(),
+            reports: BTreeMap::new(),
+            ask_at: io.now,
+            give_up_at: None,
+            recorded_in: 0,
+        }
     }
 
     pub fn allows(&self, log: LogEnd) -> bool {
@@ -160,6 +169,7 @@ impl Replica {
     pub(super) fn check_caught_up(&mut self, io: &mut Io) {
         if self.trust != Trust::Proven && self.proof.allows(self.log_end()) {
             (self.trust, self.unsaved) = (Trust::Proven, true);
+            self.proof.recorded_in = io.journal.next_write();
             io.tell(self.group, "the replica's log is now known to be current");
         }
     }
@@ -181,7 +191,8 @@ impl Replica {
     /// For the operator.
     pub(super) fn awaited_proof(&self, io: &Io) -> Option<String> {
         let disk = match self.trust {
-            Trust::Proven => return None,
+            Trust::Proven if io.journal.is_synced(self.proof.recorded_in) => return None,
+            Trust::Proven => return Some("it has caught up, and waits for its disk".into()),
             Trust::Unproven => "it cannot prove that its disk is current",
             Trust::Bad => "its disk is empty or old",
         };

@@ -99,7 +99,7 @@ impl Replica {
     }
 
     /// Its term, if it cannot have forgotten a vote in a later one.
-    pub fn vouch(&self) -> Option<u64> {
+    pub fn proven_term(&self) -> Option<u64> {
         (self.trust == Trust::Proven).then_some(self.raft.term)
     }
 
@@ -148,11 +148,10 @@ impl Replica {
             Work::Message(message) => self.with_machine(io, |machine, cx| machine.message(cx, message)),
             Work::Moved(done) => self.serving_meta().map(|meta| meta.moved(done)),
             Work::Timestamp { .. } if self.group != META => None,
-            Work::Timestamp { asker, via, id, vouch } => {
-                let vouches = vouch.is_some_and(|term| term <= self.raft.term)
-                    && self.proposed.is_empty()
-                    && self.has_majority(|follower| follower.id == asker);
-                let connection = Asker { node: asker, vouches }.connection();
+            Work::Timestamp { asker, via, id, witness } => {
+                let witnessed = self.proposed.is_empty()
+                    && witness.is_some_and(|witness| self.has_majority(|follower| follower.id == witness));
+                let connection = Asker { node: asker, witnessed }.connection();
                 let from = ReplyTo { caller: Caller { node: via, connection }, id };
                 self.with_machine(io, |machine, cx| machine.request(cx, from, Request::Timestamp))
             }
@@ -242,11 +241,11 @@ impl Replica {
         }
         let index = self.raft.raft_log.last_index();
         if self.group == META && index == self.committed() {
-            let vouched = |output: &mut Output| match output {
-                Output::Reply(to, _) => Asker::of(to.caller.connection).is_some_and(|asker| asker.vouches),
+            let witnessed = |output: &mut Output| match output {
+                Output::Reply(to, _) => Asker::of(to.caller.connection).is_some_and(|asker| asker.witnessed),
                 _ => false,
             };
-            self.deliver(io, certain.extract_if(.., vouched).collect());
+            self.deliver(io, certain.extract_if(.., witnessed).collect());
         }
         let leading = self.leading.as_mut().expect("it serves");
         leading.more = more;
