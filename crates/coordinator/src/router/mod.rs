@@ -126,7 +126,7 @@ impl Router {
         let (group, path) = match call.target {
             Target::Leader(group) => (group, self.path(group)),
             Target::Node(node, group) => (group, Some((node, false))),
-            Target::AnyNode => (META, Some((self.pick_any_node(), false))),
+            Target::AnyNode => (META, Some((self.pick_any_node(None), false))),
         };
         call.node = path.map(|(node, _)| node);
         let Some((node, relay)) = path else { return };
@@ -219,7 +219,7 @@ impl Router {
         let now = self.now;
         let overdue = |call: &OpenCall| call.node.is_none() || now - call.sent_at >= call.patience;
         if self.calls.values().any(|call| call.target == Target::AnyNode && overdue(call)) {
-            self.any_node += 1;
+            self.change_any_node();
         }
         self.resend(|call| {
             let due = overdue(call);

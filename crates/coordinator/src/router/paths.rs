@@ -81,13 +81,19 @@ impl Router {
     }
 
     /// Leaders come first: they have connections, and are asking the oracle anyway.
-    pub(super) fn pick_any_node(&mut self) -> NodeId {
+    pub(super) fn pick_any_node(&mut self, avoid: Option<NodeId>) -> NodeId {
         let (routes, nodes) = (&self.routes, &self.map.nodes);
         let choices = routes.len() + nodes.len();
         let at = |index: usize| routes.get(index).map_or_else(|| nodes[index - routes.len()].id, |route| route.via);
         let mut turns = (0..choices).map(|turn| (self.any_node + turn) % choices);
-        self.any_node = turns.find(|&index| !self.is_suspect(at(index))).unwrap_or(self.any_node % choices);
+        let trusted = turns.find(|&index| !self.is_suspect(at(index)) && Some(at(index)) != avoid);
+        self.any_node = trusted.unwrap_or((self.any_node + usize::from(avoid.is_some())) % choices);
         at(self.any_node)
+    }
+
+    pub(super) fn change_any_node(&mut self) -> NodeId {
+        let current = self.pick_any_node(None);
+        self.pick_any_node(Some(current))
     }
 
     fn is_suspect(&self, node: NodeId) -> bool {
@@ -113,8 +119,7 @@ impl Router {
         }
         if long {
             // The group may have moved to nodes that this map does not name.
-            self.any_node += 1;
-            let node = self.pick_any_node();
+            let node = self.change_any_node();
             self.ask_for_map(node);
         }
     }
