@@ -117,7 +117,7 @@ impl Driver {
                     LISTENER => accepting = true,
                     DOORBELL => {}
                     Token(peers::FIRST_TOKEN..) => self.peers.note(event, node, now),
-                    _ => self.callers.note(event),
+                    _ => self.callers.note(event, now),
                 }
             }
             accepting = accepting && self.callers.accept()?;
@@ -135,7 +135,7 @@ impl Driver {
             }
             self.send(node, &mut outputs);
             let end = self.clock.now();
-            node.set_overloaded(admission.after_round(end, end - now, self.callers.clients_wait()));
+            node.set_overloaded(admission.after_round(end, end - now, self.callers.take_wait()));
             self.answer_probes(node, exit_at.is_some());
 
             if self.stop.load(SeqCst) {

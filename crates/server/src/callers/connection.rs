@@ -22,7 +22,7 @@ pub enum Kind {
 }
 
 /// The order in which connections are served.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Class {
     PeerPulse,
     ClientPulse,
@@ -35,7 +35,11 @@ pub struct Connection {
     pub link: Link,
     pub from: SocketAddr,
     pub kind: Kind,
-    class: Class,
+    pub class: Class,
+    /// When the oldest bytes in the socket came, as far as the loop has seen.
+    pub readable_since: u64,
+    /// The same for the bytes that were read last.
+    pub arrived: u64,
     /// It is in `Callers::ready`.
     pub ready: bool,
     /// It is in `Callers::dirty`.
@@ -51,7 +55,19 @@ pub struct Connection {
 impl Connection {
     pub fn new(link: Link, from: SocketAddr, now: u64) -> Connection {
         let (kind, class) = (Kind::Stranger { since: now }, Class::Stranger);
-        Connection { link, from, kind, class, ready: false, dirty: false, paused: false, heard: false, counted: 0 }
+        Connection {
+            link,
+            from,
+            kind,
+            class,
+            readable_since: now,
+            arrived: now,
+            ready: false,
+            dirty: false,
+            paused: false,
+            heard: false,
+            counted: 0,
+        }
     }
 
     /// Hands the node the next frame that has been read, if there is a whole one.

@@ -63,6 +63,8 @@ pub struct Callers {
     ready: [VecDeque<u64>; 5],
     dirty: Vec<u64>,
     buffered: usize,
+    /// Clients' turns, and the sum of their waits.
+    waits: (u64, u64),
     scratch: Vec<u8>,
     closed: Vec<u64>,
     /// The peers that have connected, for the driver to drain.
@@ -91,6 +93,7 @@ impl Callers {
             ready: Default::default(),
             dirty: Vec::new(),
             buffered: 0,
+            waits: (0, 0),
             scratch: vec![0; READ_BYTES],
             closed: Vec::new(),
             appeared: Vec::new(),
@@ -111,9 +114,10 @@ impl Callers {
         !self.closed.is_empty() || self.ready.iter().any(|queue| !queue.is_empty())
     }
 
-    /// Whether the round ended before every client had been served.
-    pub fn clients_wait(&self) -> bool {
-        !self.ready[Class::Client as usize].is_empty()
+    /// How long the calls that were served since this was last asked had waited, on average over the turns.
+    pub fn take_wait(&mut self) -> u64 {
+        let (turns, total) = std::mem::take(&mut self.waits);
+        total / turns.max(1)
     }
 
     /// Takes in some new connections, and says whether more may wait. Fails once their numbers have run out.
@@ -137,9 +141,12 @@ impl Callers {
         Ok(true)
     }
 
-    pub fn note(&mut self, event: &Event) {
+    pub fn note(&mut self, event: &Event, now: u64) {
         let id = event.token().0 as u64;
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        if !connection.link.readable() {
+            connection.readable_since = now;
+        }
         connection.link.note(event);
         if connection.link.readable() && !connection.paused {
             connection.mark_ready(id, &mut self.ready);
@@ -214,7 +221,9 @@ impl Callers {
             };
             connection.recount(&mut self.buffered);
             if connection.paused && connection.link.unsent() <= PAUSE_BYTES {
-                connection.paused = false;
+                // It has waited for itself, and not for the loop.
+                let now = self.clock.now();
+                (connection.paused, connection.readable_since, connection.arrived) = (false, now, now);
                 connection.mark_ready(id, &mut self.ready);
             }
             if let Err(error) = flushed {
@@ -274,11 +283,11 @@ impl Callers {
         if connection.paused {
             return Ok(());
         }
-        let (start, was, mut filled) = (self.clock.now(), connection.kind, false);
+        let (start, was, mut filled, mut served) = (self.clock.now(), connection.kind, false, false);
         let mut now = start;
         let unfinished = loop {
             if connection.deliver(id, now, node, &mut self.stopwatch)? {
-                now = self.clock.now();
+                (served, now) = (true, self.clock.now());
                 if now > start + TURN_MICROS {
                     break true;
                 }
@@ -286,10 +295,14 @@ impl Callers {
                 break connection.link.readable();
             } else {
                 (filled, connection.heard, now) = (true, true, self.clock.now());
+                connection.arrived = std::mem::replace(&mut connection.readable_since, now);
             }
         };
         if let (Kind::Stranger { .. }, Kind::Peer(peer)) = (was, connection.kind) {
             self.appeared.push(peer);
+        }
+        if connection.class == Class::Client && served {
+            self.waits = (self.waits.0 + 1, self.waits.1 + now - connection.arrived);
         }
         if unfinished {
             connection.mark_ready(id, &mut self.ready);
