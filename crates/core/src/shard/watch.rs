@@ -17,10 +17,9 @@ use std::collections::{BTreeMap, VecDeque};
 /// How long a transaction may be in somebody's way before it is watched.
 const PATIENCE_MS: u64 = 50;
 const SWEEP_MS: u64 = 100;
-/// Watches are sent again, to every replica in case the link between the two leaders is down: this
-/// often if somebody is blocked, and more slowly otherwise.
-const URGENT_REPEAT_MS: u64 = 250;
-const REPEAT_MS: u64 = 1_000;
+/// Once a lease may have run out its watch is sent again this often, whether or not anybody waits: to
+/// every replica, in case the link between the two leaders is down.
+const REPEAT_MS: u64 = 500;
 
 #[derive(Default)]
 pub struct Watches {
@@ -28,7 +27,6 @@ pub struct Watches {
     suspects: VecDeque<(LeaseTime, TxnId)>,
     watching: FxHashMap<TxnId, Watch>,
     next_sweep: LeaseTime,
-    next_urgent_repeat: LeaseTime,
     next_repeat: LeaseTime,
     /// As a primary: who waits for each verdict, and the verdicts to send.
     watchers: FxHashMap<TxnId, Vec<(GroupId, Route)>>,
@@ -38,7 +36,8 @@ pub struct Watches {
 #[derive(Clone, Copy)]
 struct Watch {
     primary: GroupId,
-    urgent: bool,
+    /// The transaction has been here for a whole lease.
+    due: bool,
 }
 
 /// Transactions by primary.
@@ -63,12 +62,12 @@ impl Watches {
         verdicts.push((txn, verdict));
     }
 
-    fn start(&mut self, txn: Txn, urgent: bool, asks: &mut Asks) {
+    fn start(&mut self, txn: Txn, due: bool, asks: &mut Asks) {
         let watch = self.watching.entry(txn.id).or_insert_with(|| {
             asks.entry(txn.primary).or_default().push(txn.id);
-            Watch { primary: txn.primary, urgent }
+            Watch { primary: txn.primary, due }
         });
-        watch.urgent |= urgent;
+        watch.due |= due;
     }
 
     fn asks(&self, wanted: impl Fn(Watch) -> bool) -> Asks {
@@ -99,16 +98,12 @@ impl Leader {
             self.watches.next_repeat = now + REPEAT_MS;
             let (txns, lines) = (&self.tip.txns, &self.lines);
             self.watches.watching.retain(|txn, _| txns.contains_key(txn) || lines.waiter(*txn).is_some());
-            self.ask(self.watches.asks(|watch| !watch.urgent), Route::AllReplicas);
-        }
-        if now >= self.watches.next_urgent_repeat {
-            self.watches.next_urgent_repeat = now + URGENT_REPEAT_MS;
-            self.ask(self.watches.asks(|watch| watch.urgent), Route::AllReplicas);
+            self.ask(self.watches.asks(|watch| watch.due), Route::AllReplicas);
         }
         let mut asks = Asks::new();
         while let Some((_, txn)) = self.watches.suspects.pop_front_if(|(due, _)| *due <= now) {
             if let Some(txn) = self.guest(txn) {
-                self.watches.start(txn, true, &mut asks);
+                self.watches.start(txn, false, &mut asks);
             }
         }
         if now >= self.watches.next_sweep {
@@ -117,7 +112,7 @@ impl Leader {
             for (txn, since) in holders.chain(self.lines.waiters().map(|waiter| (waiter.request.txn, waiter.since))) {
                 // One sweep early, so that the watch is in place when the lease ends.
                 if txn.primary != self.id && now + SWEEP_MS >= since + u64::from(txn.lease_ms) {
-                    self.watches.start(txn, false, &mut asks);
+                    self.watches.start(txn, true, &mut asks);
                 }
             }
         }
