@@ -191,7 +191,7 @@ impl Leader {
 
     pub fn flush(&mut self, cx: &Context) -> Batch {
         self.overlay.retire(cx.rows);
-        self.log_renewals(cx.now);
+        self.log_renewals(cx);
         self.send_verdicts();
         self.send_early_grants();
         let (mut draft, more) = self.out.take();

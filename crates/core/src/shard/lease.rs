@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 const GRACE_MS: u64 = 200;
 /// A leader that has not ticked for this long was stalled.
 const STALL_MS: u64 = 150;
-/// Renewals get a log entry of their own no more often than this.
+/// Renewals are logged once in each period of this length.
 const RENEWAL_ENTRY_MS: u64 = 100;
 /// Deadlines are swept no more often than this.
 const SWEEP_MS: u64 = 20;
@@ -45,7 +45,7 @@ pub struct Leases {
     held: Vec<(ReplyTo, Request)>,
     renewals: Vec<Effect>,
     answers: Vec<(ReplyTo, Response)>,
-    renewals_logged: LeaseTime,
+    last_turn: Option<u64>,
 }
 
 impl Leases {
@@ -57,7 +57,7 @@ impl Leases {
             held: Vec::new(),
             renewals: Vec::new(),
             answers: Vec::new(),
-            renewals_logged: 0,
+            last_turn: None,
         }
     }
 
@@ -134,16 +134,16 @@ impl Leader {
         Ok(())
     }
 
-    /// Renewals ride in an entry that is being written anyway, or wait for their turn.
-    pub fn log_renewals(&mut self, now: LeaseTime) {
+    /// Renewals wait for their turn, which comes for all of a node's shards at once. So the answers to
+    /// one coordinator share a packet.
+    pub fn log_renewals(&mut self, cx: &Context) {
         if !self.leases.renewals.is_empty() {
-            if !self.out.has_entry() {
-                if now < self.leases.renewals_logged + RENEWAL_ENTRY_MS {
-                    return;
-                }
-                self.counters.renewal_entries += 1;
+            let turn = Some(cx.micros / (RENEWAL_ENTRY_MS * 1_000));
+            if turn == self.leases.last_turn {
+                return;
             }
-            self.leases.renewals_logged = now;
+            self.leases.last_turn = turn;
+            self.counters.renewal_entries += u64::from(!self.out.has_entry());
             std::mem::take(&mut self.leases.renewals).into_iter().for_each(|effect| _ = self.emit(effect));
         }
         self.leases.answers.drain(..).for_each(|(to, answer)| self.out.reply(to, answer));
