@@ -143,3 +143,27 @@ async fn waiters_keep_their_order_when_the_leader_is_paused() {
     waiters.join_all().await;
     assert_eq!(store.get(&seat).await, some("01234"));
 }
+
+#[tokio::test]
+async fn a_cancelled_commit_has_one_outcome_and_leaves_no_lock() {
+    let store = Store::small().await;
+    for (step, commits) in [(Step::BeforeCommit, false), (Step::CommitSent, true)] {
+        let keys = [0, 1].map(|shard| store.key(&format!("{step:?}"), shard));
+        let mut txn = store.db.begin().await.unwrap();
+        txn.lock(&keys).await.unwrap();
+        keys.iter().for_each(|key| txn.put(key, "sold"));
+        let control = txn.control();
+        control.stop_at(step);
+        tokio::select! {
+            early = txn.commit_in_place() => panic!("{early:?}"),
+            _ = control.stopped() => {}
+        }
+        control.thaw();
+        assert_eq!(txn.try_put("late", "").unwrap_err().kind(), "invalid");
+        assert_eq!(txn.commit().await.is_ok(), commits);
+        store.until(0, 0).await;
+        for key in &keys {
+            assert_eq!(store.get(key).await, some("sold").filter(|_| commits));
+        }
+    }
+}

@@ -60,6 +60,8 @@ pub struct Transaction {
     pub(crate) failure: Option<Error>,
     /// A write that was refused, which the commit must not leave out.
     refused: Option<Error>,
+    /// A commit has been asked for.
+    ending: bool,
 }
 
 impl Transaction {
@@ -69,7 +71,7 @@ impl Transaction {
             session.run(Op::Stamp).await?;
         }
         let lock_wait = options.lock_wait.unwrap_or(client.settings().lock_wait);
-        Ok(Transaction { session, lock_wait, failure: None, refused: None })
+        Ok(Transaction { session, lock_wait, failure: None, refused: None, ending: false })
     }
 
     /// Reads without a lock. From now on the start timestamp cannot move, unless the transaction holds the key.
@@ -145,13 +147,17 @@ impl Transaction {
     }
 
     /// Like [`Transaction::commit`], but leaves [`Transaction::start_ts`] and the like to be read afterwards.
+    /// A second call only settles the outcome of the first.
     pub async fn commit_in_place(&mut self) -> Result<Timestamp> {
-        if let Some(refused) = self.refused.clone() {
+        let first = !std::mem::replace(&mut self.ending, true);
+        if let Some(refused) = self.refused.take().filter(|_| first) {
+            self.failure = None;
             _ = self.session.run(Op::Rollback).await;
             return Err(refused);
         }
         let op = Op::Commit { wait: micros(self.lock_wait) };
-        ask!(self.session, op, Timestamp)
+        let result = ask!(self.session, op, Timestamp);
+        self.note(result)
     }
 
     /// Waits for the verdict. Even after an error the transaction never commits.

@@ -117,6 +117,7 @@ impl Transaction {
 
     pub fn write(&mut self, key: Key, value: Option<Value>) -> Result<(), Error> {
         let length = |value: &Option<Value>| value.as_ref().map_or(0, Value::len);
+        self.check_usable()?;
         check_key(&key)?;
         within("a value", length(&value), MAX_VALUE_BYTES)?;
         let replaced = self.writes.get(&key).map(|old| key.len() + length(old));
@@ -128,6 +129,13 @@ impl Transaction {
         }
         self.write_bytes = write_bytes;
         self.writes.insert(key, value);
+        Ok(())
+    }
+
+    pub fn check_usable(&self) -> Result<(), Error> {
+        if self.phase == Phase::Ending {
+            return Err(Error::Invalid("the transaction has ended".into()));
+        }
         Ok(())
     }
 

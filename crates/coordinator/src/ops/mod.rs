@@ -13,7 +13,7 @@ mod scan;
 mod skip;
 mod stage;
 
-use crate::txn::{Phase, Transaction, World};
+use crate::txn::{Transaction, World};
 use crate::*;
 use acquire::Acquire;
 use ask::Ask;
@@ -100,9 +100,8 @@ impl Running {
         if !matches!(op, Op::Commit { .. } | Op::Rollback) {
             if let Some(verdict) = txn.verdict() {
                 return Err(ended(verdict));
-            } else if txn.phase == Phase::Ending {
-                return Err(Error::Invalid("the transaction has ended".into()));
             }
+            txn.check_usable()?;
         }
         Ok(match op {
             Op::Stamp => Running::Ask(Ask::stamp(txn, world)),
