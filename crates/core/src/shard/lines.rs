@@ -69,7 +69,7 @@ impl Lines {
     }
 
     pub fn kept_for(&self, key: &[u8]) -> Option<TxnId> {
-        self.line(key)?.waiters().next()
+        self.line(key).filter(|line| line.kept)?.waiters().next()
     }
 
     /// The transaction must not be waiting already.
@@ -102,7 +102,7 @@ impl Lines {
             line.picky.remove(&waiter.place);
             if line.places.is_empty() {
                 self.lines.remove(key);
-            } else if was_head {
+            } else if line.kept && was_head {
                 self.offers.push_back(key.clone());
             }
         }
