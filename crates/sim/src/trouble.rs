@@ -2,9 +2,10 @@
 
 use crate::time::{MS, Micros, NEVER};
 use leasehold_proto::{ClusterMap, GroupId, NodeId};
+use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Trouble {
     /// The node is down, paused, stalled, cut off from some of its peers, or still catching up.
     Node(NodeId),
@@ -20,7 +21,6 @@ pub enum Trouble {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Spell {
-    pub trouble: Trouble,
     pub from: Micros,
     pub until: Micros,
 }
@@ -30,7 +30,9 @@ pub const RECOVERY: Micros = 1_000 * MS;
 
 #[derive(Default)]
 pub struct Timeline {
-    pub spells: Vec<Spell>,
+    spells: FxHashMap<Trouble, Vec<Spell>>,
+    /// The beginning of each spell, until a driver takes them.
+    pub onsets: Vec<(Trouble, Micros)>,
     /// Every node that has ever had a replica of the group.
     hosts: BTreeMap<GroupId, BTreeSet<NodeId>>,
 }
@@ -47,61 +49,60 @@ impl Timeline {
     }
 
     pub fn begin(&mut self, trouble: Trouble, now: Micros) {
-        self.spells.push(Spell { trouble, from: now, until: NEVER });
+        self.add(trouble, Spell { from: now, until: NEVER });
+    }
+
+    pub fn add(&mut self, trouble: Trouble, spell: Spell) {
+        self.spells.entry(trouble).or_default().push(spell);
+        self.onsets.push((trouble, spell.from));
     }
 
     /// Ends the oldest spell of this trouble that still lasts.
     pub fn end(&mut self, trouble: Trouble, until: Micros) {
-        if let Some(spell) = self.spells.iter_mut().find(|spell| spell.trouble == trouble && spell.until == NEVER) {
+        if let Some(spell) = self.spells.entry(trouble).or_default().iter_mut().find(|spell| spell.until == NEVER) {
             spell.until = until;
         }
     }
 
+    pub fn spells(&self, trouble: Trouble) -> &[Spell] {
+        self.spells.get(&trouble).map_or(&[], Vec::as_slice)
+    }
+
     pub fn has(&self, trouble: Trouble, at: Micros) -> bool {
-        self.spells.iter().any(|spell| spell.trouble == trouble && (spell.from..spell.until).contains(&at))
+        self.spells(trouble).iter().any(|spell| (spell.from..spell.until).contains(&at))
     }
 
-    pub fn began(&self, trouble: Trouble, from: Micros, until: Micros) -> bool {
-        self.spells.iter().any(|spell| spell.trouble == trouble && (from..=until).contains(&spell.from))
+    /// When spells of this trouble began in `from..=until`.
+    pub fn began(&self, trouble: Trouble, from: Micros, until: Micros) -> impl Iterator<Item = Micros> {
+        self.spells(trouble).iter().map(|spell| spell.from).filter(move |at| (from..=until).contains(at))
     }
 
-    /// Whether `holds` is true at every moment of `from..=until`.
-    fn always(&self, from: Micros, until: Micros, holds: impl Fn(Micros) -> bool) -> bool {
-        // Things only get worse when a spell begins.
-        let onsets = self.spells.iter().map(|spell| spell.from).filter(|at| (from..=until).contains(at));
-        onsets.chain([from]).all(holds)
+    /// When faults struck the group in `from..=until`.
+    pub fn failures(&self, group: GroupId, from: Micros, until: Micros) -> impl Iterator<Item = Micros> {
+        self.hosts[&group].iter().flat_map(move |&node| self.began(Trouble::Node(node), from, until))
     }
 
-    fn majority_at(&self, group: GroupId, at: Micros) -> bool {
-        let troubled = self.hosts[&group].iter().filter(|&&node| self.has(Trouble::Node(node), at));
-        troubled.count() <= 1 && !self.has(Trouble::Noise, at)
+    fn never(&self, trouble: Trouble, from: Micros, until: Micros) -> bool {
+        self.spells(trouble).iter().all(|spell| spell.until <= from || until < spell.from)
     }
 
-    /// Whether the group had a majority on a timely network all the while.
+    /// Whether the group had a majority on a timely network all the while. Things only get worse when
+    /// a spell begins, so those moments are enough to look at.
     pub fn majority(&self, group: GroupId, from: Micros, until: Micros) -> bool {
-        self.always(from, until, |at| self.majority_at(group, at))
+        let troubled = |at| self.hosts[&group].iter().filter(|&&node| self.has(Trouble::Node(node), at)).count();
+        self.never(Trouble::Noise, from, until)
+            && self.failures(group, from, until).chain([from]).all(|at| troubled(at) <= 1)
     }
 
     /// Whether the coordinator had a round trip with a member of that majority all the while.
     pub fn reached(&self, app: usize, group: GroupId, from: Micros, until: Micros) -> bool {
         let hosts = &self.hosts[&group];
-        self.always(from, until, |at| {
-            let closed = |&&node: &&NodeId| self.has(Trouble::Node(node), at) || self.has(Trouble::Link(app, node), at);
-            // Of a group that has moved, any three may have been the members.
-            self.majority_at(group, at)
-                && !self.has(Trouble::Silent(app), at)
-                && hosts.iter().filter(closed).count() < 3
-        })
-    }
-
-    /// How many faults struck the group in `from..=until`.
-    pub fn failures(&self, group: GroupId, from: Micros, until: Micros) -> usize {
-        let strikes = |spell: &&Spell| matches!(spell.trouble, Trouble::Node(it) if self.hosts[&group].contains(&it));
-        self.spells.iter().filter(strikes).filter(|spell| (from..=until).contains(&spell.from)).count()
-    }
-
-    /// The spells in which this coordinator was silent.
-    pub fn silences(&self, app: usize) -> impl Iterator<Item = &Spell> {
-        self.spells.iter().filter(move |spell| spell.trouble == Trouble::Silent(app))
+        let is_closed = |node, at| self.has(Trouble::Node(node), at) || self.has(Trouble::Link(app, node), at);
+        let cuts = hosts.iter().flat_map(|&node| self.began(Trouble::Link(app, node), from, until));
+        let mut moments = self.failures(group, from, until).chain(cuts).chain([from]);
+        // Of a group that has moved, any three may have been the members.
+        self.never(Trouble::Silent(app), from, until)
+            && self.majority(group, from, until)
+            && moments.all(|at| hosts.iter().filter(|&&node| is_closed(node, at)).count() < 3)
     }
 }

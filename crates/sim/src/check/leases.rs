@@ -3,7 +3,7 @@
 use super::{Findings, Promise, name};
 use crate::history::{History, Inspection, TxnRecord};
 use crate::time::{At, MS, Micros, SECOND};
-use crate::trouble::{Spell, Timeline};
+use crate::trouble::{Spell, Timeline, Trouble};
 use leasehold_proto::{AbortReason, GroupId, TxnId, Verdict};
 
 /// P4 frees a silent coordinator's locks this long after its lease.
@@ -21,7 +21,7 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
     let run = Run { history, timeline };
     for txn in &history.txns {
         run.kept(txn, findings);
-        for silence in timeline.silences(txn.app).filter(|silence| txn.began <= silence.from) {
+        for silence in timeline.spells(Trouble::Silent(txn.app)).iter().filter(|silence| txn.began <= silence.from) {
             run.no_zombie(txn, silence, findings);
             run.freed(txn, silence, findings);
         }
@@ -82,7 +82,7 @@ impl Run<'_> {
         let due = from + lease + HANDOFF;
         shards.into_iter().all(|shard| {
             self.timeline.majority(shard, from.saturating_sub(SECOND), due)
-                && self.timeline.failures(shard, from + lease - SECOND, due) <= 1
+                && self.timeline.failures(shard, from + lease - SECOND, due).count() <= 1
         })
     }
 
@@ -125,7 +125,8 @@ impl Run<'_> {
     fn led(&self, inspection: &Inspection, findings: &mut Findings) {
         let shard = inspection.shard;
         let (from, until) = (inspection.at.saturating_sub(SECOND), inspection.at + 500 * MS);
-        let settled = self.timeline.majority(shard, from, until) && self.timeline.failures(shard, from, until) == 0;
+        let settled =
+            self.timeline.majority(shard, from, until) && self.timeline.failures(shard, from, until).count() == 0;
         if settled && inspection.locks.is_none() {
             let evidence = format!("shard {} had a majority but no leader at {}", inspection.shard, At(inspection.at));
             findings.broken(Promise::Freed, evidence);

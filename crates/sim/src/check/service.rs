@@ -12,7 +12,7 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
             let from = txn.began.saturating_sub(SECOND);
             let undisturbed = || {
                 timeline.groups().all(|group| timeline.reached(txn.app, group, from, *when))
-                    && !timeline.began(Trouble::Jump(txn.app), from, *when)
+                    && timeline.began(Trouble::Jump(txn.app), from, *when).count() == 0
             };
             let groundless = match error {
                 Error::Unavailable(_) | Error::Unknown { .. } | Error::Overloaded => undisturbed(),

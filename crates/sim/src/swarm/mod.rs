@@ -57,7 +57,6 @@ struct Run {
     faults: Vec<Option<Fault>>,
     /// Strikes the next transaction that reaches a drawn step of the protocol.
     ambush: Option<nemesis::AppFault>,
-    spells_seen: usize,
     /// No new fault or transaction begins.
     calm: bool,
     audit_answer: Option<Result<Answer, Error>>,
@@ -76,7 +75,6 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
         gossip: plan::Gossip::default(),
         faults: Vec::new(),
         ambush: None,
-        spells_seen: 0,
         calm: false,
         audit_answer: None,
     };
@@ -143,10 +141,10 @@ impl Run {
 
     /// Looks at the locks at the very moment that P4 names, and again in case a leader was missing.
     fn plan_inspections(&mut self) {
-        for spell in &self.world.timeline.spells[self.spells_seen..] {
-            let (due, again) = match spell.trouble {
-                Trouble::Silent(_) => (spell.from + Micros::from(self.mix.lease_ms) * MS + HANDOFF, true),
-                Trouble::Node(_) => (spell.from + SECOND + 1, false),
+        for (trouble, from) in self.world.timeline.onsets.drain(..) {
+            let (due, again) = match trouble {
+                Trouble::Silent(_) => (from + Micros::from(self.mix.lease_ms) * MS + HANDOFF, true),
+                Trouble::Node(_) => (from + SECOND + 1, false),
                 _ => continue,
             };
             self.cues.push(due.max(self.world.now), Cue::Inspect);
@@ -154,6 +152,5 @@ impl Run {
                 self.cues.push(due.max(self.world.now) + SECOND, Cue::Inspect);
             }
         }
-        self.spells_seen = self.world.timeline.spells.len();
     }
 }

@@ -216,7 +216,7 @@ impl World {
     pub fn hand_over(&mut self, node: NodeId) {
         self.note(format_args!("! n{node} hands over"));
         self.findings.tally.count("fault: node terminated");
-        self.timeline.spells.push(Spell { trouble: Trouble::Node(node), from: self.now, until: self.now + RECOVERY });
+        self.timeline.add(Trouble::Node(node), Spell { from: self.now, until: self.now + RECOVERY });
         self.server(node).node.as_mut().expect("it runs").hand_over();
     }
 
