@@ -49,6 +49,8 @@ struct Shard {
     due: Option<Micros>,
     /// The regular time of the next heartbeat, while `due` is an earlier retry.
     regular: Micros,
+    /// As of its last heartbeat.
+    interval: Micros,
     unanswered: VecDeque<Beat>,
     renewed: Beat,
 }
@@ -106,8 +108,12 @@ impl Heartbeats {
         if self.due.is_none_or(|due| now < due) {
             return;
         }
+        // Shards that would soon be due go along. They all end up in step, and share packets.
+        let regular = self.shards.iter().any(|shard| shard.due.is_some() && shard.regular <= now);
         for group in 0..self.shards.len() {
-            if self.shards[group].due.is_some_and(|due| due <= now) {
+            let shard = &self.shards[group];
+            let early = if regular && shard.unanswered.is_empty() { shard.interval / 2 } else { 0 };
+            if shard.due.is_some_and(|due| due <= now + early) {
                 self.beat(router, group as GroupId);
             }
         }
@@ -125,7 +131,7 @@ impl Heartbeats {
             shard.due = None;
             return;
         };
-        shard.regular = now + interval;
+        (shard.regular, shard.interval) = (now + interval, interval);
         let listed = shard.members.iter().filter(|(_, member)| member.listed_from <= now);
         let numbers: Vec<u64> = listed.map(|(&number, _)| number).collect();
         if numbers.is_empty() {
