@@ -104,7 +104,7 @@ impl Clock {
 
     /// Forgets the time since `from`, as the clock of a suspended machine does.
     pub fn stand_still(&mut self, from: Micros, now: Micros) {
-        *self = Clock::new(now, self.read(from), self.speed);
+        *self = Clock::new(now, self.read(from.max(self.since)), self.speed);
     }
 }
 

@@ -15,6 +15,10 @@ pub enum Trouble {
     Silent(usize),
     /// The coordinator's clock jumps, which ends its waits early and has no say in any promise.
     Jump(usize),
+    /// The node's clock stands still.
+    Frozen(NodeId),
+    /// A node's clock has jumped ahead. From then on only the promises that need no clock are judged.
+    Leap,
     /// The network loses or delays messages.
     Noise,
 }
@@ -82,6 +86,11 @@ impl Timeline {
         self.hosts[&group].iter().flat_map(move |&node| self.began(Trouble::Node(node), from, until))
     }
 
+    /// Whether every clock of the group ran all the while.
+    pub fn clocks_ran(&self, group: GroupId, from: Micros, until: Micros) -> bool {
+        self.hosts[&group].iter().all(|&node| self.never(Trouble::Frozen(node), from, until))
+    }
+
     fn never(&self, trouble: Trouble, from: Micros, until: Micros) -> bool {
         self.spells(trouble).iter().all(|spell| spell.until <= from || until < spell.from)
     }
@@ -91,6 +100,7 @@ impl Timeline {
     pub fn majority(&self, group: GroupId, from: Micros, until: Micros) -> bool {
         let troubled = |at| self.hosts[&group].iter().filter(|&&node| self.has(Trouble::Node(node), at)).count();
         self.never(Trouble::Noise, from, until)
+            && self.never(Trouble::Leap, from, until)
             && self.failures(group, from, until).chain([from]).all(|at| troubled(at) <= 1)
     }
 

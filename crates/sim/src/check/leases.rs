@@ -9,7 +9,7 @@ use leasehold_proto::{AbortReason, GroupId, TxnId, Verdict};
 /// P4 frees a silent coordinator's locks this long after its lease.
 pub const HANDOFF: Micros = 2 * SECOND;
 
-/// P6 refuses a coordinator that was silent this long past its lease, whatever else went wrong.
+/// P6 refuses a coordinator that was silent this long past its lease, as long as nodes' clocks run.
 const ZOMBIE: Micros = 8 * SECOND;
 
 struct Run<'a> {
@@ -65,7 +65,9 @@ impl Run<'_> {
         let sound = self.timeline.majority(primary, silence.from.saturating_sub(SECOND), due + HANDOFF);
         let limit = due + if sound { HANDOFF } else { ZOMBIE };
         let woke = self.history.commit_arrived(txn).or(txn.let_go).is_some_and(|when| when >= limit);
-        if *granted > silence.from || silence.until < limit || !woke {
+        // A clock that stood still may be behind until it next hears a peer.
+        let timed = sound || self.timeline.clocks_ran(primary, 0, silence.until);
+        if !timed || *granted > silence.from || silence.until < limit || !woke {
             return;
         }
         findings.tally.count("judged: zombies");

@@ -84,7 +84,11 @@ impl Story {
             None => self.direct(&Words::new(command)),
         }
         if command == line && !line.starts_with("advance") {
+            let first = self.output.len();
             self.advance(50 * MS);
+            // No promise says who hears first of two things that happen together.
+            self.output[first..]
+                .sort_by_key(|line| line.split(':').next().filter(|&who| who != "verdict").map(String::from));
         }
     }
 

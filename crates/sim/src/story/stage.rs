@@ -12,7 +12,7 @@
 //! | `jump ann 1h` | Moves her clock |
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
 //! | `let through`, `deliver`, `lose` | Each stops holding. The last two dispose of what was kept |
-//! | `locks`, `status GROUP`, `count COUNTER.. at SHARD` | `count` is since the last `count` |
+//! | `locks`, `status GROUP`, `count COUNTER.. at SHARD`, `.. under N` | The first starts counting. The second checks and starts again |
 
 use super::Story;
 use super::words::{self, Words, plain};
@@ -72,7 +72,7 @@ impl Story {
             }
             ["jump", who, time] => {
                 let app = self.character(who);
-                self.world.jump_clock(app, words::duration(time));
+                self.world.jump_clock(Host::App(app), words::duration(time));
             }
             ["hold", "replies", "to", who] => {
                 let to = Host::App(self.character(who));
@@ -88,7 +88,15 @@ impl Story {
             }
             ["locks"] => self.show_locks(),
             ["status", group] => self.show_status(group),
-            ["count", ref counters @ .., "at", shard] => counters.iter().for_each(|counter| self.count(counter, shard)),
+            ["count", ref counters @ .., "at", shard] => counters.iter().for_each(|it| _ = self.count(it, shard)),
+            ["count", ref counters @ .., "at", shard, "under", limit] => {
+                for counter in counters {
+                    let count = self.count(counter, shard);
+                    let few = count < limit.parse().expect("a number");
+                    let count = if few { format!("under {limit}") } else { count.to_string() };
+                    self.output.push(format!("{shard}: {count} {counter}"));
+                }
+            }
             _ => panic!("no such command: {:?}", words.plain),
         }
     }
@@ -160,20 +168,17 @@ impl Story {
         self.output.push((1..).zip(hosts).map(state).collect::<Vec<_>>().join(", "));
     }
 
-    fn count(&mut self, counter: &str, shard: &str) {
+    /// How much the counter has grown since it was last counted.
+    fn count(&mut self, counter: &str, shard: &str) -> u64 {
         let read = |counters: Counters| match counter {
             "entries" => counters.entries,
             "heartbeats" => counters.heartbeats,
             "watches" => counters.watch_messages,
-            "rollbacks" => counters.rollbacks,
             _ => panic!("no such counter: {counter}"),
         };
         let replicas = self.hosts(shard).into_iter().filter_map(|host| self.world.status(node(host))?.replicas.pop());
         let total: u64 = replicas.map(|replica| read(replica.activity.counters)).sum();
-        // The first count of a counter only starts it.
-        if let Some(before) = self.counted.insert((words::group(shard).expect("a shard"), counter.into()), total) {
-            self.output.push(format!("{shard}: {counter} +{}", total - before));
-        }
+        total - self.counted.insert((words::group(shard).expect("a shard"), counter.into()), total).unwrap_or(0)
     }
 }
 

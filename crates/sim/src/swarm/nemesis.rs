@@ -23,6 +23,8 @@ pub enum NodeFault {
     /// A store goes bad while the node runs.
     Rot,
     Pause,
+    /// Its clock stands still while it is paused, or jumps ahead.
+    Clock,
     /// From every process.
     Isolate,
     /// From the other nodes, while coordinators still reach it.
@@ -34,9 +36,23 @@ pub enum NodeFault {
 }
 
 impl NodeFault {
-    pub const ALL: [NodeFault; 12] = {
+    pub const ALL: [NodeFault; 13] = {
         use NodeFault::*;
-        [Kill, Terminate, PowerLoss, Blackout, BadDisk, Rot, Pause, Isolate, Depose, Partial, StallLog, StallStores]
+        [
+            Kill,
+            Terminate,
+            PowerLoss,
+            Blackout,
+            BadDisk,
+            Rot,
+            Pause,
+            Clock,
+            Isolate,
+            Depose,
+            Partial,
+            StallLog,
+            StallStores,
+        ]
     };
 }
 
@@ -125,6 +141,8 @@ impl Run {
                 Fault::Crash { node, power: false, damage: None }
             }
             NodeFault::Pause => Fault::Pause { host, suspend: false },
+            NodeFault::Clock if self.mix.overlapping && power => return self.world.jump_clock(host, lasting),
+            NodeFault::Clock => Fault::Pause { host, suspend: true },
             NodeFault::Isolate => self.cut(host, nodes.chain(self.world.apps().map(Host::App))),
             NodeFault::Depose => self.cut(host, nodes),
             NodeFault::Partial => {
@@ -207,8 +225,16 @@ impl Run {
                 self.world.kill_app(app, coin);
                 return self.add_app();
             }
-            AppFault::Jump => return self.world.jump_clock(app, if coin { lasting } else { 3_600 * SECOND }),
+            AppFault::Jump => return self.world.jump_clock(host, if coin { lasting } else { 3_600 * SECOND }),
             AppFault::Reset => return self.world.reset(app, node),
+            AppFault::Pause if self.mix.overlapping && self.world.rng.random_ratio(1, 4) => {
+                // Its shard sleeps as long, so nobody has expired it when it wakes.
+                for node in replicas {
+                    let lasting = lasting + self.within(200 * MS);
+                    self.strike(Fault::Pause { host: Host::Node(node), suspend: false }, lasting);
+                }
+                Fault::Pause { host, suspend: coin }
+            }
             AppFault::Pause => Fault::Pause { host, suspend: coin },
             AppFault::Isolate => self.cut(host, self.world.nodes().map(Host::Node)),
             AppFault::Partial => self.cut(host, replicas.into_iter().filter(|&it| it != node).map(Host::Node)),

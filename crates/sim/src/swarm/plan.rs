@@ -17,6 +17,8 @@ pub enum Kind {
     Payment,
     /// Two lock calls, which can deadlock.
     TwoCalls,
+    /// Gives up on some rows, and asks for them again.
+    Insistent,
     BestAvailable,
     /// Reads and writes without locks.
     Optimistic,
@@ -31,9 +33,9 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 10] = {
+    pub const ALL: [Kind; 11] = {
         use Kind::*;
-        [Checkout, Payment, TwoCalls, BestAvailable, Optimistic, Blind, Reader, Historian, Inquirer, Erratic]
+        [Checkout, Payment, TwoCalls, Insistent, BestAvailable, Optimistic, Blind, Reader, Historian, Inquirer, Erratic]
     };
 }
 
@@ -71,6 +73,11 @@ impl Planner<'_> {
             Kind::Checkout => vec![self.lock(0.5), self.hold(), WriteHeld, self.write(), self.finish()],
             Kind::Payment => vec![self.lock(0.0), WriteHeld, self.finish()],
             Kind::TwoCalls => vec![self.lock(0.1), self.hold(), self.lock(0.1), WriteHeld, self.finish()],
+            Kind::Insistent => {
+                let op = Op::Lock { keys: self.expectations(0.0), wait: self.wait() };
+                let impatient = Impatiently(op.clone(), self.rng.random_range(0..5 * MS));
+                vec![Run(Op::Token), impatient, Run(op), self.hold(), WriteHeld, self.finish()]
+            }
             Kind::BestAvailable => vec![self.skip_locked(), self.hold(), WriteHeld, self.finish()],
             Kind::Optimistic => vec![self.read(), self.nap(), self.write(), self.write(), self.finish()],
             Kind::Blind => vec![self.write(), self.write(), self.finish()],

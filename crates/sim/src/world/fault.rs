@@ -85,6 +85,7 @@ impl Fault {
     /// What it puts on the timeline, apart from a coordinator's silence behind a cut.
     fn troubles(&self) -> Vec<Trouble> {
         match *self {
+            Fault::Pause { host: Host::Node(node), suspend: true } => vec![Trouble::Node(node), Trouble::Frozen(node)],
             Fault::Crash { node, .. }
             | Fault::Pause { host: Host::Node(node), .. }
             | Fault::StallLog(node)
@@ -241,12 +242,16 @@ impl World {
         self.servers.iter().any(|server| server.bad_disk)
     }
 
-    pub fn jump_clock(&mut self, app: usize, by: Micros) {
-        self.note(format_args!("! the clock of c{app} jumps {by} us"));
+    pub fn jump_clock(&mut self, host: Host, by: Micros) {
+        self.note(format_args!("! the clock of {host} jumps {by} us"));
         self.findings.tally.count("fault: clock jump");
-        self.timeline.begin(Trouble::Jump(app), self.now);
-        self.apps[app].process.clock.jump(by);
-        self.wake_soon(Host::App(app));
+        match host {
+            Host::App(app) => self.timeline.begin(Trouble::Jump(app), self.now),
+            // It ends leases early, at once or when the node is next heard.
+            Host::Node(_) => self.timeline.begin(Trouble::Leap, self.now),
+        }
+        self.process(host).clock.jump(by);
+        self.wake_soon(host);
     }
 
     /// Breaks the coordinator's connections to the node, and tells both ends.

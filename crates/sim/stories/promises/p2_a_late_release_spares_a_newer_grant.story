@@ -10,8 +10,8 @@ bob: rollback
 ---
 bob: holds seat/A1=free
 ann: holds order/7=free
-bob: rolled back
 ann: holds seat/A1=free
+bob: rolled back
 
 deliver
 cat: lock seat/A1 wait:0s

@@ -18,5 +18,5 @@ bob: put account/shop 10
 bob: commit
 advance 100ms
 ---
-bob: committed
 ann: holds seat/A1=free account/shop=10
+bob: committed

@@ -1,6 +1,6 @@
-# Bob can reach only a leader that has been paused and replaced.
+# Bob can reach only a leader that has been replaced, and whose clock stood still meanwhile.
 bob: get seat/A2
-pause seat1
+suspend seat1
 advance 1s
 ann: put seat/A1 ann
 ann: commit

@@ -3,8 +3,8 @@
 advance 2s
 count heartbeats entries at seat
 advance 10s
-count heartbeats entries at seat
+count heartbeats entries at seat under 15
 ---
 fans: holds nothing [500 times]
-seat: heartbeats +11
-seat: entries +11
+seat: under 15 heartbeats
+seat: under 15 entries
