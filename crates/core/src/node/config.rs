@@ -26,6 +26,8 @@ pub struct Tuning {
     pub snapshot_bytes_per_sec: u64,
     /// How long a node may be silent before its replicas are rebuilt elsewhere.
     pub dead_after_ms: u64,
+    /// The driver runs [`super::Outputs::jobs`], so followers need not apply entries in its rounds.
+    pub background_apply: bool,
 }
 
 impl Default for Tuning {
@@ -38,6 +40,7 @@ impl Default for Tuning {
             snapshot_chunk_bytes: 128 << 10,
             snapshot_bytes_per_sec: 48 << 20,
             dead_after_ms: 300_000,
+            background_apply: false,
         }
     }
 }

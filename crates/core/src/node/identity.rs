@@ -56,6 +56,7 @@ impl Node {
             unrouted: Vec::new(),
             outputs: Default::default(),
             alarms: Vec::new(),
+            lent: Default::default(),
             traffic: Traffic::default(),
             leaving: false,
             backlogged: false,
@@ -166,7 +167,7 @@ impl Node {
         let Node { io, replicas, orphans, .. } = self;
         let needless = |store: &StoreId| replicas.get(&store.group).is_none_or(|replica| replica.has_store());
         orphans.retain(|(write, store)| {
-            let destroy = io.id != 0 && io.journal.is_synced(*write) && needless(store);
+            let destroy = io.id != 0 && io.may_destroy(*write, *store) && needless(store);
             if destroy {
                 io.disk.destroy(*store);
             }

@@ -1,5 +1,6 @@
 //! What all the replicas of a node share: its identity, its disk, and the output of this round.
 
+use super::disk::StoreId;
 use super::journal::Journal;
 use super::message::{Part, PeerMessage, Work};
 use super::oracle::{Asker, Oracle};
@@ -9,6 +10,7 @@ use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Weak;
 
 pub(super) const MS: u64 = 1_000;
 
@@ -55,6 +57,8 @@ pub(super) struct Io {
     pub outputs: Outputs,
     /// Replicas that want a round at a time between two ticks.
     pub alarms: Vec<(u64, GroupId)>,
+    /// The stores that have been with a job, and whether they are still open.
+    pub lent: BTreeMap<StoreId, Weak<()>>,
     pub traffic: Traffic,
     /// The node is shutting down.
     pub leaving: bool,
@@ -122,6 +126,16 @@ impl Io {
         }
     }
 
+    /// Whether a job may still be writing to a store that its replica has given up.
+    pub fn is_lent(&self, store: StoreId) -> bool {
+        self.lent.get(&store).is_some_and(|alive| alive.strong_count() > 0)
+    }
+
+    /// For a store that no record names since `write`.
+    pub fn may_destroy(&self, write: u64, store: StoreId) -> bool {
+        self.journal.is_synced(write) && !self.is_lent(store)
+    }
+
     pub fn wake_at(&mut self, at: u64, group: GroupId) {
         if !self.alarms.iter().any(|&(set, other)| other == group && set == at) {
             self.alarms.push((at, group));
@@ -147,6 +161,7 @@ impl Io {
         }
         outputs.notices.append(&mut self.outputs.notices);
         outputs.broadcasts.append(&mut self.outputs.broadcasts);
+        outputs.jobs.append(&mut self.outputs.jobs);
         outputs.events.append(&mut self.outputs.events);
     }
 }

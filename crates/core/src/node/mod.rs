@@ -23,6 +23,7 @@ pub use config::{Config, Tuning};
 pub use disk::Disk;
 pub use message::PeerMessage;
 pub use output::{Event, Outputs};
+pub use replica::Job;
 
 use crate::machine::{ReplyTo, TICK_MS};
 use disk::StoreId;

@@ -1,6 +1,6 @@
 //! Nodes in lockstep, a millisecond at a time, with a test's hands on every message between them.
 
-use leasehold_core::node::{Config, Event, Node, Outputs, PeerMessage, Tuning};
+use leasehold_core::node::{Config, Event, Job, Node, Outputs, PeerMessage, Tuning};
 use leasehold_proto::*;
 use leasehold_sim::disk::MemoryDisk;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -58,6 +58,7 @@ impl Cluster {
             cached_bytes: 1_000,
             snapshot_chunk_bytes: 300,
             dead_after_ms: 5_000,
+            background_apply: true,
             ..Tuning::default()
         };
         let config = Config { address: format!("n{id}:1"), zone: String::new(), seed: self.rng.random(), tuning };
@@ -117,6 +118,7 @@ impl Cluster {
             node.poll(micros, &mut outputs);
             self.events.extend(outputs.events.drain(..).map(|event| (id, event)));
         }
+        outputs.jobs.into_iter().for_each(Job::run);
         self.in_flight.extend(outputs.peers.into_iter().map(|(_, message)| message));
         for (_, notice) in outputs.notices {
             if let Notice::Reply(reply) = notice {

@@ -8,135 +8,23 @@
 //! stopped them all.
 
 use super::Replica;
-use super::election::STALL;
-use crate::machine::Machine;
-use crate::meta::Meta;
+use super::state::{Absent, MAX_BACKLOG, State};
 use crate::node::Event;
-use crate::node::disk::{Change, Entry, Opened, Store, StoreId};
+use crate::node::disk::{Change, Entry, Opened, StoreId};
 use crate::node::io::{Io, MS};
-use crate::node::log;
 use crate::node::record::{self, CheckpointHeader, LogEnd};
 use crate::rows::StoreError;
-use crate::shard::Shard;
 use leasehold_proto::*;
-use rand::Rng;
-use std::collections::VecDeque;
 use std::ops::Range;
 
 /// A replica applies about this much in a round, so that replaying a long log holds nothing else up.
 const APPLY_BYTES: usize = 256 << 10;
-
-/// It stops applying while its store has this much to write.
-const MAX_BACKLOG: usize = 128 << 20;
 
 /// For a follower that is catching up, a leader keeps this many times the usual log.
 const CATCH_UP_FACTOR: u64 = 32;
 
 /// A damaged replica that has had no leader to copy from for this long tries its own store again.
 const REOPEN: u64 = 5_000 * MS;
-
-/// A machine, which may be the meta group's.
-pub(super) trait Replicated: Machine {
-    fn cluster_map(&self) -> Option<&ClusterMap> {
-        None
-    }
-
-    fn meta(&mut self) -> Option<&mut Meta> {
-        None
-    }
-}
-
-impl Replicated for Shard {}
-
-impl Replicated for Meta {
-    fn cluster_map(&self) -> Option<&ClusterMap> {
-        Some(self.map())
-    }
-
-    fn meta(&mut self) -> Option<&mut Meta> {
-        Some(self)
-    }
-}
-
-pub(super) struct State {
-    pub machine: Box<dyn Replicated>,
-    pub store: Box<dyn Store>,
-    pub applied: u64,
-    /// The last entry that wrote to the store.
-    pub written: u64,
-    /// The store's, at the last tick.
-    pub backlog: usize,
-    /// What the store showed when it last made progress or had nothing to do, and when that was.
-    progress: (u64, u64),
-    /// The log applied since the store was opened.
-    bytes: u64,
-    pub checkpointed: u64,
-    /// The index of each checkpoint whose log is still kept, and `bytes` then. The last may be under way.
-    checkpoints: VecDeque<(u64, u64)>,
-    /// A checkpoint that waits for its entry to be durable here.
-    unwritten: Option<(u64, Vec<u8>)>,
-    /// When the next checkpoint is due, in `bytes` and in time.
-    due: (u64, u64),
-}
-
-impl State {
-    /// The state in `checkpoint`, or at the group's founding if there is none.
-    pub fn restore(
-        io: &mut Io,
-        group: GroupId,
-        store: Box<dyn Store>,
-        checkpoint: Option<&[u8]>,
-    ) -> Result<(State, LogEnd), StoreError> {
-        let mut machine: Box<dyn Replicated> = match group {
-            META => Box::new(Meta::new(io.founding.as_ref().map_or(&io.map, |founding| &founding.map).clone())),
-            _ => Box::new(Shard::new(group)),
-        };
-        let mut at = LogEnd::FOUNDING;
-        if let Some(checkpoint) = checkpoint {
-            let (header, rest): (CheckpointHeader, _) = record::decode(checkpoint)?;
-            if (header.cluster, header.group) != (io.map.cluster, group) {
-                return Err(StoreError("its checkpoint belongs to another group or cluster".into()));
-            }
-            machine.restore(rest)?;
-            at = header.at;
-        }
-        let mut state = State {
-            machine,
-            store,
-            applied: at.index,
-            written: 0,
-            backlog: 0,
-            progress: (0, io.now),
-            bytes: 0,
-            checkpointed: at.index,
-            checkpoints: VecDeque::from([(at.index, 0)]),
-            unwritten: None,
-            due: (0, 0),
-        };
-        state.plan_checkpoint(io);
-        Ok((state, at))
-    }
-
-    /// At random, so that the replicas of a group, and those of a node, do not all pause together.
-    fn plan_checkpoint(&mut self, io: &mut Io) {
-        let percent = io.rng.random_range(75..=125);
-        let (bytes, delay) = (io.tuning.checkpoint_bytes / 100, io.tuning.checkpoint_ms.saturating_mul(MS) / 100);
-        self.due = (self.bytes + bytes * percent, io.now.saturating_add(delay.saturating_mul(percent)));
-    }
-
-    pub fn shows_all_writes(&self) -> bool {
-        self.store.visible() >= self.written
-    }
-
-    pub fn is_stalled(&self, now: u64) -> bool {
-        now > self.progress.1 + STALL
-    }
-
-    /// The newest checkpoint that has at least `bytes` of applied log after it.
-    fn behind_by(&self, bytes: u64) -> u64 {
-        self.checkpoints.iter().rev().find(|(_, then)| self.bytes - then >= bytes).map_or(0, |(index, _)| *index)
-    }
-}
 
 impl Replica {
     pub fn applied_map(&self) -> Option<&ClusterMap> {
@@ -154,7 +42,7 @@ impl Replica {
             && let Err(error) = self.try_open_store(io, id)
         {
             io.outputs.events.push(Event::Damaged { group: self.group, error: error.0.clone() });
-            self.state = Err(format!("its store is damaged: {error}"));
+            self.state = Err(Absent::Unusable(format!("its store is damaged: {error}")));
         }
     }
 
@@ -165,14 +53,14 @@ impl Replica {
             return Err(StoreError(format!("its checkpoint, at entry {}, does not meet its log", at.index)));
         }
         self.raft.raft_log.commit_to(at.index);
-        self.state = Ok(state);
+        self.state = Ok(Box::new(state));
         Ok(())
     }
 
     /// The replica answers nothing more from its store, and asks for a snapshot.
     pub(super) fn fail(&mut self, io: &mut Io, error: StoreError) {
         if self.has_store() {
-            self.state = Err(format!("its store is damaged: {error}"));
+            self.state = Err(Absent::Unusable(format!("its store is damaged: {error}")));
             io.outputs.events.push(Event::Damaged { group: self.group, error: error.0 });
             self.postpone_reopening(io);
         }
@@ -203,10 +91,13 @@ impl Replica {
     /// Entries that a majority has are applied even before they are durable here. After a crash the
     /// store may then hold rows from beyond the log, which replaying the log again makes right.
     pub(super) fn apply(&mut self, io: &mut Io) {
-        if let Err(error) = self.try_apply(io) {
-            self.fail(io, error);
+        if !self.applies_in_background(io) {
+            self.reclaim(io);
+            if let Err(error) = self.try_apply(io) {
+                self.fail(io, error);
+            }
         }
-        let applied = self.state.as_ref().map_or(u64::MAX, |state| state.applied);
+        let applied = self.applied().unwrap_or(u64::MAX);
         let through = applied.min(self.raft.raft_log.persisted);
         self.raft.mut_store().evict(through, io.tuning.cached_bytes);
     }
@@ -221,20 +112,7 @@ impl Replica {
             if next < first_cached { self.read_entries(io, next..first_cached, APPLY_BYTES)? } else { Vec::new() };
         let (log, Ok(state)) = (self.raft.store(), &mut self.state) else { return Ok(()) };
         let entries = old.iter().chain((next..).map_while(|index| log.cached(index)));
-        let (mut puts, limit) = (Vec::new(), state.bytes + APPLY_BYTES as u64);
-        for entry in entries.take_while(|entry| entry.index <= committed) {
-            if !entry.members && !entry.data.is_empty() {
-                state.machine.apply(&entry.data, &mut puts)?;
-            }
-            (state.applied, state.bytes) = (entry.index, state.bytes + log::size(entry) as u64);
-            if state.bytes >= limit {
-                break;
-            }
-        }
-        if !puts.is_empty() {
-            state.store.write(state.applied, puts);
-            state.written = state.applied;
-        }
+        state.apply(entries.take_while(|entry| entry.index <= committed), APPLY_BYTES)?;
         if state.applied < committed {
             io.wake_at(io.now, self.group);
         }
@@ -251,8 +129,10 @@ impl Replica {
 
     pub(super) fn tick_store(&mut self, io: &mut Io) {
         self.tick_receiving(io);
+        self.reclaim(io);
         let Ok(state) = &mut self.state else {
-            if io.now >= self.reopen_at && self.receiving.is_none() {
+            let closed = !self.has_store() && self.store_id().is_some_and(|id| !io.is_lent(id));
+            if closed && io.now >= self.reopen_at && self.receiving.is_none() {
                 self.open_store(io);
             }
             return;
@@ -269,6 +149,7 @@ impl Replica {
         state.store.set_horizon(state.machine.horizon());
         self.checkpoint_if_due(io);
         self.trim(io);
+        self.lend(io);
     }
 
     fn checkpoint_if_due(&mut self, io: &mut Io) {

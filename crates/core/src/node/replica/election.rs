@@ -8,6 +8,7 @@
 
 use super::Replica;
 use super::serve::Leading;
+use super::state::Absent;
 use crate::node::Event;
 use crate::node::io::{Io, MS};
 use crate::node::message::Body;
@@ -145,7 +146,12 @@ impl Replica {
     }
 
     pub(super) fn is_stalled(&self, io: &Io) -> bool {
-        io.journal.delay(io.now) > STALL || self.state.as_ref().is_ok_and(|state| state.is_stalled(io.now))
+        let store = match &self.state {
+            Ok(state) => state.is_stalled(io.now),
+            Err(Absent::Lent(loan)) => loan.is_stalled(io.now),
+            Err(Absent::Unusable(_)) => false,
+        };
+        store || io.journal.delay(io.now) > STALL
     }
 
     /// Whether it could serve at once, and well.
@@ -153,7 +159,7 @@ impl Replica {
         self.may_lead(io)
             && io.now >= self.election.unfit_until
             && io.journal.delay(io.now) < STALL / 2
-            && self.state.as_ref().is_ok_and(|state| self.committed() <= state.applied + MAX_APPLY_LAG)
+            && self.applied().is_some_and(|applied| self.committed() <= applied + MAX_APPLY_LAG)
     }
 
     fn may_lead(&self, io: &Io) -> bool {

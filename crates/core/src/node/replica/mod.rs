@@ -13,12 +13,16 @@ mod apply;
 mod consensus;
 mod election;
 mod followers;
+mod loan;
 mod members;
 mod notes;
 mod proof;
 mod serve;
 mod snapshot_in;
 mod snapshot_out;
+mod state;
+
+pub use loan::Job;
 
 use super::clock::LeaseClock;
 use super::disk::{Change, StoreId};
@@ -26,11 +30,11 @@ use super::io::Io;
 use super::log::{self, Log};
 use super::message::{Body, Gossip, Part};
 use super::record::{self, LogEnd, Members, ReplicaRecord, Trust};
-use apply::State;
 use leasehold_proto::*;
 use raft::eraftpb::{ConfState, HardState};
 use raft::{Raft, RaftState, StateRole};
 use rand::Rng;
+use state::{Absent, State};
 use std::collections::VecDeque;
 
 /// The entries in one message, unless a single one is larger.
@@ -60,7 +64,7 @@ pub(super) struct Replica {
     proposed: Vec<Members>,
     generation: Option<u64>,
     /// The machine and its rows, or why there are none.
-    state: Result<State, String>,
+    state: Result<Box<State>, Absent>,
     /// When it tries its own store again, if that has failed.
     reopen_at: u64,
 
@@ -103,7 +107,7 @@ impl Replica {
             members,
             proposed,
             generation,
-            state: Err("it has no copy of the data yet".into()),
+            state: Err(Absent::Unusable("it has no copy of the data yet".into())),
             reopen_at: 0,
             saved: (term, vote),
             unsaved: true,
@@ -147,7 +151,7 @@ impl Replica {
     }
 
     pub fn has_store(&self) -> bool {
-        self.state.is_ok()
+        self.applied().is_some()
     }
 
     /// The term and the lease clock, for a reply.
@@ -173,7 +177,8 @@ impl Replica {
         self.tick_election(io);
         self.tick_followers(io, beat);
         self.with_machine(io, |machine, cx| machine.tick(cx));
-        for (_, store) in self.retired.extract_if(.., |(write, _)| io.journal.is_synced(*write)) {
+        let gone: Vec<_> = self.retired.extract_if(.., |(write, store)| io.may_destroy(*write, *store)).collect();
+        for (_, store) in gone {
             io.disk.destroy(store);
         }
     }
@@ -203,7 +208,8 @@ impl Replica {
     pub fn status(&self, io: &Io) -> ReplicaStatus {
         let waiting = self.awaited_proof(io).or_else(|| {
             let step = if self.receiving.is_some() { "it is receiving a snapshot" } else { "it waits for a snapshot" };
-            self.state.as_ref().err().map(|why| format!("{why}; {step}"))
+            let Err(Absent::Unusable(why)) = &self.state else { return None };
+            Some(format!("{why}; {step}"))
         });
         let role = match self.raft.state {
             _ if self.members.learners.contains(&io.id) => Role::Learner,
@@ -212,7 +218,11 @@ impl Replica {
             StateRole::Follower => Role::Follower,
             _ => Role::Candidate,
         };
-        let state = self.state.as_ref().ok();
+        let (checkpointed, activity) = match &self.state {
+            Ok(state) => (state.checkpointed, state.machine.activity(self.clock.now(io.now))),
+            Err(Absent::Lent(loan)) => (loan.checkpointed, loan.activity.clone()),
+            Err(Absent::Unusable(_)) => (0, Activity::default()),
+        };
         ReplicaStatus {
             group: self.group,
             role,
@@ -222,11 +232,11 @@ impl Replica {
             first_index: self.log().base().index + 1,
             last_index: self.log_end().index,
             committed: self.committed(),
-            applied: state.map_or(0, |state| state.applied),
-            checkpointed: state.map_or(0, |state| state.checkpointed),
+            applied: self.applied().unwrap_or(0),
+            checkpointed,
             waiting,
             elections: self.election.seen,
-            activity: state.map_or_else(Activity::default, |state| state.machine.activity(self.clock.now(io.now))),
+            activity,
         }
     }
 

@@ -121,7 +121,7 @@ impl Replica {
             return None;
         }
         let (overloaded, next_index) = (self.overloaded(io), self.raft.raft_log.last_index() + 1);
-        let state = self.state.as_mut().expect("a replica that fails stops leading");
+        let state = self.state.as_mut().ok().expect("a replica serves only with its state at hand");
         let (now, rows) = (self.clock.now(io.now), &*state.store);
         let cx = Context { now, micros: io.now, next_index, rows, map: &io.map, overloaded };
         act(&mut *state.machine, &cx).map_err(|error| self.fail(io, error)).ok()

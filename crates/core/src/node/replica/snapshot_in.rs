@@ -6,8 +6,8 @@
 //! moves the log's start, and only after that is the old store destroyed. Entries after the snapshot
 //! are kept if they follow from it, because the replica may have acknowledged them.
 
-use super::apply::State;
 use super::serve::OVERLOAD_BYTES;
+use super::state::State;
 use super::{Replica, start_raft};
 use crate::node::disk::{Change, Store, StoreId};
 use crate::node::io::{Io, MS};
@@ -161,7 +161,7 @@ impl Replica {
             return;
         };
         let old = self.store_id();
-        (self.generation, self.state, self.installed) = (Some(id.generation), Ok(*state), Some(transfer));
+        (self.generation, self.state, self.installed) = (Some(id.generation), Ok(state), Some(transfer));
         if self.log().at(at.index) == Some(at) {
             self.raft.raft_log.commit_to(at.index);
             self.trim_to(io, at);

@@ -7,7 +7,7 @@
 //! in flight at a time, and all of a node's snapshots share one throttle.
 
 use super::Replica;
-use super::apply::State;
+use super::state::State;
 use crate::node::io::{Io, MS};
 use crate::node::message::{Body, Chunk, ChunkAck};
 use crate::node::record::LogEnd;

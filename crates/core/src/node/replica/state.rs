@@ -1,0 +1,151 @@
+//! A replica's machine and rows, with how far they have come.
+
+use super::election::STALL;
+use super::loan::Loan;
+use crate::machine::Machine;
+use crate::meta::Meta;
+use crate::node::disk::{Entry, Store};
+use crate::node::io::{Io, MS};
+use crate::node::log;
+use crate::node::record::{self, CheckpointHeader, LogEnd};
+use crate::rows::StoreError;
+use crate::shard::Shard;
+use leasehold_proto::*;
+use rand::Rng;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// A replica stops applying while its store has this much to write.
+pub(super) const MAX_BACKLOG: usize = 128 << 20;
+
+/// Why a replica has no state at hand.
+pub(super) enum Absent {
+    Lent(Loan),
+    /// In words for the operator.
+    Unusable(String),
+}
+
+/// A machine, which may be the meta group's.
+pub(super) trait Replicated: Machine {
+    fn cluster_map(&self) -> Option<&ClusterMap> {
+        None
+    }
+
+    fn meta(&mut self) -> Option<&mut Meta> {
+        None
+    }
+}
+
+impl Replicated for Shard {}
+
+impl Replicated for Meta {
+    fn cluster_map(&self) -> Option<&ClusterMap> {
+        Some(self.map())
+    }
+
+    fn meta(&mut self) -> Option<&mut Meta> {
+        Some(self)
+    }
+}
+
+pub(super) struct State {
+    pub machine: Box<dyn Replicated>,
+    pub store: Box<dyn Store>,
+    pub applied: u64,
+    /// The last entry that wrote to the store.
+    pub written: u64,
+    /// The store's, at the last tick.
+    pub backlog: usize,
+    /// What the store showed when it last made progress or had nothing to do, and when that was.
+    pub progress: (u64, u64),
+    /// The log applied since the store was opened.
+    pub bytes: u64,
+    pub checkpointed: u64,
+    /// The index of each checkpoint whose log is still kept, and `bytes` then. The last may be under way.
+    pub checkpoints: VecDeque<(u64, u64)>,
+    /// A checkpoint that waits for its entry to be durable here.
+    pub unwritten: Option<(u64, Vec<u8>)>,
+    /// When the next checkpoint is due, in `bytes` and in time.
+    pub due: (u64, u64),
+    /// Dropped last, so it shows whether the store is still open.
+    pub alive: Arc<()>,
+}
+
+impl State {
+    /// The state in `checkpoint`, or at the group's founding if there is none.
+    pub fn restore(
+        io: &mut Io,
+        group: GroupId,
+        store: Box<dyn Store>,
+        checkpoint: Option<&[u8]>,
+    ) -> Result<(State, LogEnd), StoreError> {
+        let mut machine: Box<dyn Replicated> = match group {
+            META => Box::new(Meta::new(io.founding.as_ref().map_or(&io.map, |founding| &founding.map).clone())),
+            _ => Box::new(Shard::new(group)),
+        };
+        let mut at = LogEnd::FOUNDING;
+        if let Some(checkpoint) = checkpoint {
+            let (header, rest): (CheckpointHeader, _) = record::decode(checkpoint)?;
+            if (header.cluster, header.group) != (io.map.cluster, group) {
+                return Err(StoreError("its checkpoint belongs to another group or cluster".into()));
+            }
+            machine.restore(rest)?;
+            at = header.at;
+        }
+        let mut state = State {
+            machine,
+            store,
+            applied: at.index,
+            written: 0,
+            backlog: 0,
+            progress: (0, io.now),
+            bytes: 0,
+            checkpointed: at.index,
+            checkpoints: VecDeque::from([(at.index, 0)]),
+            unwritten: None,
+            due: (0, 0),
+            alive: Arc::new(()),
+        };
+        state.plan_checkpoint(io);
+        Ok((state, at))
+    }
+
+    /// At random, so that the replicas of a group, and those of a node, do not all pause together.
+    pub fn plan_checkpoint(&mut self, io: &mut Io) {
+        let percent = io.rng.random_range(75..=125);
+        let (bytes, delay) = (io.tuning.checkpoint_bytes / 100, io.tuning.checkpoint_ms.saturating_mul(MS) / 100);
+        self.due = (self.bytes + bytes * percent, io.now.saturating_add(delay.saturating_mul(percent)));
+    }
+
+    /// Applies the first of `entries`, up to about `limit` bytes. They follow what is applied, and are committed.
+    pub fn apply<'a>(&mut self, entries: impl Iterator<Item = &'a Entry>, limit: usize) -> Result<(), StoreError> {
+        let (mut puts, before) = (Vec::new(), self.bytes);
+        for entry in entries {
+            if !entry.members && !entry.data.is_empty() {
+                self.machine.apply(&entry.data, &mut puts)?;
+            }
+            (self.applied, self.bytes) = (entry.index, self.bytes + log::size(entry) as u64);
+            if self.bytes - before >= limit as u64 {
+                break;
+            }
+        }
+        if !puts.is_empty() {
+            self.store.write(self.applied, puts);
+            self.written = self.applied;
+        }
+        Ok(())
+    }
+
+    pub fn shows_all_writes(&self) -> bool {
+        self.store.visible() >= self.written
+    }
+
+    pub fn is_stalled(&self, now: u64) -> bool {
+        now > self.progress.1 + STALL
+    }
+
+    /// The newest checkpoint that has at least `bytes` of applied log after it.
+    pub fn behind_by(&self, bytes: u64) -> u64 {
+        self.checkpoints.iter().rev().find(|(_, then)| self.bytes - then >= bytes).map_or(0, |(index, _)| *index)
+    }
+}
