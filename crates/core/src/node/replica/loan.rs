@@ -78,6 +78,8 @@ impl Replica {
     }
 
     pub(super) fn lend(&mut self, io: &mut Io) {
+        // Until then the cache may hold entries that this round's input has replaced.
+        self.persist(io);
         let (Ok(state), Some(id)) = (&self.state, self.store_id()) else { return };
         if !self.applies_in_background(io) || state.backlog > MAX_BACKLOG {
             return;

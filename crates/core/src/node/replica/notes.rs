@@ -7,10 +7,11 @@
 //! All of them keep it for a while, and send it again to every new leader.
 
 use super::Replica;
-use crate::machine::ReplyTo;
+use crate::machine::{Caller, ReplyTo};
 use crate::node::io::{Io, MS};
 use crate::node::message::Body;
 use leasehold_proto::*;
+use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
 
 /// Many times longer than a group with a majority goes without a leader.
@@ -23,11 +24,20 @@ struct Note {
     from: ReplyTo,
     beat: Heartbeat,
     noted_at: u64,
-    /// When it arrived, if that was at another replica.
-    elsewhere: Option<LeaseTime>,
+    /// On the lease clock, once the replica that it came to has a reading.
+    arrived: Option<LeaseTime>,
+    /// It came to another replica.
+    elsewhere: bool,
 }
 
+/// The same for a note's copies, which come by two ways, and again after each election.
+type NoteId = (Caller, u64, LeaseTime);
+
 impl Note {
+    fn id(&self) -> Option<NoteId> {
+        Some((self.from.caller, self.from.id, self.arrived?))
+    }
+
     fn size(&self) -> usize {
         size_of::<Note>() + size_of_val(&self.beat.numbers[..])
     }
@@ -36,6 +46,7 @@ impl Note {
 #[derive(Default)]
 pub(super) struct Notes {
     notes: VecDeque<Note>,
+    known: FxHashSet<NoteId>,
     /// How many of the first have been sent.
     sent: usize,
     bytes: usize,
@@ -43,6 +54,9 @@ pub(super) struct Notes {
 
 impl Notes {
     fn add(&mut self, note: Note) {
+        if note.id().is_some_and(|id| !self.known.insert(id)) {
+            return;
+        }
         let now = note.noted_at;
         self.bytes += note.size();
         self.notes.push_back(note);
@@ -51,6 +65,9 @@ impl Notes {
 
     pub fn expire(&mut self, now: u64) {
         while let Some(note) = self.notes.pop_front_if(|note| self.bytes > MAX_BYTES || now >= note.noted_at + KEEP) {
+            if let Some(id) = note.id() {
+                self.known.remove(&id);
+            }
             self.bytes -= note.size();
             self.sent = self.sent.saturating_sub(1);
         }
@@ -66,7 +83,7 @@ impl Replica {
         if self.is_serving() {
             self.with_machine(io, |machine, cx| machine.heartbeat(cx, from, beat, cx.now));
         } else {
-            self.notes.add(Note { from, beat, noted_at: io.now, elsewhere: None });
+            self.notes.add(Note { from, beat, noted_at: io.now, arrived: None, elsewhere: false });
             io.reply(from, self.group, self.standing(io), Response::Noted);
         }
     }
@@ -74,7 +91,7 @@ impl Replica {
     pub(super) fn hear_note(&mut self, io: &mut Io, from: ReplyTo, beat: Heartbeat, arrived: LeaseTime, passed: bool) {
         // A note that was passed on is for the leader, which may not be serving yet.
         if !passed || self.is_leader() {
-            self.notes.add(Note { from, beat, noted_at: io.now, elsewhere: Some(arrived) });
+            self.notes.add(Note { from, beat, noted_at: io.now, arrived: Some(arrived), elsewhere: true });
         }
     }
 
@@ -83,13 +100,11 @@ impl Replica {
         if self.notes.sent == self.notes.notes.len() || now == 0 || self.is_starting() {
             return;
         }
-        let unsent = self.notes.notes.range(self.notes.sent..);
-        let mut unsent: Vec<_> = unsent
-            .map(|note| {
-                let arrived = note.elsewhere.unwrap_or(now.saturating_sub((io.now - note.noted_at) / MS));
-                (arrived, note.from, note.beat.clone(), note.elsewhere.is_some())
-            })
-            .collect();
+        let unsent = self.notes.notes.range_mut(self.notes.sent..).map(|note| {
+            let arrived = *note.arrived.get_or_insert(now.saturating_sub((io.now - note.noted_at) / MS));
+            (arrived, note.from, note.beat.clone(), note.elsewhere)
+        });
+        let mut unsent: Vec<_> = unsent.collect();
         self.notes.sent = self.notes.notes.len();
         // Each renews only a lease that the one before it kept alive.
         unsent.sort_by_key(|(arrived, ..)| *arrived);
