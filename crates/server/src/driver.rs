@@ -8,7 +8,7 @@ use crate::logging;
 use crate::metrics::{Endpoints, Probe, Report};
 use crate::peers::{self, Peers};
 use anyhow::{Result, bail};
-use leasehold_core::node::{Node, Outputs};
+use leasehold_core::node::{Job, Node, Outputs};
 use leasehold_net::{Routes, Tls};
 use leasehold_store::Event;
 use mio::net::TcpListener;
@@ -16,7 +16,7 @@ use mio::{Events, Interest, Poll, Token};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, channel, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -54,6 +54,8 @@ pub struct Driver {
     callers: Callers,
     peers: Peers,
     probes: Option<Receiver<Probe>>,
+    /// To the thread that applies followers' entries. The node bounds how many it hands out.
+    jobs: Sender<Job>,
     stop: Arc<AtomicBool>,
     doorbell: Arc<Doorbell>,
     pub syncs: Arc<Syncs>,
@@ -68,14 +70,20 @@ impl Driver {
         let stop = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(SIGTERM, stop.clone())?;
         signal_hook::flag::register(SIGINT, stop.clone())?;
+        let (jobs, to_do) = channel();
+        std::thread::Builder::new().name("apply".to_owned()).spawn(move || to_do.iter().for_each(Job::run))?;
         Ok(Driver {
+            jobs,
             callers: Callers::new(
                 listener,
                 poll.registry().try_clone()?,
                 tls.clone(),
                 bounds,
                 clock,
-                Couriers::start(knob("LH_COURIERS", 0), Duration::from_micros(knob("LH_CSPIN", 0) as u64))?,
+                Couriers::start(
+                    knob("LH_COURIERS", if cores() >= 8 { 2 } else { 0 }),
+                    Duration::from_micros(knob("LH_CSPIN", 0) as u64),
+                )?,
             ),
             peers: Peers::new(routes, tls, poll.registry().try_clone()?),
             syncs: Arc::new(Syncs { doorbell: doorbell.clone(), sequence: 0.into(), failure: OnceLock::new() }),
@@ -105,6 +113,8 @@ impl Driver {
         let mut outputs = Outputs::default();
         let (mut due, mut next_sweep, mut synced, mut accepting) = (0u64, 0, 0, true);
         let mut spin = Spin::new(Duration::from_micros(knob("LH_SPIN", 0) as u64));
+        let [mid, round, slow] =
+            [knob("LH_MID", 0), knob("LH_ROUND", 2000), knob("LH_SLOW", 1 << 40)].map(|knob| knob as u64);
         let (mut exit_at, mut admission) = (None, Admission::default());
         loop {
             let busy = accepting || self.callers.has_work();
@@ -121,9 +131,19 @@ impl Driver {
                 }
             }
             accepting = accepting && self.callers.accept()?;
-            self.callers.serve(node);
+            self.callers.serve(node, 0..3, 2000);
+            if mid > 0 && self.callers.has_work() && self.clock.now() > now + mid {
+                synced = self.pass_syncs(node, synced);
+                node.poll(self.clock.now(), &mut outputs);
+                self.syncs.check()?;
+                self.send(node, &mut outputs);
+            }
+            let t0 = self.clock.now();
+            self.callers.serve(node, 3..5, round);
             synced = self.pass_syncs(node, synced);
-            due = node.poll(self.clock.now(), &mut outputs);
+            let t1 = self.clock.now();
+            due = node.poll(t1, &mut outputs);
+            let t2 = self.clock.now();
             // The node cannot tell a failing disk from a damaged replica, so nothing that it concluded may leave.
             self.syncs.check()?;
             if now >= next_sweep {
@@ -135,6 +155,15 @@ impl Driver {
             }
             self.send(node, &mut outputs);
             let end = self.clock.now();
+            if end - now > slow {
+                tracing::warn!(
+                    "SLOW {} {} {} {}",
+                    (t0 - now) / 1000,
+                    (t1 - t0) / 1000,
+                    (t2 - t1) / 1000,
+                    (end - t2) / 1000
+                );
+            }
             node.set_overloaded(admission.after_round(end, end - now, self.callers.take_wait()));
             self.answer_probes(node, exit_at.is_some());
 
@@ -171,6 +200,7 @@ impl Driver {
         outputs.notices.drain(..).for_each(|(id, notice)| self.callers.notify(id, now, notice));
         outputs.broadcasts.drain(..).for_each(|notice| self.callers.broadcast(&notice));
         self.callers.flush();
+        outputs.jobs.drain(..).for_each(|job| self.jobs.send(job).expect("the thread runs as long as the loop"));
         outputs.events.drain(..).for_each(|event| logging::event(&event));
     }
 
@@ -180,4 +210,8 @@ impl Driver {
             let _ = probe.send(Report { status: node.status(), connections, buffered, stopping });
         }
     }
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }

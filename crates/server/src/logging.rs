@@ -38,8 +38,11 @@ pub(crate) fn event(event: &Event) {
     }
 }
 
-pub(crate) struct RateLimit(Mutex<Window>);
+/// Admits a few log lines a second.
+#[derive(Default)]
+pub struct RateLimit(Mutex<Window>);
 
+#[derive(Default)]
 struct Window {
     start: Option<Instant>,
     lines: u32,

@@ -32,8 +32,6 @@ use std::time::Duration;
 pub const FIRST_TOKEN: u64 = 16;
 
 const HELLO_MICROS: u64 = 10_000_000;
-/// How long each class of connections may be served in one round.
-const ROUND_MICROS: u64 = 2_000;
 /// How long one connection may be served before the next in line.
 const TURN_MICROS: u64 = 500;
 const READ_BYTES: usize = 256 << 10;
@@ -155,17 +153,17 @@ impl Callers {
     }
 
     /// Gives the node this round's input.
-    pub fn serve(&mut self, node: &mut Node) {
+    pub fn serve(&mut self, node: &mut Node, classes: std::ops::Range<usize>, budget: u64) {
         for id in self.closed.drain(..) {
             node.closed(self.clock.now(), id);
         }
-        for class in 0..self.ready.len() {
+        for class in classes {
             if self.ready[class].is_empty() {
                 continue;
             }
-            let deadline = self.clock.now() + ROUND_MICROS;
+            let deadline = self.clock.now() + budget;
             while let Some(id) = self.ready[class].pop_front() {
-                if let Err(error) = self.turn(id, node) {
+                if let Err(error) = self.turn(id, node, TURN_MICROS.min(budget)) {
                     self.close(id, &error);
                 }
                 if self.clock.now() > deadline {
@@ -276,7 +274,7 @@ impl Callers {
     }
 
     /// Hands the node what one connection has sent, from at most one read.
-    fn turn(&mut self, id: u64, node: &mut Node) -> io::Result<()> {
+    fn turn(&mut self, id: u64, node: &mut Node, turn: u64) -> io::Result<()> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
         connection.ready = false;
         connection.paused = connection.link.unsent() > PAUSE_BYTES;
@@ -288,7 +286,7 @@ impl Callers {
         let unfinished = loop {
             if connection.deliver(id, now, node, &mut self.stopwatch)? {
                 (served, now) = (true, self.clock.now());
-                if now > start + TURN_MICROS {
+                if now > start + turn {
                     break true;
                 }
             } else if filled || connection.link.fill(&mut self.scratch)? == 0 {

@@ -100,6 +100,7 @@ fn config(args: &Args, address: &str) -> Config {
         snapshot_bytes_per_sec: args.copy_rate_mib << 20,
         checkpoint_bytes: args.checkpoint_kib << 10,
         retained_bytes: args.checkpoint_kib << 11,
+        background_apply: crate::couriers::knob("LH_JOBS", usize::from(crate::driver::cores() >= 3)) > 0,
         ..Tuning::default()
     };
     Config { address: address.to_owned(), zone: args.zone.clone().unwrap_or_default(), seed: rand::random(), tuning }
