@@ -27,6 +27,10 @@ reply resent both calls, so probes doubled every round trip: the simulator saw 3
 200 ms. All the tests on real processes had passed. The rule now is that a refusal never causes a send.
 A call goes again on a new term, or else at most once in 20 ms.
 
+Searches for a leader first asked every replica each 40 ms, answered or not. When all nodes were paused
+under 400 coordinators, those probes and the retried heartbeats piled up and kept the nodes behind after
+they woke. A search now slows down to one round in 640 ms while nobody answers.
+
 The simulator also showed that a wiped node answers a request for a timestamp with "not leader", which
 the client took for an error. It now tries another node.
 

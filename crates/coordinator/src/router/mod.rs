@@ -5,6 +5,8 @@
 //! so waiters rejoin a new leader's queues in their old order.
 
 mod paths;
+#[cfg(test)]
+mod tests;
 
 use crate::{Handle, MS, Micros, Output, Stats};
 use leasehold_proto::wire::Lane;

@@ -17,6 +17,9 @@ const PROBE_PATIENCE: Micros = 150 * MS;
 const SEARCH_PACE: Micros = 40 * MS;
 const LONG_SEARCH: Micros = 1_500 * MS;
 const LONG_SEARCH_PACE: Micros = 200 * MS;
+/// While no replica answers the pace halves, this many times at most. A stalled cluster would
+/// otherwise wake to a backlog of probes that stalls it again.
+const MAX_SLOWDOWNS: u32 = 4;
 /// Within one term no call is sent more often than this, so replies that contradict each other cannot
 /// feed a storm.
 const RESEND_GAP: Micros = 20 * MS;
@@ -34,6 +37,8 @@ pub(super) struct Route {
     /// Since when `via` has been of no use.
     lost: Option<Micros>,
     asked_at: Micros,
+    /// Searches since a replica last answered.
+    unanswered: u32,
     reading: Reading,
 }
 
@@ -46,7 +51,7 @@ pub(crate) struct Reading {
 
 impl Route {
     pub fn new(leader: NodeId) -> Route {
-        Route { leader, term: 0, via: leader, lost: None, asked_at: 0, reading: Reading::default() }
+        Route { leader, term: 0, via: leader, lost: None, asked_at: 0, unanswered: 0, reading: Reading::default() }
     }
 }
 
@@ -110,10 +115,11 @@ impl Router {
         let route = self.route(group);
         let long = route.lost.is_some_and(|since| now - since > LONG_SEARCH);
         let relaying = route.lost.is_none() && route.via != route.leader;
-        if now - route.asked_at < if long || relaying { LONG_SEARCH_PACE } else { SEARCH_PACE } {
+        let slowed = SEARCH_PACE << route.unanswered.saturating_sub(1).min(MAX_SLOWDOWNS);
+        if now - route.asked_at < if long || relaying { slowed.max(LONG_SEARCH_PACE) } else { slowed } {
             return;
         }
-        route.asked_at = now;
+        (route.asked_at, route.unanswered) = (now, route.unanswered.saturating_add(1));
         for &node in self.map.clone().replicas(group) {
             self.probe(node, group);
         }
@@ -158,6 +164,7 @@ impl Router {
         match reply.response {
             Response::Leader { leader, epoch } | Response::NotLeader { leader, epoch } => {
                 let refused = matches!(reply.response, Response::NotLeader { .. });
+                route.unanswered = 0;
                 if epoch > self.map.epoch {
                     self.ask_for_map(from);
                 }
