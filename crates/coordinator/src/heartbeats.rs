@@ -6,6 +6,9 @@
 //!
 //! Each shard gets one message per interval, however many transactions it lists. The message echoes the
 //! shard's last reading, and a lease counts from no later than one interval after that.
+//!
+//! If one goes unanswered the next goes to every replica, but no sooner: a shard that is slow because
+//! of its heartbeats must not be sent more of them. A lease is five intervals, so there is time.
 
 use crate::router::Router;
 use crate::{Handle, MS, Micros};
@@ -15,8 +18,6 @@ use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 
-/// An unanswered heartbeat goes to every replica after this long.
-const PATIENCE: Micros = 300 * MS;
 /// Replies are matched to this many of the latest heartbeats.
 const REMEMBERED: usize = 8;
 
@@ -41,14 +42,13 @@ struct Beat {
     counts_from: Micros,
     /// Once the shard's clock is past this, the echoed reading buys too little.
     stale_after: LeaseTime,
+    to_all: bool,
 }
 
 #[derive(Default)]
 struct Shard {
     members: FxHashMap<u64, Member>,
     due: Option<Micros>,
-    /// The regular time of the next heartbeat, while `due` is an earlier retry.
-    regular: Micros,
     /// As of its last heartbeat.
     interval: Micros,
     unanswered: VecDeque<Beat>,
@@ -74,7 +74,6 @@ impl Heartbeats {
         let listed_from = now.max(since + interval / 2);
         shard.members.insert(txn.id.number, Member { handle, interval, since, listed_from });
         let due = now.max(since + interval);
-        shard.regular = if shard.due.is_some() { shard.regular.min(due) } else { due };
         for next in [&mut shard.due, &mut self.due] {
             *next = Some(next.map_or(due, |next| next.min(due)));
         }
@@ -109,10 +108,10 @@ impl Heartbeats {
             return;
         }
         // Shards that would soon be due go along. They all end up in step, and share packets.
-        let regular = self.shards.iter().any(|shard| shard.due.is_some() && shard.regular <= now);
+        let any_due = self.shards.iter().any(|shard| shard.due.is_some_and(|due| due <= now));
         for group in 0..self.shards.len() {
             let shard = &self.shards[group];
-            let early = if regular && shard.unanswered.is_empty() { shard.interval / 2 } else { 0 };
+            let early = if any_due && shard.unanswered.is_empty() { shard.interval / 2 } else { 0 };
             if shard.due.is_some_and(|due| due <= now + early) {
                 self.beat(router, group as GroupId);
             }
@@ -131,15 +130,13 @@ impl Heartbeats {
             shard.due = None;
             return;
         };
-        (shard.regular, shard.interval) = (now + interval, interval);
+        (shard.due, shard.interval) = (Some(now + interval), interval);
         let listed = shard.members.iter().filter(|(_, member)| member.listed_from <= now);
         let numbers: Vec<u64> = listed.map(|(&number, _)| number).collect();
         if numbers.is_empty() {
             shard.unanswered.clear();
-            shard.due = Some(shard.regular);
             return;
         }
-        shard.due = Some(now + PATIENCE);
 
         let reading = router.reading(group);
         let nodes = match router.path(group) {
@@ -158,6 +155,7 @@ impl Heartbeats {
             sent_at: now,
             counts_from: now.min(reading.heard_at + interval),
             stale_after: reading.clock + (interval + interval / 2) / MS,
+            to_all: nodes.len() > 1,
         });
         let beat = Heartbeat { coordinator: self.coordinator, reading: reading.clock, numbers };
         for node in nodes {
@@ -178,15 +176,12 @@ impl Heartbeats {
             if !stale {
                 shard.renewed = beat;
             }
-            if latest {
-                shard.due = Some(shard.regular);
-            }
-        } else {
+        } else if !beat.to_all {
             router.search(reply.group);
         }
         if stale && latest {
             self.beat(router, reply.group);
+            self.plan();
         }
-        self.plan();
     }
 }

@@ -115,8 +115,12 @@ impl Leader {
                 && let Some(record) = holder.record.as_mut().filter(|record| arrived <= record.deadline)
             {
                 let from = counts_from(holder.txn, reading, arrived);
-                record.deadline = record.deadline.max(from + u64::from(holder.txn.lease_ms));
-                renewed.entry(from).or_default().push(number);
+                let deadline = from + u64::from(holder.txn.lease_ms);
+                // Followers pass on copies. A copy's answer follows the entry of the first.
+                if deadline > record.deadline {
+                    record.deadline = deadline;
+                    renewed.entry(from).or_default().push(number);
+                }
                 continue;
             }
             match self.standing(cx, id)? {
