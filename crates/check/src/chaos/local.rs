@@ -57,7 +57,7 @@ pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
     });
     if result.as_ref().is_ok_and(|summary| summary.report.violations == 0) {
         fs::remove_dir_all(dir.join("cluster"))?;
-    } else {
+    } else if dir.join("history").exists() {
         eprintln!("The history, the logs and the data of seed {seed} are in {}", dir.display());
         if args.dir.is_none() {
             let _ = temporary.keep();
@@ -76,7 +76,6 @@ pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
 /// Writes the history, and returns the incidents.
 fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String>> {
     let (history, logs, data) = (dir.join("history"), dir.join("logs"), dir.join("cluster"));
-    [&history, &logs].into_iter().try_for_each(fs::create_dir)?;
     eprintln!("Seed {seed}: {nodes} nodes and {} coordinators for {} s", args.local.coordinators, args.secs);
     let mut cluster = Cluster::start(Options {
         nodes,
@@ -86,6 +85,7 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
         node_args: node_args(seed),
         ..Options::new(&data)
     })?;
+    [&history, &logs].into_iter().try_for_each(fs::create_dir)?;
     let endpoints = cluster.endpoints();
     let doors = endpoints.iter().map(|node| Proxy::start(node)).collect::<Result<Vec<_>, _>>()?;
     let recorder = Arc::new(Recorder::create(&history.join(format!("{AUDITOR}.jsonl")), 0)?);
