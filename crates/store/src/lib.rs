@@ -16,7 +16,6 @@ mod log;
 mod mark;
 mod os;
 mod report;
-#[cfg_attr(feature = "rocksdb", path = "rocks.rs")]
 mod state;
 
 pub use error::Fault;
