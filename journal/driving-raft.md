@@ -44,7 +44,7 @@ order, 40 ms apart, instead of at random.
 
 ## What went wrong
 
-The simulator found each of these, all within the first 25,000 seeds.
+The simulator found the first two within 2,000 seeds.
 
 - **A follower that never caught up.** Raft finds a lost append by sending the next one. Once that entry
   had left the cache the library could not send it, and our reader of old entries waited for a window that

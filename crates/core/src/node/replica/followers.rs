@@ -171,7 +171,8 @@ impl Replica {
             _ if io.leaving => "the node is shutting down",
             _ if !self.has_store() => "its store is damaged",
             _ if self.is_stalled(io) => "its disk has stalled",
-            _ if io.now < self.election.settled_until => return None,
+            // A successor would have to send a snapshot from its beginning.
+            _ if io.now < self.election.settled_until || self.snapshots_sending() > 0 => return None,
             _ if preferred => "another replica is preferred",
             _ if self.is_due_to_leave(io) => "the replica is moving",
             _ => return None,
