@@ -19,6 +19,8 @@ pub enum Trouble {
     Frozen(NodeId),
     /// A node's clock has jumped ahead. From then on only the promises that need no clock are judged.
     Leap,
+    /// A node refuses new work.
+    Overload,
     /// The network loses or delays messages.
     Noise,
 }
@@ -91,7 +93,7 @@ impl Timeline {
         self.hosts[&group].iter().all(|&node| self.never(Trouble::Frozen(node), from, until))
     }
 
-    fn never(&self, trouble: Trouble, from: Micros, until: Micros) -> bool {
+    pub fn never(&self, trouble: Trouble, from: Micros, until: Micros) -> bool {
         self.spells(trouble).iter().all(|spell| spell.until <= from || until < spell.from)
     }
 

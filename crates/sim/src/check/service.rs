@@ -15,7 +15,8 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                     && timeline.began(Trouble::Jump(txn.app), from, *when).count() == 0
             };
             let groundless = match error {
-                Error::Unavailable(_) | Error::Unknown { .. } | Error::Overloaded => undisturbed(),
+                Error::Unavailable(_) | Error::Unknown { .. } => undisturbed(),
+                Error::Overloaded => timeline.never(Trouble::Overload, from, *when) && undisturbed(),
                 // A transaction that lives and reaches the cluster holds its history.
                 Error::TooOld => !txn.historic && history.verdict(txn).is_none_or(|it| it.1 > *when) && undisturbed(),
                 // Calls alone never deadlock: it takes a lock from an earlier one, or a commit's staged writes.

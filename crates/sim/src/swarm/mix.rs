@@ -98,10 +98,12 @@ impl Mix {
             snapshot_chunk_bytes: pick(rng, &[256, 2_000, 128 << 10]),
             ..Tuning::default()
         };
+        // History is collected only after some seconds of peace, so some runs are long and sparse.
+        let stretch = pick(rng, &[1, 1, 1, 1, 1, 1, 1, 3]);
         let setup = Setup {
-            nodes: pick(rng, &[3, 3, 3, 4, 5]),
+            nodes: pick(rng, &[3, 3, 3, 3, 4, 4, 5, 9]),
             shards: pick(rng, &[1, 2, 2, 3, 3, 4]),
-            history_ms: pick(rng, &[3_000, 6_000, DEFAULT_HISTORY_MS]),
+            history_ms: pick(rng, &[1_000, 3_000, 6_000, DEFAULT_HISTORY_MS]),
             tuning,
             latency: pick(rng, &[(50, 200), (200, 2 * MS), (100, 5 * MS)]),
             sync: pick(rng, &[(100, 400), (300, 3 * MS), (MS, 12 * MS)]),
@@ -112,19 +114,19 @@ impl Mix {
         let (apps, workers_per_app) = (rng.random_range(2..=4), rng.random_range(1..=3));
         Mix {
             setup,
-            length: rng.random_range(6..=18) * SECOND,
+            length: rng.random_range(6..=18) * stretch * SECOND,
             apps,
             workers_per_app,
             keys: keys(pick(rng, &[2, 4, 6, 10, 24]), pick(rng, &[1, 2])),
             kinds: some(rng, &Kind::ALL),
             lease_ms: pick(rng, &[2_000, 2_000, 2_000, 3_000, 5_000]),
-            think: pick(rng, &[15, 60, 150]) * MS * (apps * workers_per_app) as u64,
+            think: pick(rng, &[15, 60, 150]) * stretch * MS * (apps * workers_per_app) as u64,
             long_hold: pick(rng, &[0.0, 0.02, 0.15]),
             large_value: if rng.random_ratio(1, 100) { 0.1 } else { 0.0 },
             skew: rng.random(),
             node_faults: if rng.random_ratio(1, 12) { Vec::new() } else { some(rng, &NodeFault::ALL) },
             overlapping: rng.random(),
-            node_gap: pick(rng, &[600 * MS, 2 * SECOND, 5 * SECOND]),
+            node_gap: pick(rng, &[600 * MS, 2 * SECOND, 5 * SECOND]) * stretch,
             app_gap: pick(rng, &[SECOND, 4 * SECOND, 10 * SECOND]),
             app_faults: if rng.random_ratio(1, 6) { Vec::new() } else { some(rng, &AppFault::ALL) },
             noisy: rng.random_ratio(2, 5),

@@ -33,10 +33,13 @@ pub enum NodeFault {
     Partial,
     StallLog,
     StallStores,
+    Overload,
+    /// Two shards cannot reach each other for longer than history is kept.
+    Estrange,
 }
 
 impl NodeFault {
-    pub const ALL: [NodeFault; 13] = {
+    pub const ALL: [NodeFault; 15] = {
         use NodeFault::*;
         [
             Kill,
@@ -52,6 +55,8 @@ impl NodeFault {
             Partial,
             StallLog,
             StallStores,
+            Overload,
+            Estrange,
         ]
     };
 }
@@ -149,7 +154,9 @@ impl Run {
                 let peer = replicas.into_iter().filter(|&peer| peer != node).choose(&mut self.world.rng);
                 self.cut(host, peer.map(Host::Node))
             }
-            NodeFault::StallLog => Fault::StallLog(node),
+            NodeFault::Overload => Fault::Overload(node),
+            NodeFault::Estrange if self.mix.overlapping => return self.estrange(&replicas),
+            NodeFault::Estrange | NodeFault::StallLog => Fault::StallLog(node),
             NodeFault::StallStores => Fault::StallStores(node),
         };
         self.strike(fault, lasting);
@@ -158,6 +165,15 @@ impl Run {
     pub(super) fn terminate(&mut self, node: NodeId, lasting: Micros) {
         if self.world.status(node).is_some() {
             self.strike(Fault::Crash { node, power: false, damage: None }, lasting);
+        }
+    }
+
+    fn estrange(&mut self, replicas: &[NodeId]) {
+        let ((_, others), lasting) = (self.group(), self.within(16 * SECOND));
+        for &node in replicas.iter().filter(|node| !others.contains(node)) {
+            let strangers = others.iter().filter(|other| !replicas.contains(other));
+            let fault = self.cut(Host::Node(node), strangers.copied().map(Host::Node));
+            self.strike(fault, lasting);
         }
     }
 

@@ -30,6 +30,8 @@ pub enum Fault {
     },
     StallLog(NodeId),
     StallStores(NodeId),
+    /// The node refuses new work, which excuses no promise.
+    Overload(NodeId),
     Noise(Noise),
 }
 
@@ -71,6 +73,7 @@ impl Fault {
             Fault::Cut { host: Host::Node(_), .. } => "fault: node cut",
             Fault::Cut { .. } => "fault: coordinator cut",
             Fault::StallLog(_) | Fault::StallStores(_) => "fault: disk stalled",
+            Fault::Overload(_) => "fault: overload",
             Fault::Noise(_) => "fault: noise",
         }
     }
@@ -104,6 +107,7 @@ impl Fault {
                 troubles.dedup();
                 troubles
             }
+            Fault::Overload(_) => vec![Trouble::Overload],
             Fault::Noise(noise) => noise.excuses().then_some(Trouble::Noise).into_iter().collect(),
         }
     }
@@ -132,6 +136,7 @@ impl World {
             }
             Fault::StallLog(node) => self.server(node).stalls += 1,
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = true,
+            Fault::Overload(node) => self.server(node).node.iter_mut().for_each(|it| it.set_overloaded(true)),
             Fault::Noise(noise) => self.net.noise = noise,
         }
     }
@@ -171,6 +176,7 @@ impl World {
                 self.start_sync(node);
             }
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = false,
+            Fault::Overload(node) => self.server(node).node.iter_mut().for_each(|it| it.set_overloaded(false)),
             Fault::Noise(_) => self.net.noise = Noise::default(),
         }
     }
