@@ -82,6 +82,7 @@ pub struct Refusal {
 pub struct Inspection {
     pub at: Micros,
     pub shard: GroupId,
+    pub answered: Micros,
     /// `None` if no leader answered.
     pub locks: Option<Vec<LockInfo>>,
 }

@@ -98,7 +98,7 @@ impl Run<'_> {
             let (from, decided) = (At(silence.from), At(decided));
             findings.broken(Promise::Freed, format!("{id}, silent since {from}, had no verdict until {decided}"));
         }
-        for inspection in self.history.inspections.iter().filter(|it| (due..=silence.until).contains(&it.at)) {
+        for inspection in self.history.inspections.iter().filter(|it| due <= it.at && it.answered <= silence.until) {
             let Some(locks) = &inspection.locks else { continue };
             for &(id, primary) in &txn.identities {
                 let Some(from) = self.lease_ran_from(id, primary, inspection.shard, silence) else { continue };

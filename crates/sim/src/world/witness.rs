@@ -3,7 +3,7 @@
 use super::{Event, Happening, World};
 use crate::check::Promise;
 use crate::history::Inspection;
-use crate::time::MS;
+use crate::time::{MS, NEVER};
 use leasehold_core::machine::Machine;
 use leasehold_core::shard::{Shard, verdict_in};
 use leasehold_proto::*;
@@ -12,14 +12,14 @@ impl World {
     /// Asks every replica of every shard for its locks. Only a confirmed leader answers.
     pub fn inspect(&mut self) {
         for shard in 0..self.map.shards.len() as GroupId {
-            self.history.inspections.push(Inspection { at: self.now, shard, locks: None });
+            self.history.inspections.push(Inspection { at: self.now, shard, answered: NEVER, locks: None });
             self.ask_for_locks(self.history.inspections.len() - 1);
         }
     }
 
     /// Asks again for a while, since a leader may be handing over.
     pub(super) fn ask_for_locks(&mut self, inspection: usize) {
-        let Inspection { at, shard, locks: None } = self.history.inspections[inspection] else { return };
+        let Inspection { at, shard, locks: None, .. } = self.history.inspections[inspection] else { return };
         for node in self.newest_map().replicas(shard).to_vec() {
             self.ask(node, inspection as u64 + 1, shard, Request::Locks { prefix: Key::new(), limit: 10_000 });
         }
@@ -40,7 +40,9 @@ impl World {
 
     pub(super) fn witness_reply(&mut self, notice: Notice) {
         if let Notice::Reply(Reply { id, response: Response::Locks(locks), .. }) = notice {
-            self.history.inspections[id as usize - 1].locks.get_or_insert(locks);
+            let inspection = &mut self.history.inspections[id as usize - 1];
+            inspection.answered = inspection.answered.min(self.now);
+            inspection.locks.get_or_insert(locks);
         }
     }
 
