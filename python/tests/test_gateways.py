@@ -77,6 +77,19 @@ def test_sigterm_lets_open_transactions_finish_and_new_ones_move(cluster: Cluste
         assert db.get(key) == b"finished"
 
 
+def test_buffered_writes_are_bounded_and_the_room_comes_back(cluster: Cluster, spawn: Spawn, key: str) -> None:
+    def write(txn: leasehold.Transaction) -> str:
+        txn.put(key, bytes(700_000))
+        return txn.token()
+
+    with leasehold.Client(Gateway(spawn, cluster.endpoints, "--memory-mib", "1").address) as db:
+        with db.transaction() as first:
+            write(first)
+            with pytest.raises(leasehold.Overloaded):
+                db.run(write, attempts=1)
+        db.run(write, attempts=1)
+
+
 def test_health_and_reflection_and_the_generated_code_is_current(cluster: Cluster) -> None:
     with grpc.insecure_channel(cluster.gateway) as channel:
         health = health_pb2_grpc.HealthStub(channel).Check(health_pb2.HealthCheckRequest())

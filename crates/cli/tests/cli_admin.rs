@@ -12,7 +12,7 @@ fn a_machine_is_replaced_and_the_rows_stay() {
     assert!(site.refused(&["remove-node", &old]).contains("replica"));
 
     let mut fresh = Talk::start(site.command(&["node", "--dir", "fresh", "--listen", "127.0.0.1:0"]));
-    let new = fresh.line().trim_start_matches("Listening on ").trim_end_matches('.').to_owned();
+    let new = fresh.listening_on();
     assert!(site.refused(&["drain-node", &new]).contains("has no node"));
     site.ok(&["add-node", &new]);
     site.ok(&["drain-node", &old]);

@@ -33,6 +33,9 @@ pub struct Args {
     /// Threads, each with its share of the connections [default: the cores, up to 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
+    /// Memory for writes that wait for their commits. Past it, transactions that write are refused
+    #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..1 << 24))]
+    pub memory_mib: u32,
     /// How long open transactions may go on after SIGTERM
     #[arg(long, default_value = "20s", value_name = "TIME")]
     pub grace: humantime::Duration,
@@ -63,6 +66,7 @@ async fn serve(args: Args) -> Result<()> {
         endpoints: args.endpoints,
         tls: tls.as_ref().map(acceptor),
         metrics: metrics.clone(),
+        write_room: Arc::new(tokio::sync::Semaphore::new((args.memory_mib as usize) << 20)),
         routes: Routes::new(health_service),
         stopping,
     };

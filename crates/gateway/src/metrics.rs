@@ -3,6 +3,7 @@
 use crate::api;
 use leasehold::Client;
 use leasehold_server::http::{Page, StatusCode};
+use leasehold_server::logging::RateLimit;
 use prometheus::core::Collector;
 use prometheus::{Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, Opts, Registry, exponential_buckets};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,7 +13,7 @@ pub struct Metrics {
     pub open: IntGauge,
     pub commits: Histogram,
     pub locks: Histogram,
-    pub silent: IntCounter,
+    silent: IntCounter,
     failures: IntCounterVec,
     heartbeats: IntCounter,
     /// It reaches the cluster, and is not stopping.
@@ -47,6 +48,15 @@ impl Metrics {
     pub fn failure(&self, error: api::Error) -> api::Error {
         self.failures.with_label_values(&[&error.kind]).inc();
         error
+    }
+
+    /// Counts and logs an application that fell silent. To the nodes it looks like any other rollback.
+    pub fn expired(&self, name: &str, lease_ms: u32) {
+        static LIMIT: RateLimit = RateLimit::new();
+        self.silent.inc();
+        if let Some(left_out) = LIMIT.admit(std::time::Instant::now()) {
+            tracing::info!(left_out, ?name, lease_ms, "lease expired");
+        }
     }
 
     pub fn page(&self, path: &str, clients: &[Client]) -> Page {

@@ -8,15 +8,18 @@ use crate::transact::transact;
 use leasehold::limits::MAX_FRAME_BYTES;
 use leasehold::{Client, Error, Outcome};
 use std::sync::Arc;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
 
 const MAX_OPEN: i64 = 200_000;
 
+#[derive(Clone)]
 pub struct Service {
     pub db: Client,
     pub metrics: Arc<Metrics>,
+    /// One permit for each byte of writes that the gateway may buffer.
+    pub write_room: Arc<Semaphore>,
 }
 
 impl Service {
@@ -37,11 +40,11 @@ impl Gateway for Service {
             return Err(Status::resource_exhausted(format!("the gateway has {MAX_OPEN} transactions open")));
         }
         let (outbox, responses) = mpsc::channel(2);
-        let (db, metrics) = (self.db.clone(), self.metrics.clone());
-        metrics.open.inc();
+        let service = self.clone();
+        service.metrics.open.inc();
         tokio::spawn(async move {
-            transact(&db, &metrics, request.into_inner(), outbox).await;
-            metrics.open.dec();
+            transact(&service, request.into_inner(), outbox).await;
+            service.metrics.open.dec();
         });
         Ok(tonic::Response::new(ReceiverStream::new(responses)))
     }

@@ -10,19 +10,21 @@ use crate::api::response::Kind;
 use crate::api::{self, Empty, Request, Response, request::Call};
 use crate::calls;
 use crate::link::{Gone, Link, Outbox};
-use crate::metrics::Metrics;
-use leasehold::limits::DEFAULT_LEASE_MS;
-use leasehold::{AbortReason, Client, Error, Transaction, TxnOptions};
+use crate::service::Service;
+use leasehold::limits::{DEFAULT_LEASE_MS, MAX_WRITE_BYTES};
+use leasehold::{AbortReason, Error, Transaction, TxnOptions};
+use prost::Message;
 use std::time::{Duration, Instant};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use tonic::Streaming;
 
 /// For a stream's first message to arrive, and for room to send its last.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-pub async fn transact(db: &Client, metrics: &Metrics, mut inbox: Streaming<Request>, outbox: Outbox) {
+pub async fn transact(service: &Service, mut inbox: Streaming<Request>, outbox: Outbox) {
     let last = match timeout(PATIENCE, inbox.message()).await {
-        Ok(Ok(Some(first))) => Ok(run(db, metrics, first, inbox, &outbox).await),
+        Ok(Ok(Some(first))) => Ok(run(service, first, inbox, &outbox).await),
         Ok(Err(status)) => Err(status),
         Ok(Ok(None)) | Err(_) => Ok(None),
     };
@@ -32,36 +34,34 @@ pub async fn transact(db: &Client, metrics: &Metrics, mut inbox: Streaming<Reque
 }
 
 /// Returns the stream's last message, if anyone is there to read it.
-async fn run(
-    db: &Client,
-    metrics: &Metrics,
-    mut first: Request,
-    inbox: Streaming<Request>,
-    outbox: &Outbox,
-) -> Option<Response> {
+async fn run(service: &Service, mut first: Request, inbox: Streaming<Request>, outbox: &Outbox) -> Option<Response> {
+    let Service { db, metrics, write_room } = service;
     let ended = |error: Error| Some(Kind::Ended(metrics.failure(error.into())).into());
-    let gone = |gone: Gone| {
-        (gone == Gone::Silent)
-            .then(|| metrics.silent.inc())
-            .and_then(|()| ended(Error::RolledBack(AbortReason::Expired)))
-    };
-
     let api::Options { name, lease_ms, pinned } = first.options.take().unwrap_or_default();
     let lease_ms = if lease_ms == 0 { DEFAULT_LEASE_MS } else { lease_ms };
-    let options = TxnOptions::default().name(name).lease(Duration::from_millis(lease_ms.into()));
+    let options = TxnOptions::default().name(&name).lease(Duration::from_millis(lease_ms.into()));
     let mut txn = match db.begin_with(if pinned { options.pinned() } else { options }).await {
         Ok(txn) => txn,
         Err(error) => return ended(error),
     };
 
+    let gone = |why: Gone| {
+        if why == Gone::Closed {
+            return None;
+        }
+        metrics.expired(&name, lease_ms);
+        ended(Error::RolledBack(AbortReason::Expired))
+    };
+
     let mut link = Link::new(first, inbox, outbox.clone(), lease_ms);
+    let mut room = write_room.clone().try_acquire_many_owned(0).expect("it is never closed");
     loop {
         let shared = &txn;
         let request = match link.next(|| shared.lease_lost()).await {
             Ok(request) => request,
             Err(why) => return gone(why),
         };
-        let call = match apply_writes(&mut txn, request) {
+        let call = match apply_writes(&mut txn, request, &mut room) {
             Ok(Some(call)) => call,
             Ok(None) => continue,
             Err(error) => return ended(error),
@@ -100,11 +100,19 @@ async fn run(
     }
 }
 
-/// Returns the request's call.
-fn apply_writes(txn: &mut Transaction, request: Request) -> leasehold::Result<Option<Call>> {
+/// Returns the request's call. `room` is the transaction's share of the gateway's memory for writes.
+fn apply_writes(
+    txn: &mut Transaction,
+    request: Request,
+    room: &mut OwnedSemaphorePermit,
+) -> leasehold::Result<Option<Call>> {
     if request.options.is_some() {
         return Err(Error::Invalid("options belong in a stream's first message".into()));
     }
+    // Later writes may replace earlier ones, so no transaction needs more than its limit.
+    let bytes =
+        request.writes.iter().map(Message::encoded_len).sum::<usize>().min(MAX_WRITE_BYTES - room.num_permits());
+    room.merge(room.semaphore().clone().try_acquire_many_owned(bytes as u32).map_err(|_| Error::Overloaded)?);
     for api::Write { key, value } in request.writes {
         match value {
             Some(value) => txn.try_put(key, value)?,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_rustls::TlsAcceptor;
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
@@ -39,6 +39,7 @@ pub struct Shared {
     pub endpoints: Vec<String>,
     pub tls: Option<TlsAcceptor>,
     pub metrics: Arc<Metrics>,
+    pub write_room: Arc<Semaphore>,
     /// The health service, to which each worker adds the rest.
     pub routes: Routes,
     /// Changes once, to tell applications to start their next transactions elsewhere.
@@ -58,8 +59,10 @@ impl Worker {
                 .register_encoded_file_descriptor_set(DESCRIPTORS)
                 .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
         };
+        let service =
+            Service { db: db.clone(), metrics: shared.metrics.clone(), write_room: shared.write_room.clone() };
         let routes = (shared.routes.clone())
-            .add_service(Service { db: db.clone(), metrics: shared.metrics.clone() }.into_server())
+            .add_service(service.into_server())
             .add_service(reflection().build_v1()?)
             .add_service(reflection().build_v1alpha()?);
         let door = match &shared.tls {

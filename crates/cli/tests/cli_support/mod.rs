@@ -118,6 +118,11 @@ impl Talk {
         line.trim_end().into()
     }
 
+    /// The address that a node or a gateway announces.
+    pub fn listening_on(&mut self) -> String {
+        self.line().trim_start_matches("Listening on ").trim_end_matches('.').into()
+    }
+
     #[track_caller]
     pub fn answer(&mut self) -> Value {
         serde_json::from_str(&self.line()).unwrap()
