@@ -16,6 +16,8 @@ pub struct History {
     pub verdicts: FxHashMap<TxnId, (Verdict, Micros)>,
     /// When a verdict on it first entered a log. A leader may act on one before it applies it.
     pub proposed: FxHashMap<TxnId, Micros>,
+    /// When a verdict on it was first on two disks.
+    pub durable: FxHashMap<TxnId, Micros>,
     /// When a request that takes locks last reached a node.
     pub last_asked: FxHashMap<(TxnId, GroupId), Micros>,
     /// When a commit request first reached a node.

@@ -4,6 +4,7 @@ use super::{Findings, Promise, name};
 use crate::history::{History, Inspection, TxnRecord};
 use crate::time::{At, MS, Micros, SECOND};
 use crate::trouble::{Spell, Timeline, Trouble};
+use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::{AbortReason, GroupId, TxnId, Verdict};
 
 /// P4 frees a silent coordinator's locks this long after its lease.
@@ -11,6 +12,9 @@ pub const HANDOFF: Micros = 2 * SECOND;
 
 /// P6 refuses a coordinator that was silent this long past its lease, as long as nodes' clocks run.
 const ZOMBIE: Micros = 8 * SECOND;
+
+/// How far replicas' lease clocks may be from true time, on a timely network.
+const CLOCK_ERROR: Micros = 50 * MS;
 
 struct Run<'a> {
     history: &'a History,
@@ -63,11 +67,15 @@ impl Run<'_> {
         let (Some(&(_, primary)), Some((_, granted))) = (txn.identities.last(), txn.locks.first()) else { return };
         let due = silence.from + lease(txn);
         let sound = self.timeline.majority(primary, silence.from.saturating_sub(SECOND), due + HANDOFF);
-        let limit = due + if sound { HANDOFF } else { ZOMBIE };
-        let woke = self.history.commit_arrived(txn).or(txn.let_go).is_some_and(|when| when >= limit);
         // A clock that stood still may be behind until it next hears a peer.
-        let timed = sound || self.timeline.clocks_ran(primary, 0, silence.until);
-        if !timed || *granted > silence.from || silence.until < limit || !woke {
+        let limit = match (sound, self.timeline.clocks_ran(primary, 0, silence.until)) {
+            (true, true) => due + heartbeat_interval_ms(txn.lease_ms) * MS + CLOCK_ERROR,
+            (true, false) => due + HANDOFF,
+            (false, true) => due + ZOMBIE,
+            (false, false) => return,
+        };
+        let woke = self.history.commit_arrived(txn).or(txn.let_go).is_some_and(|when| when >= limit);
+        if *granted > silence.from || silence.until < limit || !woke {
             return;
         }
         findings.tally.count("judged: zombies");

@@ -25,7 +25,8 @@ pub struct Medium {
     pub mark: Option<(u64, NodeId, Position)>,
     /// The entries that have been written, until the simulator takes them.
     pub written: Vec<(GroupId, Entry)>,
-    /// The verdicts that have been applied, likewise.
+    /// Those that have become durable, and the verdicts that have been applied, likewise.
+    pub synced: Vec<(GroupId, Entry)>,
     pub applied: Vec<Put>,
     /// The most that a store's writes take to become visible.
     store_lag: Micros,
@@ -76,6 +77,14 @@ impl Log {
     }
 }
 
+fn entries_of(write: &LogWrite) -> impl Iterator<Item = (GroupId, Entry)> {
+    let appends = write.changes.iter().filter_map(|change| match change {
+        Change::Append(group, entries) => Some(entries.iter().map(|entry| (*group, entry.clone()))),
+        _ => None,
+    });
+    appends.flatten()
+}
+
 impl Medium {
     /// The sequence of the last write, if it has not been synced.
     pub fn unsynced(&self) -> Option<u64> {
@@ -84,6 +93,7 @@ impl Medium {
 
     pub fn sync(&mut self, sequence: u64) {
         while let Some(write) = self.unsynced.pop_front_if(|write| write.position.sequence <= sequence) {
+            self.synced.extend(entries_of(&write));
             self.folder.log.apply(write);
         }
     }
@@ -99,7 +109,8 @@ impl Medium {
     /// The process has gone. Stores lose their part when they are next opened.
     pub fn crash(&mut self) {
         let kept = if self.rng.random() { 0 } else { self.rng.random_range(0..=self.unsynced.len()) };
-        self.unsynced.drain(..).take(kept).for_each(|write| self.folder.log.apply(write));
+        self.unsynced.truncate(kept);
+        self.sync(u64::MAX);
     }
 
     /// From now on one of the stores fails every read, and cannot be opened.
@@ -125,6 +136,7 @@ impl MemoryDisk {
             unsynced: VecDeque::new(),
             mark: None,
             written: Vec::new(),
+            synced: Vec::new(),
             applied: Vec::new(),
             store_lag,
             stores_stalled: false,
@@ -152,11 +164,7 @@ impl Disk for MemoryDisk {
 
     fn write(&mut self, write: LogWrite) {
         let mut medium = self.medium();
-        for change in &write.changes {
-            if let Change::Append(group, entries) = change {
-                medium.written.extend(entries.iter().map(|entry| (*group, entry.clone())));
-            }
-        }
+        medium.written.extend(entries_of(&write));
         medium.unsynced.push_back(write);
     }
 

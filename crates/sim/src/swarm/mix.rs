@@ -96,6 +96,7 @@ impl Mix {
             retained_bytes: pick(rng, &[0, 500, 5_000, 128 << 20]),
             cached_bytes: pick(rng, &[0, 500, 1 << 20]),
             snapshot_chunk_bytes: pick(rng, &[256, 2_000, 128 << 10]),
+            background_apply: rng.random_ratio(3, 4),
             ..Tuning::default()
         };
         // History is collected only after some seconds of peace, so some runs are long and sparse.

@@ -26,7 +26,7 @@ use leasehold_coordinator::{Answer, Error};
 use leasehold_core::node::Tuning;
 use leasehold_proto::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::fmt::{self, Write};
 use std::sync::Arc;
@@ -132,7 +132,7 @@ pub struct World {
     apps: Vec<app::App>,
     sessions: Vec<session::Session>,
     /// By group, term and index.
-    entries_seen: FxHashSet<(GroupId, u64, u64)>,
+    entries: FxHashMap<(GroupId, u64, u64), witness::Logged>,
     happenings: VecDeque<Happening>,
 }
 
@@ -155,7 +155,7 @@ impl World {
             servers: Vec::new(),
             apps: Vec::new(),
             sessions: Vec::new(),
-            entries_seen: FxHashSet::default(),
+            entries: FxHashMap::default(),
             happenings: VecDeque::new(),
         };
         world.found();

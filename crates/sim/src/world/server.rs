@@ -33,6 +33,8 @@ pub(super) struct Server {
     pub mending: u32,
     /// Its disk has lost data, and it has not caught up.
     pub bad_disk: bool,
+    /// They run at some later round, unless its stores are stalled.
+    pub jobs: Vec<node::Job>,
 }
 
 pub fn address(node: NodeId) -> String {
@@ -93,6 +95,7 @@ impl World {
             synced: None,
             mending: 0,
             bad_disk: false,
+            jobs: Vec::new(),
         };
         self.servers.push(server);
         let node = self.servers.len() as NodeId;
@@ -106,6 +109,7 @@ impl World {
         let clock = self.clock(speed);
         let config = Config { address: address(id), zone: String::new(), seed: self.rng.random(), tuning };
         let server = self.server(id);
+        server.jobs.clear();
         server.disk.medium().advance(now);
         let node = Node::start(config, Box::new(server.disk.clone()), clock.read(now));
         server.node = Some(node.unwrap_or_else(|error| panic!("n{id} cannot start: {error}")));
@@ -144,6 +148,8 @@ impl World {
         let Some(node) = &mut server.node else { return };
         let micros = server.process.clock.read(now);
         server.disk.medium().advance(now);
+        let stalled = server.disk.medium().stores_stalled;
+        server.jobs.extract_if(.., |_| !stalled && self.rng.random_ratio(2, 3)).for_each(node::Job::run);
         if let Some(sequence) = server.synced.take() {
             node.synced(micros, sequence);
         }
@@ -171,6 +177,7 @@ impl World {
 
     fn send_outputs(&mut self, id: NodeId, outputs: Outputs) {
         let host = Host::Node(id);
+        self.server(id).jobs.extend(outputs.jobs);
         for event in outputs.events {
             self.note(format_args!("{host} # {event}"));
             match event {

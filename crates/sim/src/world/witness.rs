@@ -1,4 +1,4 @@
-//! Looks at what no application can see: each verdict that a replica applies, and each shard's locks.
+//! Looks at what no application can see: each verdict as it is logged, synced and applied, and each shard's locks.
 
 use super::{Event, Happening, World};
 use crate::check::Promise;
@@ -7,6 +7,13 @@ use crate::time::{MS, NEVER};
 use leasehold_core::machine::Machine;
 use leasehold_core::shard::{Shard, verdict_in};
 use leasehold_proto::*;
+use std::mem::take;
+
+/// A shard's log entry.
+pub(super) struct Logged {
+    decides: Vec<TxnId>,
+    first_disk: Option<NodeId>,
+}
 
 impl World {
     /// Asks every replica of every shard for its locks. Only a confirmed leader answers.
@@ -48,17 +55,26 @@ impl World {
 
     pub(super) fn witness_writes(&mut self, node: NodeId) {
         let mut medium = self.servers[node as usize - 1].disk.medium();
-        let (written, applied) = (std::mem::take(&mut medium.written), std::mem::take(&mut medium.applied));
+        let (written, synced, applied) =
+            (take(&mut medium.written), take(&mut medium.synced), take(&mut medium.applied));
         drop(medium);
-        for (group, entry) in written {
-            let for_shard = group != META && !entry.members && !entry.data.is_empty();
-            if for_shard && self.entries_seen.insert((group, entry.term, entry.index)) {
+        for (group, entry) in
+            written.iter().filter(|(group, entry)| *group != META && !entry.members && !entry.data.is_empty())
+        {
+            self.entries.entry((*group, entry.term, entry.index)).or_insert_with(|| {
                 // A verdict is stored whatever state it is applied to.
                 let mut puts = Vec::new();
-                Shard::new(group).apply(&entry.data, &mut puts).expect("a leader logs sound entries");
-                for (txn, _) in puts.iter().filter_map(verdict_in) {
-                    self.history.proposed.entry(txn).or_insert(self.now);
-                }
+                Shard::new(*group).apply(&entry.data, &mut puts).expect("a leader logs sound entries");
+                let decides: Vec<_> = puts.iter().filter_map(verdict_in).map(|(txn, _)| txn).collect();
+                decides.iter().for_each(|&txn| _ = self.history.proposed.entry(txn).or_insert(self.now));
+                Logged { decides, first_disk: None }
+            });
+        }
+        for (group, entry) in synced {
+            if let Some(logged) = self.entries.get_mut(&(group, entry.term, entry.index))
+                && *logged.first_disk.get_or_insert(node) != node
+            {
+                logged.decides.iter().for_each(|&txn| _ = self.history.durable.entry(txn).or_insert(self.now));
             }
         }
         for (txn, verdict) in applied.iter().filter_map(verdict_in) {
