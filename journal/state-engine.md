@@ -1,0 +1,77 @@
+# The state store: fjall, RocksDB, or a tree of our own
+
+Reads run on the event loop, which also sends Raft's heartbeats, so nothing that they touch may wait for a
+sync. The log is the journal and all writes are blind, so the store needs neither a journal nor snapshots.
+
+## Why not fjall's tree
+
+The first plan was `lsm-tree`, fjall's engine. Earlier measurements of fjall had shown stalls of 0.5 to 0.8 s
+in every write run. The source of 3.1.10 shows a likely cause: a merge finishes and syncs its last table, and
+then syncs the manifest, while holding the version lock that every read and insert takes. Moving writes to
+another thread would not have saved the reads. I rejected it on that reading, and did not build it.
+
+Its tables are good, though: blocks, checksums, partitioned indexes and filters, and a shared cache. So the
+store keeps that layer, and has about 1,400 lines of its own for memtables, runs, merges and the manifest.
+The price is an exact version pin, because that layer is outside the crate's stability promise.
+
+Two traps in it: an empty key panics, and a table's footer is parsed before its checksum is checked, with a
+count from the file sizing an allocation. Keys get a prefix byte, and the manifest checks the footer first.
+
+## Against RocksDB
+
+RocksDB 11.8 went behind the same trait (68132d9 and f95a0cc, feature `rocksdb`; removed in 6fdaed4): a
+database for each replica, three column families, no journal, atomic flush, levelled compaction at low
+priority, partitioned filters, the same cache size and the same expiry rule.
+
+`examples/checkouts`, 20 s, a 10 s history window, every answer checked, on an otherwise idle 32-core EPYC
+machine, alternately, three runs each. CPU is for the whole process, including the log and the generator.
+
+| | Ours (081daeb) | RocksDB |
+|---|---|---|
+| **12 replicas, 20,000 checkouts/s** | | |
+| Checkout p99, ms | 2.6, 4.5, 3.7 | 72, 8.7, 87 |
+| A leader's reads for one checkout, p50, us | 14-17 | 35-39 |
+| Longest read, ms | 7-15 | 0.6-12 |
+| CPU, us a checkout | 54-56 | 69-70 |
+| of which the event loop | 22-25 | 41-45 |
+| of which flushes and merges | 8.9-9.5 | 9.0-9.5 |
+| **1 replica of 2 GB, 64 MiB cache, 10,000/s, just after loading** | | |
+| Checkout p99, ms | 4.0, 5.0, 5.8 | 36, 114, 646 |
+| Reads, p50, us | 21-24 | 42-52 |
+| CPU, us a checkout | 128-134 | 165-198 |
+| of which flushes and merges | 38-43 | 54-86 |
+| Loading, s | 11.7-14.3 | 7.8-12.0 |
+| Clean build on 32 cores, s | 27 | 145, with installing libclang |
+
+Both passed the kill and power-cut tests. RocksDB first failed the power cut, through my own mistake: the
+adapter did not sync the folder above a new database.
+
+The comparison favours ours in one way. RocksDB was written to on the event loop, which was close to full in
+those runs, and that is most of its tail. A thread for applying would move that cost, though not remove it.
+RocksDB loads faster and has a decade of use behind it. But it was slower at reads and no cheaper at merging,
+and it needs libclang and a C++ compiler. Ours stays.
+
+## Memtables: no thread, and no index until asked
+
+I had planned to apply writes on another thread. But a write can be one copy onto a buffer, which is cheaper
+than handing it over, and two of three replicas never read. So indexes are built by the first read that needs them.
+
+At first there was one index, a B-tree. In a profile of the `checkout` workload, `memcmp` and the B-tree's own
+code were 10.4% of a node's samples. Point reads now use a hash table, and a scan inside a `{tag}` uses a small
+tree for that tag. `memcmp` and the memtable's reads then came to 5.8%. Both profiles were taken on a busy
+machine, and `memcmp` has other callers too.
+
+The cost is the longest reads above: the first read after an election, or the first scan of a kind, indexes up
+to 16 MiB at once.
+
+## Merging
+
+Levelled compaction rewrites a byte about ten times for each level. Tiers rewrite it about once for each, and
+cost reads more runs, which Bloom filters mostly skip. The usual objection to tiers is a full merge that needs
+twice the disk and cannot be interrupted. Here each run has a lower bound that moves as a merge commits table
+after table, so neither holds.
+
+A count of expired entries alone would never clean a small deleted range in a large store. Scans count the
+expired rows that they step over, and ask for a full merge once that waste is comparable to its cost. The test
+for this found the store's only bug so far: flushed memtables were released only by writes, so on an idle
+replica scans kept seeing the deletions.
