@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use leasehold_local::{Cluster, Options, Proxy};
 use rand::Rng;
 use serde::Serialize;
+use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -46,8 +47,11 @@ pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
     let by_seed = [3, 3, 3, 4, 4, 5][load::rng(seed, "size").random_range(0..6)].max(least);
     let nodes = args.local.nodes.unwrap_or(by_seed) as usize;
     ensure!(nodes >= least as usize, "these faults need at least {least} nodes");
-    let temporary = tempfile::Builder::new().prefix("leasehold-chaos-").tempdir()?;
-    let dir = args.dir.clone().unwrap_or_else(|| temporary.path().to_owned());
+    let mut temporary = None;
+    let dir = match &args.dir {
+        Some(dir) => dir.clone(),
+        None => temporary.insert(tempfile::Builder::new().prefix("leasehold-chaos-").tempdir()?).path().to_owned(),
+    };
     fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
     ensure!(dir.read_dir()?.next().is_none(), "{} is not empty; name a new folder", dir.display());
     let result = record(args, seed, nodes, &dir).and_then(|incidents| {
@@ -59,9 +63,7 @@ pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
         fs::remove_dir_all(dir.join("cluster"))?;
     } else if dir.join("history").exists() {
         eprintln!("The history, the logs and the data of seed {seed} are in {}", dir.display());
-        if args.dir.is_none() {
-            let _ = temporary.keep();
-        }
+        temporary.map(TempDir::keep);
     }
     let summary = result?;
     if args.json {
