@@ -62,6 +62,7 @@ pub struct Fleet<'a> {
     window: Window,
     places: Mutex<Vec<Place>>,
     killed: Mutex<Vec<Actor>>,
+    /// Its rate is that of all coordinators together.
     steering: Mutex<Steering>,
 }
 
@@ -76,7 +77,7 @@ impl<'a> Fleet<'a> {
         let places = Mutex::new(actors.iter().map(|actor| Place { actor: actor.clone(), cut: false }).collect());
         let fleet =
             Fleet { leader, args, accounts, window, places, killed: Mutex::default(), steering: Mutex::default() };
-        fleet.steer();
+        fleet.set_rate(args.rate);
         try_join_all(actors.iter().enumerate().map(|(place, actor)| actor.tell(fleet.opening_order(place)))).await?;
         Ok(fleet)
     }
@@ -99,10 +100,16 @@ impl<'a> Fleet<'a> {
         self.steer();
     }
 
+    pub fn set_rate(&self, rate: u32) {
+        self.steering.lock().rate = rate.into();
+        self.steer();
+    }
+
     /// Shares the arrivals among those that are not cut.
     fn steer(&self) {
         let running = self.running();
-        let order = self.next_steering(f64::from(self.args.rate) / running.len() as f64);
+        let rate = self.steering.lock().rate;
+        let order = self.next_steering(rate / running.len() as f64);
         // One may be cut meanwhile, so nobody waits. One that died unasked is noticed when it is told to finish.
         tokio::spawn(async move { join_all(running.iter().map(|actor| actor.tell(order.clone()))).await });
     }

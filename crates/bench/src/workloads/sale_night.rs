@@ -38,6 +38,15 @@ pub struct Args {
     /// Transactions that hold that storm's locks
     #[arg(long, default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..=20_000))]
     pub storm_txns: u32,
+    /// Let arrivals come at --burst-rate, this many seconds into the measurement
+    #[arg(long, value_name = "SECS")]
+    pub burst_at: Option<u32>,
+    /// How long that burst lasts
+    #[arg(long, value_name = "SECS", default_value_t = 10)]
+    pub burst_secs: u32,
+    /// Arrivals each second during that burst [default: four times --rate]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(..=10_000_000))]
+    pub burst_rate: Option<u32>,
     #[command(flatten)]
     pub cuts: cuts::Args,
     #[command(flatten)]
@@ -68,6 +77,7 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
         args.load.node_fault(leader, window),
         replace_hot_blocks(leader, &fleet, window),
         storm(leader, &args, window),
+        burst(leader, &fleet, &args, window),
     )?;
     leader.say("waiting for the last payments");
     Actor::tell_all(&fleet.running(), Order::Finish).await?;
@@ -82,6 +92,15 @@ async fn storm(leader: &Leader, args: &Args, window: Window) -> Result<()> {
     leader.clock.sleep_until(window.from + seconds(at) - SECOND).await;
     let storm = Storm::gather(leader, Size { locks: 20_000, txns: args.storm_txns, waiters: 5_000 }).await?;
     leader.set("storm", storm.break_out(leader).await?);
+    Ok(())
+}
+
+async fn burst(leader: &Leader, fleet: &Fleet<'_>, args: &Args, window: Window) -> Result<()> {
+    let Some(at) = args.burst_at else { return Ok(()) };
+    leader.clock.sleep_until(window.from + seconds(at)).await;
+    fleet.set_rate(args.burst_rate.unwrap_or(4 * args.rate));
+    clock::sleep(seconds(args.burst_secs)).await;
+    fleet.set_rate(args.rate);
     Ok(())
 }
 
