@@ -21,6 +21,7 @@ mod state;
 pub use error::Fault;
 pub use folder::OpenError;
 pub use report::Event;
+pub use state::ReadAhead;
 
 use leasehold_core::node::disk::{Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
 use leasehold_core::rows::StoreError;
@@ -83,6 +84,11 @@ impl DataFolder {
         let stores = state::Stores::open(folder.path.join("stores"), &options, reporter.clone())?;
         recovered.stores = stores.list()?;
         Ok(DataFolder { log, stores, marks, recovered, reporter, _folder: folder })
+    }
+
+    /// To be called on the event loop's thread. `wake` is called from others when a call is ready, and must not block.
+    pub fn read_ahead(&self, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
+        self.stores.read_ahead(wake)
     }
 }
 

@@ -52,3 +52,20 @@ pub fn uncache(file: &File) {
 
 #[cfg(not(target_os = "linux"))]
 pub fn uncache(_: &File) {}
+
+/// How much this thread has read from a disk, as opposed to the page cache.
+#[cfg(target_os = "linux")]
+pub fn bytes_read_by_thread() -> u64 {
+    // SAFETY: the structure is all integers, so zeros are valid, and it outlives the call.
+    let sectors = unsafe {
+        let mut usage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+        usage.ru_inblock
+    };
+    sectors as u64 * 512
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn bytes_read_by_thread() -> u64 {
+    0
+}

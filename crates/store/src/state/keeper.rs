@@ -4,6 +4,8 @@
 //! to move a pointer, and the tree has a lock of its own.
 
 use super::memtable::{Memtable, Writes};
+use super::run::{Cursor, Merge};
+use super::table::Probe;
 use super::tree::{Runs, Tree};
 use super::workers::Queue;
 use crate::error::{Fault, Result};
@@ -11,6 +13,7 @@ use crate::report::Reporter;
 use bytes::Bytes;
 use leasehold_core::rows::Space;
 use leasehold_proto::Timestamp;
+use lsm_tree::Slice;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -63,6 +66,17 @@ impl Keeper {
 
     pub fn runs(&self) -> Arc<Runs> {
         self.runs.lock().unwrap().clone()
+    }
+
+    /// Reads the tables alone.
+    pub fn get(&self, space: Space, key: &[u8]) -> Result<Option<Slice>> {
+        let probe = Probe::new(key);
+        self.runs()[space as usize].iter().find_map(|run| run.get(key, &probe).transpose()).transpose()
+    }
+
+    /// Reads the tables alone, and may run past `end`.
+    pub fn seek(&self, space: Space, start: &[u8], end: Option<&[u8]>) -> Result<Merge> {
+        Merge::new(self.runs()[space as usize].iter().map(|run| Cursor::seek(run, start, end)))
     }
 
     pub fn order(self: &Arc<Self>, order: Order) {

@@ -3,6 +3,7 @@
 mod keeper;
 mod memtable;
 mod policy;
+mod read_ahead;
 mod run;
 mod store;
 mod table;
@@ -18,11 +19,16 @@ use lsm_tree::{Cache, DescriptorTable};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use store::{MemtableLimit, TableStore};
 use table::Caches;
 use tree::Tree;
-use workers::Workers;
+use workers::{Priority, Workers};
+
+pub use read_ahead::ReadAhead;
+
+/// Of the stores that have been opened and not destroyed.
+type Keepers = Arc<Mutex<BTreeMap<StoreId, Weak<Keeper>>>>;
 
 /// However many stores share the memory.
 const MIN_MEMTABLE_BYTES: usize = 256 << 10;
@@ -33,7 +39,7 @@ pub struct Stores {
     options: Options,
     caches: Arc<Caches>,
     limit: MemtableLimit,
-    opened: BTreeMap<StoreId, Weak<Keeper>>,
+    keepers: Keepers,
     reporter: Arc<Reporter>,
     workers: Workers,
 }
@@ -43,13 +49,13 @@ impl Stores {
         file::create_folder(&folder)?;
         let blocks = Arc::new(Cache::with_capacity_bytes(options.memory_bytes as u64 / 2));
         let files = Arc::new(DescriptorTable::new((os::open_file_limit() / 4).clamp(16, 1 << 16)));
-        let workers = Workers::start(options.background_threads.max(1)).writing(&folder)?;
+        let workers = Workers::start("store", options.background_threads.max(1), Priority::Low).writing(&folder)?;
         let stores = Stores {
             folder,
             options: options.clone(),
             caches: Arc::new(Caches { blocks, files }),
             limit: MemtableLimit::default(),
-            opened: BTreeMap::new(),
+            keepers: Keepers::default(),
             reporter,
             workers,
         };
@@ -70,20 +76,25 @@ impl Stores {
     }
 
     pub fn open_store(&mut self, id: StoreId) -> Result<Opened> {
-        if let Some(earlier) = self.opened.get(&id).and_then(Weak::upgrade) {
+        let earlier = self.keepers.lock().unwrap().get(&id).and_then(Weak::upgrade);
+        if let Some(earlier) = earlier {
             earlier.wait_until_still();
         }
         let mut tree = Tree::new(self.path(id), self.caches.clone(), self.options.table_bytes as u64);
         let (checkpoint, order) = if tree.exists()? { (tree.load()?, Order::Tidy) } else { (None, Order::Create) };
         let keeper = Arc::new(Keeper::new(tree, self.workers.queue.clone(), self.reporter.clone()));
         keeper.order(order);
-        self.opened.insert(id, Arc::downgrade(&keeper));
+        self.keepers.lock().unwrap().insert(id, Arc::downgrade(&keeper));
         self.share_memory();
         Ok(Opened { store: Box::new(TableStore::new(keeper, self.limit.clone())), checkpoint })
     }
 
+    pub fn read_ahead(&self, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
+        ReadAhead::start(self.keepers.clone(), wake)
+    }
+
     pub fn destroy(&mut self, id: StoreId) {
-        let (keeper, path, reporter) = (self.opened.remove(&id), self.path(id), self.reporter.clone());
+        let (keeper, path, reporter) = (self.keepers.lock().unwrap().remove(&id), self.path(id), self.reporter.clone());
         self.share_memory();
         self.workers.queue.push(Box::new(move || {
             if let Some(keeper) = keeper.as_ref().and_then(Weak::upgrade) {
@@ -102,7 +113,7 @@ impl Stores {
 
     /// A quarter of the memory is for the memtables that take writes, and as much for those being flushed.
     fn share_memory(&self) {
-        let share = (self.options.memory_bytes / 4 / self.opened.len().max(1)).max(MIN_MEMTABLE_BYTES);
+        let share = (self.options.memory_bytes / 4 / self.keepers.lock().unwrap().len().max(1)).max(MIN_MEMTABLE_BYTES);
         self.limit.store(share.min(self.options.memtable_bytes), Ordering::Relaxed);
     }
 

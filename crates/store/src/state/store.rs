@@ -5,8 +5,7 @@
 
 use super::keeper::{Keeper, Order};
 use super::memtable::Memtable;
-use super::run::{Cursor, Merge};
-use super::table::{Probe, plain_key};
+use super::table::plain_key;
 use crate::error::Result;
 use bytes::Bytes;
 use leasehold_core::node::disk::Store;
@@ -90,14 +89,8 @@ impl TableStore {
         if let Some(value) = self.memtables[space as usize].borrow().iter().find_map(|memtable| memtable.get(key)) {
             return Ok(Some(Bytes::copy_from_slice(value)));
         }
-        let probe = Probe::new(key);
-        for run in &self.keeper.runs()[space as usize] {
-            if let Some(value) = run.get(key, &probe)? {
-                // A copy, so that a value that is kept does not keep its whole block.
-                return Ok(Some(Bytes::copy_from_slice(&value)));
-            }
-        }
-        Ok(None)
+        // A copy, so that a value that is kept does not keep its whole block.
+        Ok(self.keeper.get(space, key)?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     fn try_scan(
@@ -110,8 +103,7 @@ impl TableStore {
         let memtables = self.memtables[space as usize].borrow();
         let ordered: Vec<_> = memtables.iter().filter_map(|memtable| memtable.ordered(start, end)).collect();
         let mut fresh: Vec<_> = ordered.iter().map(|writes| writes.from(start).peekable()).collect();
-        let mut stored =
-            Merge::new(self.keeper.runs()[space as usize].iter().map(|run| Cursor::seek(run, start, end)))?;
+        let mut stored = self.keeper.seek(space, start, end)?;
         loop {
             // Of equal keys this takes the first, which is the newest.
             let newest = fresh.iter_mut().filter_map(|entries| entries.peek().copied()).min_by_key(|&(key, _)| key);

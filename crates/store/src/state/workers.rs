@@ -1,4 +1,4 @@
-//! The low-priority threads that all of a node's stores share.
+//! Threads that all of a node's stores share.
 
 use crate::os;
 use std::collections::VecDeque;
@@ -31,18 +31,26 @@ impl Queue {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Priority {
+    Normal,
+    Low,
+}
+
 pub struct Workers {
     pub queue: Arc<Queue>,
     threads: Vec<JoinHandle<()>>,
 }
 
 impl Workers {
-    pub fn start(count: usize) -> std::io::Result<Workers> {
+    pub fn start(name: &str, count: usize, priority: Priority) -> std::io::Result<Workers> {
         let mut workers = Workers { queue: Arc::default(), threads: Vec::new() };
         for _ in 0..count {
             let queue = workers.queue.clone();
-            workers.threads.push(thread::Builder::new().name("store".into()).spawn(move || {
-                os::lower_thread_priority();
+            workers.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+                if priority == Priority::Low {
+                    os::lower_thread_priority();
+                }
                 while let Some(mut task) = queue.pop() {
                     if task() {
                         queue.push(task);

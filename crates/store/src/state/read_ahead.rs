@@ -1,0 +1,164 @@
+//! Keeps the event loop from waiting for the disk when the data has outgrown memory.
+//!
+//! Invariant: this only delays calls, which the network may do as well. It decides no answer.
+//!
+//! While rows are coming from the disk, a call first goes to a thread that reads its rows and throws
+//! them away. Many calls thus wait for the disk at once, and the loop then finds their blocks cached.
+//! While the rows are in memory, a call passes straight through.
+
+use super::Keepers;
+use super::workers::{Priority, Workers};
+use crate::os;
+use leasehold_core::rows::Space;
+use leasehold_proto::{Call, Commit, Key, Prewrite, Request};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak, mpsc};
+
+const THREADS: usize = 16;
+
+/// Past these a call is not held, and the loop reads for itself.
+const MAX_CALLS: usize = 256;
+const MAX_CALL_BYTES: usize = 64 << 10;
+
+/// How much of a scan is read ahead.
+const MAX_SCAN_ROWS: u32 = 256;
+
+/// Reading this much from the disk in one period turns reading ahead on, until a while after the last such period.
+const COLD_BYTES: u64 = 128 << 10;
+const PERIOD_MICROS: u64 = 100_000;
+const LINGER_MICROS: u64 = 1_000_000;
+
+struct Shared {
+    keepers: Keepers,
+    done: mpsc::Sender<(u64, Call)>,
+    wake: Box<dyn Fn() + Send + Sync>,
+    /// By the threads, from the disk.
+    bytes_read: AtomicU64,
+}
+
+/// Belongs to the event loop's thread.
+pub struct ReadAhead {
+    shared: Arc<Shared>,
+    done: mpsc::Receiver<(u64, Call)>,
+    held: usize,
+    next_period: u64,
+    bytes_read: u64,
+    cold_until: u64,
+    workers: Workers,
+}
+
+impl ReadAhead {
+    pub(super) fn start(keepers: Keepers, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
+        let (sender, done) = mpsc::channel();
+        Ok(ReadAhead {
+            shared: Arc::new(Shared { keepers, done: sender, wake: Box::new(wake), bytes_read: AtomicU64::new(0) }),
+            done,
+            held: 0,
+            next_period: 0,
+            bytes_read: os::bytes_read_by_thread(),
+            cold_until: 0,
+            workers: Workers::start("read-ahead", THREADS, Priority::Normal)?,
+        })
+    }
+
+    /// Returns the call, or keeps it for [`ReadAhead::next_ready`]. `micros` is a monotonic clock.
+    pub fn admit(&mut self, micros: u64, connection: u64, call: Call) -> Option<Call> {
+        if micros >= self.next_period {
+            let total = os::bytes_read_by_thread() + self.shared.bytes_read.load(Relaxed);
+            if total >= std::mem::replace(&mut self.bytes_read, total) + COLD_BYTES {
+                self.cold_until = micros + LINGER_MICROS;
+            }
+            self.next_period = micros + PERIOD_MICROS;
+        }
+        if micros >= self.cold_until || self.held >= MAX_CALLS || !worth_holding(&call) {
+            return Some(call);
+        }
+        self.hold(connection, call);
+        None
+    }
+
+    /// A call that was kept, with its connection.
+    pub fn next_ready(&mut self) -> Option<(u64, Call)> {
+        (self.held > 0).then(|| self.done.try_recv().ok())?.inspect(|_| self.held -= 1)
+    }
+
+    fn hold(&mut self, connection: u64, call: Call) {
+        self.held += 1;
+        let (shared, mut call) = (self.shared.clone(), Some(call));
+        self.workers.queue.push(Box::new(move || {
+            let call = call.take().expect("the task runs once");
+            let before = os::bytes_read_by_thread();
+            // The loop meets any fault again, and deals with it.
+            let _ = read(&shared.keepers, &call);
+            shared.bytes_read.fetch_add(os::bytes_read_by_thread() - before, Relaxed);
+            let _ = shared.done.send((connection, call));
+            (shared.wake)();
+            false
+        }));
+    }
+}
+
+/// The rows that the request looks up. A row that is locked has been looked up already.
+fn keys(request: &Request) -> Vec<&Key> {
+    match request {
+        Request::Lock(lock) => lock.keys.iter().map(|(key, _)| key).collect(),
+        Request::Get(get) => get.keys.iter().collect(),
+        Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. }) => {
+            writes.iter().filter(|write| !write.locked).map(|write| &write.key).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn worth_holding(call: &Call) -> bool {
+    (matches!(call.request, Request::Scan(_)) || !keys(&call.request).is_empty())
+        && postcard::experimental::serialized_size(call).is_ok_and(|bytes| bytes <= MAX_CALL_BYTES)
+}
+
+fn read(keepers: &Keepers, call: &Call) -> crate::error::Result<()> {
+    // Of two stores for one group, the newer is a snapshot that is still arriving.
+    let stores = keepers.lock().unwrap();
+    let keeper = stores.iter().filter(|(id, _)| id.group == call.group).find_map(|(_, keeper)| Weak::upgrade(keeper));
+    drop(stores);
+    let Some(keeper) = keeper else { return Ok(()) };
+    if let Request::Scan(scan) = &call.request {
+        let end = scan.end.as_deref();
+        let mut rows = keeper.seek(Space::Rows, &scan.start, end)?;
+        for _ in 0..scan.limit.min(MAX_SCAN_ROWS) {
+            if rows.key().is_none_or(|key| end.is_some_and(|end| key >= end)) {
+                break;
+            }
+            rows.advance()?;
+        }
+    }
+    keys(&call.request).into_iter().try_for_each(|key| keeper.get(Space::Rows, key).map(drop))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use leasehold_proto::{Get, Timestamp};
+
+    fn get(id: u64, key_bytes: usize) -> Call {
+        let request = Request::Get(Get { at: Timestamp::NONE, keys: vec![vec![0; key_bytes].into()] });
+        Call { id, group: 0, relay: false, request }
+    }
+
+    #[test]
+    fn calls_are_held_only_while_the_disk_is_read_and_all_come_back() {
+        let (wake, woken) = mpsc::channel();
+        let mut ahead = ReadAhead::start(Keepers::default(), move || wake.send(()).unwrap()).unwrap();
+        assert!(ahead.admit(0, 1, get(0, 10)).is_some());
+
+        ahead.shared.bytes_read.fetch_add(COLD_BYTES, Relaxed);
+        assert!(ahead.admit(PERIOD_MICROS, 1, get(0, MAX_CALL_BYTES)).is_some());
+        assert!(ahead.admit(PERIOD_MICROS, 1, Call { request: Request::Probe, ..get(0, 0) }).is_some());
+        let passed = (0..1_000).filter_map(|id| ahead.admit(PERIOD_MICROS, id, get(id, 10))).count();
+        assert_eq!(passed, 1_000 - MAX_CALLS);
+
+        let mut back: Vec<_> = woken.iter().take(MAX_CALLS).map(|()| ahead.next_ready().unwrap()).collect();
+        back.sort_by_key(|&(connection, _)| connection);
+        assert!(back.into_iter().eq((0..MAX_CALLS as u64).map(|id| (id, get(id, 10)))));
+        assert!(ahead.admit(PERIOD_MICROS + LINGER_MICROS, 1, get(0, 10)).is_some());
+    }
+}
