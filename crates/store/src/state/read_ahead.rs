@@ -104,7 +104,7 @@ fn keys(request: &Request) -> Vec<&Key> {
         Request::Lock(lock) => lock.keys.iter().map(|(key, _)| key).collect(),
         Request::Get(get) => get.keys.iter().collect(),
         Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. }) => {
-            writes.iter().filter(|write| !write.locked).map(|write| &write.key).collect()
+            writes.iter().filter(|write| !write.held).map(|write| &write.key).collect()
         }
         _ => Vec::new(),
     }
