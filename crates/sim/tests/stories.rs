@@ -1,6 +1,6 @@
 //! Tells every story, and compares what happens with what its file says.
 //!
-//! `STORY=name` picks the files whose path contains `name`, and prints their traces. `REWRITE=1` writes
+//! `STORY=name` picks the files whose path contains `name`, and `TRACE=1` prints traces. `REWRITE=1` writes
 //! what happened into the files: read the difference before you accept it.
 
 use std::path::Path;
@@ -16,7 +16,7 @@ fn tell_all(folder: &str) {
         }
         let script = fs::read_to_string(&path).unwrap();
         let name = path.file_stem().unwrap().to_string_lossy().into_owned();
-        let Ok(told) = std::panic::catch_unwind(|| leasehold_sim::story::tell(&script, only.is_some())) else {
+        let Ok(told) = std::panic::catch_unwind(|| leasehold_sim::story::tell(&script, env::var_os("TRACE").is_some())) else {
             failed.push(name);
             continue;
         };

@@ -1,0 +1,90 @@
+# What the simulator found
+
+Seed numbers are of the commit named. Most of them mean another run on later code.
+
+## Bugs in the product
+
+The whole system ran for the first time under the simulator and on real processes in the same hour. Every test on
+real processes passed while the bugs below were there.
+
+| Bug | Showed as | Fix |
+|---|---|---|
+| **A lost commit.** A node was removed from the meta group and added again. A replica that had missed both changes won an election with the vote of its empty log. | Timestamps went back. One seed in 12,000. | a8b9adf |
+| **A replaced entry was applied.** With followers applying on another thread, one could apply an entry that the same round had replaced. | Caught before the server switched it on. | a90437a |
+| **A follower never caught up.** It was down for 256 appends, and its next entry had left the leader's cache. Raft could not send the entry, and the reader of old entries waited for a window that never emptied. It called itself healthy, so the shard ran on two copies for good. Default settings reach this under load. | Only the last check, that replicas hold the same rows: seed 1406 of 4d72612, 3 in 6,000. | ca964e7 |
+| **Probes doubled every round trip.** Two transactions waited for a reading from a leader that was elected and not yet serving. Each answer resent both calls. | 3 million messages in 200 ms: seeds 340, 491 and 801 of 4d72612, 1 in 300. | 2f17b62 |
+| **No snapshot before serving.** A new leader needed a follower for its majority, and sent snapshots only once it served. | A shard without a leader for good. | 99aed3f |
+| **The same after a restart.** The leader had forgotten that its members were committed, and would send no snapshot until they were. | Seeds 190 and 4013 of 4d72612. | ca964e7 |
+| **The newest log had no store**, so it never stood, and the others would vote for nothing older. | A shard without a leader for good. | 99aed3f |
+| **Floors that nobody could reach**, set by a learner or by a log that was lost since. | A replica that never rejoined. | a8b9adf |
+| **A wiped node refused a timestamp**, and the coordinator reported that instead of trying another node. | A call failed in an undisturbed cluster. | 90a32cd |
+
+Most were failures to recover, not wrong answers. No seed or story has found a wrong answer in the shard's
+transaction logic or in the coordinator's.
+
+## Bugs in the simulator
+
+Each made a sound run look broken, or hid a broken one.
+
+- **No limit on events.** The first run of 100 seeds did not end, and I lost ten minutes. I never saw why; the
+  doubling probes are my guess. A run now fails after a million events for each node.
+- **A verdict was dated from when it was applied.** For a few minutes leaders answered before they applied, and 1% of
+  seeds showed two holders. A verdict is now dated from its entry.
+- **An inspection that met a planned handover** was read as "no leader". It now asks again for 300 ms.
+- **An inspection that an election delayed** showed locks that a coordinator took after it had woken.
+- **Copies delayed by 2 s** kept a dead leader alive to its followers. I had counted a network that only repeats as
+  timely. It is not, if the repeats are late.
+- **The customer's shape** spent minutes in the checks, which searched every fault for every transaction.
+
+## What the planted bugs showed
+
+The first round planted 21 bugs, with 2,000 seeds each.
+
+| Got past | Why | What changed |
+|---|---|---|
+| A leader that reads without confirming itself got past everything | Its own timer always deposed it before a successor could commit, so no stale read could be seen. I had assumed that pausing it was enough. | Nodes' clocks now stand still during some pauses, and jump. |
+| An acknowledgement before fsync took 429 seeds, and in a later round got past 3,000 | It needs a power loss on two nodes within one sync. | Every acknowledgement is now checked against the disks directly. |
+| A commit that ignores expiry, and a heartbeat that revives a lease, got past the seeds | The sweep always got there first. | Some zombies now sleep together with their whole shard. |
+| History collected under a lock got past the seeds | Collection starts after 6 s of peace, and runs were short. | One run in eight is three times as long, and shards can lose touch for 16 s. |
+| A release that ignores sequence numbers got past the seeds | Few transactions asked twice for one row. | A kind of transaction that does. |
+
+## Choices
+
+- **Truth comes from the logs.** A commit whose answer was lost has to be settled before reads can be judged. Asking
+  the primary afterwards fails once the verdict is collected, and guessing from reads is weaker. So the simulated disk
+  shows each verdict. Everything else is judged from what applications saw.
+- **Conditions come from a timeline, not from the kind of seed.** Marking whole seeds as gentle would have been
+  simpler, but then the calm stretches of wild seeds would judge nothing.
+- **Half of the faults in each seed**, rather than all of them at a low rate. I did not measure the alternative.
+
+## Known traps, and the story for each
+
+These are failures that other stores have had.
+
+| Trap | Story, or why it cannot arise |
+|---|---|
+| A secondary's lock lands before the primary's record | `p2_a_rollback_record_stops_a_late_first_request` |
+| A rollback record is collapsed into a later one | `p2_a_rollback_outlives_every_retry`, `p2_a_first_request_is_stale_before_its_verdict_is_collected` |
+| A transaction switches its primary | An identity has one primary for life. `p2_an_abandoned_primary_has_no_say` shows the change of identity. |
+| An abandoned primary's verdict is applied to real prewrites | The same story |
+| A commit's answer is lost, and the coordinator cleans up | `p2_an_unknown_commit_is_never_cleaned_up` |
+| A late lock request reopens a committed primary | `p2_a_late_lock_does_not_reopen_a_commit` |
+| A replayed request takes a lost lock again | `p2_a_replayed_lock_does_not_save_a_lost_one` |
+| A stray lock is rolled forward | `p2_a_stray_lock_carries_no_value` |
+| A repeated prewrite commits twice | `p2_a_late_prewrite_writes_nothing` |
+| A repeated commit meets another's lock | `p2_a_repeated_commit_finds_its_verdict` |
+| A lock is granted already expired | `p5_a_long_wait_ends_in_a_fresh_lease` |
+| A retry stops the heartbeats | `p5_renewal_survives_a_retried_call` |
+| A secondary looks expired | `p5_only_the_primary_measures_a_lease` |
+| A stalled leader's revocations are applied | `p5_a_stalled_leader_expires_nobody` |
+| Elections restart a lease | `p4_elections_do_not_restart_a_lease` |
+| Heartbeats use up the write budget | `p5_heartbeats_do_not_grow_with_transactions`. The simulator has no CPU to use up, so `leasehold bench heartbeats` tests the rest. |
+| The oracle's clock jumps and returns | Nothing reads a wall clock, and leases use no timestamp: `p4_expiry_needs_no_oracle`. |
+| A re-elected oracle serves from memory | `p3_timestamps_survive_the_oracles_elections`, `p3_a_new_oracle_starts_above_the_old` |
+| A restarted replica votes during a read lease | There are no read leases: `p3_a_deposed_leader_serves_no_read`. |
+| A new leader reads behind an acknowledged write | `p3_a_new_leader_sees_the_last_commit` |
+| Collection misses a lock | Shards never merge, and each reports its own oldest lock: `p3_history_waits_for_a_lock_that_needs_it`. |
+| Collection resolves a live transaction's locks | `p3_a_live_transaction_outlasts_the_history_window` |
+| A waiter queues at a deposed leader | `waiters_rejoin_a_new_leader` |
+| A handoff costs a message for each waiter | `a_thousand_waiters_cost_one_watch` |
+| A cycle is missed after the holder changes | `a_deadlock_is_found_when_the_holder_changes` |
