@@ -10,7 +10,7 @@ use crate::peers::{self, Peers};
 use anyhow::{Result, bail};
 use leasehold_core::node::{Job, Node, Outputs};
 use leasehold_net::{Routes, Tls};
-use leasehold_store::Event;
+use leasehold_store::{Event, ReadAhead};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -57,7 +57,7 @@ pub struct Driver {
     /// To the thread that applies followers' entries. The node bounds how many it hands out.
     jobs: Sender<Job>,
     stop: Arc<AtomicBool>,
-    doorbell: Arc<Doorbell>,
+    pub doorbell: Arc<Doorbell>,
     pub syncs: Arc<Syncs>,
     pub clock: Clock,
 }
@@ -108,7 +108,7 @@ impl Driver {
     }
 
     /// Returns after SIGTERM or SIGINT, once other nodes have taken over.
-    pub fn run(mut self, node: &mut Node) -> Result<()> {
+    pub fn run(mut self, node: &mut Node, mut ahead: ReadAhead) -> Result<()> {
         let mut events = Events::with_capacity(1024);
         let mut outputs = Outputs::default();
         let (mut due, mut next_sweep, mut synced, mut accepting) = (0u64, 0, 0, true);
@@ -131,7 +131,7 @@ impl Driver {
                 }
             }
             accepting = accepting && self.callers.accept()?;
-            self.callers.serve(node, 0..3, 2000);
+            self.callers.serve(node, &mut ahead, 0..3, 2000);
             if mid > 0 && self.callers.has_work() && self.clock.now() > now + mid {
                 synced = self.pass_syncs(node, synced);
                 node.poll(self.clock.now(), &mut outputs);
@@ -139,7 +139,7 @@ impl Driver {
                 self.send(node, &mut outputs);
             }
             let t0 = self.clock.now();
-            self.callers.serve(node, 3..5, round);
+            self.callers.serve(node, &mut ahead, 3..5, round);
             synced = self.pass_syncs(node, synced);
             let t1 = self.clock.now();
             due = node.poll(t1, &mut outputs);

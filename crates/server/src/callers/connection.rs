@@ -10,6 +10,7 @@ use leasehold_core::node::Node;
 use leasehold_net::Role;
 use leasehold_proto::wire::{Hello, Lane};
 use leasehold_proto::{Call, NodeId, Notice, Reply, Response};
+use leasehold_store::ReadAhead;
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
@@ -71,7 +72,14 @@ impl Connection {
     }
 
     /// Hands the node the next frame that has been read, if there is a whole one.
-    pub fn deliver(&mut self, id: u64, now: u64, node: &mut Node, stopwatch: &mut Stopwatch) -> io::Result<bool> {
+    pub fn deliver(
+        &mut self,
+        id: u64,
+        now: u64,
+        node: &mut Node,
+        ahead: &mut ReadAhead,
+        stopwatch: &mut Stopwatch,
+    ) -> io::Result<bool> {
         match self.kind {
             Kind::Stranger { .. } => {
                 let Some(theirs) = self.link.take(Limit::SMALL)? else { return Ok(false) };
@@ -86,7 +94,9 @@ impl Connection {
                 Some(call) if call.request.needs_operator() && !operator => self.forbid(&call),
                 Some(call) => {
                     stopwatch.start(id, &call, now);
-                    node.call(now, id, call);
+                    if let Some(call) = ahead.admit(now, id, call) {
+                        node.call(now, id, call);
+                    }
                 }
             },
         }

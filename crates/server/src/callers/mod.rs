@@ -18,6 +18,7 @@ use connection::{Class, Connection, Kind};
 use leasehold_core::node::Node;
 use leasehold_net::{Tls, rustls};
 use leasehold_proto::{NodeId, Notice, Reply, Response};
+use leasehold_store::ReadAhead;
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Registry, Token};
@@ -153,9 +154,14 @@ impl Callers {
     }
 
     /// Gives the node this round's input.
-    pub fn serve(&mut self, node: &mut Node, classes: std::ops::Range<usize>, budget: u64) {
+    pub fn serve(&mut self, node: &mut Node, ahead: &mut ReadAhead, classes: std::ops::Range<usize>, budget: u64) {
         for id in self.closed.drain(..) {
             node.closed(self.clock.now(), id);
+        }
+        while let Some((id, call)) = ahead.next_ready() {
+            if self.connections.contains_key(&id) {
+                node.call(self.clock.now(), id, call);
+            }
         }
         for class in classes {
             if self.ready[class].is_empty() {
@@ -163,7 +169,7 @@ impl Callers {
             }
             let deadline = self.clock.now() + budget;
             while let Some(id) = self.ready[class].pop_front() {
-                if let Err(error) = self.turn(id, node, TURN_MICROS.min(budget)) {
+                if let Err(error) = self.turn(id, node, ahead, TURN_MICROS.min(budget)) {
                     self.close(id, &error);
                 }
                 if self.clock.now() > deadline {
@@ -274,7 +280,7 @@ impl Callers {
     }
 
     /// Hands the node what one connection has sent, from at most one read.
-    fn turn(&mut self, id: u64, node: &mut Node, turn: u64) -> io::Result<()> {
+    fn turn(&mut self, id: u64, node: &mut Node, ahead: &mut ReadAhead, turn: u64) -> io::Result<()> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
         connection.ready = false;
         connection.paused = connection.link.unsent() > PAUSE_BYTES;
@@ -284,7 +290,7 @@ impl Callers {
         let (start, was, mut filled, mut served) = (self.clock.now(), connection.kind, false, false);
         let mut now = start;
         let unfinished = loop {
-            if connection.deliver(id, now, node, &mut self.stopwatch)? {
+            if connection.deliver(id, now, node, ahead, &mut self.stopwatch)? {
                 (served, now) = (true, self.clock.now());
                 if now > start + turn {
                     break true;

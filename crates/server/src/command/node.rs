@@ -78,6 +78,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let syncs = driver.syncs.clone();
     let options = leasehold_store::Options { memory_bytes, ..Default::default() };
     let disk = DataFolder::open(&args.dir, options, move |event| syncs.report(event))?;
+    let doorbell = driver.doorbell.clone();
+    let read_ahead = disk.read_ahead(move || doorbell.ring())?;
     let started = Node::start(config(&args, &address), Box::new(disk), driver.clock.now());
     driver.syncs.check()?;
     let mut node = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
@@ -89,7 +91,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     tracing::info!(%bound, dir = ?args.dir, connections, "started");
     // Whoever started the node may wait for this line, or may be gone.
     let _ = writeln!(std::io::stdout(), "Listening on {bound}.");
-    driver.run(&mut node)?;
+    driver.run(&mut node, read_ahead)?;
     tracing::info!("stopped");
     Ok(ExitCode::SUCCESS)
 }
