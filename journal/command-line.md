@@ -1,0 +1,38 @@
+# Choices in the command line
+
+## `status` and `locks` do not use the client
+
+The client's job is to hide failures: it looks for a leader until its timeout. An operator wants the failure itself, at
+once. So these commands open a plain connection to each node, one thread each, and work out leaders from what the nodes say.
+
+`locks` asks each shard for its first 1,000 locks, merges them, and then asks the primaries for those holders' leases. With
+150,000 transactions open on 12 shards, on a heavily loaded machine, it took 0.17, 0.09 and 0.10 s, and 0.65 s to list 100,000.
+
+## A script cannot see its errors
+
+The obvious shell goes on after an error. Fed `begin`, `put a 1`, `ptu b 2`, `commit` from a pipe, it commits half a
+transfer. And if `begin` fails, each `put` after it commits by itself.
+
+PostgreSQL's answer is that any error ends the transaction. That is too strong here: a program that drives the shell should be
+able to try a lock again after a timeout. So only bad input spoils the transaction, and only from a pipe. A person at a
+terminal sees the error and types the line again.
+
+## One spelling
+
+A `--hex` flag or base64 in JSON would give each value two or three spellings. Backslash escapes everywhere mean that any output
+can be pasted back. The price is that a backslash must be doubled, and that JSON readers see the escapes and not the raw text. An
+unknown escape is an error, so `C:\dir` is refused. `C:\new` is not, since `\n` is an escape. `--file` and `--raw` are exact.
+
+## Backup reads shards, not the key order
+
+A merged scan would give a sorted file, which nothing needs, and would ask every shard for every page. The backup reads four
+shards at a time at one pinned timestamp. Restore goes through ordinary transactions, so it needs no knowledge of either
+cluster's layout, and reads the file twice so that damage is found before the first write.
+
+On the same loaded machine, 1,165,855 small rows (39 MB) were saved in 0.55 s and restored in 4.7 s. One of three nodes was
+killed during each, and full scans of the two clusters had the same checksum. Nothing larger has been tried.
+
+## The demo's victims are real
+
+The client can freeze a transaction for tests, and that would have been less code. But the demo is there to convince. Its
+cut-off buyer and its zombie are `leasehold shell` processes behind TCP proxies, stopped by dropping bytes and by SIGSTOP.
