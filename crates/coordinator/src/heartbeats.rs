@@ -7,8 +7,9 @@
 //! Each shard gets one message per interval, however many transactions it lists. The message echoes the
 //! shard's last reading, and a lease counts from no later than one interval after that.
 //!
-//! If one goes unanswered the next goes to every replica, but no sooner: a shard that is slow because
-//! of its heartbeats must not be sent more of them. A lease is five intervals, so there is time.
+//! If a whole interval brings no renewal, not even a late one, the next goes to every replica. No sooner:
+//! a shard that is slow because of its heartbeats must not be sent more of them. A lease is five
+//! intervals, so there is time.
 
 use crate::router::Router;
 use crate::{Handle, MS, Micros};
@@ -52,6 +53,8 @@ struct Shard {
     /// As of its last heartbeat.
     interval: Micros,
     unanswered: VecDeque<Beat>,
+    /// No renewal has come since the last heartbeat was sent.
+    silent: bool,
     renewed: Beat,
 }
 
@@ -127,6 +130,7 @@ impl Heartbeats {
         let (now, shard) = (router.now, &mut self.shards[group as usize]);
         let Some(interval) = shard.members.values().map(|member| member.interval).min() else {
             shard.unanswered.clear();
+            shard.silent = false;
             shard.due = None;
             return;
         };
@@ -135,18 +139,20 @@ impl Heartbeats {
         let numbers: Vec<u64> = listed.map(|(&number, _)| number).collect();
         if numbers.is_empty() {
             shard.unanswered.clear();
+            shard.silent = false;
             return;
         }
 
         let reading = router.reading(group);
         let nodes = match router.path(group) {
-            Some((node, _)) if shard.unanswered.is_empty() => vec![node],
+            Some((node, _)) if !shard.silent => vec![node],
             _ => {
                 router.search(group);
                 router.map.replicas(group).to_vec()
             }
         };
         let id = router.next_id();
+        shard.silent = true;
         if shard.unanswered.len() == REMEMBERED {
             shard.unanswered.pop_front();
         }
@@ -173,6 +179,7 @@ impl Heartbeats {
         let stale = reply.clock > beat.stale_after;
         if matches!(reply.response, Response::Renewed { .. }) {
             shard.unanswered.drain(..=index);
+            shard.silent = false;
             if !stale {
                 shard.renewed = beat;
             }
