@@ -30,7 +30,7 @@ shards at a time at one pinned timestamp. Restore goes through ordinary transact
 cluster's layout, and reads the file twice so that damage is found before the first write.
 
 On the same loaded machine, 1,165,855 small rows (39 MB) were saved in 0.55 s and restored in 4.7 s. One of three nodes was
-killed during each, and full scans of the two clusters had the same checksum. Nothing larger has been tried.
+killed during the restore, and full scans of the two clusters had the same checksum. Nothing larger has been tried.
 
 ## The demo's victims are real
 
