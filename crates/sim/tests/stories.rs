@@ -16,7 +16,8 @@ fn tell_all(folder: &str) {
         }
         let script = fs::read_to_string(&path).unwrap();
         let name = path.file_stem().unwrap().to_string_lossy().into_owned();
-        let Ok(told) = std::panic::catch_unwind(|| leasehold_sim::story::tell(&script, env::var_os("TRACE").is_some())) else {
+        let Ok(told) = std::panic::catch_unwind(|| leasehold_sim::story::tell(&script, env::var_os("TRACE").is_some()))
+        else {
             failed.push(name);
             continue;
         };

@@ -159,6 +159,7 @@ impl World {
                 if process.pauses == 0 && suspend {
                     process.clock.stand_still(process.paused_at, now);
                 }
+                self.read_backlog(host);
                 self.wake_soon(host);
             }
             Fault::Cut { .. } => {

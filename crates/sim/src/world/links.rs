@@ -2,10 +2,13 @@
 
 use super::{Event, World};
 use crate::net::{Cut, Host};
+use crate::time::MS;
 use crate::trouble::Trouble;
 use leasehold_core::node::PeerMessage;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Call, NodeId, Notice};
+use rand::Rng;
+use rustc_hash::FxHashMap;
 
 #[derive(Clone, Debug)]
 pub struct Packet {
@@ -85,14 +88,28 @@ impl World {
     /// Puts the packet in its process's inbox, whatever cuts there are.
     pub fn deliver(&mut self, packet: Packet) {
         self.note_packet("", &packet);
-        let to = packet.to;
-        let listening = match to {
+        let listening = match packet.to {
             Host::Node(node) => self.accept(node, &packet),
             Host::App(app) => self.is_alive(app),
         };
         if listening {
-            self.process(to).inbox.push(packet);
-            self.wake_soon(to);
+            self.hand_to_process(packet);
+        }
+    }
+
+    pub(super) fn hand_to_process(&mut self, packet: Packet) {
+        let to = packet.to;
+        self.process(to).inbox.push(packet);
+        self.wake_soon(to);
+    }
+
+    /// A process that wakes reads its sockets one after another, so it may act on an old request before
+    /// it sees the news that came later.
+    pub(super) fn read_backlog(&mut self, host: Host) {
+        let mut turns = FxHashMap::default();
+        for packet in std::mem::take(&mut self.process(host).inbox) {
+            let turn = *turns.entry((packet.from, packet.lane)).or_insert_with(|| self.rng.random_range(0..5 * MS));
+            self.queue.push(self.now + turn, Event::Read(Box::new(packet)));
         }
     }
 

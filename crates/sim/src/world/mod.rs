@@ -87,6 +87,8 @@ pub enum Happening {
 
 enum Event {
     Arrive(Box<Packet>),
+    /// A process reads a packet that came while it was paused.
+    Read(Box<Packet>),
     Wake(Host),
     Inspect(usize),
     /// Ends a node's sync of the writes up to `sequence`, unless it has restarted since.
@@ -174,6 +176,7 @@ impl World {
             match event {
                 Event::Arrive(packet) => self.arrive(*packet),
                 Event::Inspect(inspection) => self.ask_for_locks(inspection),
+                Event::Read(packet) => self.hand_to_process(*packet),
                 Event::Wake(host) => self.run(host),
                 Event::Synced { node, life, sequence } => self.synced(node, life, sequence),
             }

@@ -145,7 +145,7 @@ impl World {
     pub(super) fn node_round(&mut self, id: NodeId) {
         let now = self.now;
         let server = &mut self.servers[id as usize - 1];
-        let Some(node) = &mut server.node else { return };
+        let Some(node) = &mut server.node else { return server.process.inbox.clear() };
         let micros = server.process.clock.read(now);
         server.disk.medium().advance(now);
         let stalled = server.disk.medium().stores_stalled;
