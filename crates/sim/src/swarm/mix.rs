@@ -123,7 +123,7 @@ impl Mix {
             lease_ms: pick(rng, &[2_000, 2_000, 2_000, 3_000, 5_000]),
             think: pick(rng, &[15, 60, 150]) * stretch * MS * (apps * workers_per_app) as u64,
             long_hold: pick(rng, &[0.0, 0.02, 0.15]),
-            large_value: if rng.random_ratio(1, 100) { 0.1 } else { 0.0 },
+            large_value: if rng.random_ratio(1, 60) { pick(rng, &[0.1, 0.4]) } else { 0.0 },
             skew: rng.random(),
             node_faults: if rng.random_ratio(1, 12) { Vec::new() } else { some(rng, &NodeFault::ALL) },
             overlapping: rng.random(),

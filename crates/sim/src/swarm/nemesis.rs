@@ -146,7 +146,10 @@ impl Run {
                 Fault::Crash { node, power: false, damage: None }
             }
             NodeFault::Pause => Fault::Pause { host, suspend: false },
-            NodeFault::Clock if self.mix.overlapping && power => return self.world.jump_clock(host, lasting),
+            NodeFault::Clock if self.mix.overlapping && power => {
+                let by = pick(&mut self.world.rng, &[lasting, 3_600 * SECOND]);
+                return self.world.jump_clock(host, by);
+            }
             NodeFault::Clock => Fault::Pause { host, suspend: true },
             NodeFault::Isolate => self.cut(host, nodes.chain(self.world.apps().map(Host::App))),
             NodeFault::Depose => self.cut(host, nodes),

@@ -160,7 +160,7 @@ impl Planner<'_> {
             }
             // A scan of every shard is too dear to be common on sixty of them.
             (1, _) if self.rng.random_ratio(1, self.mix.setup.shards.div_ceil(4)) => {
-                Op::Scan { start: if self.rng.random() { key } else { Key::new() }, end: None, limit }
+                Op::Page { start: if self.rng.random() { key } else { Key::new() }, end: None, limit }
             }
             _ => Op::Get(self.keys()),
         };

@@ -2,7 +2,7 @@
 
 use super::{Happening, World};
 use crate::history::{Read, Refusal, Seen, Told, TxnRecord};
-use leasehold_coordinator::{Answer, Error, Handle, Op, Options, Outcome, Status, Step, Token};
+use leasehold_coordinator::{Answer, Error, Handle, Op, Options, Outcome, PAGE_BYTES, Status, Step, Token};
 use leasehold_proto::{Key, Timestamp, Value};
 
 /// A transaction's place in [`crate::history::History::txns`].
@@ -139,6 +139,10 @@ fn record(txn: &mut TxnRecord, now: u64, at: Timestamp, op: Op, result: &Result<
         }
         (Op::Scan { start, end, limit }, Ok(Answer::Rows(rows))) => {
             seen.push(Seen::Range { start, end, limit, rows: rows.clone() });
+        }
+        (Op::Page { start, end, limit }, Ok(Answer::Rows(rows))) => {
+            let full = rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() >= PAGE_BYTES;
+            seen.push(Seen::Range { start, end, limit: if full { rows.len() } else { limit }, rows: rows.clone() });
         }
         (Op::Lock { keys, .. }, Ok(Answer::Values(values))) => {
             assert_eq!(keys.len(), values.len(), "one value for each key");
