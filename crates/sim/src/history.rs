@@ -40,6 +40,8 @@ pub struct TxnRecord {
     pub locks: Vec<(Key, Micros)>,
     pub refusals: Vec<Refusal>,
     pub errors: Vec<(Error, Micros)>,
+    /// When each call began and ended, if it had no lock to wait for.
+    pub prompt_calls: Vec<(Micros, Micros)>,
     pub writes: Writes,
     /// When the application asked to commit or roll back, or dropped it.
     pub let_go: Option<Micros>,

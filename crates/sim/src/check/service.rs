@@ -1,17 +1,29 @@
-//! The store may refuse, but not without cause.
+//! The store may refuse, or be slow, but not without cause.
 
 use super::{Findings, Promise, name};
 use crate::history::History;
-use crate::time::{At, SECOND};
+use crate::time::{At, Micros, SECOND};
 use crate::trouble::{Timeline, Trouble};
 use leasehold_coordinator::Error;
 
+/// Enough to find a way round several nodes that failed earlier. No lease is shorter.
+const PROMPT: Micros = 2 * SECOND;
+
 pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
     for txn in &history.txns {
+        for &(started, ended) in txn.prompt_calls.iter().filter(|(started, ended)| ended - started > PROMPT) {
+            let (from, until) = (started.saturating_sub(SECOND), started + PROMPT);
+            let steady =
+                |it| timeline.served(txn.app, it, from, until) && timeline.failures(it, from, until).count() == 0;
+            if timeline.groups().all(steady) {
+                findings
+                    .broken(Promise::Service, format!("{} waited from {} to {}", name(txn), At(started), At(ended)));
+            }
+        }
         for (error, when) in &txn.errors {
             let from = txn.began.saturating_sub(SECOND);
             let undisturbed = || {
-                timeline.groups().all(|group| timeline.reached(txn.app, group, from, *when))
+                timeline.groups().all(|group| timeline.served(txn.app, group, from, *when))
                     && timeline.began(Trouble::Jump(txn.app), from, *when).count() == 0
             };
             let groundless = match error {

@@ -127,7 +127,7 @@ impl Run {
         if self.world.status(node).is_none() || !(self.mix.overlapping || self.spares_majorities(node)) {
             return;
         }
-        let longest = pick(&mut self.world.rng, &[50 * MS, 600 * MS, 2 * SECOND, 6 * SECOND]);
+        let longest = pick(&mut self.world.rng, &[50 * MS, 600 * MS, 2 * SECOND, self.mix.length / 3]);
         let (lasting, host, power) = (self.within(longest), Host::Node(node), self.world.rng.random());
         let nodes = self.world.nodes().map(Host::Node);
         let fault = match pick(&mut self.world.rng, &self.mix.node_faults) {

@@ -2,6 +2,7 @@
 
 use super::{Happening, World};
 use crate::history::{Read, Refusal, Seen, Told, TxnRecord};
+use crate::time::Micros;
 use leasehold_coordinator::{Answer, Error, Handle, Op, Options, Outcome, PAGE_BYTES, Status, Step, Token};
 use leasehold_proto::{Key, Timestamp, Value};
 
@@ -11,7 +12,7 @@ pub type TxnIndex = usize;
 pub(super) struct Session {
     app: usize,
     handle: Handle,
-    running: Option<Op>,
+    running: Option<(Op, Micros)>,
 }
 
 impl World {
@@ -39,7 +40,7 @@ impl World {
         if matches!(op, Op::Commit { .. } | Op::Rollback) {
             self.history.txns[txn].let_go.get_or_insert(self.now);
         }
-        self.sessions[txn].running = Some(op.clone());
+        self.sessions[txn].running = Some((op.clone(), self.now));
         self.coordinate(app, |coordinator, now| coordinator.submit(now, handle, op));
     }
 
@@ -97,11 +98,18 @@ impl World {
 
     pub(super) fn done(&mut self, txn: TxnIndex, result: Result<Answer, Error>) {
         let Session { app, ref mut running, .. } = self.sessions[txn];
-        let op = running.take().expect("an answer to no operation");
+        let (op, started) = running.take().expect("an answer to no operation");
         let status = self.txn_status(txn).expect("an answer for a forgotten handle");
         self.note(format_args!("c{app} t{txn} hears {result:?} {status:?}"));
         self.note_identity(txn);
         self.findings.tally.count(result.as_ref().map_or_else(Error::kind, |_| "ok"));
+        let TxnRecord { writes, locks, prompt_calls, .. } = &mut self.history.txns[txn];
+        let may_wait = match op {
+            Op::Lock { wait, .. } => wait > 0,
+            Op::Commit { wait } => wait > 0 && writes.keys().any(|key| locks.iter().all(|(held, _)| held != key)),
+            _ => false,
+        };
+        prompt_calls.extend((!may_wait).then_some((started, self.now)));
         match (op, &result) {
             (Op::Outcome(token) | Op::Settle(token), Ok(Answer::Outcome(outcome))) => self.heard_of(token, *outcome),
             (Op::Outcome(_) | Op::Settle(_), _) => {}
@@ -122,7 +130,7 @@ impl World {
     }
 }
 
-fn record(txn: &mut TxnRecord, now: u64, at: Timestamp, op: Op, result: &Result<Answer, Error>) {
+fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Result<Answer, Error>) {
     txn.errors.extend(result.as_ref().err().map(|error| (error.clone(), now)));
     let mut seen = Vec::new();
     let mut take = |key: Key, value: &Option<Value>| {

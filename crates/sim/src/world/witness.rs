@@ -91,8 +91,9 @@ impl World {
         };
         let rolled_back = |verdict| matches!(verdict, Verdict::RolledBack { .. });
         // A stray lock of a transaction whose verdict has been collected is cleared by a made-up one.
+        let age = (self.now - decided).max(verdict.timestamp().tick().saturating_sub(first.timestamp().tick()));
         let stands_in = matches!(verdict, Verdict::RolledBack { reason: AbortReason::NeverOpened, .. })
-            && self.now - decided > self.map.history_ms * MS / 2;
+            && age > self.map.history_ms * MS / 2;
         if first != verdict && !stands_in && !(rolled_back(first) && rolled_back(verdict)) {
             self.findings.broken(Promise::OneOutcome, format!("{txn} was {first:?}, and n{node} applied {verdict:?}"));
         }
