@@ -176,4 +176,10 @@ pub trait Machine: Send {
 
     /// Called after each round of input. Cheap when there is nothing to do.
     fn flush(&mut self, cx: &Context) -> Batch;
+
+    /// In place of [`Machine::flush`] while the node lets the next entry fill: only the advice and the
+    /// stamp, with `more` set if anything is kept back.
+    fn flush_advice(&mut self, cx: &Context) -> Batch {
+        self.flush(cx)
+    }
 }

@@ -193,14 +193,18 @@ impl Leader {
         self.overlay.retire(cx.rows);
         self.log_renewals(cx);
         self.send_verdicts();
-        self.send_early_grants();
         let (mut draft, more) = self.out.take();
         if let Some(entry) = &mut draft.entry {
             effect::set_clock(entry, cx.now);
             self.overlay.logged(cx.next_index, draft.writes);
             self.counters.entries += 1;
         }
+        Batch { entry: draft.entry, certain: draft.certain, more, ..self.flush_advice() }
+    }
+
+    pub fn flush_advice(&mut self) -> Batch {
+        self.send_early_grants();
         let advice = std::mem::take(&mut self.out.advice);
-        Batch { entry: draft.entry, certain: draft.certain, advice, stamp: self.stamps.take_request(), more }
+        Batch { advice, stamp: self.stamps.take_request(), more: !self.out.is_empty(), ..Batch::default() }
     }
 }

@@ -144,4 +144,8 @@ impl Machine for Shard {
     fn flush(&mut self, cx: &Context) -> Batch {
         self.leader.as_mut().map(|leader| leader.flush(cx)).unwrap_or_default()
     }
+
+    fn flush_advice(&mut self, _: &Context) -> Batch {
+        self.leader.as_mut().map(|leader| leader.flush_advice()).unwrap_or_default()
+    }
 }

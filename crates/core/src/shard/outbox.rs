@@ -56,6 +56,10 @@ impl Outbox {
         self.value_bytes += granted_bytes(granted);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.full.is_empty() && self.open.entry.is_none() && self.open.certain.is_empty()
+    }
+
     pub fn is_full(&self) -> bool {
         self.value_bytes >= MAX_VALUE_BYTES_A_ROUND
     }

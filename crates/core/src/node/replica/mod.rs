@@ -16,6 +16,7 @@ mod followers;
 mod loan;
 mod members;
 mod notes;
+mod pace;
 mod proof;
 mod serve;
 mod snapshot_in;

@@ -8,6 +8,7 @@
 
 use super::Replica;
 use super::followers::Follower;
+use super::pace::Pace;
 use crate::machine::{Batch, Caller, Context, Machine, Output, ReplyTo, Route};
 use crate::meta::Meta;
 use crate::node::Event;
@@ -47,6 +48,7 @@ struct Pending {
     index: u64,
     /// The round that confirms them, or zero if that entry is their own.
     round: u64,
+    since: u64,
     outputs: Vec<Output>,
 }
 
@@ -60,6 +62,7 @@ pub(super) struct Leading {
     pub more: bool,
     pending: VecDeque<Pending>,
     pending_answers: usize,
+    pace: Pace,
     queued: Vec<Work>,
     queued_bytes: usize,
 }
@@ -74,6 +77,7 @@ impl Leading {
             more: false,
             pending: VecDeque::new(),
             pending_answers: 0,
+            pace: Pace::default(),
             queued: Vec::new(),
             queued_bytes: 0,
         }
@@ -226,14 +230,20 @@ impl Replica {
     }
 
     pub(super) fn flush(&mut self, io: &mut Io) {
-        let Some(batch) = self.with_machine(io, |machine, cx| Ok(machine.flush(cx))) else { return };
+        let due =
+            self.leading.as_ref().filter(|leading| !leading.is_drained()).map_or(0, |leading| leading.pace.next());
+        let early = io.now < due;
+        let flush = |machine: &mut dyn Machine, cx: &Context| {
+            Ok(if early { machine.flush_advice(cx) } else { machine.flush(cx) })
+        };
+        let Some(batch) = self.with_machine(io, flush) else { return };
         let Batch { entry, mut certain, advice, stamp, more } = batch;
         self.deliver(io, advice);
         if let Some(ticket) = stamp {
             io.oracle.wait(Waiter::Stamp { group: self.group, term: self.raft.term, ticket });
         }
         if more {
-            io.wake_at(io.now, self.group);
+            io.wake_at(io.now.max(due), self.group);
         }
         let logged = entry.is_some();
         if let Some(data) = entry {
@@ -252,10 +262,11 @@ impl Replica {
         if certain.is_empty() {
             return;
         }
+        leading.pace.sent(io.now);
         leading.round += u64::from(!logged);
         leading.pending_answers += certain.len();
         let round = if logged { 0 } else { leading.round };
-        leading.pending.push_back(Pending { index, round, outputs: certain });
+        leading.pending.push_back(Pending { index, round, since: io.now, outputs: certain });
         for &to in self.members.voters.iter().filter(|&&id| !logged && id != self.raft.id) {
             self.send(io, to, Body::Confirm { round });
         }
@@ -274,7 +285,8 @@ impl Replica {
                 || self.committed() == index && self.has_majority(|follower| follower.round >= round))
         {
             let leading = self.leading.as_mut().expect("it has answers");
-            let outputs = leading.pending.pop_front().expect("it has answers").outputs;
+            let Pending { since, outputs, .. } = leading.pending.pop_front().expect("it has answers");
+            leading.pace.answered(io.now - since);
             leading.pending_answers -= outputs.len();
             self.deliver(io, outputs);
         }
@@ -296,6 +308,9 @@ impl Replica {
     }
 
     pub(super) fn begin_handover(&mut self, io: &mut Io, to: NodeId, why: &'static str) {
+        if let Some(leading) = &mut self.leading {
+            leading.pace = Pace::default();
+        }
         self.flush(io);
         let Some(leading) = &mut self.leading else { return };
         if let (Phase::Serving, Ok(state)) = (leading.phase, &mut self.state) {
