@@ -68,14 +68,16 @@ pub enum AppFault {
     Isolate,
     /// From all of a group's replicas but one.
     Partial,
+    /// The same, and that one has no link to the leader.
+    Corner,
     Jump,
     Reset,
 }
 
 impl AppFault {
-    pub const ALL: [AppFault; 6] = {
+    pub const ALL: [AppFault; 7] = {
         use AppFault::*;
-        [Kill, Pause, Isolate, Partial, Jump, Reset]
+        [Kill, Pause, Isolate, Partial, Corner, Jump, Reset]
     };
 }
 
@@ -237,7 +239,7 @@ impl Run {
         let spans = [(0, lease), (lease - 500 * MS, SECOND), (lease + HANDOFF, 1_500 * MS), (lease + 8 * SECOND, MS)];
         let (least, more) = pick(&mut self.world.rng, &spans);
         let (lasting, host, coin) = (least + self.within(more), Host::App(app), self.world.rng.random());
-        let (_, replicas) = self.group();
+        let (group, replicas) = self.group();
         let node = pick(&mut self.world.rng, &replicas);
         let fault = match kind {
             AppFault::Kill => {
@@ -256,7 +258,17 @@ impl Run {
             }
             AppFault::Pause => Fault::Pause { host, suspend: coin },
             AppFault::Isolate => self.cut(host, self.world.nodes().map(Host::Node)),
-            AppFault::Partial => self.cut(host, replicas.into_iter().filter(|&it| it != node).map(Host::Node)),
+            AppFault::Partial | AppFault::Corner => {
+                if let Some(leader) = self.world.leader(group).filter(|&leader| leader != node)
+                    && kind == AppFault::Corner
+                    && (self.mix.overlapping || self.spares_majorities(leader))
+                {
+                    // The leader takes the blame, so the follower counts as in touch with the majority.
+                    let fault = self.cut(Host::Node(leader), [Host::Node(node)]);
+                    self.strike(fault, lasting);
+                }
+                self.cut(host, replicas.into_iter().filter(|&it| it != node).map(Host::Node))
+            }
         };
         self.strike(fault, lasting);
     }

@@ -40,6 +40,9 @@ impl World {
         if matches!(op, Op::Commit { .. } | Op::Rollback) {
             self.history.txns[txn].let_go.get_or_insert(self.now);
         }
+        if let Op::Rollback = op {
+            self.history.txns[txn].ended.get_or_insert(self.now);
+        }
         self.sessions[txn].running = Some((op.clone(), self.now));
         self.coordinate(app, |coordinator, now| coordinator.submit(now, handle, op));
     }
