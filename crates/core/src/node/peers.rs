@@ -56,6 +56,18 @@ impl Node {
         }
     }
 
+    /// A peer's connection has closed, so its process has probably ended. The groups that it led stand for
+    /// election at once. If it is still there, the other follower ignores that, and its next beat ends it.
+    pub fn peer_closed(&mut self, micros: u64, peer: NodeId) {
+        self.advance(micros);
+        for (&group, replica) in &mut self.replicas {
+            if peer != self.io.id && replica.leader() == Some(peer) {
+                replica.leader_resigned(&mut self.io);
+                self.woken.push(group);
+            }
+        }
+    }
+
     /// `since_start`: the part is known to have been sent after this node started.
     fn receive(&mut self, from: NodeId, since_start: bool, part: Part) {
         match part {

@@ -36,6 +36,21 @@ fn any_failed_leader_is_replaced_within_700_ms() {
 }
 
 #[test]
+fn a_closed_connection_hastens_an_election_but_deposes_nobody() {
+    let mut cluster = Cluster::new(10);
+    let (term, micros) = (cluster.replica(1, SHARD).unwrap().term, cluster.now_ms * 1_000);
+    cluster.node(2).peer_closed(micros, 1);
+    cluster.pass(500);
+    assert_eq!((cluster.leader(SHARD), cluster.replica(2, SHARD).unwrap().term), (Some(1), term));
+
+    cluster.kill(1);
+    cluster.step();
+    let micros = cluster.now_ms * 1_000;
+    [2, 3].into_iter().for_each(|id| cluster.node(id).peer_closed(micros, 1));
+    cluster.wait_for(20, |cluster| cluster.leader(SHARD).is_some());
+}
+
+#[test]
 fn a_follower_that_cannot_hear_the_leader_does_not_depose_it() {
     let mut cluster = Cluster::new(1);
     let term = cluster.replica(1, SHARD).unwrap().term;

@@ -116,7 +116,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn leader_resigned(&mut self, io: &mut Io) {
+    pub fn leader_resigned(&mut self, io: &mut Io) {
         self.election.campaign_at = io.now + self.turn(io);
         self.raft.become_follower(self.raft.term, 0);
         self.notice_changes(io);
