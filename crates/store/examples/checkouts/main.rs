@@ -48,6 +48,9 @@ struct Args {
     memory_mb: usize,
     #[arg(long, default_value_t = 600)]
     history_secs: u64,
+    /// Write no seats or orders, so that the live data stays the same size.
+    #[arg(long)]
+    updates_only: bool,
     #[arg(long, default_value_t = rand::random())]
     seed: u64,
 }
@@ -104,7 +107,7 @@ fn main() {
         let (committed, mut pending): (Vec<_>, Vec<_>) = ready.into_iter().partition(|pending| pending.index.is_some());
         for Pending { replica: group, checkout, arrived, index } in committed {
             let (replica, index) = (&mut replicas[group], index.unwrap());
-            replica.shard.commit(checkout, index, now.as_micros() as u64);
+            replica.shard.commit(checkout, index, now.as_micros() as u64, args.updates_only);
             report.latencies.push(start.elapsed() - arrived);
             if index >= replica.checkpoint_index + entries_in(tuning.checkpoint_bytes) {
                 let below =

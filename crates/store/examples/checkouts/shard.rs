@@ -98,16 +98,19 @@ impl Shard {
         assert_eq!(found, seats.filter(|&seat| self.is_sold(seat)).count());
     }
 
-    pub fn commit(&mut self, checkout: Checkout, index: u64, at: u64) {
+    pub fn commit(&mut self, checkout: Checkout, index: u64, at: u64, updates_only: bool) {
         let account = account_key(checkout.account);
         let old_key = [&account[..], &at.to_be_bytes()].concat().into();
         let mut puts = vec![
             Put { space: Space::History, key: old_key, value: value(EXPIRES, at, &account, 509) },
             Put { space: Space::Verdicts, key: checkout.id.to_vec().into(), value: value(EXPIRES, at, b"", 0) },
-            row(format!("order/{:032x}", u128::from_be_bytes(checkout.id)).into(), at, 300),
             row(account, at, 500),
         ];
         self.versions[checkout.account] = at;
+        if updates_only {
+            return self.store.write(index, puts);
+        }
+        puts.push(row(format!("order/{:032x}", u128::from_be_bytes(checkout.id)).into(), at, 300));
         for seat in checkout.seats {
             self.sold[seat / 64] |= 1 << (seat % 64);
             puts.push(row(seat_key(seat), at, 16));
