@@ -117,7 +117,10 @@ impl Committing {
     fn explain(&self, txn: &Transaction, reason: AbortReason) -> Error {
         match (reason, &self.stage) {
             (AbortReason::Conflict, _) => Error::Conflict { keys: unheld(txn, &self.staging.last) },
-            (AbortReason::Requested | AbortReason::NeverOpened, Stage::Settling(cause)) => cause.clone(),
+            // It stopped renewing when it gave up, so even an expiry is not the cause.
+            (AbortReason::Requested | AbortReason::NeverOpened | AbortReason::Expired, Stage::Settling(cause)) => {
+                cause.clone()
+            }
             _ => Error::RolledBack(reason),
         }
     }

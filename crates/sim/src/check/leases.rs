@@ -4,6 +4,7 @@ use super::{Findings, Promise, name};
 use crate::history::{History, Inspection, TxnRecord};
 use crate::time::{At, MS, Micros, SECOND};
 use crate::trouble::{Spell, Timeline, Trouble};
+use leasehold_coordinator::Error;
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::{AbortReason, GroupId, TxnId, Verdict};
 
@@ -44,7 +45,12 @@ impl Run<'_> {
         let Some(&(_, primary)) = txn.identities.last() else { return };
         let Some((verdict, decided)) = self.history.verdict(txn) else { return };
         let from = decided.saturating_sub(lease(txn) + SECOND).max(txn.began.saturating_sub(SECOND));
-        let abandoned = txn.ended.is_some_and(|when| when < decided);
+        // A commit that fails for another reason stops renewing, and may hear no verdict for a while.
+        let failed_otherwise = txn.let_go.is_some_and(|called| {
+            let mut errors = txn.errors.iter().filter(|(_, when)| called < decided && called < *when);
+            errors.any(|(error, _)| *error != Error::RolledBack(AbortReason::Expired))
+        });
+        let abandoned = failed_otherwise || txn.ended.is_some_and(|when| when < decided);
         if abandoned || !self.timeline.reached(txn.app, primary, from, decided) {
             return;
         }
