@@ -212,3 +212,24 @@ async fn the_examples_do_what_they_say() {
     assert_eq!(unknown_commit::book(db, "order/3", |token| saved = token).await, Ok(true));
     assert_eq!(unknown_commit::committed(db, saved.parse().unwrap()).await, Ok(true));
 }
+
+#[tokio::test]
+async fn run_does_not_repeat_work_whose_commit_was_cut_short() {
+    let store = Store::small().await;
+    let attempts = std::cell::Cell::new(0);
+    let result = store.db.run(async |mut txn| {
+        attempts.set(attempts.get() + 1);
+        txn.get("a").await?;
+        let changed = format!("b{}", attempts.get());
+        store.put(&changed, "new").await;
+        assert!(matches!(txn.lock([changed]).await, Err(Error::Conflict { .. })));
+        txn.put("a", "1");
+        tokio::select! {
+            biased;
+            _ = txn.commit_in_place() => unreachable!("a commit takes a round trip"),
+            () = std::future::ready(()) => Err::<(), _>(Error::LockTimeout),
+        }
+    });
+    let result = result.await;
+    assert_eq!((result, attempts.get()), (Err(Error::LockTimeout), 1));
+}

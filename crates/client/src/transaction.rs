@@ -150,8 +150,9 @@ impl Transaction {
     /// A second call only settles the outcome of the first.
     pub async fn commit_in_place(&mut self) -> Result<Timestamp> {
         let first = !std::mem::replace(&mut self.ending, true);
+        // If this future is dropped, an earlier error must not make `run` repeat what may have committed.
+        self.failure = None;
         if let Some(refused) = self.refused.take().filter(|_| first) {
-            self.failure = None;
             _ = self.session.run(Op::Rollback).await;
             return Err(refused);
         }
