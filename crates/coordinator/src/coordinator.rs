@@ -183,6 +183,9 @@ impl Coordinator {
     fn lease_ended(&mut self, primary: GroupId, number: u64, verdict: Verdict) {
         let Some(handle) = self.world.heartbeats.member(primary, number) else { return };
         let Some(Entry { txn, .. }) = self.entries.get_mut(&handle).map(Box::as_mut) else { return };
+        if !txn.identity().believes(verdict) {
+            return;
+        }
         txn.lost = matches!(verdict, Verdict::RolledBack { .. });
         self.world.heartbeats.leave(txn.identity().txn);
         if self.world.config.check_lease {

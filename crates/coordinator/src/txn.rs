@@ -57,6 +57,15 @@ pub(crate) struct Identity {
     pub since: Micros,
 }
 
+impl Identity {
+    /// A primary says "never opened" of a record that it had only after it has collected the real
+    /// verdict, which may have been a commit.
+    pub fn believes(&self, verdict: Verdict) -> bool {
+        let never_opened = matches!(verdict, Verdict::RolledBack { reason: AbortReason::NeverOpened, .. });
+        !(never_opened && self.opened && self.commit_sent)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Phase {
     /// The application has seen nothing of an identity.

@@ -122,12 +122,16 @@ impl Running {
         })
     }
 
-    pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
+    pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, mut reply: Reply) {
         // An `Ask` may be about another transaction.
         if !matches!(self, Running::Ask(_))
             && let (Response::Decided(verdict), Some(identity)) = (&reply.response, &mut txn.identity)
         {
-            identity.verdict = Some(*verdict);
+            if identity.believes(*verdict) {
+                identity.verdict = Some(*verdict);
+            } else {
+                reply.response = Response::TooOld;
+            }
         }
         match self {
             Running::Ask(ask) => ask.reply(reply),
