@@ -22,6 +22,10 @@ const HEADROOM_MICROS: u64 = 250_000;
 /// If a timestamp has been awaited for this long, the oracle may be away, and rows are not tied up for it.
 const ORACLE_PATIENCE_MICROS: u64 = 100_000;
 
+/// Stamps come every few seconds. The oracle does not count the time that it is away, so a ceiling
+/// worked out from an older stamp could be ahead of it by a whole outage.
+const STAMP_AGE_MICROS: u64 = 3_000_000;
+
 #[derive(Default)]
 pub struct EarlyGrants {
     unstamped: VecDeque<Early>,
@@ -35,6 +39,7 @@ struct Early {
     ticket: u64,
     entry: u64,
     since_micros: u64,
+    ceiling: Timestamp,
     to: ReplyTo,
     request: Lock,
     granted: Granted,
@@ -43,7 +48,7 @@ struct Early {
 impl Leader {
     /// The ceiling for a grant made now, if one can be made ahead of its timestamp.
     pub fn ceiling(&self, cx: &Context) -> Option<Timestamp> {
-        let (stamp, at) = self.stamps.last?;
+        let (stamp, at) = self.stamps.last.filter(|(_, at)| cx.micros - at < STAMP_AGE_MICROS)?;
         let waited = self.early.unstamped.front().map_or(0, |early| cx.micros - early.since_micros);
         let next_tick = Timestamp::from_tick(stamp.tick() + (cx.micros - at) + HEADROOM_MICROS);
         (waited < ORACLE_PATIENCE_MICROS).then_some(Timestamp(next_tick.0 - 1))
@@ -53,16 +58,18 @@ impl Leader {
     pub fn answer_when_stamped(&mut self, cx: &Context, to: ReplyTo, request: Lock, granted: Granted) {
         let (ticket, entry) = (self.stamps.ask(), self.out.entries());
         self.out.count_granted(&granted);
-        self.early.unstamped.push_back(Early { ticket, entry, since_micros: cx.micros, to, request, granted });
+        // Whatever this leader hands out is under its mark. Only a successor needs the ceiling.
+        let record = self.tip.txns.get_mut(&request.txn.id).and_then(|holder| holder.record.as_mut());
+        let ceiling = record.map_or(Timestamp::NONE, |record| std::mem::take(&mut record.ceiling));
+        self.early.unstamped.push_back(Early { ticket, entry, since_micros: cx.micros, ceiling, to, request, granted });
     }
 
     pub fn stamp_early_grants(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
         while let Some(mut early) = self.early.unstamped.pop_front_if(|early| early.ticket <= ticket) {
             let record = self.tip.txns.get_mut(&early.request.txn.id).and_then(|holder| holder.record.as_mut());
-            match record.filter(|record| at <= record.ceiling) {
+            match record.filter(|_| at <= early.ceiling) {
                 Some(record) => {
-                    // This leader's mark covers it from here on. Only a successor needs the ceiling.
-                    (record.start_ts, record.ceiling) = (at, Timestamp::NONE);
+                    record.start_ts = at;
                     early.granted.start_ts = early.granted.start_ts.max(at);
                     self.early.stamped.push_back((early.entry, early.to, early.granted));
                 }

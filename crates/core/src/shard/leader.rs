@@ -133,7 +133,7 @@ impl Leader {
         {
             return self.answer(from, Response::Invalid("a transaction cannot change its primary or lease".into()));
         }
-        if self.is_far_ahead(validate::highest_timestamp(&request)) {
+        if self.is_far_ahead(validate::highest_timestamp(&request)) || self.is_unvouched(&request) {
             return match fresh {
                 None => self.wait_for_stamp(from, request),
                 Some(_) => self.answer(from, Response::Invalid("this cluster never issued that timestamp".into())),

@@ -1,5 +1,7 @@
 //! What a shard's work costs, counted in messages and log entries. The simulator checks the promises.
 
+mod edges;
+
 use super::*;
 use crate::rows::{Rows, Space};
 use std::collections::BTreeMap;

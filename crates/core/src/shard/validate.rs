@@ -5,6 +5,9 @@ use leasehold_proto::*;
 
 type Checked = Result<(), String>;
 
+/// A request's keys go into one log entry, which must fit in a frame with all that it follows.
+const MAX_KEYS_BYTES: usize = 4 * CHUNK_BYTES;
+
 pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
     let key = |key: &Key| {
         require(!key.is_empty(), "a key cannot be empty")?;
@@ -27,11 +30,12 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
         Request::Lock(lock) => {
             sequence(lock.seq)?;
             at_most("locks", lock.keys.len(), MAX_LOCKS)?;
+            all_keys(lock.keys.iter().map(|(key, _)| key))?;
             at_most("bytes in a name", lock.open.as_ref().map_or(0, |open| open.name.len()), MAX_NAME_BYTES)?;
             require(!lock.pinned || lock.start_ts != Timestamp::NONE, "a pinned lock needs a start timestamp")?;
             lock.keys.iter().try_for_each(|(wanted, _)| key(wanted))
         }
-        Request::Release(release) => sequence(release.seq),
+        Request::Release(release) => sequence(release.seq).and_then(|()| all_keys(release.keys.iter())),
         Request::Prewrite(prewrite) => writes(prewrite.start_ts, &prewrite.writes),
         Request::Commit(commit) => {
             require(commit.txn.primary == shard, "only the primary takes a commit")?;
@@ -73,6 +77,10 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
 
 pub fn at_most(what: &str, count: usize, limit: usize) -> Checked {
     if count <= limit { Ok(()) } else { Err(format!("{count} {what} is over the limit of {limit}")) }
+}
+
+fn all_keys<'a>(keys: impl Iterator<Item = &'a Key>) -> Checked {
+    at_most("bytes of keys in one request", keys.map(Key::len).sum(), MAX_KEYS_BYTES)
 }
 
 fn sequence(seq: u32) -> Checked {

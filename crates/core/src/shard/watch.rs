@@ -20,6 +20,8 @@ const SWEEP_MS: u64 = 100;
 /// Once a lease may have run out its watch is sent again this often, whether or not anybody waits: to
 /// every replica, in case the link between the two leaders is down.
 const REPEAT_MS: u64 = 500;
+/// A peer refuses a frame that holds too many items, and would refuse every repeat of it too.
+const TXNS_IN_MESSAGE: usize = 20_000;
 
 #[derive(Default)]
 pub struct Watches {
@@ -125,7 +127,9 @@ impl Leader {
 
     fn ask(&mut self, asks: Asks, route: Route) {
         for (primary, txns) in asks {
-            self.out.advice.push(Output::Group(primary, route, GroupMessage::Watch { from: self.id, txns, route }));
+            for txns in txns.chunks(TXNS_IN_MESSAGE).map(Vec::from) {
+                self.out.advice.push(Output::Group(primary, route, GroupMessage::Watch { from: self.id, txns, route }));
+            }
         }
     }
 
@@ -155,7 +159,9 @@ impl Leader {
 
     pub fn send_verdicts(&mut self) {
         while let Some((shard, (route, verdicts))) = self.watches.verdicts.pop_first() {
-            self.out.send(Output::Group(shard, route, GroupMessage::Verdicts(verdicts)));
+            for verdicts in verdicts.chunks(TXNS_IN_MESSAGE).map(Vec::from) {
+                self.out.send(Output::Group(shard, route, GroupMessage::Verdicts(verdicts)));
+            }
         }
     }
 }

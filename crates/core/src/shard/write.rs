@@ -53,6 +53,9 @@ impl Leader {
             Standing::Unknown if commit.one_shot && start_ts >= self.tip.horizon => false,
             Standing::Unknown | Standing::Decided(_) => return self.rollback(cx, from, txn.id, start_ts),
         };
+        if !is_open && self.is_full(cx) {
+            return self.refuse_as_overloaded(from);
+        }
         let Some(lowest) = self.lowest_commit(start_ts) else {
             return self.wait_for_stamp(from, Request::Commit(commit));
         };
@@ -106,6 +109,10 @@ impl Leader {
             let row = self.row(cx, &key)?;
             if row.as_ref().is_some_and(|row| row.version > start_ts) {
                 return Ok(Err(Response::Conflict { key }));
+            }
+            // It may have been deleted since the start timestamp, and the deletion collected.
+            if row.is_none() && !held && start_ts < self.tip.horizon {
+                return Ok(Err(Response::TooOld));
             }
             let write = Staged { key, value, replaces: row.map(|row| row.stored) };
             bytes += write.bytes();

@@ -1,0 +1,112 @@
+//! Sizes and inputs that the simulator's coordinators never produce.
+
+use super::*;
+use leasehold_proto::limits::*;
+
+fn only_reply(rig: &mut Rig) -> Response {
+    let outputs = rig.settle();
+    let [(_, response)] = replies(&outputs)[..] else { panic!("{outputs:?}") };
+    response.clone()
+}
+
+fn open(rig: &mut Rig, txn: Txn, start_ts: Timestamp, keys: Vec<(Key, Expect)>) {
+    let open = Some(Open { reading: rig.now, name: String::new() });
+    rig.send(
+        1,
+        Request::Lock(Lock { txn, seq: 1, open, start_ts, pinned: true, keys, wait: Wait::No, yielding: false }),
+    );
+}
+
+#[test]
+fn a_token_from_another_cluster_does_not_hide_later_commits() {
+    let mut rig = Rig::new();
+    let ahead = Timestamp::from_tick((rig.now + 30_000) * 1000);
+    rig.send(1, Request::Rollback { txn: txn(7, 0).id, start_ts: ahead });
+    let answer = only_reply(&mut rig);
+    rig.commit(txn(1, 0), Some("ann"), true);
+    rig.advance(10);
+    let at = rig.timestamp();
+    rig.advance(10);
+    rig.send(1, Request::Get(Get { at, keys: vec![SEAT] }));
+    assert_eq!(only_reply(&mut rig), Response::Values { at, values: vec![Some("ann".into())] });
+    assert!(matches!(answer, Response::Invalid(_)), "{answer:?}");
+}
+
+#[test]
+fn a_collected_deletion_does_not_hide_a_conflict() {
+    let mut rig = Rig::new();
+    rig.commit(txn(1, 0), Some("ann"), true);
+    rig.advance(10);
+    let (late, start_ts) = (txn(2, 0), rig.timestamp());
+    rig.advance(10);
+    rig.commit(txn(3, 0), None, true);
+    rig.advance(10);
+    // The record opens while a horizon that knows nothing of it is on its way.
+    open(&mut rig, late, start_ts, Vec::new());
+    let horizon = rig.timestamp();
+    rig.with(|shard, cx| shard.message(cx, GroupMessage::Horizon(horizon))).unwrap();
+    rig.advance(10);
+    rig.rows.entries.retain(|_, value| !crate::rows::expired(value, horizon));
+
+    let writes = vec![Mutation { key: SEAT, value: Some("lost update".into()), held: false }];
+    rig.send(1, Request::Commit(Commit { txn: late, start_ts, min_commit: Timestamp::NONE, writes, one_shot: false }));
+    assert_eq!(only_reply(&mut rig), Response::TooOld);
+}
+
+#[test]
+fn an_overloaded_shard_refuses_a_commit_that_would_begin_a_transaction() {
+    let mut rig = Rig::new();
+    rig.lock(txn(1, 0), Expect::Any);
+    rig.settle();
+    let commit = |rig: &mut Rig, txn: Txn, one_shot: bool| {
+        let writes = vec![Mutation { key: SEAT, value: Some("ann".into()), held: !one_shot }];
+        let commit = Commit { txn, start_ts: rig.timestamp(), min_commit: Timestamp::NONE, writes, one_shot };
+        rig.with(|shard, cx| shard.request(&Context { overloaded: true, ..*cx }, reply_to(1), Request::Commit(commit)))
+            .unwrap();
+        let response = only_reply(rig);
+        rig.advance(10);
+        response
+    };
+    assert!(matches!(commit(&mut rig, txn(1, 0), false), Response::Decided(Verdict::Committed(_))));
+    assert_eq!(commit(&mut rig, txn(2, 0), true), Response::Overloaded);
+}
+
+#[test]
+fn a_lock_request_that_fills_a_frame_makes_no_entry_too_large_to_replicate() {
+    let mut rig = Rig::new();
+    let key = |number: usize| Key::from(format!("{number:0>MAX_KEY_BYTES$}"));
+    let start_ts = rig.timestamp();
+    open(&mut rig, txn(1, 0), start_ts, (0..200).map(|number| (key(number), Expect::Any)).collect());
+    let most = MAX_FRAME_BYTES / (MAX_KEY_BYTES + 8);
+    open(&mut rig, txn(2, 0), start_ts, (200..200 + most).map(|number| (key(number), Expect::Any)).collect());
+    let batch = rig.with(|shard, cx| shard.flush(cx));
+    let bytes = batch.entry.unwrap().len();
+    assert!(bytes < MAX_FRAME_BYTES, "{bytes} bytes");
+    assert!(matches!(replies(&batch.advice)[..], [(_, Response::Invalid(_))]));
+}
+
+#[test]
+fn watches_and_verdicts_of_a_storm_come_in_messages_that_a_peer_accepts() {
+    const STORM: u64 = 200_000;
+    /// A peer takes a frame apart in 4 million steps at most, and a number costs one for each byte.
+    const MOST_BYTES: usize = 4_000_000;
+    let mut rig = Rig::new();
+    let guest = |number| Txn { id: TxnId { coordinator: u64::MAX, number }, primary: 1, lease_ms: MIN_LEASE_MS };
+    (0..STORM).for_each(|number| rig.send(0, Request::Release(Release { txn: guest(number), seq: 1, keys: vec![] })));
+    let txns = (STORM..2 * STORM).map(|number| guest(number).id).collect();
+    rig.with(|shard, cx| shard.message(cx, GroupMessage::Watch { from: 1, txns, route: Route::Leader })).unwrap();
+    rig.now += u64::from(MIN_LEASE_MS);
+
+    let (mut watched, mut told) = (0, 0);
+    for output in rig.advance(10) {
+        let Output::Group(1, _, message) = output else { continue };
+        let bytes = crate::format::encode(&message).len();
+        assert!(bytes < MOST_BYTES, "{bytes} bytes");
+        match message {
+            GroupMessage::Watch { txns, .. } => watched += txns.len() as u64,
+            GroupMessage::Verdicts(verdicts) => told += verdicts.len() as u64,
+            _ => {}
+        }
+    }
+    assert_eq!((watched, told), (STORM, STORM));
+}
