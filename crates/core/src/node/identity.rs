@@ -74,6 +74,7 @@ impl Node {
             relayed: Default::default(),
             after_sync: Vec::new(),
             orphans: Vec::new(),
+            map_adopted_at: 0,
             next_tick: micros,
             next_beat: micros,
             next_greeting: micros,
@@ -132,8 +133,8 @@ impl Node {
         if map.cluster == self.io.map.cluster && map.epoch > self.io.map.epoch && map.is_valid() {
             self.io.outputs.events.push(Event::Map { epoch: map.epoch });
             self.io.map = map;
+            self.map_adopted_at = self.io.now;
             self.follow_map();
-            self.greet();
         }
     }
 

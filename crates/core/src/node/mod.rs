@@ -65,6 +65,7 @@ pub struct Node {
     after_sync: Vec<(u64, ReplyTo)>,
     /// Stores that no record names, and the log write that said so.
     orphans: Vec<(u64, StoreId)>,
+    map_adopted_at: u64,
     next_tick: u64,
     next_beat: u64,
     next_greeting: u64,
@@ -199,6 +200,9 @@ impl Node {
         }
         if let Some(map) = newer_map {
             self.adopt_map(map);
+            if self.leader_of(META) == Some(self.io.id) {
+                self.io.node_ids().into_iter().for_each(|to| self.send_map(to));
+            }
         }
     }
 }

@@ -40,14 +40,11 @@ impl Node {
         }
         let known = self.io.map.node(from).is_some();
         if known {
-            let from_greeting = parts.iter().any(|part| matches!(part, Part::Leaders(_)));
             let peer = self.io.peers.entry(from).or_default();
             (peer.silent_secs, peer.heard, peer.start) = (0, true, start);
-            if epoch < self.io.map.epoch {
-                self.send_map(from);
-            } else if epoch > self.io.map.epoch && from_greeting {
-                // The sender will see the old epoch, and send its map.
-                self.io.send(from, Part::Leaders(Vec::new()));
+            // A new map is still on its way from the meta leader, and need not come from every other node too.
+            if epoch < self.io.map.epoch && self.io.now >= self.map_adopted_at + MAP_INTERVAL {
+                self.offer_map(from);
             }
         }
         let since_start = echo == self.io.start_tag();
@@ -140,7 +137,7 @@ impl Node {
         let led: Vec<Leadership> = self.replicas.values().filter_map(|replica| replica.leadership()).collect();
         for to in self.io.node_ids() {
             if to != self.io.id && self.io.peers.get(&to).is_none_or(Peer::is_silent) {
-                self.send_map(to);
+                self.offer_map(to);
             }
             self.io.send(to, Part::Leaders(led.clone()));
         }
@@ -164,14 +161,18 @@ impl Node {
         }
     }
 
-    fn send_map(&mut self, to: NodeId) {
-        let io = &mut self.io;
-        let sent_at = &mut io.peers.entry(to).or_default().map_sent_at;
-        if sent_at.is_none_or(|at| io.now >= at + MAP_INTERVAL) {
-            *sent_at = Some(io.now);
-            let first = io.founding.as_ref().filter(|founding| founding.map.epoch == io.map.epoch);
-            let starts = first.map_or_else(Vec::new, |founding| founding.starts.clone());
-            io.send(to, Part::Map { map: Box::new(io.map.clone()), starts });
+    fn offer_map(&mut self, to: NodeId) {
+        let sent_at = &mut self.io.peers.entry(to).or_default().map_sent_at;
+        if sent_at.is_none_or(|at| self.io.now >= at + MAP_INTERVAL) {
+            *sent_at = Some(self.io.now);
+            self.send_map(to);
         }
+    }
+
+    pub(super) fn send_map(&mut self, to: NodeId) {
+        let io = &mut self.io;
+        let first = io.founding.as_ref().filter(|founding| founding.map.epoch == io.map.epoch);
+        let starts = first.map_or_else(Vec::new, |founding| founding.starts.clone());
+        io.send(to, Part::Map { map: Box::new(io.map.clone()), starts });
     }
 }
