@@ -18,8 +18,8 @@ pub struct History {
     pub proposed: FxHashMap<TxnId, Micros>,
     /// When a verdict on it was first on two disks.
     pub durable: FxHashMap<TxnId, Micros>,
-    /// When a request that takes locks last reached a node.
-    pub last_asked: FxHashMap<(TxnId, GroupId), Micros>,
+    /// When a request that takes locks last reached a node, and whether any was to be relayed.
+    pub last_asked: FxHashMap<(TxnId, GroupId), (Micros, bool)>,
     /// When a commit request first reached a node.
     pub commit_arrived: FxHashMap<TxnId, Micros>,
     pub inspections: Vec<Inspection>,
@@ -95,7 +95,8 @@ impl History {
     pub fn note_call(&mut self, now: Micros, call: &Call) {
         match &call.request {
             Request::Lock(Lock { txn, .. }) | Request::Prewrite(Prewrite { txn, .. }) => {
-                self.last_asked.insert((txn.id, call.group), now);
+                let asked = self.last_asked.entry((txn.id, call.group)).or_default();
+                *asked = (now, asked.1 || call.relay);
             }
             Request::Commit(commit) => _ = self.commit_arrived.entry(commit.txn.id).or_insert(now),
             _ => {}

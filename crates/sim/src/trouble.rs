@@ -93,6 +93,12 @@ impl Timeline {
         self.hosts[&group].iter().all(|&node| self.never(Trouble::Frozen(node), from, until))
     }
 
+    /// When the faults that had struck the group by `at` were all over, or `at` if that is later.
+    pub fn mended(&self, group: GroupId, at: Micros) -> Micros {
+        let spells = self.hosts[&group].iter().flat_map(|&node| self.spells(Trouble::Node(node)));
+        spells.filter(|spell| spell.from <= at).map(|spell| spell.until).fold(at, Micros::max)
+    }
+
     pub fn never(&self, trouble: Trouble, from: Micros, until: Micros) -> bool {
         self.spells(trouble).iter().all(|spell| spell.until <= from || until < spell.from)
     }

@@ -2,7 +2,7 @@
 
 use super::{Findings, Promise, name};
 use crate::history::{History, Inspection, TxnRecord};
-use crate::time::{At, MS, Micros, SECOND};
+use crate::time::{At, MS, Micros, NEVER, SECOND};
 use crate::trouble::{Spell, Timeline, Trouble};
 use leasehold_coordinator::Error;
 use leasehold_proto::limits::heartbeat_interval_ms;
@@ -133,8 +133,10 @@ impl Run<'_> {
 
     /// A coordinator that cannot hear may still ask another shard for a lock, which is then a new one.
     fn lease_ran_from(&self, id: TxnId, primary: GroupId, shard: GroupId, silence: &Spell) -> Option<Micros> {
-        let asked = *self.history.last_asked.get(&(id, shard))?;
-        Some(if shard == primary { silence.from } else { asked.max(silence.from) })
+        let (asked, relayed) = *self.history.last_asked.get(&(id, shard))?;
+        // A relayed request may lie behind a cut between two nodes, and arrive when that heals.
+        let asked = if relayed { self.timeline.mended(shard, asked) } else { asked };
+        Some(if shard == primary { silence.from } else { asked.max(silence.from) }).filter(|&from| from != NEVER)
     }
 
     /// A shard with a majority has a leader a second after its last failure.

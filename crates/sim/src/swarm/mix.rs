@@ -89,13 +89,14 @@ impl Mix {
 
     fn small(rng: &mut SmallRng) -> Mix {
         let operated = rng.random_ratio(1, 4);
+        let large_value = if rng.random_ratio(1, 60) { pick(rng, &[0.1, 0.4]) } else { 0.0 };
         let tuning = Tuning {
             dead_after_ms: if operated && rng.random() { 2_000 } else { 300_000 },
             checkpoint_bytes: pick(rng, &[200, 2_000, 20_000, 64 << 20]),
             checkpoint_ms: pick(rng, &[1_000, 300_000]),
             retained_bytes: pick(rng, &[0, 500, 5_000, 128 << 20]),
             cached_bytes: pick(rng, &[0, 500, 1 << 20]),
-            snapshot_chunk_bytes: pick(rng, &[256, 2_000, 128 << 10]),
+            snapshot_chunk_bytes: if large_value > 0.0 { 128 << 10 } else { pick(rng, &[256, 2_000, 128 << 10]) },
             background_apply: rng.random_ratio(3, 4),
             ..Tuning::default()
         };
@@ -123,7 +124,7 @@ impl Mix {
             lease_ms: pick(rng, &[2_000, 2_000, 2_000, 3_000, 5_000]),
             think: pick(rng, &[15, 60, 150]) * stretch * MS * (apps * workers_per_app) as u64,
             long_hold: pick(rng, &[0.0, 0.02, 0.15]),
-            large_value: if rng.random_ratio(1, 60) { pick(rng, &[0.1, 0.4]) } else { 0.0 },
+            large_value,
             skew: rng.random(),
             node_faults: if rng.random_ratio(1, 12) { Vec::new() } else { some(rng, &NodeFault::ALL) },
             overlapping: rng.random(),

@@ -71,6 +71,7 @@ pub enum AppFault {
     /// The same, and that one has no link to the leader.
     Corner,
     Jump,
+    /// Its connections to a node, or that node's to its peers.
     Reset,
 }
 
@@ -247,6 +248,7 @@ impl Run {
                 return self.add_app();
             }
             AppFault::Jump => return self.world.jump_clock(host, if coin { lasting } else { 3_600 * SECOND }),
+            AppFault::Reset if coin => return self.world.reset_peers(node),
             AppFault::Reset => return self.world.reset(app, node),
             AppFault::Pause if self.mix.overlapping && self.world.rng.random_ratio(1, 4) => {
                 // Its shard sleeps as long, so nobody has expired it when it wakes.

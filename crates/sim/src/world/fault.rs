@@ -1,12 +1,12 @@
 //! What can go wrong. Each fault enters the timeline as it strikes, so the checks know of all of them.
 
 use super::World;
-use super::links::{on_app, on_node};
+use super::links::{Message, on_app, on_node};
 use crate::disk::Folder;
 use crate::net::{Cut, Host, Noise};
 use crate::time::Micros;
 use crate::trouble::{RECOVERY, Spell, Trouble};
-use leasehold_proto::NodeId;
+use leasehold_proto::{NodeId, wire::Lane};
 
 /// Lasts from [`World::inflict`] to [`World::relieve`].
 #[derive(Clone, Debug)]
@@ -211,6 +211,16 @@ impl World {
         drop(medium);
         for connection in std::mem::take(&mut server.clients).into_iter().filter(|_| !power) {
             self.hang_up(connection, on_app);
+        }
+        if !power {
+            self.reset_peers(node);
+        }
+    }
+
+    /// Tells the other nodes that this one's connections have ended, as if it had died.
+    pub fn reset_peers(&mut self, node: NodeId) {
+        for peer in self.nodes().filter(|&peer| peer != node) {
+            self.send(Host::Node(node), Host::Node(peer), Lane::Pulse, Message::PeerClosed(node));
         }
     }
 

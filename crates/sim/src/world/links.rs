@@ -18,10 +18,12 @@ pub struct Packet {
     pub message: Message,
 }
 
-/// All but the first name their connection.
+/// Those between a coordinator and a node name their connection.
 #[derive(Clone, Debug)]
 pub enum Message {
     Peer(PeerMessage),
+    /// The connection from this node has ended.
+    PeerClosed(NodeId),
     Call(usize, Call),
     Notice(usize, Notice),
     Closed(usize),

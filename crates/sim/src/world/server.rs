@@ -156,6 +156,7 @@ impl World {
         for packet in server.process.inbox.drain(..) {
             match packet.message {
                 Message::Peer(message) => node.peer(micros, message),
+                Message::PeerClosed(peer) => node.peer_closed(micros, peer),
                 Message::Call(connection, call) => {
                     self.history.note_call(now, &call);
                     node.call(micros, connection as u64, call);
