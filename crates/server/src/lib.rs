@@ -10,6 +10,7 @@ pub mod command;
 mod couriers;
 mod doorbell;
 mod driver;
+mod fork;
 mod frames;
 pub mod http;
 mod link;

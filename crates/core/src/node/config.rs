@@ -28,6 +28,8 @@ pub struct Tuning {
     pub dead_after_ms: u64,
     /// The driver runs [`super::Outputs::jobs`], so followers need not apply entries in its rounds.
     pub background_apply: bool,
+    /// Runs each of the shares before it returns, side by side if it likes.
+    pub fork: Option<fn(&mut [super::Share])>,
 }
 
 impl Default for Tuning {
@@ -41,6 +43,7 @@ impl Default for Tuning {
             snapshot_bytes_per_sec: 48 << 20,
             dead_after_ms: 300_000,
             background_apply: false,
+            fork: None,
         }
     }
 }

@@ -60,6 +60,7 @@ impl Node {
             traffic: Traffic::default(),
             leaving: false,
             backlogged: false,
+            gathered: 0,
             next_chunk_at: 0,
             snapshot_slots: 0,
         };

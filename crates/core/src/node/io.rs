@@ -64,6 +64,8 @@ pub(super) struct Io {
     pub leaving: bool,
     /// The driver has more input than it can keep up with.
     pub backlogged: bool,
+    /// The weight of the input that leaders have gathered since their shares were last run.
+    pub gathered: usize,
     /// When the throttle lets the next snapshot chunk go.
     pub next_chunk_at: u64,
     /// How many more snapshots the node may begin to send.

@@ -23,7 +23,7 @@ pub use config::{Config, Tuning};
 pub use disk::Disk;
 pub use message::PeerMessage;
 pub use output::{Event, Outputs};
-pub use replica::Job;
+pub use replica::{Job, Share};
 
 use crate::machine::{ReplyTo, TICK_MS};
 use disk::StoreId;
@@ -96,11 +96,13 @@ impl Node {
         self.advance(micros);
         let now = self.io.now;
         if now >= self.next_tick {
+            self.run_shares();
             self.tick();
         }
         self.woken.extend(self.io.alarms.extract_if(.., |(at, _)| *at <= now).map(|(_, group)| group));
         for _ in 0..MAX_PASSES {
             self.serve_timestamps();
+            self.run_shares();
             self.settle_woken();
             self.ask_oracle();
             self.route_local();

@@ -80,7 +80,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let disk = DataFolder::open(&args.dir, options, move |event| syncs.report(event))?;
     let doorbell = driver.doorbell.clone();
     let read_ahead = disk.read_ahead(move || doorbell.ring())?;
-    let started = Node::start(config(&args, &address), Box::new(disk), driver.clock.now());
+    let started = Node::start(config(&args, &address)?, Box::new(disk), driver.clock.now());
     driver.syncs.check()?;
     let mut node = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
     check_address(&node, &address, &args)?;
@@ -96,16 +96,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn config(args: &Args, address: &str) -> Config {
+fn config(args: &Args, address: &str) -> Result<Config> {
+    let threads = crate::couriers::knob("LH_FORK", 1);
     let tuning = Tuning {
         dead_after_ms: args.dead_after.as_millis().min(u32::MAX.into()) as u64,
         snapshot_bytes_per_sec: args.copy_rate_mib << 20,
         checkpoint_bytes: args.checkpoint_kib << 10,
         retained_bytes: args.checkpoint_kib << 11,
         background_apply: crate::couriers::knob("LH_JOBS", usize::from(crate::driver::cores() >= 3)) > 0,
+        fork: (threads > 1).then(|| crate::fork::start(threads)).transpose()?,
         ..Tuning::default()
     };
-    Config { address: address.to_owned(), zone: args.zone.clone().unwrap_or_default(), seed: rand::random(), tuning }
+    Ok(Config {
+        address: address.to_owned(),
+        zone: args.zone.clone().unwrap_or_default(),
+        seed: rand::random(),
+        tuning,
+    })
 }
 
 fn host_and_port(text: &str) -> Result<String, &'static str> {

@@ -18,7 +18,7 @@ use leasehold_proto::*;
 use std::ops::Range;
 
 /// A replica applies about this much in a round, so that replaying a long log holds nothing else up.
-const APPLY_BYTES: usize = 256 << 10;
+pub(super) const APPLY_BYTES: usize = 256 << 10;
 
 /// For a follower that is catching up, a leader keeps this many times the usual log.
 const CATCH_UP_FACTOR: u64 = 32;

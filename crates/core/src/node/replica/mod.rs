@@ -19,11 +19,13 @@ mod notes;
 mod pace;
 mod proof;
 mod serve;
+mod share;
 mod snapshot_in;
 mod snapshot_out;
 mod state;
 
 pub use loan::Job;
+pub use share::Share;
 
 use super::clock::LeaseClock;
 use super::disk::{Change, StoreId};

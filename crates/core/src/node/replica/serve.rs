@@ -9,6 +9,7 @@
 use super::Replica;
 use super::followers::Follower;
 use super::pace::Pace;
+use super::share::Input;
 use crate::machine::{Batch, Caller, Context, Machine, Output, ReplyTo, Route};
 use crate::meta::Meta;
 use crate::node::Event;
@@ -60,6 +61,8 @@ pub(super) struct Leading {
     pub ends_because: &'static str,
     /// The machine has concluded more than it has flushed.
     pub more: bool,
+    /// Input that the machine has not had yet.
+    pub gathered: Vec<Input>,
     pending: VecDeque<Pending>,
     pending_answers: usize,
     pace: Pace,
@@ -75,6 +78,7 @@ impl Leading {
             round: 0,
             ends_because: "a later term has begun",
             more: false,
+            gathered: Vec::new(),
             pending: VecDeque::new(),
             pending_answers: 0,
             pace: Pace::default(),
@@ -128,7 +132,9 @@ impl Replica {
         let state = self.state.as_mut().ok().expect("a replica serves only with its state at hand");
         let (now, rows) = (self.clock.now(io.now), &*state.store);
         let cx = Context { now, micros: io.now, next_index, rows, map: &io.map, overloaded };
-        act(&mut *state.machine, &cx).map_err(|error| self.fail(io, error)).ok()
+        let gathered = &mut self.leading.as_mut().expect("it serves").gathered;
+        let caught_up = gathered.drain(..).try_for_each(|input| input.give(&mut *state.machine, &cx));
+        caught_up.and_then(|()| act(&mut *state.machine, &cx)).map_err(|error| self.fail(io, error)).ok()
     }
 
     /// For a replica that leads.
@@ -143,23 +149,20 @@ impl Replica {
             };
         }
         match work {
-            Work::Call(from, Request::Heartbeat(beat)) => {
-                self.heartbeat(io, from, beat);
-                None
-            }
-            Work::Call(_, Request::Map | Request::Status | Request::Probe | Request::Timestamp) => None,
-            Work::Call(from, request) => self.with_machine(io, |machine, cx| machine.request(cx, from, request)),
-            Work::Message(message) => self.with_machine(io, |machine, cx| machine.message(cx, message)),
-            Work::Moved(done) => self.serving_meta().map(|meta| meta.moved(done)),
-            Work::Timestamp { .. } if self.group != META => None,
+            Work::Call(from, Request::Heartbeat(beat)) => self.heartbeat(io, from, beat),
+            Work::Call(_, Request::Map | Request::Status | Request::Probe | Request::Timestamp) => {}
+            Work::Call(from, request) => self.gather(io, Input::Request(from, request)),
+            Work::Message(message) => self.gather(io, Input::Message(message)),
+            Work::Moved(done) => _ = self.serving_meta().map(|meta| meta.moved(done)),
+            Work::Timestamp { .. } if self.group != META => {}
             Work::Timestamp { asker, via, id, witness } => {
                 let witnessed = self.proposed.is_empty()
                     && witness.is_some_and(|witness| self.has_majority(|follower| follower.id == witness));
                 let connection = Asker { node: asker, witnessed }.connection();
                 let from = ReplyTo { caller: Caller { node: via, connection }, id };
-                self.with_machine(io, |machine, cx| machine.request(cx, from, Request::Timestamp))
+                self.gather(io, Input::Request(from, Request::Timestamp));
             }
-        };
+        }
     }
 
     pub fn serving_meta(&mut self) -> Option<&mut Meta> {
@@ -176,7 +179,7 @@ impl Replica {
 
     pub fn stamp(&mut self, io: &mut Io, term: u64, ticket: u64, at: Timestamp) {
         if term == self.raft.term {
-            self.with_machine(io, |machine, cx| machine.stamp(cx, ticket, at));
+            self.gather(io, Input::Stamp { ticket, at });
         }
     }
 
@@ -322,6 +325,11 @@ impl Replica {
     pub(super) fn stop_leading(&mut self, io: &mut Io, leading: Leading) {
         if let (Phase::Serving, Ok(state)) = (leading.phase, &mut self.state) {
             state.machine.follow();
+        }
+        for input in leading.gathered {
+            if let Input::Request(from, request) = input {
+                self.turn_away(io, Work::Call(from, request));
+            }
         }
         for work in leading.queued {
             self.turn_away(io, work);
