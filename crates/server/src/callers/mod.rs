@@ -65,7 +65,8 @@ pub struct Callers {
     /// Clients' turns, and the sum of their waits.
     waits: (u64, u64),
     scratch: Vec<u8>,
-    closed: Vec<u64>,
+    /// The node has not been told of these yet.
+    closed: Vec<(u64, Kind)>,
     /// The peers that have connected, for the driver to drain.
     pub appeared: Vec<NodeId>,
     pub stopwatch: Stopwatch,
@@ -155,8 +156,11 @@ impl Callers {
 
     /// Gives the node this round's input.
     pub fn serve(&mut self, node: &mut Node, ahead: &mut ReadAhead, classes: std::ops::Range<usize>, budget: u64) {
-        for id in self.closed.drain(..) {
-            node.closed(self.clock.now(), id);
+        for (id, kind) in self.closed.drain(..) {
+            match kind {
+                Kind::Peer(peer) => node.peer_closed(self.clock.now(), peer),
+                _ => node.closed(self.clock.now(), id),
+            }
         }
         while let Some((id, call)) = ahead.next_ready() {
             if self.connections.contains_key(&id) {
@@ -329,7 +333,12 @@ impl Callers {
             limited!(warn, from = %connection.from, %error, "closed a connection");
         }
         if matches!(connection.kind, Kind::Client { .. }) {
-            self.closed.push(id);
+            self.closed.push((id, connection.kind));
+        } else if connection.class == Class::PeerPulse {
+            let replaced = |other: &Connection| (other.kind, other.class) == (connection.kind, connection.class);
+            if !self.connections.values().any(replaced) {
+                self.closed.push((id, connection.kind));
+            }
         } else {
             // Our hello, or a TLS alert, tells the other side what was wrong.
             let _ = connection.link.flush();
