@@ -4,9 +4,6 @@ Seed numbers are of the commit named. Most of them mean another run on later cod
 
 ## Bugs in the product
 
-The whole system ran for the first time under the simulator and on real processes in the same hour. Every test on
-real processes passed while the bugs below were there.
-
 | Bug | Showed as | Fix |
 |---|---|---|
 | **A lost commit.** A node was removed from the meta group and added again. A replica that had missed both changes won an election with the vote of its empty log. | Timestamps went back. One seed in 12,000. | a8b9adf |
@@ -17,10 +14,16 @@ real processes passed while the bugs below were there.
 | **The same after a restart.** The leader had forgotten that its members were committed, and would send no snapshot until they were. | Seeds 190 and 4013 of 4d72612. | ca964e7 |
 | **The newest log had no store**, so it never stood, and the others would vote for nothing older. | A shard without a leader for good. | 99aed3f |
 | **Floors that nobody could reach**, set by a learner or by a log that was lost since. | A replica that never rejoined. | a8b9adf |
+| **An outage of the oracle was served twice.** A first grant's ceiling was the last stamp plus local time, but the oracle's time stands still while it is away. An expiry made that ceiling the shard's mark, and the shard then committed nothing for as long again. | An hour's jump of a node's clock stopped the final commit: seed 662. A story then showed it with no clock fault. A reading of the code found it at the same time. | d736ef3 |
 | **A wiped node refused a timestamp**, and the coordinator reported that instead of trying another node. | A call failed in an undisturbed cluster. | 90a32cd |
 
-Most were failures to recover, not wrong answers. No seed or story has found a wrong answer in the shard's
-transaction logic or in the coordinator's.
+Most were failures to recover, not wrong answers. No seed or story has found a wrong read or a wrong outcome that
+came from the shard's transaction logic or the coordinator's.
+
+`chaos` found one that the seeds had missed. A commit gave up its wait for a row, stopped renewing, and reported
+the expiry that followed instead of the wait (bbce1d2). It takes a coordinator that reaches only a follower which
+has no link to the leader, and two independent cuts rarely lined up for a whole lease. That is now a fault of its
+own, and a story. In that corner leases are renewed but calls wait, since a call is relayed only once.
 
 ## Bugs in the simulator
 
@@ -34,6 +37,9 @@ Each made a sound run look broken, or hid a broken one.
 - **An inspection that an election delayed** showed locks that a coordinator took after it had woken.
 - **Copies delayed by 2 s** kept a dead leader alive to its followers. I had counted a network that only repeats as
   timely. It is not, if the repeats are late.
+- **A rollback that could not get through** ended in an expiry, which I took for a lost lock.
+- **A relayed request lay behind a cut for 12 s**, and then took a stray lock that I took for one never freed.
+- **Megabyte checkpoints in 256-byte chunks** did not arrive within the 15 s allowed for recovery.
 - **The customer's shape** spent minutes in the checks, which searched every fault for every transaction.
 
 ## What the planted bugs showed
@@ -42,11 +48,15 @@ The first round planted 21 bugs, with 2,000 seeds each.
 
 | Got past | Why | What changed |
 |---|---|---|
-| A leader that reads without confirming itself got past everything | Its own timer always deposed it before a successor could commit, so no stale read could be seen. I had assumed that pausing it was enough. | Nodes' clocks now stand still during some pauses, and jump. |
+| A leader that reads without confirming itself got past everything | Its own timer always deposed it before a successor could commit, so no stale read could be seen. I had assumed that pausing it was enough. | Nodes' clocks now stand still during some pauses. That was not enough: the woken leader read all its sockets in one round, and so saw its successor first. It now reads them in a random order. |
 | An acknowledgement before fsync took 429 seeds, and in a later round got past 3,000 | It needs a power loss on two nodes within one sync. | Every acknowledgement is now checked against the disks directly. |
 | A commit that ignores expiry, and a heartbeat that revives a lease, got past the seeds | The sweep always got there first. | Some zombies now sleep together with their whole shard. |
 | History collected under a lock got past the seeds | Collection starts after 6 s of peace, and runs were short. | One run in eight is three times as long, and shards can lose touch for 16 s. |
 | A release that ignores sequence numbers got past the seeds | Few transactions asked twice for one row. | A kind of transaction that does. |
+
+1,500 seeds ran 96% of the lines of `leasehold-core` and `leasehold-coordinator` (7cf3b6b, `-C instrument-coverage`).
+The rest were mostly bad input, operators' commands and full queues. Prewrites on the primary were nearly unused, so
+large values are now drawn more often.
 
 ## Choices
 

@@ -12,7 +12,8 @@
 //! | `jump ann 1h` | Moves her clock |
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
 //! | `let through`, `deliver`, `lose` | Each stops holding. The last two dispose of what was kept |
-//! | `locks`, `status GROUP`, `count COUNTER.. at SHARD`, `.. under N` | The first starts counting. The second checks and starts again |
+//! | `locks`, `status GROUP` | |
+//! | `count COUNTER.. at SHARD [under N]` | Starts counting, after checking the last count against `N` |
 
 use super::Story;
 use super::words::{self, Words, plain};
