@@ -8,6 +8,10 @@ use leasehold_proto::*;
 /// A wait is reported once it is this old, and again this often.
 const WAITS_MS: u64 = 100;
 
+/// A peer refuses a frame that holds too many items. A cycle among the waits that are left out is found
+/// once there is room, or ends in a timeout.
+const MAX_TXNS_IN_REPORT: usize = 100_000;
+
 /// Longer than any request that opens a record stays fresh.
 const OLDEST_MS: u64 = 2_500;
 
@@ -31,7 +35,12 @@ impl Leader {
         if now >= self.reports.next_waits {
             self.reports.next_waits = now + WAITS_MS;
             let long = self.lines.waiters().filter(|waiter| now >= waiter.since + WAITS_MS);
-            let waits: Vec<_> = long.filter_map(|waiter| self.edge(waiter)).collect();
+            let mut named = 0;
+            let fits = |edge: &WaitEdge| {
+                named += 1 + edge.blockers.len();
+                named <= MAX_TXNS_IN_REPORT
+            };
+            let waits: Vec<_> = long.filter_map(|waiter| self.edge(waiter)).take_while(fits).collect();
             if std::mem::replace(&mut self.reports.had_waits, !waits.is_empty()) || !waits.is_empty() {
                 self.out.advice.push(Output::Group(META, Route::Leader, GroupMessage::Waits { from: self.id, waits }));
             }

@@ -3,6 +3,9 @@
 use super::*;
 use leasehold_proto::limits::*;
 
+/// A peer takes a frame apart in 4 million steps at most, and a number costs one for each byte.
+const MOST_MESSAGE_BYTES: usize = 4_000_000;
+
 fn only_reply(rig: &mut Rig) -> Response {
     let outputs = rig.settle();
     let [(_, response)] = replies(&outputs)[..] else { panic!("{outputs:?}") };
@@ -88,8 +91,6 @@ fn a_lock_request_that_fills_a_frame_makes_no_entry_too_large_to_replicate() {
 #[test]
 fn watches_and_verdicts_of_a_storm_come_in_messages_that_a_peer_accepts() {
     const STORM: u64 = 200_000;
-    /// A peer takes a frame apart in 4 million steps at most, and a number costs one for each byte.
-    const MOST_BYTES: usize = 4_000_000;
     let mut rig = Rig::new();
     let guest = |number| Txn { id: TxnId { coordinator: u64::MAX, number }, primary: 1, lease_ms: MIN_LEASE_MS };
     (0..STORM).for_each(|number| rig.send(0, Request::Release(Release { txn: guest(number), seq: 1, keys: vec![] })));
@@ -101,7 +102,7 @@ fn watches_and_verdicts_of_a_storm_come_in_messages_that_a_peer_accepts() {
     for output in rig.advance(10) {
         let Output::Group(1, _, message) = output else { continue };
         let bytes = crate::format::encode(&message).len();
-        assert!(bytes < MOST_BYTES, "{bytes} bytes");
+        assert!(bytes < MOST_MESSAGE_BYTES, "{bytes} bytes");
         match message {
             GroupMessage::Watch { txns, .. } => watched += txns.len() as u64,
             GroupMessage::Verdicts(verdicts) => told += verdicts.len() as u64,
@@ -109,4 +110,23 @@ fn watches_and_verdicts_of_a_storm_come_in_messages_that_a_peer_accepts() {
         }
     }
     assert_eq!((watched, told), (STORM, STORM));
+}
+
+#[test]
+fn so_does_the_report_of_many_waits_for_many_holders() {
+    let mut rig = Rig::new();
+    let stranger = |number| Txn { id: TxnId { coordinator: u64::MAX, number }, ..txn(0, 1) };
+    let keys: Vec<_> = (0..4_000).map(|number| (Key::from(format!("seat{number}")), Expect::Any)).collect();
+    let asked = keys.chunks(1).chain(std::iter::repeat_n(&keys[..], 100));
+    for (number, keys) in (0..).zip(asked) {
+        let (txn, start_ts, wait) = (stranger(number), rig.timestamp(), Wait::InLine(Holding::Earlier));
+        let lock = Lock { txn, seq: 1, open: None, start_ts, pinned: false, keys: keys.into(), wait, yielding: false };
+        rig.send(0, Request::Lock(lock));
+    }
+    let reports = rig.advance(250).into_iter().filter_map(|output| match output {
+        Output::Group(META, _, waits @ GroupMessage::Waits { .. }) => Some(crate::format::encode(&waits).len()),
+        _ => None,
+    });
+    let bytes = reports.max().unwrap();
+    assert!(bytes < MOST_MESSAGE_BYTES, "{bytes} bytes");
 }
