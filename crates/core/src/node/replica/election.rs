@@ -7,7 +7,7 @@
 //! and says so. If even that is lost, its followers time out 0.3 s later.
 
 use super::Replica;
-use super::serve::Leading;
+use super::serve::{Leading, Phase};
 use super::state::Absent;
 use crate::node::Event;
 use crate::node::io::{Io, MS};
@@ -54,6 +54,8 @@ pub(super) struct Election {
     last_seen_term: u64,
     pub leader_heard_at: u64,
     campaign_at: u64,
+    /// That election is given a moment before the replica helps another to begin.
+    voted_at: u64,
     /// The leader has asked it to stand, so it needs no pre-vote.
     invited: bool,
     /// Terms that it has stood in since it last had a leader.
@@ -95,9 +97,9 @@ impl Replica {
     }
 
     /// Somebody who does not lead has a later term. A leader stands again at once: most likely that is
-    /// a replica which has rejoined, and nobody else is standing.
+    /// a replica which has rejoined, and nobody else is standing. One that is handing over knows better.
     pub(super) fn outdated(&mut self, io: &mut Io, term: u64) {
-        let led = self.is_leader();
+        let led = self.leading.as_ref().is_some_and(|leading| !matches!(leading.phase, Phase::HandingOver { .. }));
         self.raft.become_follower(term, 0);
         self.notice_changes(io);
         if led {
@@ -129,13 +131,17 @@ impl Replica {
     pub(super) fn asked_for_vote(&mut self, io: &mut Io, from: NodeId, term: u64, pre: bool, log: LogEnd) {
         let loyal = self.is_leader()
             || self.leader().is_some_and(|leader| leader != from) && io.now < self.election.leader_heard_at + LOYALTY;
-        if pre && loyal || !self.proof.allows(log) {
+        let voting = ![0, from].contains(&self.raft.vote) && io.now < self.election.voted_at + RETRY;
+        if pre && (loyal || voting) || !self.proof.allows(log) {
             return;
         }
         let kind = if pre { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
         self.step(io, kind, Message { from, term, index: log.index, log_term: log.term, ..Default::default() });
         if !pre && (self.raft.term, self.raft.vote) == (term, from) {
-            self.election.campaign_at = io.now + TIMEOUT + self.turn(io);
+            (self.election.voted_at, self.election.campaign_at) = (io.now, io.now + TIMEOUT + self.turn(io));
+        } else if !pre && term == self.raft.term && self.leader().is_none() && log < self.log_end() {
+            // The candidate may well lose, and this replica could win.
+            self.election.campaign_at = self.election.campaign_at.min(io.now + 2 * RETRY);
         } else if pre && log >= self.log_end() && term > self.raft.term {
             // Two who grant each other's pre-votes would split the real ones.
             self.election.campaign_at = self.election.campaign_at.max(io.now + STAGGER);
@@ -222,7 +228,7 @@ impl Replica {
                 self.beat(io);
             }
             StateRole::Candidate => {
-                self.election.attempts += 1;
+                (self.election.attempts, self.election.voted_at) = (self.election.attempts + 1, io.now);
                 self.election.campaign_at = io.now + self.patience() + io.rng.random_range(0..2 * RETRY);
             }
             StateRole::Follower | StateRole::PreCandidate => {}
