@@ -64,3 +64,32 @@ async fn a_silent_application_loses_the_seat_to_one_that_answers() {
     let outcome = gateway.get_outcome(api::GetOutcomeRequest { token: ann.token, settle: false }).await;
     assert_eq!(outcome.unwrap().into_inner().state(), State::RolledBack);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_small_request_for_many_large_values_does_not_fill_the_gateways_memory() {
+    const MIB: usize = 640;
+    let site = Site::start(1, 2);
+    let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));
+    let mut gateway = GatewayClient::connect(format!("http://{}", process.listening_on())).await.unwrap();
+    let mut ann = App::lock(&mut gateway).await;
+    ann.answer().await;
+    assert!(matches!(ann.commit("x".repeat(1 << 20).leak()).await, Kind::Committed(_)));
+
+    let (requests, stream) = mpsc::channel(8);
+    let call = Some(Call::Get(api::Get { keys: vec!["seat".into(); MIB] }));
+    let options = Some(api::Options { lease_ms: 60_000, ..Default::default() });
+    requests.send(Request { options, call, ..Default::default() }).await.unwrap();
+    let responses = gateway.transact(ReceiverStream::new(stream)).await.unwrap().into_inner();
+    let (mut bob, mut bytes, mut more) = (App { requests, responses, token: String::new() }, 0, true);
+    while more {
+        let Kind::Rows(page) = bob.answer().await else { panic!("the get failed") };
+        bytes += page.rows.iter().flat_map(|row| &row.value).map(|value| value.len()).sum::<usize>();
+        more = page.more;
+    }
+    assert_eq!(bytes, MIB << 20);
+
+    let status = std::fs::read_to_string(format!("/proc/{}/status", process.process.child.id())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()).unwrap();
+    assert!(peak.parse::<usize>().unwrap() < (MIB << 10) * 3 / 4, "it took {peak} KiB");
+}

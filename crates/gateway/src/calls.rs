@@ -8,14 +8,18 @@ use leasehold::{Error, Expect, Key, Range, Result, Transaction, Value};
 use std::time::Duration;
 
 const PAGE_ROWS: u64 = 1_024;
+/// A get is passed on in parts, since each key may bring a megabyte.
+const GET_KEYS: usize = 128;
 
 /// The last message of the call's answer. Those before it go to `outbox`.
 pub async fn execute(txn: &mut Transaction, call: Call, outbox: &Outbox) -> Result<Response> {
     let mut rows = Answer { outbox, rows: Vec::new(), bytes: 0 };
     Ok(match call {
         Call::Get(api::Get { keys }) => {
-            let values = txn.batch_get(&keys).await?;
-            rows.extend(keys.into_iter().zip(values)).await;
+            for keys in keys.chunks(GET_KEYS).take_while(|_| !outbox.is_closed()) {
+                let values = txn.batch_get(keys).await?;
+                rows.extend(keys.iter().cloned().zip(values)).await;
+            }
             rows.finish()
         }
         Call::Scan(api::Scan { start, end, limit }) => {
