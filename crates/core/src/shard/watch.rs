@@ -16,7 +16,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// How long a transaction may be in somebody's way before it is watched.
 const PATIENCE_MS: u64 = 50;
-const SWEEP_MS: u64 = 100;
+/// A sweep walks every transaction of the shard.
+const SWEEP_MS: u64 = 500;
 /// Once a lease may have run out its watch is sent again this often, whether or not anybody waits: to
 /// every replica, in case the link between the two leaders is down.
 const REPEAT_MS: u64 = 500;
