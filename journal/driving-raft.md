@@ -55,6 +55,9 @@ The simulator found the first two within 2,000 seeds.
 - **Applying less to checkpoint.** A leader applies entries before its own sync, and may checkpoint only
   what is durable, so one with the slowest disk might never checkpoint. The first fix held applying back.
   The second takes the checkpoint at once and holds the bytes until the entry is durable.
+- **A handover that fought itself.** The old leader heard of the new term from a refused beat before the vote
+  request came. It took that for a rejoining replica, stood at once, and left the group without a leader for
+  0.3 s.
 - **A cut link to the oracle** (found by `chaos`). Requests went round it through the third node, but the
   answer took the direct way back. Every first lock on that node's shards hung until the link healed.
 
