@@ -1,0 +1,63 @@
+# A shard larger than memory
+
+The target: one 33 GB replica in 4 GiB of memory, 2,500 transactions a second, p99 within 50 ms, no lease
+lost, and a restart within 10 s.
+
+I did not set a memory cap. Instead a loop dropped every table from the page cache once a second
+(`posix_fadvise`), and I read the node's peak resident size. That leaves less cache than 4 GiB would, but it
+does not exercise the kernel's reclaim. The disk is virtual, and its host may cache too.
+
+## Cold reads blocked the loop
+
+I had assumed that a disk read of 100 us or so for each transaction would fit on the event loop. A rehearsal
+with 6 GB said otherwise: the loop fell behind, and admission refused transactions. One thread cannot have
+more than one read in flight, and a node with several leaders would be several times worse.
+
+| Option | Verdict |
+|---|---|
+| Make `Rows::get` able to answer "not yet" | Every path of the shard would have to be restartable. Not built. |
+| Non-blocking reads (`RWF_NOWAIT`), and retry the call | The table library does its own reads. Not built. |
+| Read a call's rows on another thread first, then deliver it unchanged | Built (e6973c7). To the protocol it is only a late message. |
+
+A hop between threads costs about as much as a transaction's logic, so it must be off while rows are in
+memory. Timing the reads would mistake a preempted thread for a slow disk. The kernel's count of the blocks
+that each thread has read from a device does not.
+
+`bench sale-night --rate 2500 --accounts 3000000 --hot-buyers 0 --no-cuts --loaded --secs 20`, one node, one
+shard, 6 GB, on 14 reserved cores with a disk shared with other work, alternately:
+
+| | Before | With read-ahead |
+|---|---|---|
+| p50, ms | 41.0, 27.3, 18.8 | 4.6, 4.7, 5.1 |
+| p99, ms | refusals in each run | 23.2, 15.8, 48.4 |
+| Refused | 3,180, 2,626, 2,127 | 0 |
+
+## 33 GB
+
+68717cb on an otherwise idle 32-core EPYC machine: one node, one shard of one replica, `--memory-mib 1024`.
+`bench sale-night --rate 2500 --accounts 8000000 --hot-buyers 0 --cold-gb 26.5` loaded 33.4 GB in 311 s through
+ordinary transactions. Each later run (`--loaded --secs 90`, with its cuts) followed a SIGKILL and a start with
+the page cache emptied.
+
+| | Right after loading, cache left alone, 15 s | Evicted, 90 s | Evicted, 90 s |
+|---|---|---|---|
+| Start to first read, s | | 1.0 | 0.8 |
+| Checkout p50, ms | 2.6 | 2.7 | 2.8 |
+| p99 | 14.4 | 4.6 | 7.6 |
+| p99.9 | 22.8 | 6.9 | 48.4 |
+| Refused, leases lost, violations | 0 | 0 | 0 |
+| Peak resident size, GB | 1.3 | 1.4 | 1.4 |
+
+What this does not show: the past orders have ascending keys and are never read, so merges reuse their tables,
+and only the 4.3 GB of accounts are read at random. The 90 s runs saw only the smaller tiers merge. A merge of all
+33 GB of randomly keyed rows under load is unmeasured.
+
+A restart replays up to `--checkpoint-kib` of log for each replica. A node with 12 shards and 433 MB of log
+scanned it in 0.7 s, but served only after 7.1 s, on a badly overloaded machine. With many replicas on a node,
+replay and not the size of the data decides the restart time.
+
+## Levelling off
+
+`examples/checkouts --replicas 4 --rate 10000 --updates-only --history-secs 20 --memory-mb 256 --secs 420`
+made 4.2 million updates to 170 MB of accounts. Sampled every 30 s from 90 s on, the log stayed at 1,089 to
+1,104 MiB, the stores at 284 to 404 MiB, and resident memory at 364 to 450 MB, with no trend.
