@@ -47,8 +47,7 @@ fn a_copy_of_a_running_node_is_stopped() {
     let root = tempfile::tempdir().unwrap();
     let mut original = Node::open(root.path());
     original.disk.set_mark(1, 2, AT);
-    fs::rename(root.path().join("data"), root.path().join("original")).unwrap();
-    let mut copy = Node::open(root.path());
+    let mut copy = Node::try_open_named(root.path(), "copy").unwrap();
     assert_eq!(copy.disk.mark(1, 2), None);
     assert!(matches!(copy.events.try_recv(), Ok(Event::Failed(why)) if why.contains("another process")));
 }

@@ -22,6 +22,10 @@ pub struct Node {
 impl Node {
     /// The data folder is `root/data`, and the marks are beside it.
     pub fn try_open(root: &Path) -> Result<Node, OpenError> {
+        Node::try_open_named(root, "data")
+    }
+
+    pub fn try_open_named(root: &Path, name: &str) -> Result<Node, OpenError> {
         let options = Options {
             marks: root.into(),
             memtable_bytes: 24 << 10,
@@ -30,7 +34,7 @@ impl Node {
             ..Options::default()
         };
         let (sender, events) = mpsc::channel();
-        let mut disk = DataFolder::open(&root.join("data"), options, move |event| drop(sender.send(event)))?;
+        let mut disk = DataFolder::open(&root.join(name), options, move |event| drop(sender.send(event)))?;
         let recovered = disk.recover().unwrap();
         Ok(Node { disk, events, sequence: recovered.position.map_or(0, |at| at.sequence), recovered })
     }
