@@ -73,5 +73,11 @@ after table, so neither holds.
 
 A count of expired entries alone would never clean a small deleted range in a large store. Scans count the
 expired rows that they step over, and ask for a full merge once that waste is comparable to its cost. The test
-for this found the store's only bug so far: flushed memtables were released only by writes, so on an idle
+for this found a bug: flushed memtables were released only by writes, so on an idle
 replica scans kept seeing the deletions.
+
+## A bug that the crash tests missed
+
+A review found that a restart trusted a manifest whose rename had never been synced. The node would trim its
+log by that checkpoint, and a later power cut would bring back the older one. It takes a kill and then a power
+cut, and the tests had tried each alone. Loading a store now syncs its folder, and a test does both in turn.

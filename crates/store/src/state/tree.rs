@@ -85,6 +85,8 @@ impl Tree {
         }
         (self.next_number, self.checkpoint, self.runs) = (manifest.next_number, manifest.checkpoint, runs);
         self.named = self.tables().cloned().collect();
+        // The last process may have died before the manifest's name was durable, and the log is trimmed by it.
+        file::sync_parent(&self.folder.join("manifest"))?;
         self.remove_litter()?;
         Ok(checkpoint)
     }

@@ -154,3 +154,30 @@ fn nothing_is_reported_synced_after_a_failed_sync() {
     let events: Vec<_> = node.events.try_iter().collect();
     assert!(matches!(events.last(), Some(Event::Failed(_))), "{events:?}");
 }
+
+#[test]
+fn a_checkpoint_found_at_a_restart_survives_a_power_cut() {
+    let system = System::take();
+    // A process that stops at a sync leaves what a kill just before that sync leaves.
+    for syncs in 0..8 {
+        let root = tempfile::tempdir().unwrap();
+        system.reset();
+        system.watch_syncs();
+        let mut node = Node::open(root.path());
+        eventually("the spares are ready", || root.path().join("data/log/0000000003.segment").exists());
+        let (mut store, _) = node.open_store().unwrap();
+        store.checkpoint(1, 1u64.to_le_bytes().into());
+        eventually("the first checkpoint is durable", || store.checkpointed().unwrap() == 1);
+        system.fail_once(Call::Sync, syncs, libc::EIO);
+        store.checkpoint(2, 2u64.to_le_bytes().into());
+        eventually("the second has ended", || !matches!(store.checkpointed(), Ok(1)));
+        drop((store, node));
+        system.fail_once(Call::Sync, u32::MAX, libc::EIO);
+
+        // The node trims its log up to this one.
+        let (_, found) = Node::open(root.path()).open_store().unwrap();
+        let copy = tempfile::tempdir().unwrap();
+        system.durable_state().restore(root.path(), copy.path());
+        assert_eq!(Node::open(copy.path()).open_store().unwrap().1, found, "stopped at sync {syncs}");
+    }
+}
