@@ -24,6 +24,9 @@ pub struct Args {
     /// Seconds for which the payments are measured, before, during and after
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=86_400))]
     secs: u32,
+    /// Seconds of payments before anything is measured. A new store is faster until it has flushed
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=86_400))]
+    warm_up: u32,
     #[command(flatten)]
     beside: bystanders::Args,
 }
@@ -34,6 +37,7 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
     let others = leader.workers().max(2) - 1;
     let spawning = stream::iter(0..args.coordinators as usize).map(|place| leader.spawn(1 + place % others, false));
     let holders: Vec<_> = spawning.buffered(AT_ONCE).try_collect().await?;
+    bystanders.alone(load, args.warm_up).await?;
     let before = bystanders.alone(load, args.secs).await?;
     let at_rest = leader.cpu_between(leader.clock.now(), leader.clock.now() + IDLE).await?;
 
@@ -69,6 +73,8 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
     leader.expect_staged(scene, u64::from(args.open) - lost).await?;
 
     let after = bystanders.alone(load, args.secs).await?;
+    leader.set("committed_per_sec_before", before.rate());
+    leader.set("committed_per_sec_after", after.rate());
     let (rate, p99) = during.report(leader, &[before, after]).await;
     leader.aim("rate_ratio", rate, 0.95..);
     leader.aim("p99_ratio", p99, ..1.2);
