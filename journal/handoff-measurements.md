@@ -1,0 +1,82 @@
+# Measuring the handoff
+
+All on one 32-core virtual machine over loopback, with a 5 s lease. "Quiet" means that nothing else ran. "Shared" means
+14 cores of a machine whose other cores and disk were busy, and "busy" that the cores were shared too.
+
+## Results
+
+| Case | Command | Result |
+|---|---|---|
+| Dead holder, leaders killed, paused, isolated or deafened: 16 trials of 12 moments | `handoff --case dead-holder` | Worst 5,505 and 5,771 ms in two busy runs |
+| Holder killed, paused or cut off | `--case cut-holder` | 5,008 ms; 5,997 ms when only replies are dropped (shared) |
+| Live holder: 8 leader kills, a meta outage, 20,000 clients, one follower | `--case live-holder` | 50 of 50 committed after 64 s, twice |
+| 2,000 dead waiters; 4,000 unasked-for locks | `--case dead-waiters,unasked` | 4,995 ms; 5,043 ms (shared) |
+| Reader behind a dead prewrite | `--case reader` | 22-23 ms (quiet, 3 runs) |
+| 3,000 waiters on a sold seat | `--case seat` | 17-22 ms (quiet); a released seat went to the first |
+| Hot row, 20 to 3,000 waiters | `--case hot-row` | 994-1,227/s; the slowest queue at 0.98-1.04 of the shortest (quiet). One busy run gave 0.77 |
+| Deadlock | `--case deadlock` | 320-334 ms (quiet) |
+| Storm, 60 shards | `storm --secs 7 --clients 512` | Free in 5,058-5,098 ms, one verdict each, bystanders' p99 0.93-1.30 of usual (quiet) |
+| Zombies, 144 cases | `zombie` | No commit, twice |
+| Heartbeats, 60 shards | `heartbeats` | No lease lost, 22,700-23,900 messages and 10 entries a second. Throughput: see below |
+
+## Messages to the primaries grew with the waiters
+
+A watch with a waiter behind it was repeated every 250 ms, and others every second. With 5,000 transactions, each
+waiter moves another pair of shards to the fast rate.
+
+| Design | 50 waiters | 500 | 5,000 |
+|---|---|---|---|
+| Two rates | 18,973 | 36,371 | 107,091 |
+| Two rates, the fast one only after a whole lease (not committed) | 38,914 | 52,832 | 117,004 |
+| One rate of 500 ms, only after a whole lease (fd24dd5) | 63,434 | 64,162 | 68,298 |
+
+One run each, and the first row was cut at an earlier point of the lease. The second row was my first guess. It failed
+because the storm's locks are nearly a lease old by the time of the cut. The third costs more when few wait, but is
+flat, and is less code. The bound on freeing a lock is the same whether or not anybody waits, so one rate is enough.
+
+## What a heartbeat costs
+
+24,000 heartbeats a second cost the three nodes 1.0 core. The profile was mostly waking the receiver: each shard's
+heartbeat and answer was a packet of its own. Coordinators now beat for all shards together (4eef241), and a node logs
+all its shards' renewals at the same moment (192022d). That leaves 0.27 cores (quiet). A sweep over all transactions
+ten times a second took another 2% of a loop, and now runs twice a second (dfb5253).
+
+Payments at saturation beside it kept 0.79, 0.82 and 0.85 of their rate (quiet, bc7bb8b, 8 s phases). A later run
+showed that this overstates the cost: 27,117/s before, 19,681 during and 19,804 after. A new store is faster until it
+has flushed. With 33 s of warm-up and 12 s phases the ratios were 0.91, 1.07 and 0.98, and those of the p99
+1.12, 0.99 and 0.90 (shared), which is too noisy to
+say that 95% is met. The profile puts the cost at a little under a tenth of a saturated loop, mostly cache misses: each
+replica looks up each transaction once a second. A deadline kept for each coordinator, with work for a transaction only
+when the list changes, would remove that. It has not been built.
+
+## Slow heartbeats bred more heartbeats
+
+On a machine at a load of 60-80, one `heartbeats` run stood still for 50 s and lost 113,730 leases. I first blamed the
+machine. But on 4 cores, stopping all nodes for 2 s with SIGSTOP lost 99,620, and 12 s of CPU starvation left 165,000
+heartbeats a second, and elections, long after it had ended.
+
+An unanswered heartbeat was repeated every 300 ms to all three replicas, with probes. Each follower passed it on by two
+paths, and the leader logged and answered all five copies. By my count that is about 60 times the usual messages, which
+keeps the round trip above 300 ms for good.
+
+Now nothing is repeated early: the next regular heartbeat goes to all replicas, and copies are not logged (f75277a).
+Searches for a leader slow down while nobody answers (4f1e623).
+
+| Leases lost of 150,000, on 4 busy cores | 2 s stop | 12 s of starvation |
+|---|---|---|
+| Before | 99,620 | 114,573, and no recovery within the run's measurement |
+| f75277a | 0 | 19,109 |
+| And 4f1e623 | 32,554 | 0 |
+
+Heartbeats also stay with one replica while late renewals arrive (22595fd). That removes the same loop for round trips
+above 1 s, but its measurement was mixed: with stops of 2, 2.5 and 3 s on 2 or 3 cores it lost 1,444, 101,936 and 4,361,
+against 52,219, 201 and 50,333. So the cluster now recovers, but stopping every node for 2 s or more, on cores that 400
+coordinators share, can still cost leases. One round to all replicas is still about 15 times the usual messages.
+
+Two early sale nights on a debug build at a load of 80 also stood still for over 20 s, and freed locks after 12-20 s.
+Their logs were not kept. This loop is the likely cause. No later run repeated it.
+
+## Not explained
+
+At the hot sale a released seat reaches the next buyer in 11 ms at the median, but in 2.5 s at p99. The likely cause is
+that it is kept for a waiter who also needs another seat, until her 3 s run out.
