@@ -14,9 +14,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-pub fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
-}
+/// The loop writes to this many sockets itself rather than wake a courier.
+const FEW: usize = 2;
+/// Another courier is woken once each that is awake has this many to write.
+const ROUND: usize = 6;
 
 /// The sending half of a connection.
 pub struct Outlet {
@@ -109,8 +110,6 @@ pub struct Couriers {
     depot: Arc<Depot>,
     threads: usize,
     gathered: Vec<Arc<Outlet>>,
-    inline: usize,
-    per: usize,
 }
 
 impl Couriers {
@@ -120,7 +119,7 @@ impl Couriers {
             let depot = depot.clone();
             std::thread::Builder::new().name("courier".to_owned()).spawn(move || depot.work(spin))?;
         }
-        Ok(Couriers { depot, threads, gathered: Vec::new(), inline: knob("LH_INLINE", 2), per: knob("LH_PER", 6) })
+        Ok(Couriers { depot, threads, gathered: Vec::new() })
     }
 
     pub fn add(&mut self, outlet: &Arc<Outlet>) {
@@ -135,13 +134,13 @@ impl Couriers {
             return;
         }
         let mut line = lock(&self.depot.line);
-        if line.awake == 0 && (self.gathered.len() <= self.inline || self.threads == 0) {
+        if line.awake == 0 && (self.gathered.len() <= FEW || self.threads == 0) {
             drop(line);
             return self.gathered.drain(..).for_each(|outlet| deliver(&outlet));
         }
         line.outlets.extend(self.gathered.drain(..));
         self.depot.has_work.store(true, SeqCst);
-        if line.awake < self.threads && line.outlets.len() > line.awake * self.per {
+        if line.awake < self.threads && line.outlets.len() > line.awake * ROUND {
             (line.awake, line.called) = (line.awake + 1, line.called + 1);
             drop(line);
             self.depot.call.notify_one();

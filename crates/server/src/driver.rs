@@ -2,11 +2,12 @@
 
 use crate::admission::Admission;
 use crate::callers::{Bounds, Callers};
-use crate::couriers::{Couriers, knob};
+use crate::couriers::Couriers;
 use crate::doorbell::{Clock, Doorbell, Spin};
 use crate::logging;
 use crate::metrics::{Endpoints, Probe, Report};
 use crate::peers::{self, Peers};
+use crate::threads::Threads;
 use anyhow::{Result, bail};
 use leasehold_core::node::{Job, Node, Outputs};
 use leasehold_net::{Routes, Tls};
@@ -23,6 +24,7 @@ use std::time::Duration;
 const LISTENER: Token = Token(0);
 const DOORBELL: Token = Token(1);
 const SWEEP_MICROS: u64 = 200_000;
+const SLOW_ROUND_MICROS: u64 = 150_000;
 const HAND_OVER_MICROS: u64 = 2_000_000;
 /// After the handover, clients still have to hear of the new leaders.
 const LINGER_MICROS: u64 = 100_000;
@@ -53,6 +55,8 @@ pub struct Driver {
     poll: Poll,
     callers: Callers,
     peers: Peers,
+    spin: Spin,
+    busy_micros: u64,
     probes: Option<Receiver<Probe>>,
     /// To the thread that applies followers' entries. The node bounds how many it hands out.
     jobs: Sender<Job>,
@@ -63,7 +67,13 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(mut listener: TcpListener, tls: Option<Tls>, routes: Routes, bounds: Bounds) -> Result<Driver> {
+    pub fn new(
+        mut listener: TcpListener,
+        tls: Option<Tls>,
+        routes: Routes,
+        bounds: Bounds,
+        threads: Threads,
+    ) -> Result<Driver> {
         let (poll, clock) = (Poll::new()?, Clock::start());
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let doorbell = Arc::new(Doorbell::new(&poll, DOORBELL)?);
@@ -72,19 +82,12 @@ impl Driver {
         signal_hook::flag::register(SIGINT, stop.clone())?;
         let (jobs, to_do) = channel();
         std::thread::Builder::new().name("apply".to_owned()).spawn(move || to_do.iter().for_each(Job::run))?;
+        let couriers = Couriers::start(threads.couriers, threads.spin / 2)?;
         Ok(Driver {
             jobs,
-            callers: Callers::new(
-                listener,
-                poll.registry().try_clone()?,
-                tls.clone(),
-                bounds,
-                clock,
-                Couriers::start(
-                    knob("LH_COURIERS", if cores() >= 8 { 2 } else { 0 }),
-                    Duration::from_micros(knob("LH_CSPIN", 0) as u64),
-                )?,
-            ),
+            callers: Callers::new(listener, poll.registry().try_clone()?, tls.clone(), bounds, clock, couriers),
+            spin: Spin::new(threads.spin),
+            busy_micros: 0,
             peers: Peers::new(routes, tls, poll.registry().try_clone()?),
             syncs: Arc::new(Syncs { doorbell: doorbell.clone(), sequence: 0.into(), failure: OnceLock::new() }),
             probes: None,
@@ -112,14 +115,11 @@ impl Driver {
         let mut events = Events::with_capacity(1024);
         let mut outputs = Outputs::default();
         let (mut due, mut next_sweep, mut synced, mut accepting) = (0u64, 0, 0, true);
-        let mut spin = Spin::new(Duration::from_micros(knob("LH_SPIN", 0) as u64));
-        let [mid, round, slow] =
-            [knob("LH_MID", 0), knob("LH_ROUND", 2000), knob("LH_SLOW", 1 << 40)].map(|knob| knob as u64);
         let (mut exit_at, mut admission) = (None, Admission::default());
         loop {
             let busy = accepting || self.callers.has_work();
             let idle = if busy { 0 } else { due.min(next_sweep).saturating_sub(self.clock.now()) };
-            self.doorbell.wait(&mut self.poll, &mut events, Duration::from_micros(idle), &mut spin)?;
+            self.doorbell.wait(&mut self.poll, &mut events, Duration::from_micros(idle), &mut self.spin)?;
 
             let now = self.clock.now();
             for event in &events {
@@ -131,19 +131,9 @@ impl Driver {
                 }
             }
             accepting = accepting && self.callers.accept()?;
-            self.callers.serve(node, &mut ahead, 0..3, 2000);
-            if mid > 0 && self.callers.has_work() && self.clock.now() > now + mid {
-                synced = self.pass_syncs(node, synced);
-                node.poll(self.clock.now(), &mut outputs);
-                self.syncs.check()?;
-                self.send(node, &mut outputs);
-            }
-            let t0 = self.clock.now();
-            self.callers.serve(node, &mut ahead, 3..5, round);
+            self.callers.serve(node, &mut ahead);
             synced = self.pass_syncs(node, synced);
-            let t1 = self.clock.now();
-            due = node.poll(t1, &mut outputs);
-            let t2 = self.clock.now();
+            due = node.poll(self.clock.now(), &mut outputs);
             // The node cannot tell a failing disk from a damaged replica, so nothing that it concluded may leave.
             self.syncs.check()?;
             if now >= next_sweep {
@@ -155,15 +145,7 @@ impl Driver {
             }
             self.send(node, &mut outputs);
             let end = self.clock.now();
-            if end - now > slow {
-                tracing::warn!(
-                    "SLOW {} {} {} {}",
-                    (t0 - now) / 1000,
-                    (t1 - t0) / 1000,
-                    (t2 - t1) / 1000,
-                    (end - t2) / 1000
-                );
-            }
+            self.account(end - now);
             node.set_overloaded(admission.after_round(end, end - now, self.callers.take_wait()));
             self.answer_probes(node, exit_at.is_some());
 
@@ -181,6 +163,13 @@ impl Driver {
                 }
                 due = due.min(now + 1_000);
             }
+        }
+    }
+
+    fn account(&mut self, round_micros: u64) {
+        self.busy_micros += round_micros;
+        if round_micros > SLOW_ROUND_MICROS {
+            logging::limited!(warn, ms = round_micros / 1_000, "the node was held up");
         }
     }
 
@@ -207,11 +196,13 @@ impl Driver {
     fn answer_probes(&self, node: &Node, stopping: bool) {
         for probe in self.probes.iter().flat_map(Receiver::try_iter) {
             let (connections, buffered) = (self.callers.count(), self.callers.buffered());
-            let _ = probe.send(Report { status: node.status(), connections, buffered, stopping });
+            let _ = probe.send(Report {
+                status: node.status(),
+                connections,
+                buffered,
+                busy_micros: self.busy_micros,
+                stopping,
+            });
         }
     }
-}
-
-pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
 }

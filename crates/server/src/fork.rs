@@ -4,14 +4,13 @@
 
 use leasehold_core::node::Share;
 use rayon::prelude::*;
-use std::sync::LazyLock;
 
 /// Other threads must be able to take this many requests' worth of work, or waking them costs more than it saves.
-static MIN_WEIGHT: LazyLock<usize> = LazyLock::new(|| crate::couriers::knob("LH_WEIGHT", 24));
+const MIN_WEIGHT: usize = 48;
 
 /// To be called on the loop's thread.
-pub fn start(threads: usize) -> anyhow::Result<fn(&mut [Share])> {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "shards".to_owned());
+pub fn start(helpers: usize) -> anyhow::Result<fn(&mut [Share])> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(helpers + 1).thread_name(|_| "shards".to_owned());
     pool.use_current_thread().build_global()?;
     Ok(fork)
 }
@@ -19,7 +18,7 @@ pub fn start(threads: usize) -> anyhow::Result<fn(&mut [Share])> {
 fn fork(shares: &mut [Share]) {
     let (total, most) =
         shares.iter().map(Share::weight).fold((0, 0), |(total, most), one| (total + one, one.max(most)));
-    if total - most < *MIN_WEIGHT {
+    if total - most < MIN_WEIGHT {
         shares.iter_mut().for_each(Share::run);
     } else {
         shares.par_iter_mut().with_max_len(1).for_each(Share::run);

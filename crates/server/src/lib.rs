@@ -1,6 +1,6 @@
 //! A node on real sockets, disks and clocks.
 //!
-//! One thread runs the node. In each round it reads the sockets that are ready, steps the node, and writes each
+//! One thread, the loop, runs the node. In each round it reads the sockets that are ready, steps the node, and writes each
 //! socket once, so the busier it is, the less each request costs.
 
 mod admission;
@@ -19,3 +19,4 @@ mod metrics;
 mod peers;
 pub mod security;
 mod stopwatch;
+mod threads;

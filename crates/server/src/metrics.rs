@@ -17,6 +17,7 @@ pub struct Report {
     pub status: NodeStatus,
     pub connections: usize,
     pub buffered: usize,
+    pub busy_micros: u64,
     pub stopping: bool,
 }
 
@@ -60,6 +61,7 @@ impl Endpoints {
             ("overloaded", "1 while new transactions are refused", status.overloaded.into()),
             ("connections", "Accepted connections", report.connections as u64),
             ("buffered_bytes", "Requests and replies in connections' buffers", report.buffered as u64),
+            ("loop_busy_milliseconds_total", "Time in which the node's loop worked", report.busy_micros / 1000),
             ("calls_total", "Calls from clients", traffic.calls),
             ("heartbeats_total", "Heartbeat messages from coordinators", traffic.heartbeats),
             ("peer_messages_total", "Messages to other nodes", traffic.peer_messages_sent),

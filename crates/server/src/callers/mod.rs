@@ -33,6 +33,8 @@ use std::time::Duration;
 pub const FIRST_TOKEN: u64 = 16;
 
 const HELLO_MICROS: u64 = 10_000_000;
+/// How long each class of connections may be served in one round.
+const ROUND_MICROS: u64 = 2_000;
 /// How long one connection may be served before the next in line.
 const TURN_MICROS: u64 = 500;
 const READ_BYTES: usize = 256 << 10;
@@ -155,7 +157,7 @@ impl Callers {
     }
 
     /// Gives the node this round's input.
-    pub fn serve(&mut self, node: &mut Node, ahead: &mut ReadAhead, classes: std::ops::Range<usize>, budget: u64) {
+    pub fn serve(&mut self, node: &mut Node, ahead: &mut ReadAhead) {
         for (id, kind) in self.closed.drain(..) {
             match kind {
                 Kind::Peer(peer) => node.peer_closed(self.clock.now(), peer),
@@ -167,13 +169,13 @@ impl Callers {
                 node.call(self.clock.now(), id, call);
             }
         }
-        for class in classes {
+        for class in 0..self.ready.len() {
             if self.ready[class].is_empty() {
                 continue;
             }
-            let deadline = self.clock.now() + budget;
+            let deadline = self.clock.now() + ROUND_MICROS;
             while let Some(id) = self.ready[class].pop_front() {
-                if let Err(error) = self.turn(id, node, ahead, TURN_MICROS.min(budget)) {
+                if let Err(error) = self.turn(id, node, ahead) {
                     self.close(id, &error);
                 }
                 if self.clock.now() > deadline {
@@ -284,7 +286,7 @@ impl Callers {
     }
 
     /// Hands the node what one connection has sent, from at most one read.
-    fn turn(&mut self, id: u64, node: &mut Node, ahead: &mut ReadAhead, turn: u64) -> io::Result<()> {
+    fn turn(&mut self, id: u64, node: &mut Node, ahead: &mut ReadAhead) -> io::Result<()> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
         connection.ready = false;
         connection.paused = connection.link.unsent() > PAUSE_BYTES;
@@ -296,7 +298,7 @@ impl Callers {
         let unfinished = loop {
             if connection.deliver(id, now, node, ahead, &mut self.stopwatch)? {
                 (served, now) = (true, self.clock.now());
-                if now > start + turn {
+                if now > start + TURN_MICROS {
                     break true;
                 }
             } else if filled || connection.link.fill(&mut self.scratch)? == 0 {

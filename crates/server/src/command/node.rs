@@ -2,7 +2,8 @@
 
 use crate::callers::Bounds;
 use crate::driver::Driver;
-use crate::{http, logging, security};
+use crate::threads::Threads;
+use crate::{fork, http, logging, security};
 use anyhow::{Context, Result, ensure};
 use leasehold_core::node::{Config, Node, Tuning};
 use leasehold_net::{Role, Routes, Tls};
@@ -10,6 +11,7 @@ use leasehold_store::DataFolder;
 use socket2::{Domain, Socket, Type};
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -35,6 +37,9 @@ pub struct Args {
     /// Memory for cached rows and recent writes. Connections' buffers may take a quarter as much again
     #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = clap::value_parser!(u64).range(16..1 << 24))]
     pub memory_mib: u64,
+    /// Cores that it may count on. From 8 it spends more processor time to serve more [default: the machine's]
+    #[arg(long)]
+    pub cores: Option<NonZeroUsize>,
     /// How long another node may be silent before its replicas are rebuilt elsewhere
     #[arg(long, default_value_t = Duration::from_millis(Tuning::default().dead_after_ms).into(), value_name = "TIME")]
     pub dead_after: humantime::Duration,
@@ -73,14 +78,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // The other half of the descriptors is for the store's files.
     let connections = (rlimit::increase_nofile_limit(u64::MAX)? / 2).min(MAX_CONNECTIONS) as usize;
     let bounds = Bounds { connections, buffer_bytes: (memory_bytes / 4).max(128 << 20) };
-    let mut driver = Driver::new(mio::net::TcpListener::from_std(listener), tls, Routes::from_env()?, bounds)?;
+    let threads = Threads::for_cores(args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get());
+    let mut driver = Driver::new(mio::net::TcpListener::from_std(listener), tls, Routes::from_env()?, bounds, threads)?;
 
     let syncs = driver.syncs.clone();
     let options = leasehold_store::Options { memory_bytes, ..Default::default() };
     let disk = DataFolder::open(&args.dir, options, move |event| syncs.report(event))?;
     let doorbell = driver.doorbell.clone();
     let read_ahead = disk.read_ahead(move || doorbell.ring())?;
-    let started = Node::start(config(&args, &address)?, Box::new(disk), driver.clock.now());
+    let started = Node::start(config(&args, &address, threads)?, Box::new(disk), driver.clock.now());
     driver.syncs.check()?;
     let mut node = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
     check_address(&node, &address, &args)?;
@@ -96,15 +102,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn config(args: &Args, address: &str) -> Result<Config> {
-    let threads = crate::couriers::knob("LH_FORK", 1);
+fn config(args: &Args, address: &str, threads: Threads) -> Result<Config> {
     let tuning = Tuning {
         dead_after_ms: args.dead_after.as_millis().min(u32::MAX.into()) as u64,
         snapshot_bytes_per_sec: args.copy_rate_mib << 20,
         checkpoint_bytes: args.checkpoint_kib << 10,
         retained_bytes: args.checkpoint_kib << 11,
-        background_apply: crate::couriers::knob("LH_JOBS", usize::from(crate::driver::cores() >= 3)) > 0,
-        fork: (threads > 1).then(|| crate::fork::start(threads)).transpose()?,
+        background_apply: threads.apply,
+        fork: (threads.shards > 0).then(|| fork::start(threads.shards)).transpose()?,
         ..Tuning::default()
     };
     Ok(Config {
