@@ -98,7 +98,14 @@ impl Router {
 
     pub(super) fn change_any_node(&mut self) -> NodeId {
         let current = self.pick_any_node(None);
-        self.pick_any_node(Some(current))
+        let next = self.pick_any_node(Some(current));
+        if !self.is_suspect(current) && (next == current || self.is_suspect(next)) {
+            // The only node that answers is of no use. The others are sent nothing, so they would stay suspect.
+            for node in self.map.clone().nodes.iter().map(|node| node.id).filter(|&node| node != current) {
+                self.probe(node, META);
+            }
+        }
+        next
     }
 
     fn is_suspect(&self, node: NodeId) -> bool {
