@@ -15,6 +15,7 @@ Seed numbers are of the commit named. Most of them mean another run on later cod
 | **The newest log had no store**, so it never stood, and the others would vote for nothing older. | A shard without a leader for good. | 99aed3f |
 | **Floors that nobody could reach**, set by a learner or by a log that was lost since. | A replica that never rejoined. | a8b9adf |
 | **An outage of the oracle was served twice.** A first grant's ceiling was the last stamp plus local time, but the oracle's time stands still while it is away. An expiry made that ceiling the shard's mark, and the shard then committed nothing for as long again. | An hour's jump of a node's clock stopped the final commit: seed 662. A story then showed it with no clock fault. A reading of the code found it at the same time. | d736ef3 |
+| **Timestamps were asked for ever of a removed node.** It still answered probes, and every other node was still suspect from an earlier restart, since a suspect is sent nothing. | 2 of 100,000 seeds on 58a9dc6: 10045735 and 10071264. | The others are probed |
 | **A wiped node refused a timestamp**, and the coordinator reported that instead of trying another node. | A call failed in an undisturbed cluster. | 90a32cd |
 
 Most were failures to recover, not wrong answers. No seed or story has found a wrong read or a wrong outcome that
@@ -39,6 +40,8 @@ Each made a sound run look broken, or hid a broken one.
   timely. It is not, if the repeats are late.
 - **A rollback that could not get through** ended in an expiry, which I took for a lost lock.
 - **A relayed request lay behind a cut for 12 s**, and then took a stray lock that I took for one never freed.
+  My first correction excused any relayed lock under any fault, which was weaker than P4. Only a cut that holds the
+  relaying node's messages does now.
 - **Megabyte checkpoints in 256-byte chunks** did not arrive within the 15 s allowed for recovery.
 - **The customer's shape** spent minutes in the checks, which searched every fault for every transaction.
 

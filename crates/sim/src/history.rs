@@ -18,11 +18,19 @@ pub struct History {
     pub proposed: FxHashMap<TxnId, Micros>,
     /// When a verdict on it was first on two disks.
     pub durable: FxHashMap<TxnId, Micros>,
-    /// When a request that takes locks last reached a node, and whether any was to be relayed.
-    pub last_asked: FxHashMap<(TxnId, GroupId), (Micros, bool)>,
+    pub asked: FxHashMap<(TxnId, GroupId), Asked>,
     /// When a commit request first reached a node.
     pub commit_arrived: FxHashMap<TxnId, Micros>,
     pub inspections: Vec<Inspection>,
+}
+
+/// A transaction's requests for one shard's locks.
+#[derive(Default)]
+pub struct Asked {
+    /// When the last reached a node.
+    pub last: Micros,
+    /// Which nodes were asked to relay one, and when.
+    pub relayed: Vec<(NodeId, Micros)>,
 }
 
 /// One transaction, or one snapshot, as its application saw it.
@@ -92,11 +100,12 @@ pub struct Inspection {
 }
 
 impl History {
-    pub fn note_call(&mut self, now: Micros, call: &Call) {
+    pub fn note_call(&mut self, now: Micros, node: NodeId, call: &Call) {
         match &call.request {
             Request::Lock(Lock { txn, .. }) | Request::Prewrite(Prewrite { txn, .. }) => {
-                let asked = self.last_asked.entry((txn.id, call.group)).or_default();
-                *asked = (now, asked.1 || call.relay);
+                let asked = self.asked.entry((txn.id, call.group)).or_default();
+                asked.last = now;
+                asked.relayed.extend(call.relay.then_some((node, now)));
             }
             Request::Commit(commit) => _ = self.commit_arrived.entry(commit.txn.id).or_insert(now),
             _ => {}

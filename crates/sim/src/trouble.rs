@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub enum Trouble {
     /// The node is down, paused, stalled, cut off from some of its peers, or still catching up.
     Node(NodeId),
+    /// What this node sends to another lies behind a cut, and arrives when that heals.
+    Holding(NodeId),
     /// Messages between this coordinator and this node are lost, one way or both.
     Link(usize, NodeId),
     /// The coordinator is dead, paused, or has no round trip with any node.
@@ -91,12 +93,6 @@ impl Timeline {
     /// Whether every clock of the group ran all the while.
     pub fn clocks_ran(&self, group: GroupId, from: Micros, until: Micros) -> bool {
         self.hosts[&group].iter().all(|&node| self.never(Trouble::Frozen(node), from, until))
-    }
-
-    /// When the faults that had struck the group by `at` were all over, or `at` if that is later.
-    pub fn mended(&self, group: GroupId, at: Micros) -> Micros {
-        let spells = self.hosts[&group].iter().flat_map(|&node| self.spells(Trouble::Node(node)));
-        spells.filter(|spell| spell.from <= at).map(|spell| spell.until).fold(at, Micros::max)
     }
 
     pub fn never(&self, trouble: Trouble, from: Micros, until: Micros) -> bool {

@@ -133,9 +133,13 @@ impl Run<'_> {
 
     /// A coordinator that cannot hear may still ask another shard for a lock, which is then a new one.
     fn lease_ran_from(&self, id: TxnId, primary: GroupId, shard: GroupId, silence: &Spell) -> Option<Micros> {
-        let (asked, relayed) = *self.history.last_asked.get(&(id, shard))?;
-        // A relayed request may lie behind a cut between two nodes, and arrive when that heals.
-        let asked = if relayed { self.timeline.mended(shard, asked) } else { asked };
+        let asked = self.history.asked.get(&(id, shard))?;
+        // A relayed request that meets a cut within a hop's time arrives when that heals.
+        let held = asked.relayed.iter().flat_map(|&(node, at)| {
+            let cuts = self.timeline.spells(Trouble::Holding(node)).iter();
+            cuts.filter(move |cut| cut.from <= at + 20 * MS).map(|cut| cut.until)
+        });
+        let asked = held.fold(asked.last, Micros::max);
         Some(if shard == primary { silence.from } else { asked.max(silence.from) }).filter(|&from| from != NEVER)
     }
 

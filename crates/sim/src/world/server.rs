@@ -158,7 +158,7 @@ impl World {
                 Message::Peer(message) => node.peer(micros, message),
                 Message::PeerClosed(peer) => node.peer_closed(micros, peer),
                 Message::Call(connection, call) => {
-                    self.history.note_call(now, &call);
+                    self.history.note_call(now, id, &call);
                     node.call(micros, connection as u64, call);
                 }
                 Message::Closed(connection) => node.closed(micros, connection as u64),
