@@ -116,6 +116,10 @@ impl ClusterMap {
                 *held += 1;
                 group.push(node.id);
             }
+            // The second takes over from a failed first. They take turns, so that no one node inherits everything.
+            if led[&group[0]].0 % 2 == 1 {
+                group[1..].reverse();
+            }
             map.shards.push(group);
         }
         map.meta = map.shards.pop().expect("one group more than the shards was placed");
@@ -217,6 +221,15 @@ mod tests {
         assert!(map.leader_loads().values().all(|&(_, zone)| zone == 1));
         let held = |node| map.shards.iter().filter(|replicas| replicas.contains(&node)).count();
         assert!((1..=180).all(|node| held(node) == 1));
+    }
+
+    #[test]
+    fn both_survivors_share_a_failed_nodes_shards() {
+        let nodes = (0..3).map(|node| (format!("n{node}:1"), String::new())).collect();
+        let map = ClusterMap::new(1, nodes, 12, 3, 0).unwrap();
+        for pair in [[1, 2], [1, 3], [2, 1], [2, 3], [3, 1], [3, 2]] {
+            assert_eq!(map.shards.iter().filter(|replicas| replicas[..2] == pair).count(), 2);
+        }
     }
 
     #[test]
