@@ -79,7 +79,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     leasehold_net::wait_until_serving(&targets, tls.as_ref(), *args.wait)
         .context("the cluster was created, but its nodes may not be able to reach each other")?;
-    println!("Created cluster {:016x}: {} shards on {} nodes.", founding.map.cluster, args.shards, nodes.len());
+    println!("Created cluster {:016x}, which now serves.", founding.map.cluster);
     Ok(ExitCode::SUCCESS)
 }
 
