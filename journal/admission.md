@@ -48,5 +48,5 @@ Two things let a small request take a great deal of memory:
   decoder now counts its steps as well as its bytes.
 - 2,000 reads of one 1 MiB value are 40 KB. They waited together for a timestamp, and were then all answered in one
   call. Pausing a client that does not read its replies came too late for that. The test
-  `clients_that_never_read_their_replies_take_bounded_memory` found it, and the shard now serves such requests a few
-  megabytes at a time.
+  `clients_that_never_read_their_replies_take_bounded_memory` found it, and a shard now refuses further reads once
+  its answers in one round hold 32 MiB.
