@@ -7,6 +7,7 @@ Seed numbers are of the commit named. Most of them mean another run on later cod
 | Bug | Showed as | Fix |
 |---|---|---|
 | **A lost commit.** A node was removed from the meta group and added again. A replica that had missed both changes won an election with the vote of its empty log. | Timestamps went back. One seed in 12,000. | a8b9adf |
+| **A wrong read.** A first lock carries no timestamp to the other shards. One arrived more than a history window late, after the row had been deleted and the deletion collected. It was granted as absent since for ever, and shown at the primary's old timestamp. By reading, a waiter that the horizon passes had the same hole. | Seed 20000662 of a551706, after 100,000 others had shown no wrong answer. A story reproduces it. | A grant is true only from the horizon on |
 | **A replaced entry was applied.** With followers applying on another thread, one could apply an entry that the same round had replaced. | Caught before the server switched it on. | a90437a |
 | **A follower never caught up.** It was down for 256 appends, and its next entry had left the leader's cache. Raft could not send the entry, and the reader of old entries waited for a window that never emptied. It called itself healthy, so the shard ran on two copies for good. Default settings reach this under load. | Only the last check, that replicas hold the same rows: seed 1406 of 4d72612, 3 in 6,000. | ca964e7 |
 | **Probes doubled every round trip.** Two transactions waited for a reading from a leader that was elected and not yet serving. Each answer resent both calls. | 3 million messages in 200 ms: seeds 340, 491 and 801 of 4d72612, 1 in 300. | 2f17b62 |
@@ -18,8 +19,7 @@ Seed numbers are of the commit named. Most of them mean another run on later cod
 | **Timestamps were asked for ever of a removed node.** It still answered probes, and every other node was still suspect from an earlier restart, since a suspect is sent nothing. | 2 of 100,000 seeds on 58a9dc6: 10045735 and 10071264. | The others are probed |
 | **A wiped node refused a timestamp**, and the coordinator reported that instead of trying another node. | A call failed in an undisturbed cluster. | 90a32cd |
 
-Most were failures to recover, not wrong answers. No seed or story has found a wrong read or a wrong outcome that
-came from the shard's transaction logic or the coordinator's.
+Most were failures to recover, not wrong answers.
 
 `chaos` found one that the seeds had missed. A commit gave up its wait for a row, stopped renewing, and reported
 the expiry that followed instead of the wait (bbce1d2). It takes a coordinator that reaches only a follower which

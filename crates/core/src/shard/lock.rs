@@ -79,7 +79,7 @@ impl Leader {
         } else if lock.start_ts == Timestamp::NONE && lock.wait == Wait::No && self.is_full(cx) {
             return self.refuse_as_overloaded(from);
         }
-        if lock.start_ts != Timestamp::NONE && lock.start_ts < self.tip.horizon {
+        if self.is_too_old(&lock) {
             return self.answer(from, Response::TooOld);
         }
 
@@ -128,6 +128,10 @@ impl Leader {
         Ok(())
     }
 
+    fn is_too_old(&self, lock: &Lock) -> bool {
+        lock.start_ts != Timestamp::NONE && lock.start_ts < self.tip.horizon
+    }
+
     /// The holder of the key, or the waiter that it is kept for, unless that is `txn` itself.
     pub fn blocker(&self, key: &[u8], txn: TxnId) -> Option<TxnId> {
         let holder = self.tip.locks.get(key).map(|lock| lock.holder);
@@ -144,6 +148,10 @@ impl Leader {
     }
 
     fn attempt(&self, cx: &Context, lock: &Lock) -> Result<Attempt> {
+        // The horizon may have passed a request while it stood in line.
+        if self.is_too_old(lock) {
+            return Ok(Attempt::Refuse(Response::TooOld));
+        }
         let is_blocked = |key: &Key| self.blocker(key, lock.txn.id).is_some();
         let judge = |index: usize| -> Result<_> {
             let row = self.row(cx, &lock.keys[index].0)?;
@@ -213,7 +221,7 @@ impl Leader {
         waiting_since: Option<LeaseTime>,
     ) -> Granted {
         let txn = lock.txn.id;
-        let mut granted = granted(lock, &rows);
+        let mut granted = granted(lock, &rows, self.tip.horizon);
         granted.waited = waiting_since.is_some();
         self.raise_mark(granted.start_ts);
         self.enter(lock.txn, waiting_since.unwrap_or(cx.now));
@@ -248,7 +256,7 @@ impl Leader {
             }
             wanted |= self.lines.line(key).is_some();
         }
-        self.answer(from, Response::Granted(Granted { wanted, ..granted(&lock, &rows) }))
+        self.answer(from, Response::Granted(Granted { wanted, ..granted(&lock, &rows, self.tip.horizon) }))
     }
 
     pub fn release(&mut self, cx: &Context, from: ReplyTo, release: Release) -> Result {
@@ -299,8 +307,9 @@ fn version(row: &Option<Row>) -> Timestamp {
     row.as_ref().map_or(Timestamp::NONE, |row| row.version)
 }
 
-fn granted(lock: &Lock, rows: &[Taken]) -> Granted {
-    let start_ts = rows.iter().map(|(_, row)| version(row)).fold(lock.start_ts, Ord::max);
+/// An absent row may have been deleted at any time up to the horizon, so the grant is true only from there.
+fn granted(lock: &Lock, rows: &[Taken], horizon: Timestamp) -> Granted {
+    let start_ts = rows.iter().map(|(_, row)| version(row)).fold(lock.start_ts.max(horizon), Ord::max);
     let mut bytes = 0;
     let rows = rows.iter().map(|(index, row)| {
         let value = match row.as_ref().and_then(Row::value) {
