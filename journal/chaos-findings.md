@@ -55,3 +55,10 @@ that. Stalls of a coordinator and of the disk are measured and recorded as fault
 `check_disks.rs` limits a node's file size, which needs no privileges. Once, by hand, a node also ran on a 300 MB tmpfs
 that was filled under load. It stopped with "No space left on device", stopped again when restarted, rejoined once there
 was room, and then served with another node killed. The history of 9,394 transactions had no violation.
+
+## Runs
+
+327 runs on new seeds, nearly all of 60 s, several at a time. The five that failed are named above. The last 69, up to
+eight at a time, ran on 392ce0f (55) and 9c59308 (14) with no violation: 69 minutes, 1.46 million transactions, 6,972
+handoffs (at worst 840 ms after the lease), 1,257 holders beyond their lease and 1,256 late commits. Only those 14 had
+the fix 895dca3.
