@@ -80,5 +80,5 @@ Take 1,000 storage machines, 1,000 shards, 3,000 node processes and 6,700 coordi
 | Heartbeats for each shard | 400 a second | About 2,000: nearly one for each open transaction, as a coordinator has less than one on a shard |
 | Oracle requests | 12,000 a second, a third of a core | 200,000, or five cores on one loop |
 
-The map refuses more than 1,000 nodes, which comes first. After that the oracle's single loop gives way at about 180 shards, then the
-connections at about 750. Combining timestamps in two levels, and greeting only the nodes that share a group, are the next steps.
+The oracle's single loop gives way first, at about 180 shards. The map takes no more than 1,000 nodes, or 333 such shards, and the
+connections run out at about 750. Combining timestamps in two levels, and greeting only the nodes that share a group, are the next steps.
