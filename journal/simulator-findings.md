@@ -26,6 +26,14 @@ the expiry that followed instead of the wait (bbce1d2). It takes a coordinator t
 has no link to the leader, and two independent cuts rarely lined up for a whole lease. That is now a fault of its
 own, and a story. In that corner leases are renewed but calls wait, since a call is relayed only once.
 
+| Commit | New seeds | Failed |
+|---|---|---|
+| 58a9dc6 | 100,000, and 12 of the customer's shape | 2: the removed node |
+| a551706 | 20,000 | 1: the wrong read |
+| a6c5bf6 | 72,000 | 0 |
+
+The wrong read took more than 100,000 seeds to show, so a clean run of that size leaves room for others as rare.
+
 ## Bugs in the simulator
 
 Each made a sound run look broken, or hid a broken one.
@@ -56,6 +64,8 @@ The first round planted 21 bugs, with 2,000 seeds each.
 | A commit that ignores expiry, and a heartbeat that revives a lease, got past the seeds | The sweep always got there first. | Some zombies now sleep together with their whole shard. |
 | History collected under a lock got past the seeds | Collection starts after 6 s of peace, and runs were short. | One run in eight is three times as long, and shards can lose touch for 16 s. |
 | A release that ignores sequence numbers got past the seeds | Few transactions asked twice for one row. | A kind of transaction that does. |
+
+In the last round stories caught all 23 bugs, and the first 3,000 seeds all but history collected under a lock.
 
 1,500 seeds ran 96% of the lines of `leasehold-core` and `leasehold-coordinator` (7cf3b6b, `-C instrument-coverage`).
 The rest were mostly bad input, operators' commands and full queues. Prewrites on the primary were nearly unused, so
