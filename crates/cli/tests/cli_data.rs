@@ -119,3 +119,15 @@ fn a_shell_that_is_told_to_stop_frees_its_locks_first() {
     assert_eq!(ann.process.wait(Duration::from_secs(10)).unwrap().code(), Some(143));
     eventually(|| site.report(&["locks"]), |report| report["locks"] == json!([]));
 }
+
+#[test]
+fn an_interrupted_commit_is_unknown_and_not_a_refusal() {
+    let mut site = Site::start(1, 1);
+    let mut shell = site.shell(&[]);
+    shell.ok(&["begin", "lock seat", "put seat ann"]);
+    site.cluster.pause(0);
+    shell.send("commit");
+    std::thread::sleep(Duration::from_secs(1));
+    shell.process.terminate();
+    assert_eq!(shell.answer()["kind"], "unknown");
+}

@@ -18,6 +18,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 use syntax::{Statement, word};
 
+/// How long an interrupted commit may still take to give its outcome.
+const LAST_ANSWER: Duration = Duration::from_secs(2);
+
 /// Run transactions from a terminal or a pipe. From a pipe, exits with 1 if any line failed
 #[derive(clap::Args)]
 #[command(after_help = syntax::HELP)]
@@ -69,15 +72,20 @@ async fn converse(session: &mut Session, json: bool) -> Result<ExitCode> {
             Ok(Some(statement)) => {
                 let may_commit = statement == Statement::Commit
                     || !session.in_transaction() && matches!(statement, Statement::Put(..) | Statement::Delete(_));
+                let mut running = std::pin::pin!(session.execute(statement));
                 tokio::select! {
-                    answer = session.execute(statement) => answer,
+                    answer = &mut running => answer,
                     interrupt = interrupts.next() => {
-                        let error = anyhow!("interrupted{}", if may_commit { ": it may have committed" } else { "" });
+                        let answer = if may_commit {
+                            tokio::time::timeout(LAST_ANSWER, running).await.unwrap_or(Err(output::CutShort.into()))
+                        } else {
+                            Err(anyhow!("interrupted"))
+                        };
                         if !terminal || interrupt != Interrupt::CtrlC {
-                            print(&Err(error), json)?;
+                            print(&answer, json)?;
                             return Ok(interrupt.exit_code());
                         }
-                        Err(error)
+                        answer
                     }
                 }
             }
