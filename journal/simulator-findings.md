@@ -111,3 +111,16 @@ These are failures that other stores have had.
 | A waiter queues at a deposed leader | `waiters_rejoin_a_new_leader` |
 | A handoff costs a message for each waiter | `a_thousand_waiters_cost_one_watch` |
 | A cycle is missed after the holder changes | `a_deadlock_is_found_when_the_holder_changes` |
+
+## The last run
+
+About 70,000 further seeds on `7dc134f` had three failures. None was a wrong answer.
+
+| Seed | Check | Cause | Fix |
+|---|---|---|---|
+| 40039062 | P5 | A replica had moved to a node that the coordinator's map did not list, and then a cut left only that node. The coordinator asked for a map only 1.5 s into a search, which was too late. | A heartbeat that goes to all replicas also probes a few other nodes, whose answers name the newer map. |
+| 40010447 | P4's inspection found no leader | A replica that was being removed saw its leader's connection reset, stood at once, won, and then learned of its removal. | It stands last. |
+| 40024249 | A call took 2.9 s | A shard's leader was cut off from both other meta replicas, and its detours went only to those. | One other node, in turn, passes the request on too. |
+
+Each was diagnosed from its trace. A change to the messages also changes what a seed draws next, so that these three now pass
+is weaker evidence than a story would be.

@@ -148,6 +148,7 @@ impl Heartbeats {
             Some((node, _)) if !shard.silent => vec![node],
             _ => {
                 router.search(group);
+                router.look_elsewhere(group);
                 router.map.replicas(group).to_vec()
             }
         };

@@ -67,6 +67,9 @@ pub(crate) struct Router {
     /// Moves on when the node that takes [`Target::AnyNode`] calls does not answer.
     any_node: usize,
     map_asked_at: Micros,
+    /// When nodes outside a group were last asked about it, and how many have been.
+    looked_at: Micros,
+    looked: usize,
     tick_at: Option<Micros>,
 }
 
@@ -84,6 +87,8 @@ impl Router {
             last_id: OWN_ID,
             peers: FxHashMap::default(),
             map_asked_at: 0,
+            looked_at: 0,
+            looked: 0,
             tick_at: None,
         }
     }

@@ -24,6 +24,8 @@ const MAX_SLOWDOWNS: u32 = 4;
 /// feed a storm.
 const RESEND_GAP: Micros = 20 * MS;
 const MAP_PACE: Micros = 200 * MS;
+/// How many nodes [`Router::look_elsewhere`] asks at a time.
+const LOOK_AT: usize = 4;
 /// A lower reading replaces a higher one only after this long, since it is most likely just late.
 const READING_HOLD: Micros = 200 * MS;
 
@@ -134,6 +136,21 @@ impl Router {
             // The group may have moved to nodes that this map does not name.
             let node = self.change_any_node();
             self.ask_for_map(node);
+        }
+    }
+
+    /// Probes a few nodes that this map does not list for the group, in turn. If its replicas have moved,
+    /// whichever answers names a newer map.
+    pub fn look_elsewhere(&mut self, group: GroupId) {
+        if self.now - self.looked_at < MAP_PACE {
+            return;
+        }
+        self.looked_at = self.now;
+        let map = self.map.clone();
+        let others: Vec<_> = map.nodes.iter().filter(|node| !map.replicas(group).contains(&node.id)).collect();
+        for _ in 0..others.len().min(LOOK_AT) {
+            self.looked += 1;
+            self.probe(others[self.looked % others.len()].id, group);
         }
     }
 

@@ -108,6 +108,13 @@ impl Node {
         let (own, id) = (self.io.id, request.id);
         let work = |witness| Work::Timestamp { asker: own, via: own, id, witness };
         let Some(leader) = self.leader_of(META).filter(|_| !request.detour) else {
+            // Also through one other node, in turn, for a node that is cut off from most of the meta group.
+            let map = &self.io.map;
+            let others: Vec<_> =
+                map.nodes.iter().map(|node| node.id).filter(|id| *id != own && !map.meta.contains(id)).collect();
+            if let Some(&via) = others.get((own as usize + request.turn) % others.len().max(1)) {
+                self.io.send(via, Part::ForLeader { group: META, hops: 1, work: work(None) });
+            }
             return self.io.send_to_replicas(META, work(None));
         };
         // The leader's own node needs no witness: confirming takes it one round trip, with the faster follower.

@@ -119,7 +119,9 @@ impl Replica {
     }
 
     pub fn leader_resigned(&mut self, io: &mut Io) {
-        self.election.campaign_at = io.now + self.turn(io);
+        // A replica that is being removed would win only to step down, so it stands last.
+        let leaving = self.proposed.last().is_some_and(|members| !members.voters.contains(&io.id));
+        self.election.campaign_at = io.now + if leaving { TIMEOUT } else { self.turn(io) };
         self.raft.become_follower(self.raft.term, 0);
         self.notice_changes(io);
     }
