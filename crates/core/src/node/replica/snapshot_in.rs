@@ -77,6 +77,10 @@ impl Replica {
         receiving.heard_at = io.now;
         let Stage::Copying { store, checkpoint } = &mut receiving.stage else { return Ok(None) };
         store.checkpointed()?;
+        if number > receiving.number + 1 {
+            // A late copy of the first chunk has begun the transfer again after a restart.
+            return Err(StoreError("some of its chunks are missing".into()));
+        }
         if number != receiving.number + 1 || store.backlog() > OVERLOAD_BYTES {
             return Ok((number == receiving.number).then_some(ChunkAck::Next));
         }
