@@ -91,3 +91,54 @@ Ratios are of medians.
 - `on-sale` meets its target, in 0.17 of the time. 100 ms of the 132 are the hold.
 - Against the baseline: `checkout` 1.45 times the rate, `payment` 1.23, `hot-row` 1.36, `on-sale` 0.83 of the time and
   `sale-night` 0.60 of the p99. That was paid for in CPU: a fifth to a half more a commit, except in `payment`.
+
+## 3. The sale night (278ac39)
+
+One run each, as defined: default accounts, cuts and the hot sale on. No refusal, lost lease or violation in any. About
+1% was apart, and the slowest handoff after a cut took 5.00-5.06 s. [The plot](../docs/latency.svg) has these runs, the
+median run at 10,000 from the race, and the 20 s runs of the first series.
+
+| Nodes | Rate | Seconds | p50 / p99 ms | Payment / seat map p99 | Within limits | Hot seats/s | Sale to "no" p99 | CPU µs |
+|---|---|---|---|---|---|---|---|---|
+| 3 | 0 | 20 | | | | 68.5 | 4.7 | |
+| 3 | 5,000 | 10 | 4.1 / 8.8 | 9.7 / 4.7 | yes | 87.0 | 5.2 | 940 |
+| 3 | 15,000 | 60 | 6.5 / 15.0 | 16.3 / 8.0 | yes | 69.3 | 10.8 | 389 |
+| 3 | 20,000 | 60 | 10.6 / 43.7 | 53.0 / 24.2 | **no** | 64.6 | 26.6 | 330 |
+| 6 | 20,000 | 60 | 7.1 / 147 | 164 / 61.4 | **no** | 73.7 | 144 | 491 |
+| 6 | 30,000 | 60 | 10.5 / 96.8 | 106 / 39.0 | **no** | 69.5 | 48.2 | 381 |
+
+**Both targets are missed.** The capacity shown is 15,000 a second, against 30,000. Nothing between 15,000 and 20,000
+was tried, and 20,000 failed only by its payments' 53 ms. The p99 at 20,000 is 43.7 ms, against 20.
+
+The 20 s pass at 30,000 on 6 nodes did not hold for 60 s. Six nodes lower the median, but their p99 comes in bumps of
+several seconds, and was worse at 20,000 than at 30,000. The cause was not found. One untested guess is that flushes and
+compactions of all nodes meet on the one disk. Each second's p99, by the time of acknowledgement:
+
+```text
+3 nodes, 20,000: 60 61 76 51 56 85 59 56 39 34 34 30 30 33 27 26 26 24 29 29 28 41 33 37 30 25 20 18 27 25
+                 22 21 20 18 51 38 24 23 21 24 19 18 19 18 26 49 61 53 34 33 26 22 20 23 47 29 28 21 17 16
+6 nodes, 20,000: 41 24 16 17 13 11 15 13 12 14 24 23 21 15 23 14 13 11 13 15 34 24 16 13 12 115 106 80 14 13
+                 114 80 58 38 42 109 275 300 225 141 82 59 44 72 100 54 60 61 40 36 33 29 19 35 27 20 31 49 52 46
+6 nodes, 30,000: 16 26 18 20 16 12 12 13 12 20 50 46 44 45 39 38 39 36 30 27 27 27 31 27 46 38 39 30 45 42
+                 34 30 30 24 22 22 29 31 32 31 28 25 26 26 22 21 40 35 57 38 42 67 52 43 51 50 55 95 102 137
+```
+
+`hot_release_to_grant_p99_ms` read 2.0-2.9 s in every run of all three series, even with the hot sale alone. Whether the
+store or the way it is measured is at fault was not looked into.
+
+### A node killed at 80% of capacity
+
+`sale-night --rate 12000 --secs 30 --kill-node-at 8`, one run. The node is started again at second 13.
+
+```text
+23 22 15 18 22 15 11 10 | killed: 66 51 23 14 13 | restarted: 247 255 225 164 116 78 27 10 9 12 12 10 11 10 9 9 10
+```
+
+The p99 is back in its usual range 2 s after the kill, with no refusal and no lease lost, which meets the target.
+**The node's return costs more than its death**: 7 s of a p99 up to 255 ms, and 167 ms over the run. A checkout is
+counted when it ends, so a slow lock shows again a hold later.
+
+### Memory
+
+`heartbeats --secs 1 --clients 16 --accounts 10000 --shards 12`, one run: opening 150,000 transactions of one lock each
+grew the three nodes' resident memory by 2,858 bytes each in all, or 953 a replica on average. The target is under 2 KiB.
