@@ -124,3 +124,14 @@ About 70,000 further seeds on `7dc134f` had three failures. None was a wrong ans
 
 Each was diagnosed from its trace. A change to the messages also changes what a seed draws next, so that these three now pass
 is weaker evidence than a story would be.
+
+About 70,000 more on `a352a9e`, with those fixes, had four. Again none was a wrong answer.
+
+| Seed | Check | Cause | State |
+|---|---|---|---|
+| 50028827 | Recovery | A replica restarted while it received a snapshot. A late copy of the first chunk began the transfer again, the sender was two chunks on, and each waited for the other for good. | Fixed: a gap refuses the transfer. |
+| 50009025 | P4's inspection found no leader | A leader that was being moved handed over to a replica that a cut kept from winning. The group had no leader for 370 ms. | Open. |
+| 50069844 | The same | A leader's log stalled, and it handed over only 1.4 s later. Why not sooner was not found. | Open. |
+| 50043495 | P5 | A commit's lock wait ran out, so its coordinator gave the transaction up and stopped renewing. The rollback could not get through, and the coordinator was killed before it could report the timeout, which is what the check excuses. | Looks like a false alarm. The check is unchanged, and the seed fails it. |
+
+So roughly one seed in 20,000 still fails a check of time or service, and each batch has found something new.
