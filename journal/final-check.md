@@ -1,0 +1,93 @@
+# The final check
+
+Every earlier test was written with sight of the code. This one was written from the design and the manual
+alone, with a recorder and a checker in Python that share nothing with `leasehold check`. They are not in
+this repository.
+
+**On 95aa859 it found no violation.** On earlier commits it found one wrong answer in the shell, which is
+fixed, and one sentence of the manual that promised too much.
+
+## Method
+
+Each run starts `leasehold up` with 3 nodes and 12 shards. Some 60 `leasehold shell --json` processes, and a
+few Python clients behind the gateway, run transfers, seat sales and refunds, blind writes, scans and long
+holds. Holders are killed or paused while rivals wait, and others in the middle of a commit. Every line sent
+and received is recorded on one clock. `bench sale-night --rate 1000 --no-cuts --outside-faults` runs
+behind them, and audits its own books.
+
+The faults are SIGKILL and SIGSTOP for one, two or all nodes, SIGTERM, quick repeated restarts, an emptied
+folder, an old folder, a restart of all without their marks in `/dev/shm`, two nodes that commit alone
+before one dies and the other loses its folder, and a killed or paused gateway.
+
+Each value names its writer, and each explicit transaction also writes a marker row of its own. The checker
+rebuilds every row's history from the commit timestamps, and compares every read with it.
+
+| Commit | Recorded runs | Transactions | Faults | Alarms | `chaos --secs 60` | Its violations |
+|---|---|---|---|---|---|---|
+| 7dc134f | 3 of 300 s | 158,595 | 75 | One run: the checker's fault, below | 8 seeds, 200,008 transactions | 0 |
+| 278ac39 | 3 of 300 s | 148,029 | 78 | One queue out of order, below | 8 seeds, 203,332 transactions | 0 |
+| **95aa859** | 3 of 160 s | 93,582 | 60 | None | 6 seeds, 147,605 transactions | 0 |
+
+The last seeds were 880311 to 880313 and 880321 to 880323. The machine had 32 cores and a load average of
+50 to 100, so the times below are not performance figures.
+
+## The promises, on 95aa859
+
+| Promise | Check | Count |
+|---|---|---|
+| P1 | Each acknowledged commit is in the last scan, which is the same after all nodes are killed | 77,257 commits with writes |
+| P2 | No read shows a transaction that failed. One killed in its commit shows wholly or not at all. | 251 killed: 43 committed, 208 did not |
+| P2 | `outcome` of an unknown commit agrees with the rows | 1, and 17 on the two earlier commits |
+| P3 | All of a transaction's reads fit one timestamp, its own if it read before locking. Balances add up. | 71,506 transactions, 21,438 scans, 833,244 rows |
+| P3 | A transaction begun after an acknowledgement starts at or above it, and each sees its own writes | Every `begin`; 7,330 own writes |
+| No lost update | Each write follows the version that it read. Of blind writers the first wins. | 112,077 and 42,405 rows |
+| Locks exclude | Nobody is granted a row between a committer's grant and its commit | 97,373 holds |
+| P4 | A rival has the row within the lease plus 2 s of the signal | 378, of which 264 across a fault and 37 behind four paused waiters. Latest: lease plus 0.06 s. |
+| P5 | A live holder commits after 7 to 15 s on a lease of 2 or 5 s. No other live transaction expires. | 57 holds, 52 across a fault |
+| P6 | A holder paused for 3 s or more on a 2 s lease, or 6.6 s or more on 5 s, cannot commit | 256, of which 51 had no rival |
+| Gateway | A killed application's locks are freed at once | 9, in 0.01 s |
+| Readers do not wait out a lease | A read of a held row | 57, at most 0.08 s |
+| Wait limits hold | A 2 s wait ends in `lock_timeout` | 57, in 2.00 to 2.01 s |
+| Waiters are served in order | Three waiters, 0.4 s apart, with no injected fault | 4, and 65 of 66 on the earlier commits |
+| Single lock calls never deadlock | Seats, locked in either order | No `deadlock` |
+| One node's fault, or SIGTERM, fails no transaction | No `unavailable`, `unknown` or `expired` for a live client | 30 faults |
+| Two of three serve | After two or all are killed, a commit and a scan succeed on two | 7, within 4.3 s |
+| An old or empty disk proves nothing | With the only good copy down, no `begin`, lock or scan succeeds | 6 |
+| A restart of all expires open leases | No lock from before it commits after it | 7 restarts |
+| Replicas recover by themselves | `status` is healthy again | 60, within 6.6 s |
+| No lock leaks | `locks` is empty at the end | 3 runs |
+| A backup is one snapshot | Restored into 5 shards, the recorder's rows equal the history at its timestamp | 9 |
+
+On all three commits the latest handoff came 1.32 s after the lease. The earliest came 1.72 s before a whole
+lease had passed since the signal: a lease runs from the last sign of life, not from the pause.
+
+## Can the checker fail?
+
+Eleven changes were made to a clean record of 95aa859, one at a time: a lost commit, a refused commit that
+shows, a torn scan, a missing row, a stale start, a lost update, a late handoff, a live holder expired, a
+zombie's commit, two holders, and a leaked lock. Each raised the alarm meant for it.
+
+## Findings
+
+1. **An interrupted commit was called `invalid`** (9c59308). The shell answered so after SIGTERM, SIGINT or
+   SIGHUP, and the commit then landed, three times in three. A script could have run it twice. Since 7dc134f it
+   gives the real answer, or `unknown` after 2 s, without a token. Both were confirmed for each signal.
+2. **A leader change can reorder a queue** (278ac39). The first of three waiters was served last. The row's shard
+   had changed leader twice meanwhile, unprovoked, after a disk stall. Queues live in the leader's memory, so
+   this is as designed, but the client's manual said "Waiters are served in order" with no condition.
+3. **A false alarm** (7dc134f). The gateway was killed 6 ms into a commit that deleted two rows. The Python client
+   settled it, and so gave no timestamp. The checker guessed one 56 s late, since a delete leaves no value to see,
+   and reported stale reads and lost updates. It now bounds such a commit by its successor and its readers.
+   The same record then passed, and failed again once doctored to hide that delete.
+
+The first trial also reported dead shells. Some had been started while all nodes were down, and had said so.
+The others got a signal, most likely SIGHUP when the recorder's parent exited, which led to the first finding.
+
+## Not judged
+
+- P4 and P5 while a majority, or the holder's gateway, was down: 423 handoffs and 80 holds. P1 to P3 and P6 were.
+- Network cuts, damaged files, moving replicas and more than three nodes. Only `chaos` covered these.
+- Real power loss. SIGKILL leaves the page cache, so nothing here shows that fsync is called in time.
+- Wrong clocks, TLS, `accept-risk`, `too_old`, overload bounds and the count of heartbeat messages.
+- `lock_if`, `skip_locked`, `lease_lost()` and `run`, which the shell does not offer.
+- Election times, which a client sees only through P4.
