@@ -134,4 +134,7 @@ About 70,000 more on `a352a9e`, with those fixes, had four. Again none was a wro
 | 50069844 | The same | A leader's log stalled, and it handed over only 1.4 s later. Why not sooner was not found. | Open. |
 | 50043495 | P5 | A commit's lock wait ran out, so its coordinator gave the transaction up and stopped renewing. The rollback could not get through, and the coordinator was killed before it could report the timeout, which is what the check excuses. | Looks like a false alarm. The check is unchanged, and the seed fails it. |
 
-So roughly one seed in 20,000 still fails a check of time or service, and each batch has found something new.
+So about one seed in 20,000 failed a check of time or service, and each batch found something new.
+
+100,000 new seeds on `95aa859`, the last change to the store, had two failures and no wrong answer. Both were inspections that
+found a shard without a leader (60004415, 60095223). They have not been diagnosed.
