@@ -62,3 +62,10 @@ was room, and then served with another node killed. The history of 9,394 transac
 eight at a time, ran on 392ce0f (55) and 9c59308 (14) with no violation: 69 minutes, 1.46 million transactions, 6,972
 handoffs (at worst 840 ms after the lease), 1,257 holders beyond their lease and 1,256 late commits. Only those 14 had
 the fix 895dca3.
+
+## On the last commit
+
+64 runs of 60 s on `95aa859`, eight at a time, recorded 1.37 million transactions. No history had a violation. Two runs (seeds 9153
+and 9852) still exited with a failure, because a process ended unasked: a node by SIGHUP, and a coordinator with status 1. Both were
+stopped by SIGSTOP at the moment when the shell that had started the runs in the background exited, which is the likely cause. That
+was not confirmed, and they were not run again. Before that, 66 runs on a build of `7dc134f` were clean.
