@@ -50,7 +50,6 @@ Each made a sound run look broken, or hid a broken one.
 - **A relayed request lay behind a cut for 12 s**, and then took a stray lock that I took for one never freed.
   My first correction excused any relayed lock under any fault, which was weaker than P4. Only a cut that holds the
   relaying node's messages does now.
-- **Megabyte checkpoints in 256-byte chunks** did not arrive within the 15 s allowed for recovery.
 - **The customer's shape** spent minutes in the checks, which searched every fault for every transaction.
 
 ## What the planted bugs showed
@@ -138,3 +137,12 @@ So about one seed in 20,000 failed a check of time or service, and each batch fo
 
 100,000 new seeds on `95aa859`, the last change to the store, had two failures and no wrong answer. Both were inspections that
 found a shard without a leader (60004415, 60095223). They have not been diagnosed.
+
+## A workload that was narrowed, and put back
+
+Two seeds (1019228 on `c90774d`, 2007100 on `662913a`) failed recovery because megabyte checkpoints in 256-byte chunks did not arrive
+within 15 s. `5e823b9` answered that by never drawing small chunks with large values. That was wrong: it made the test easier, and the
+cause is the store's, which sends one chunk for each round trip. The draw is as it was again. The transfer still waits for each chunk,
+so such a seed can fail again; a window of chunks is the fix, and has not been built.
+
+Every count of seeds from `5e823b9` to `95aa859` is of the narrower workload. With the draw restored, 20,000 new seeds passed.

@@ -96,7 +96,7 @@ impl Mix {
             checkpoint_ms: pick(rng, &[1_000, 300_000]),
             retained_bytes: pick(rng, &[0, 500, 5_000, 128 << 20]),
             cached_bytes: pick(rng, &[0, 500, 1 << 20]),
-            snapshot_chunk_bytes: if large_value > 0.0 { 128 << 10 } else { pick(rng, &[256, 2_000, 128 << 10]) },
+            snapshot_chunk_bytes: pick(rng, &[256, 2_000, 128 << 10]),
             background_apply: rng.random_ratio(3, 4),
             ..Tuning::default()
         };
