@@ -2,7 +2,7 @@
 
 All on 4-core AMD EPYC virtual machines with 16 GiB and an 8 GiB data disk. Their network is a tunnel that runs on the machines'
 own cores. Idle, a TCP round trip took 1.5 to 3.2 ms, and a sync after an overwrite 0.3 ms. Machines and runs vary a good deal,
-and every figure here is one run.
+and every figure here is one run. The runs at 20 and 60 shards, and the scaling table, are of `d736ef3`.
 
 ## What limits it
 
