@@ -2,6 +2,7 @@
 
 mod cluster;
 mod garbled;
+mod snapshots;
 
 use cluster::{Cluster, SHARD};
 use leasehold_proto::*;

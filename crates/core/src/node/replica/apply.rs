@@ -20,7 +20,7 @@ use std::ops::Range;
 /// A replica applies about this much in a round, so that replaying a long log holds nothing else up.
 pub(super) const APPLY_BYTES: usize = 256 << 10;
 
-/// For a follower that is catching up, a leader keeps this many times the usual log.
+/// For a follower that is catching up, a leader keeps this many times the usual log, and as much as its snapshot.
 const CATCH_UP_FACTOR: u64 = 32;
 
 /// A damaged replica that has had no leader to copy from for this long tries its own store again.
@@ -175,12 +175,13 @@ impl Replica {
         }
         let live = self.followers().iter().filter(|follower| follower.is_live(io.now));
         let needed = live.map(|follower| self.matched(follower.id).max(base)).min().unwrap_or(u64::MAX);
-        let sending = self.followers().iter().filter_map(|follower| Some(follower.sending.as_ref()?.at.index)).min();
+        let (copied, sending) = self.log_for_snapshots(io);
         let retained = io.tuning.retained_bytes;
         // Only whole checkpoints, or every beat would bring a write.
         let everyone = state.checkpoints.iter().rev().map(|(index, _)| *index).find(|&index| index <= self.everyone);
         let wanted = state.behind_by(retained).min(needed).max(everyone.unwrap_or(0)).min(sending.unwrap_or(u64::MAX));
-        let index = wanted.max(state.behind_by(retained.saturating_mul(CATCH_UP_FACTOR))).min(state.checkpointed);
+        let most = retained.saturating_mul(CATCH_UP_FACTOR).saturating_add(copied);
+        let index = wanted.max(state.behind_by(most)).min(state.checkpointed);
         if let Some(base) = self.log().at(index).filter(|_| index > base) {
             self.trim_to(io, base);
             let Ok(state) = &mut self.state else { return };

@@ -42,6 +42,8 @@ pub(super) struct Follower {
     /// How much log it had acknowledged at its last answer to a beat.
     matched_at_beat: u64,
     pub sending: Option<Sending>,
+    /// The size of its snapshot so far, until it has caught up with the log.
+    pub copied: u64,
     pub no_snapshot_before: u64,
 }
 

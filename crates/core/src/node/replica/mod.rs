@@ -23,6 +23,7 @@ mod share;
 mod snapshot_in;
 mod snapshot_out;
 mod state;
+mod window;
 
 pub use loan::Job;
 pub use share::Share;

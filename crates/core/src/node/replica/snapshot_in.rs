@@ -52,11 +52,14 @@ impl Replica {
             Some(ChunkAck::Refused)
         });
         if let Some(ack) = ack {
+            let taken = self.receiving.as_ref().filter(|_| ack == ChunkAck::Next);
+            let number = taken.map_or(number, |receiving| receiving.number);
             self.send(io, from, Body::ChunkAck { transfer, number, ack });
         }
     }
 
-    /// No answer makes the sender repeat the chunk later.
+    /// Takes only the next chunk, and only while the store keeps up. The sender repeats the others. The last is
+    /// answered once the snapshot is durable.
     fn take_chunk(
         &mut self,
         io: &mut Io,
@@ -77,12 +80,8 @@ impl Replica {
         receiving.heard_at = io.now;
         let Stage::Copying { store, checkpoint } = &mut receiving.stage else { return Ok(None) };
         store.checkpointed()?;
-        if number > receiving.number + 1 {
-            // A late copy of the first chunk has begun the transfer again after a restart.
-            return Err(StoreError("some of its chunks are missing".into()));
-        }
         if number != receiving.number + 1 || store.backlog() > OVERLOAD_BYTES {
-            return Ok((number == receiving.number).then_some(ChunkAck::Next));
+            return Ok(Some(ChunkAck::Next));
         }
         receiving.number = number;
         match chunk {

@@ -3,11 +3,17 @@
 //! Invariant: the rows sent hold every write up to the checkpoint sent with them.
 //!
 //! The checkpoint is taken first. The rows are then scanned a chunk at a time while writes go on, so
-//! they may hold later writes too, which the receiver's replay of the log makes right. One chunk is
-//! in flight at a time, and all of a node's snapshots share one throttle.
+//! they may hold later writes too, which the receiver's replay of the log makes right. A [`Window`] of
+//! chunks is in flight, and all of a node's snapshots share one throttle. A snapshot that its leader
+//! needs for a majority waits neither for that nor for its turn, since the shard is down meanwhile.
+//!
+//! The log from the checkpoint on is kept until the follower has caught up, unless it outgrows the
+//! snapshot. So a transfer of any length ends as long as it is faster than the shard's writes.
 
 use super::Replica;
+use super::followers::Follower;
 use super::state::State;
+use super::window::{self, Window};
 use crate::node::io::{Io, MS};
 use crate::node::message::{Body, Chunk, ChunkAck};
 use crate::node::record::LogEnd;
@@ -15,7 +21,8 @@ use crate::rows::{Put, Space, StoreError};
 use leasehold_proto::*;
 use rand::Rng;
 
-const RESEND: u64 = 200 * MS;
+/// The throttle makes up for rounds that come this late.
+const SLACK: u64 = 2 * MS;
 
 /// A snapshot is given up when its receiver has been silent for this long.
 const SILENCE: u64 = 5_000 * MS;
@@ -31,16 +38,15 @@ pub(super) struct Sending {
     /// The spaces that are left, and where the scan of the first goes on.
     spaces: &'static [Space],
     resume: Vec<u8>,
-    /// What is left of it.
-    checkpoint: Bytes,
-    number: u64,
-    /// Until it is acknowledged.
-    chunk: Option<Chunk>,
+    /// What is left of it, until the last chunk has been made.
+    checkpoint: Option<Bytes>,
+    window: Window,
+    /// Its next turn under the throttle.
     send_at: u64,
 }
 
 impl Sending {
-    fn next_chunk(&mut self, state: &State, limit: usize) -> Result<Chunk, StoreError> {
+    fn next_chunk(&mut self, state: &State, limit: usize) -> Result<Option<Chunk>, StoreError> {
         while let Some((&space, later)) = self.spaces.split_first() {
             let (mut puts, mut bytes) = (Vec::new(), 0);
             state.store.scan(space, &self.resume, None, &mut |key, value| {
@@ -53,11 +59,13 @@ impl Sending {
                 None => (self.spaces, self.resume) = (later, Vec::new()),
             }
             if !puts.is_empty() {
-                return Ok(Chunk::Rows(puts));
+                return Ok(Some(Chunk::Rows(puts)));
             }
         }
-        let piece = self.checkpoint.split_to(limit.min(self.checkpoint.len()));
-        Ok(if piece.is_empty() { Chunk::End } else { Chunk::Checkpoint(piece) })
+        if self.checkpoint.take_if(|rest| rest.is_empty()).is_some() {
+            return Ok(Some(Chunk::End));
+        }
+        Ok(self.checkpoint.as_mut().map(|rest| Chunk::Checkpoint(rest.split_to(limit.min(rest.len())))))
     }
 }
 
@@ -66,20 +74,40 @@ impl Replica {
         self.followers().iter().filter(|follower| follower.sending.is_some()).count()
     }
 
+    /// How much more log than usual is kept for the followers that are being rebuilt, and from where they need it.
+    pub(super) fn log_for_snapshots(&self, io: &Io) -> (u64, Option<u64>) {
+        let rebuilt = || self.followers().iter().filter(|it| it.copied > 0 && io.now < it.heard_at + SILENCE);
+        let needs = |it: &Follower| it.sending.as_ref().map_or_else(|| self.matched(it.id), |sending| sending.at.index);
+        (rebuilt().map(|follower| follower.copied).max().unwrap_or(0), rebuilt().map(needs).min())
+    }
+
+    /// Whether the entries that it needs next have been trimmed.
+    fn is_past_the_log(&self, id: NodeId) -> bool {
+        self.raft.prs().get(id).is_some_and(|progress| progress.next_idx <= self.log().base().index)
+    }
+
+    /// Whether the group can commit nothing until this follower, or one like it, has a snapshot.
+    fn is_urgent(&self, io: &Io, id: NodeId) -> bool {
+        self.members.voters.contains(&id)
+            && self.is_past_the_log(id)
+            && !self.has_majority(|follower| follower.is_live(io.now) && !self.is_past_the_log(follower.id))
+    }
+
     pub(super) fn send_snapshots(&mut self, io: &mut Io) {
         let mut at = 0;
         while let Some(follower) = self.followers().get(at) {
-            let (id, base) = (follower.id, self.log().base().index);
-            let behind = || self.raft.prs().get(id).is_some_and(|progress| progress.next_idx <= base);
+            let id = follower.id;
             if follower.sending.is_some() {
-                if let Err(error) = self.send_chunk(io, id) {
+                if let Err(error) = self.send_chunks(io, id) {
                     self.fail(io, error);
                 }
-            } else if (follower.last_ack.needs_snapshot || behind())
-                && follower.is_live(io.now)
-                && io.now >= follower.no_snapshot_before
-            {
-                self.begin_snapshot(io, id);
+            } else if follower.last_ack.needs_snapshot || self.is_past_the_log(id) {
+                let turn = io.snapshot_slots > 0 || self.is_urgent(io, id);
+                if turn && follower.is_live(io.now) && io.now >= follower.no_snapshot_before {
+                    self.begin_snapshot(io, id);
+                }
+            } else if follower.copied > 0 && self.is_close_behind(id) {
+                self.follower(id).expect("it was just seen").copied = 0;
             }
             at += 1;
         }
@@ -88,10 +116,10 @@ impl Replica {
     /// A leader need not be serving: it may have no majority until the snapshot has arrived.
     fn begin_snapshot(&mut self, io: &mut Io, to: NodeId) {
         let Ok(state) = &self.state else { return };
-        if io.snapshot_slots == 0 || self.members.index > state.applied {
+        if self.members.index > state.applied {
             return;
         }
-        io.snapshot_slots -= 1;
+        io.snapshot_slots = io.snapshot_slots.saturating_sub(1);
         let (at, checkpoint) = self.checkpoint(io, state);
         let sending = Sending {
             transfer: io.rng.random(),
@@ -99,44 +127,61 @@ impl Replica {
             written: state.written,
             spaces: &Space::ALL,
             resume: Vec::new(),
-            checkpoint: checkpoint.into(),
-            number: 0,
-            chunk: Some(Chunk::Begin { at, members: self.members.clone() }),
+            checkpoint: Some(checkpoint.into()),
+            window: Window::new(Chunk::Begin { at, members: self.members.clone() }, io.now),
             send_at: io.now,
         };
-        self.follower(to).expect("it was just seen").sending = Some(sending);
+        let follower = self.follower(to).expect("it was just seen");
+        (follower.sending, follower.copied) = (Some(sending), follower.copied.max(window::MAX_BYTES as u64));
         io.tell(self.group, format!("sending node {to} a snapshot at entry {}", at.index));
         io.wake_at(io.now, self.group);
     }
 
-    fn send_chunk(&mut self, io: &mut Io, to: NodeId) -> Result<(), StoreError> {
-        let base = self.raft.store().base().index;
-        let (Some(leading), Ok(state)) = (&mut self.leading, &self.state) else { return Ok(()) };
-        let Some(follower) = leading.followers.iter_mut().find(|follower| follower.id == to) else { return Ok(()) };
-        follower.sending.take_if(|sending| sending.at.index < base || io.now >= follower.heard_at + SILENCE);
-        let due = |sending: &&mut Sending| io.now >= sending.send_at && state.store.visible() >= sending.written;
-        let Some(sending) = follower.sending.as_mut().filter(due) else { return Ok(()) };
-        let chunk = match sending.chunk.take() {
-            Some(chunk) => chunk,
-            None => sending.next_chunk(state, io.tuning.snapshot_chunk_bytes)?,
-        };
-        (sending.chunk, sending.send_at) = (Some(chunk.clone()), io.now + RESEND);
-        let body = Body::Chunk { transfer: sending.transfer, number: sending.number, chunk };
-        self.send(io, to, body);
+    fn send_chunks(&mut self, io: &mut Io, to: NodeId) -> Result<(), StoreError> {
+        let throttled = !self.is_urgent(io, to);
+        while let Some(body) = self.due_chunk(io, to, throttled)? {
+            self.send(io, to, body);
+        }
         Ok(())
     }
 
+    fn due_chunk(&mut self, io: &mut Io, to: NodeId, throttled: bool) -> Result<Option<Body>, StoreError> {
+        let base = self.raft.store().base().index;
+        let (Some(leading), Ok(state)) = (&mut self.leading, &self.state) else { return Ok(None) };
+        let Some(follower) = leading.followers.iter_mut().find(|follower| follower.id == to) else { return Ok(None) };
+        follower.sending.take_if(|sending| {
+            sending.at.index < base || io.now >= follower.heard_at + SILENCE || sending.window.is_forgotten(io.now)
+        });
+        let Some(sending) = follower.sending.as_mut().filter(|sending| state.store.visible() >= sending.written) else {
+            return Ok(None);
+        };
+        if throttled && io.now < sending.send_at {
+            io.wake_at(sending.send_at, self.group);
+            return Ok(None);
+        }
+        if sending.window.wants_more()
+            && let Some(chunk) = sending.next_chunk(state, io.tuning.snapshot_chunk_bytes)?
+        {
+            sending.window.push(chunk);
+        }
+        let Some((number, chunk, bytes)) = sending.window.next(io.now) else { return Ok(None) };
+        follower.copied = follower.copied.max(sending.window.total_bytes);
+        if throttled {
+            let cost = bytes as u64 * 1_000_000 / io.tuning.snapshot_bytes_per_sec;
+            io.next_chunk_at = io.next_chunk_at.max(io.now.saturating_sub(SLACK)) + cost;
+            sending.send_at = io.next_chunk_at;
+        }
+        Ok(Some(Body::Chunk { transfer: sending.transfer, number, chunk }))
+    }
+
     pub(super) fn hear_chunk_ack(&mut self, io: &mut Io, from: NodeId, transfer: u64, number: u64, ack: ChunkAck) {
-        let group = self.group;
         let Some(follower) = self.follower(from) else { return };
-        let awaited = |sending: &&mut Sending| (sending.transfer, sending.number) == (transfer, number);
-        let Some(sending) = follower.sending.as_mut().filter(awaited) else { return };
+        let Some(sending) = follower.sending.as_mut().filter(|sending| sending.transfer == transfer) else { return };
         if ack == ChunkAck::Next {
-            let bytes = sending.chunk.take().map_or(0, |chunk| crate::node::io::encoded_size(&chunk)) as u64;
-            let cost = bytes * 1_000_000 / io.tuning.snapshot_bytes_per_sec;
-            io.next_chunk_at = (io.next_chunk_at + cost).max(io.now);
-            (sending.number, sending.send_at) = (number + 1, io.next_chunk_at);
-            return io.wake_at(io.next_chunk_at, group);
+            return sending.window.acknowledge(number, io.now);
+        }
+        if !sending.window.holds(number) {
+            return;
         }
         let index = sending.at.index;
         (follower.sending, follower.no_snapshot_before) = (None, io.now + PAUSE);

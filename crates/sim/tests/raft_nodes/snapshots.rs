@@ -1,0 +1,68 @@
+//! How a snapshot travels.
+
+use crate::cluster::{Cluster, SHARD};
+
+/// Each fills a chunk, and so does its verdict with a few others.
+const ROWS: usize = 600;
+
+fn key(row: usize) -> String {
+    format!("{row:0200}")
+}
+
+/// Node 3 has just been wiped, and the others' logs are too short to help it.
+fn wiped(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed);
+    (0..ROWS).for_each(|row| assert!(cluster.put(1, &key(row))));
+    cluster.wipe(3);
+    cluster.wait_for(2_000, |cluster| begun(cluster) > 0);
+    cluster
+}
+
+fn said(cluster: &Cluster, what: &str) -> usize {
+    cluster.events.iter().filter(|(_, event)| event.to_string().starts_with(what)).count()
+}
+
+fn begun(cluster: &Cluster) -> usize {
+    said(cluster, "shard 0: sending node 3 a snapshot")
+}
+
+fn has_caught_up(cluster: &mut Cluster) -> bool {
+    said(cluster, "shard 0: installed a snapshot") > 0
+}
+
+#[test]
+fn many_chunks_travel_in_one_round_trip() {
+    let round_trips = wiped(11).wait_for(5_000, has_caught_up) / 2;
+    assert!(round_trips < ROWS as u64 / 10, "it took {round_trips}");
+}
+
+#[test]
+fn a_transfer_goes_on_where_a_cut_stopped_it() {
+    let mut cluster = wiped(12);
+    cluster.pass(3);
+    cluster.cuts.push((1, 3));
+    cluster.pass(3_000);
+    assert!(!has_caught_up(&mut cluster));
+    cluster.cuts.clear();
+    cluster.wait_for(1_000, has_caught_up);
+    assert_eq!(begun(&cluster), 1);
+
+    cluster.node(1).hand_over();
+    cluster.node(2).hand_over();
+    cluster.wait_for(1_000, |cluster| cluster.leader(SHARD) == Some(3));
+    assert!((0..ROWS).all(|row| cluster.has(3, &key(row))));
+}
+
+#[test]
+fn a_transfer_outlives_more_log_than_a_leader_usually_keeps() {
+    let mut cluster = wiped(13);
+    cluster.cuts.push((1, 3));
+    (ROWS..2 * ROWS).for_each(|row| assert!(cluster.put(1, &key(row))));
+    cluster.cuts.clear();
+    cluster.wait_for(1_000, has_caught_up);
+    cluster.wait_for(1_000, |cluster| {
+        let [leader, follower] = [1, 3].map(|id| cluster.replica(id, SHARD).unwrap());
+        follower.last_index == leader.last_index
+    });
+    assert_eq!(begun(&cluster), 1);
+}
