@@ -8,8 +8,9 @@ use crate::logging;
 use crate::metrics::{Endpoints, Probe, Report};
 use crate::peers::{self, Peers};
 use crate::threads::Threads;
+use crate::workers::Workers;
 use anyhow::{Result, bail};
-use leasehold_core::node::{Job, Node, Outputs};
+use leasehold_core::node::{Node, Outputs};
 use leasehold_net::{Routes, Tls};
 use leasehold_store::{Event, ReadAhead};
 use mio::net::TcpListener;
@@ -17,7 +18,7 @@ use mio::{Events, Interest, Poll, Token};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::mpsc::{Receiver, Sender, channel, sync_channel};
+use std::sync::mpsc::{Receiver, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -58,8 +59,7 @@ pub struct Driver {
     spin: Spin,
     busy_micros: u64,
     probes: Option<Receiver<Probe>>,
-    /// To the thread that applies followers' entries. The node bounds how many it hands out.
-    jobs: Sender<Job>,
+    workers: Workers,
     stop: Arc<AtomicBool>,
     pub doorbell: Arc<Doorbell>,
     pub syncs: Arc<Syncs>,
@@ -80,11 +80,9 @@ impl Driver {
         let stop = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(SIGTERM, stop.clone())?;
         signal_hook::flag::register(SIGINT, stop.clone())?;
-        let (jobs, to_do) = channel();
-        std::thread::Builder::new().name("apply".to_owned()).spawn(move || to_do.iter().for_each(Job::run))?;
         let couriers = Couriers::start(threads.couriers, threads.spin / 2)?;
         Ok(Driver {
-            jobs,
+            workers: Workers::start(threads.shards, &doorbell)?,
             callers: Callers::new(listener, poll.registry().try_clone()?, tls.clone(), bounds, clock, couriers),
             spin: Spin::new(threads.spin),
             busy_micros: 0,
@@ -182,6 +180,7 @@ impl Driver {
     }
 
     fn send(&mut self, node: &Node, outputs: &mut Outputs) {
+        outputs.jobs.drain(..).for_each(|job| self.workers.run(job));
         let now = self.clock.now();
         self.callers.appeared.drain(..).for_each(|id| self.peers.appeared(id));
         outputs.peers.drain(..).for_each(|(lane, message)| self.peers.send(node, now, lane, &message));
@@ -189,7 +188,6 @@ impl Driver {
         outputs.notices.drain(..).for_each(|(id, notice)| self.callers.notify(id, now, notice));
         outputs.broadcasts.drain(..).for_each(|notice| self.callers.broadcast(&notice));
         self.callers.flush();
-        outputs.jobs.drain(..).for_each(|job| self.jobs.send(job).expect("the thread runs as long as the loop"));
         outputs.events.drain(..).for_each(|event| logging::event(&event));
     }
 

@@ -21,7 +21,16 @@ impl Threads {
         match cores {
             ..3 => Threads::default(),
             3..8 => Threads { apply: true, ..Threads::default() },
-            8.. => Threads { apply: true, shards: 3, couriers: 2, spin: Duration::from_micros(200) },
+            8.. => Threads {
+                apply: true,
+                shards: knob("LH_W", 4),
+                couriers: knob("LH_C", 2),
+                spin: Duration::from_micros(200),
+            },
         }
     }
+}
+
+pub fn knob(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
 }

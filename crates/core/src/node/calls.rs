@@ -33,10 +33,7 @@ impl Node {
                 let (replica, io) = self.wake(group).expect("the replica exists");
                 return replica.heartbeat(io, from, beat);
             }
-            request => {
-                self.for_leader(group, u8::from(relay), Work::Call(from, request));
-                return self.run_shares_if_full();
-            }
+            request => return self.for_leader(group, u8::from(relay), Work::Call(from, request)),
         };
         self.reply(from, group, response);
     }

@@ -40,7 +40,7 @@ impl Node {
         };
         let io = Io {
             id,
-            map,
+            map: map.into(),
             founding,
             start: rng.random::<u64>() | 1 << 32,
             now: micros,
@@ -60,7 +60,8 @@ impl Node {
             traffic: Traffic::default(),
             leaving: false,
             backlogged: false,
-            gathered: 0,
+            rush: Default::default(),
+            shifts: Vec::new(),
             next_chunk_at: 0,
             snapshot_slots: 0,
         };
@@ -107,7 +108,7 @@ impl Node {
         let own = founding.map.nodes.iter().zip(&founding.starts).find(|(_, start)| **start == self.io.start);
         let (own, _) = own.ok_or("this node is not one of the founders, or has restarted since it was asked")?;
         let (id, map) = (own.id, founding.map.clone());
-        (self.io.id, self.io.map, self.io.founding) = (id, map.clone(), Some(founding));
+        (self.io.id, self.io.map, self.io.founding) = (id, map.clone().into(), Some(founding));
         for group in map.groups().filter(|&group| map.replicas(group).contains(&id)) {
             let generation = Some(Replica::new_generation(&mut self.io));
             self.add_replica(group, ReplicaRecord { generation, ..ReplicaRecord::founding(map.replicas(group)) }, None);
@@ -119,7 +120,7 @@ impl Node {
     pub(super) fn join(&mut self, id: NodeId, map: ClusterMap, starts: Vec<u64>) {
         let founding = Founding { map, starts };
         if self.init(founding.clone()).is_err() && founding.map.is_valid() && founding.map.node(id).is_some() {
-            (self.io.id, self.io.map) = (id, founding.map);
+            (self.io.id, self.io.map) = (id, founding.map.into());
             self.joined();
         }
     }
@@ -133,7 +134,7 @@ impl Node {
     pub(super) fn adopt_map(&mut self, map: ClusterMap) {
         if map.cluster == self.io.map.cluster && map.epoch > self.io.map.epoch && map.is_valid() {
             self.io.outputs.events.push(Event::Map { epoch: map.epoch });
-            self.io.map = map;
+            self.io.map = map.into();
             self.map_adopted_at = self.io.now;
             self.follow_map();
         }
@@ -160,7 +161,7 @@ impl Node {
     }
 
     fn save(&mut self) -> u64 {
-        let record = NodeRecord { id: self.io.id, map: self.io.map.clone(), founding: self.io.founding.clone() };
+        let record = NodeRecord { id: self.io.id, map: (*self.io.map).clone(), founding: self.io.founding.clone() };
         self.io.journal.add(Change::Node(record::encode(&record).into()))
     }
 

@@ -4,13 +4,14 @@ use super::disk::StoreId;
 use super::journal::Journal;
 use super::message::{Part, PeerMessage, Work};
 use super::oracle::{Asker, Oracle};
+use super::replica::Rush;
 use super::{Disk, Event, Outputs, Tuning};
 use crate::machine::{Caller, ReplyTo};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 pub(super) const MS: u64 = 1_000;
 
@@ -36,7 +37,7 @@ impl Peer {
 pub(super) struct Io {
     /// Zero, with an empty map, while the node is in no cluster.
     pub id: NodeId,
-    pub map: ClusterMap,
+    pub map: Arc<ClusterMap>,
     pub founding: Option<Founding>,
     /// Names this start of the node. Its high half is never zero.
     pub start: u64,
@@ -64,8 +65,9 @@ pub(super) struct Io {
     pub leaving: bool,
     /// The driver has more input than it can keep up with.
     pub backlogged: bool,
-    /// The weight of the input that leaders have gathered since their shares were last run.
-    pub gathered: usize,
+    pub rush: Rush,
+    /// The leaders that are on a shift, or due for one at the end of the round.
+    pub shifts: Vec<GroupId>,
     /// When the throttle lets the next snapshot chunk go.
     pub next_chunk_at: u64,
     /// How many more snapshots the node may begin to send.

@@ -23,7 +23,7 @@ pub use config::{Config, Tuning};
 pub use disk::Disk;
 pub use message::PeerMessage;
 pub use output::{Event, Outputs};
-pub use replica::{Job, Share};
+pub use replica::Job;
 
 use crate::machine::{ReplyTo, TICK_MS};
 use disk::StoreId;
@@ -78,7 +78,7 @@ impl Node {
     }
 
     pub fn map(&self) -> Option<&ClusterMap> {
-        (self.io.id != 0).then_some(&self.io.map)
+        (self.io.id != 0).then_some(&*self.io.map)
     }
 
     /// The log writes up to this [`disk::Position::sequence`] are durable.
@@ -95,14 +95,13 @@ impl Node {
     pub fn poll(&mut self, micros: u64, outputs: &mut Outputs) -> u64 {
         self.advance(micros);
         let now = self.io.now;
+        self.end_shifts();
         if now >= self.next_tick {
-            self.run_shares();
             self.tick();
         }
         self.woken.extend(self.io.alarms.extract_if(.., |(at, _)| *at <= now).map(|(_, group)| group));
         for _ in 0..MAX_PASSES {
             self.serve_timestamps();
-            self.run_shares();
             self.settle_woken();
             self.ask_oracle();
             self.route_local();
@@ -110,6 +109,7 @@ impl Node {
                 break;
             }
         }
+        self.begin_shifts();
         self.io.finish_round(outputs);
         let next = self.io.alarms.iter().map(|(at, _)| *at).fold(self.next_tick, u64::min);
         if self.is_settled() { next } else { now }
@@ -170,6 +170,7 @@ impl Node {
         if now >= self.next_tick + WAKING && now >= self.io.waking_until + 4 * WAKING {
             self.io.waking_until = now + WAKING;
         }
+        self.io.rush.tick(self.io.tuning.shifts_from);
         let beat = now >= self.next_beat;
         self.next_tick = now + TICK;
         if beat {

@@ -173,6 +173,6 @@ impl Node {
         let io = &mut self.io;
         let first = io.founding.as_ref().filter(|founding| founding.map.epoch == io.map.epoch);
         let starts = first.map_or_else(Vec::new, |founding| founding.starts.clone());
-        io.send(to, Part::Map { map: Box::new(io.map.clone()), starts });
+        io.send(to, Part::Map { map: Box::new((*io.map).clone()), starts });
     }
 }

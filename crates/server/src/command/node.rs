@@ -3,7 +3,7 @@
 use crate::callers::Bounds;
 use crate::driver::Driver;
 use crate::threads::Threads;
-use crate::{fork, http, logging, security};
+use crate::{http, logging, security};
 use anyhow::{Context, Result, ensure};
 use leasehold_core::node::{Config, Node, Tuning};
 use leasehold_net::{Role, Routes, Tls};
@@ -109,7 +109,7 @@ fn config(args: &Args, address: &str, threads: Threads) -> Result<Config> {
         checkpoint_bytes: args.checkpoint_kib << 10,
         retained_bytes: args.checkpoint_kib << 11,
         background_apply: threads.apply,
-        fork: (threads.shards > 0).then(|| fork::start(threads.shards)).transpose()?,
+        shifts_from: (threads.shards > 0).then_some(crate::threads::knob("LH_FROM", 8_000) as u32),
         ..Tuning::default()
     };
     Ok(Config {

@@ -7,7 +7,7 @@ use super::nemesis::{AppFault, NodeFault};
 use super::plan::Kind;
 use crate::time::{MS, Micros, SECOND};
 use crate::world::Setup;
-use leasehold_core::node::{Share, Tuning};
+use leasehold_core::node::Tuning;
 use leasehold_proto::{DEFAULT_HISTORY_MS, Key};
 use rand::seq::IndexedRandom;
 use rand::{Rng, rngs::SmallRng};
@@ -100,8 +100,9 @@ impl Mix {
             background_apply: rng.random_ratio(3, 4),
             ..Tuning::default()
         };
-        let fork: fn(&mut [Share]) = |shares| shares.iter_mut().for_each(Share::run);
-        let tuning = Tuning { fork: tuning.background_apply.then_some(fork), ..tuning };
+        // Some nodes always work in shifts, and some go in and out of them.
+        let shifts_from = if tuning.snapshot_chunk_bytes > 1 << 10 { 0 } else { 200 };
+        let tuning = Tuning { shifts_from: tuning.background_apply.then_some(shifts_from), ..tuning };
         // History is collected only after some seconds of peace, so some runs are long and sparse.
         let stretch = pick(rng, &[1, 1, 1, 1, 1, 1, 1, 3]);
         let setup = Setup {

@@ -93,7 +93,13 @@ impl Replica {
     pub(super) fn apply(&mut self, io: &mut Io) {
         if !self.applies_in_background(io) {
             self.reclaim(io);
-            if let Err(error) = self.try_apply(io) {
+            // A busy leader's state is seldom at hand at the tick itself.
+            if self.store_tick_missed && self.state.is_ok() {
+                self.tick_store(io);
+            }
+            if !self.works_in_shifts(io)
+                && let Err(error) = self.try_apply(io)
+            {
                 self.fail(io, error);
             }
         }
@@ -130,6 +136,7 @@ impl Replica {
     pub(super) fn tick_store(&mut self, io: &mut Io) {
         self.tick_receiving(io);
         self.reclaim(io);
+        self.store_tick_missed = self.is_on_shift();
         let Ok(state) = &mut self.state else {
             let closed = !self.has_store() && self.store_id().is_some_and(|id| !io.is_lent(id));
             if closed && io.now >= self.reopen_at && self.receiving.is_none() {
@@ -149,7 +156,7 @@ impl Replica {
         state.store.set_horizon(state.machine.horizon());
         self.checkpoint_if_due(io);
         self.trim(io);
-        self.lend(io);
+        self.lend_to_apply(io);
     }
 
     fn checkpoint_if_due(&mut self, io: &mut Io) {

@@ -19,14 +19,14 @@ mod notes;
 mod pace;
 mod proof;
 mod serve;
-mod share;
+mod shift;
 mod snapshot_in;
 mod snapshot_out;
 mod state;
 mod window;
 
 pub use loan::Job;
-pub use share::Share;
+pub(super) use shift::Rush;
 
 use super::clock::LeaseClock;
 use super::disk::{Change, StoreId};
@@ -71,6 +71,7 @@ pub(super) struct Replica {
     state: Result<Box<State>, Absent>,
     /// When it tries its own store again, if that has failed.
     reopen_at: u64,
+    store_tick_missed: bool,
 
     /// The term and vote in the last record.
     saved: (u64, NodeId),
@@ -113,6 +114,7 @@ impl Replica {
             generation,
             state: Err(Absent::Unusable("it has no copy of the data yet".into())),
             reopen_at: 0,
+            store_tick_missed: false,
             saved: (term, vote),
             unsaved: true,
             last_write: 0,
@@ -180,7 +182,7 @@ impl Replica {
         self.notes.expire(io.now);
         self.tick_election(io);
         self.tick_followers(io, beat);
-        self.with_machine(io, |machine, cx| machine.tick(cx));
+        self.tick_machine(io);
         let gone: Vec<_> = self.retired.extract_if(.., |(write, store)| io.may_destroy(*write, *store)).collect();
         for (_, store) in gone {
             io.disk.destroy(store);
@@ -224,7 +226,7 @@ impl Replica {
         };
         let (checkpointed, activity) = match &self.state {
             Ok(state) => (state.checkpointed, state.machine.activity(self.clock.now(io.now))),
-            Err(Absent::Lent(loan)) => (loan.checkpointed, loan.activity.clone()),
+            Err(Absent::Lent(loan)) => (loan.checkpointed, loan.activity(self.clock.now(io.now))),
             Err(Absent::Unusable(_)) => (0, Activity::default()),
         };
         ReplicaStatus {

@@ -9,7 +9,7 @@
 use super::Replica;
 use super::followers::Follower;
 use super::pace::Pace;
-use super::share::Input;
+use super::shift::{Gathered, Input};
 use crate::machine::{Batch, Caller, Context, Machine, Output, ReplyTo, Route};
 use crate::meta::Meta;
 use crate::node::Event;
@@ -61,8 +61,7 @@ pub(super) struct Leading {
     pub ends_because: &'static str,
     /// The machine has concluded more than it has flushed.
     pub more: bool,
-    /// Input that the machine has not had yet.
-    pub gathered: Vec<Input>,
+    pub gathered: Gathered,
     pending: VecDeque<Pending>,
     pending_answers: usize,
     pace: Pace,
@@ -78,7 +77,7 @@ impl Leading {
             round: 0,
             ends_because: "a later term has begun",
             more: false,
-            gathered: Vec::new(),
+            gathered: Gathered::default(),
             pending: VecDeque::new(),
             pending_answers: 0,
             pace: Pace::default(),
@@ -125,6 +124,7 @@ impl Replica {
         io: &mut Io,
         act: impl FnOnce(&mut dyn Machine, &Context) -> Result<T, StoreError>,
     ) -> Option<T> {
+        self.recall(io);
         if !self.is_serving() {
             return None;
         }
@@ -133,7 +133,7 @@ impl Replica {
         let (now, rows) = (self.clock.now(io.now), &*state.store);
         let cx = Context { now, micros: io.now, next_index, rows, map: &io.map, overloaded };
         let gathered = &mut self.leading.as_mut().expect("it serves").gathered;
-        let caught_up = gathered.drain(..).try_for_each(|input| input.give(&mut *state.machine, &cx));
+        let caught_up = gathered.give(&mut *state.machine, &cx);
         caught_up.and_then(|()| act(&mut *state.machine, &cx)).map_err(|error| self.fail(io, error)).ok()
     }
 
@@ -191,16 +191,18 @@ impl Replica {
     }
 
     pub fn leader_changed(&mut self, group: GroupId) {
-        if self.is_serving()
-            && let Ok(state) = &mut self.state
-        {
-            state.machine.leader_changed(group);
+        if let Some(leading) = self.leading.as_mut().filter(|leading| leading.phase == Phase::Serving) {
+            leading.gathered.inputs.push(Input::LeaderChanged(group));
         }
     }
 
     pub(super) fn serve(&mut self, io: &mut Io) {
         self.start_serving(io);
-        self.flush(io);
+        if !self.awaits_shift(io) {
+            self.flush(io);
+        } else if !io.shifts.contains(&self.group) {
+            io.shifts.push(self.group);
+        }
         self.release(io);
         self.continue_handover(io);
     }
@@ -232,21 +234,34 @@ impl Replica {
         }
     }
 
+    /// When the next entry may go.
+    fn next_batch_at(&self) -> u64 {
+        self.leading.as_ref().filter(|leading| !leading.is_drained()).map_or(0, |leading| leading.pace.next())
+    }
+
+    pub(super) fn is_early(&self, io: &Io) -> bool {
+        io.now < self.next_batch_at()
+    }
+
     pub(super) fn flush(&mut self, io: &mut Io) {
-        let due =
-            self.leading.as_ref().filter(|leading| !leading.is_drained()).map_or(0, |leading| leading.pace.next());
-        let early = io.now < due;
+        self.recall(io);
+        let early = self.is_early(io);
         let flush = |machine: &mut dyn Machine, cx: &Context| {
             Ok(if early { machine.flush_advice(cx) } else { machine.flush(cx) })
         };
-        let Some(batch) = self.with_machine(io, flush) else { return };
+        if let Some(batch) = self.with_machine(io, flush) {
+            self.send_batch(io, batch);
+        }
+    }
+
+    pub(super) fn send_batch(&mut self, io: &mut Io, batch: Batch) {
         let Batch { entry, mut certain, advice, stamp, more } = batch;
         self.deliver(io, advice);
         if let Some(ticket) = stamp {
             io.oracle.wait(Waiter::Stamp { group: self.group, term: self.raft.term, ticket });
         }
         if more {
-            io.wake_at(io.now.max(due), self.group);
+            io.wake_at(io.now.max(self.next_batch_at()), self.group);
         }
         let logged = entry.is_some();
         if let Some(data) = entry {
@@ -276,6 +291,7 @@ impl Replica {
     }
 
     pub(super) fn propose(&mut self, members: bool, data: Vec<u8>) {
+        assert!(!self.is_on_shift(), "a shift has been told the index of its entry");
         let entry = log::to_raft(Entry { index: 0, term: 0, members, data: data.into() });
         assert!(self.raft.append_entry(&mut [entry]), "Raft has no limit on uncommitted entries");
         self.raft.bcast_append();
@@ -311,6 +327,7 @@ impl Replica {
     }
 
     pub(super) fn begin_handover(&mut self, io: &mut Io, to: NodeId, why: &'static str) {
+        self.recall(io);
         if let Some(leading) = &mut self.leading {
             leading.pace = Pace::default();
         }
@@ -323,10 +340,11 @@ impl Replica {
     }
 
     pub(super) fn stop_leading(&mut self, io: &mut Io, leading: Leading) {
+        self.recall(io);
         if let (Phase::Serving, Ok(state)) = (leading.phase, &mut self.state) {
             state.machine.follow();
         }
-        for input in leading.gathered {
+        for input in leading.gathered.inputs {
             if let Input::Request(from, request) = input {
                 self.turn_away(io, Work::Call(from, request));
             }

@@ -80,7 +80,7 @@ impl State {
         checkpoint: Option<&[u8]>,
     ) -> Result<(State, LogEnd), StoreError> {
         let mut machine: Box<dyn Replicated> = match group {
-            META => Box::new(Meta::new(io.founding.as_ref().map_or(&io.map, |founding| &founding.map).clone())),
+            META => Box::new(Meta::new(io.founding.as_ref().map_or(&*io.map, |founding| &founding.map).clone())),
             _ => Box::new(Shard::new(group)),
         };
         let mut at = LogEnd::FOUNDING;

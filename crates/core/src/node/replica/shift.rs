@@ -1,0 +1,170 @@
+//! Lets the shards that a busy node leads work on other threads, while its loop goes on.
+//!
+//! Invariant: a machine gets its input in the order in which it came, heartbeats apart, and all of it before anything
+//! else is asked of it.
+//!
+//! Shards have no state in common, and a machine's conclusions stay inside it until it is flushed. So a leader only
+//! gathers its input, and at the end of a round lends its state out for a *shift*: apply, take that input, flush. To
+//! the machine the input has just arrived a moment later. The batch comes back with the state, and whatever needs the
+//! state sooner recalls it, so nothing else is logged in between.
+
+use super::Replica;
+use super::state::State;
+use crate::machine::{Batch, Context, GroupMessage, Machine, ReplyTo, TICK_MS};
+use crate::node::Node;
+use crate::node::io::{Io, MS};
+use crate::rows::StoreError;
+use leasehold_proto::*;
+use std::sync::Arc;
+
+/// Past this much input the loop works it off itself, so that the driver sees the time that its calls take.
+const MAX_GATHERED: usize = 256;
+
+/// A shift that has lasted this long is recalled. So a machine that hangs stops its node, which others then replace.
+pub(super) const LONGEST_SHIFT: u64 = TICK_MS * MS;
+
+pub(super) enum Input {
+    Request(ReplyTo, Request),
+    Message(GroupMessage),
+    Stamp { ticket: u64, at: Timestamp },
+    Heartbeat { from: ReplyTo, beat: Heartbeat, arrived: LeaseTime },
+    LeaderChanged(GroupId),
+}
+
+impl Input {
+    fn give(self, machine: &mut dyn Machine, cx: &Context) -> Result<(), StoreError> {
+        match self {
+            Input::Request(from, request) => machine.request(cx, from, request),
+            Input::Message(message) => machine.message(cx, message),
+            Input::Stamp { ticket, at } => machine.stamp(cx, ticket, at),
+            Input::Heartbeat { from, beat, arrived } => machine.heartbeat(cx, from, beat, arrived),
+            Input::LeaderChanged(group) => {
+                machine.leader_changed(group);
+                Ok(())
+            }
+        }
+    }
+}
+
+/// What a machine has not had yet.
+#[derive(Default)]
+pub(super) struct Gathered {
+    pub inputs: Vec<Input>,
+    pub tick: bool,
+}
+
+impl Gathered {
+    /// Heartbeats go first and the tick last, so that no lease is judged while its renewal waits here.
+    pub fn give(&mut self, machine: &mut dyn Machine, cx: &Context) -> Result<(), StoreError> {
+        let is_heartbeat = |input: &mut Input| matches!(input, Input::Heartbeat { .. });
+        self.inputs.extract_if(.., is_heartbeat).try_for_each(|input| input.give(machine, cx))?;
+        self.inputs.drain(..).try_for_each(|input| input.give(machine, cx))?;
+        if std::mem::take(&mut self.tick) { machine.tick(cx) } else { Ok(()) }
+    }
+}
+
+pub(super) struct Shift {
+    gathered: Gathered,
+    /// The next entry is still filling.
+    early: bool,
+    now: LeaseTime,
+    micros: u64,
+    next_index: u64,
+    map: Arc<ClusterMap>,
+    overloaded: bool,
+}
+
+impl Shift {
+    pub fn work(mut self, state: &mut State) -> Result<Batch, StoreError> {
+        let Shift { now, micros, next_index, overloaded, .. } = self;
+        let cx = Context { now, micros, next_index, rows: &*state.store, map: &self.map, overloaded };
+        self.gathered.give(&mut *state.machine, &cx)?;
+        Ok(if self.early { state.machine.flush_advice(&cx) } else { state.machine.flush(&cx) })
+    }
+}
+
+/// Says when a node has enough input for shifts to pay. Below that the two hops between threads would only add delay.
+#[derive(Default)]
+pub(in crate::node) struct Rush {
+    inputs: u32,
+    /// A moving average of the inputs in a tick, times eight.
+    average: u32,
+    on: bool,
+}
+
+impl Rush {
+    pub fn tick(&mut self, shifts_from: Option<u32>) {
+        self.average = (self.average - self.average / 8).saturating_add(std::mem::take(&mut self.inputs));
+        let per_second = (self.average / 8).saturating_mul((1_000 / TICK_MS) as u32);
+        self.on = shifts_from.is_some_and(|from| per_second >= if self.on { from - from / 4 } else { from });
+    }
+}
+
+impl Replica {
+    /// Whether its input and its committed entries are left for a shift.
+    pub(super) fn works_in_shifts(&self, io: &Io) -> bool {
+        self.is_serving() && (self.is_on_shift() || io.rush.on && self.group != META && self.has_cached_backlog())
+    }
+
+    /// Does nothing unless the replica is serving.
+    pub(super) fn gather(&mut self, io: &mut Io, input: Input) {
+        let (serving, later) = (self.is_serving(), self.works_in_shifts(io));
+        let Some(leading) = self.leading.as_mut().filter(|_| serving) else { return };
+        io.rush.inputs = io.rush.inputs.saturating_add(u32::from(self.group != META));
+        leading.gathered.inputs.push(input);
+        if !later || leading.gathered.inputs.len() >= MAX_GATHERED {
+            self.with_machine(io, |_, _| Ok(()));
+        }
+    }
+
+    pub(super) fn tick_machine(&mut self, io: &mut Io) {
+        let serving = self.is_serving();
+        if let Some(leading) = self.leading.as_mut().filter(|_| serving) {
+            leading.gathered.tick = true;
+        }
+        if !self.works_in_shifts(io) {
+            self.with_machine(io, |_, _| Ok(()));
+        }
+    }
+
+    /// Whether a shift, under way or due, will flush the machine.
+    pub(super) fn awaits_shift(&self, io: &Io) -> bool {
+        let gathered = self.leading.as_ref().map(|leading| &leading.gathered);
+        self.works_in_shifts(io)
+            && (self.is_on_shift()
+                || gathered.is_some_and(|gathered| gathered.tick || !gathered.inputs.is_empty())
+                || self.can_apply())
+    }
+
+    fn begin_shift(&mut self, io: &mut Io) {
+        if self.is_on_shift() || !self.awaits_shift(io) {
+            return;
+        }
+        let (early, overloaded) = (self.is_early(io), self.overloaded(io));
+        let gathered = &mut self.leading.as_mut().expect("it serves").gathered;
+        let room = Vec::with_capacity(gathered.inputs.len());
+        let gathered = std::mem::replace(gathered, Gathered { inputs: room, tick: false });
+        let (now, next_index) = (self.clock.now(io.now), self.log_end().index + 1);
+        let shift = Shift { gathered, early, now, micros: io.now, next_index, map: io.map.clone(), overloaded };
+        self.lend(io, Some(shift));
+    }
+}
+
+impl Node {
+    /// Wakes the leaders whose shifts have ended.
+    pub(in crate::node) fn end_shifts(&mut self) {
+        let ended = |group: &&GroupId| self.replicas.get(group).is_some_and(|replica| replica.is_back());
+        self.woken.extend(self.io.shifts.iter().filter(ended));
+    }
+
+    pub(in crate::node) fn begin_shifts(&mut self) {
+        let mut groups = std::mem::take(&mut self.io.shifts);
+        groups.retain(|group| {
+            self.replicas.get_mut(group).is_some_and(|replica| {
+                replica.begin_shift(&mut self.io);
+                replica.is_on_shift()
+            })
+        });
+        self.io.shifts = groups;
+    }
+}
