@@ -26,6 +26,10 @@ pub struct Span {
     pub refused: u64,
     /// Of [`Kind::Main`].
     pub store_time: Latencies,
+    /// The same for those that began within the span. A checkout ends a hold after its lock was slow.
+    pub begun: Latencies,
+    /// Of [`Kind::Payment`], which has no hold.
+    pub payments: Latencies,
 }
 
 #[derive(Default)]
@@ -70,8 +74,12 @@ impl Tally {
             let second = self.seconds.entry(self.second_of(sample.ended)).or_default();
             second.committed += u64::from(committed);
             second.refused += u64::from(refused && !sample.apart);
+            if sample.kind == Kind::Payment && !sample.apart {
+                second.payments.record(took);
+            }
             if sample.kind == Kind::Main && !sample.apart {
                 second.store_time.record(took);
+                self.seconds.entry(self.second_of(sample.began)).or_default().begun.record(took);
             }
         }
         if self.window.contains(sample.began) {
@@ -103,15 +111,24 @@ impl Tally {
             sum.committed += second.committed;
             sum.refused += second.refused;
             sum.store_time.add(&second.store_time);
+            sum.begun.add(&second.begun);
+            sum.payments.add(&second.payments);
             sum
         })
     }
 
     pub fn series(&self) -> Value {
         let point = |second| {
-            let Span { committed, refused, store_time } = self.span(second..second + 1);
-            let (p50_ms, p99_ms) = (store_time.ms(0.5), store_time.ms(0.99));
-            json!({ "second": second, "committed": committed, "refused": refused, "p50_ms": p50_ms, "p99_ms": p99_ms })
+            let Span { committed, refused, store_time, begun, payments } = self.span(second..second + 1);
+            json!({
+                "second": second,
+                "committed": committed,
+                "refused": refused,
+                "p50_ms": store_time.ms(0.5),
+                "p99_ms": store_time.ms(0.99),
+                "begun_p99_ms": begun.ms(0.99),
+                "payment_p99_ms": payments.ms(0.99),
+            })
         };
         (0..self.second_of(self.window.to)).map(point).collect()
     }
