@@ -8,6 +8,7 @@
 use crate::rows::{Put, Rows, StoreError};
 use leasehold_proto::{Bytes, GroupId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
+use std::task::Poll;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -114,8 +115,12 @@ pub trait Disk: Send {
 /// polls for their progress. Dropping it closes it, and may lose all since the last checkpoint.
 pub trait Store: Rows + Send {
     /// Queues the writes of the entries up to `index`. Of two puts of one key the later wins. While a
-    /// snapshot is received, `index` is zero. A snapshot is sent with [`Rows::scan`].
+    /// snapshot is received, `index` is zero.
     fn write(&mut self, index: u64, puts: Vec<Put>);
+
+    /// Begins to read out all rows, in batches of about `batch_bytes`. They hold every write queued so
+    /// far, and may hold later ones.
+    fn export(&mut self, batch_bytes: usize) -> Box<dyn Export>;
 
     /// Queues a checkpoint: make all earlier writes durable, then replace the stored blob atomically.
     /// `index` is above zero, and the node asks for one checkpoint at a time.
@@ -137,4 +142,10 @@ pub trait Store: Rows + Send {
     /// The bytes of writes that wait for the disk beyond the usual. The node refuses new work above
     /// 32 MiB, and stops applying above 128 MiB.
     fn backlog(&self) -> usize;
+}
+
+/// The rows of a snapshot that is being sent. The node polls for them while the store is open.
+pub trait Export: Send {
+    /// `None` after the last batch, when it must not be asked again. No batch is empty.
+    fn next_batch(&mut self) -> Poll<Result<Option<Vec<Put>>, StoreError>>;
 }

@@ -3,12 +3,13 @@
 
 use super::{Medium, MemoryDisk};
 use crate::time::Micros;
-use leasehold_core::node::disk::{Store, StoreId};
+use leasehold_core::node::disk::{Export, Store, StoreId};
 use leasehold_core::rows::{Put, Rows, Space, StoreError, expired};
 use leasehold_proto::{Bytes, Timestamp};
 use rand::{Rng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
+use std::task::Poll;
 
 #[derive(Clone, Default)]
 struct Spaces([BTreeMap<Bytes, Bytes>; Space::ALL.len()]);
@@ -139,6 +140,13 @@ impl Store for MemoryStore {
         self.queue(index, Job::Write(puts), lag);
     }
 
+    fn export(&mut self, batch_bytes: usize) -> Box<dyn Export> {
+        let written = |(_, index, job): &(Micros, u64, Job)| matches!(job, Job::Write(_)).then_some(*index);
+        let written = self.with(|files, _| files.open.jobs.iter().filter_map(written).max()).unwrap_or(0);
+        let store = MemoryStore { disk: self.disk.clone(), id: self.id };
+        Box::new(MemoryExport { store, written, batch_bytes, spaces: &Space::ALL, resume: Vec::new() })
+    }
+
     fn checkpoint(&mut self, index: u64, blob: Vec<u8>) {
         let lag = self.disk.medium().store_lag;
         self.queue(index, Job::Checkpoint(blob.into()), 4 * lag);
@@ -171,5 +179,40 @@ impl Store for MemoryStore {
             Job::Checkpoint(_) => 0,
         };
         self.with(|files, _| files.open.jobs.iter().map(bytes).sum())
+    }
+}
+
+/// Each batch is read when it is asked for, so it holds as many later writes as it can.
+struct MemoryExport {
+    store: MemoryStore,
+    /// The store must show this entry's writes before the first batch.
+    written: u64,
+    batch_bytes: usize,
+    /// The spaces that are left, and where the scan of the first goes on.
+    spaces: &'static [Space],
+    resume: Vec<u8>,
+}
+
+impl Export for MemoryExport {
+    fn next_batch(&mut self) -> Poll<Result<Option<Vec<Put>>, StoreError>> {
+        if self.store.visible() < self.written {
+            return Poll::Pending;
+        }
+        while let Some((&space, later)) = self.spaces.split_first() {
+            let (mut puts, mut bytes) = (Vec::new(), 0);
+            self.store.scan(space, &self.resume, None, &mut |key, value| {
+                puts.push(Put { space, key: Bytes::copy_from_slice(key), value: Bytes::copy_from_slice(value) });
+                bytes += key.len() + value.len();
+                bytes < self.batch_bytes
+            })?;
+            match puts.last().filter(|_| bytes >= self.batch_bytes) {
+                Some(last) => self.resume = [&last.key[..], &[0]].concat(),
+                None => (self.spaces, self.resume) = (later, Vec::new()),
+            }
+            if !puts.is_empty() {
+                return Poll::Ready(Ok(Some(puts)));
+            }
+        }
+        Poll::Ready(Ok(None))
     }
 }

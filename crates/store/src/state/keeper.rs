@@ -3,6 +3,7 @@
 //! Invariant: the event loop never waits for the disk here. The locks that it takes are held only
 //! to move a pointer, and the tree has a lock of its own.
 
+use super::export::Reader;
 use super::memtable::{Memtable, Writes};
 use super::run::{Cursor, Merge};
 use super::table::Probe;
@@ -24,6 +25,8 @@ pub enum Order {
     /// With the checkpoint's log index and contents, if there is one.
     Flush([Arc<Writes>; 3], Option<(u64, Bytes)>),
     Sweep(Space),
+    /// Follows a flush, so the tables hold every write that came before it.
+    Export(Reader),
     /// Freeing a large index takes a while.
     Free(#[expect(dead_code, reason = "it is here to be dropped")] Vec<Memtable>),
     /// Look for something to merge or drop.
@@ -43,6 +46,8 @@ pub struct Keeper {
     pub horizon: AtomicU64,
     /// Tidying has something new to look at once the horizon passes this.
     pub next_expiry: AtomicU64,
+    /// How many exports are holding on to tables.
+    pub exports: AtomicU64,
     pub closed: AtomicBool,
     pub fault: OnceLock<Fault>,
 }
@@ -59,6 +64,7 @@ impl Keeper {
             checkpointed: AtomicU64::new(0),
             horizon: AtomicU64::new(0),
             next_expiry: AtomicU64::new(0),
+            exports: AtomicU64::new(0),
             closed: AtomicBool::new(false),
             fault: OnceLock::new(),
         }
@@ -95,7 +101,7 @@ impl Keeper {
         drop(self.tree.lock());
     }
 
-    fn take_turn(&self) -> bool {
+    fn take_turn(self: &Arc<Self>) -> bool {
         let mut tree = self.tree.lock().unwrap();
         let stopped = self.closed.load(SeqCst) || self.fault.get().is_some() || self.reporter.has_failed();
         let more = !stopped
@@ -111,7 +117,7 @@ impl Keeper {
         orders.1
     }
 
-    fn work(&self, tree: &mut Tree) -> Result<bool> {
+    fn work(self: &Arc<Self>, tree: &mut Tree) -> Result<bool> {
         let order = if tree.crowded() { None } else { self.orders.lock().unwrap().0.pop_front() };
         match order {
             Some(Order::Create) => tree.create()?,
@@ -123,6 +129,7 @@ impl Keeper {
                 self.checkpointed.fetch_max(index.unwrap_or(0), SeqCst);
             }
             Some(Order::Sweep(space)) => tree.sweep(space)?,
+            Some(Order::Export(reader)) => reader.start(self.clone())?,
             Some(Order::Free(_) | Order::Tidy) => {}
             None => return self.tidy(tree),
         }
@@ -136,7 +143,7 @@ impl Keeper {
             self.publish(tree);
         }
         self.next_expiry.store(tree.next_expiry(horizon).0, SeqCst);
-        let in_use = tree.remove_retired();
+        let in_use = tree.remove_retired() && self.exports.load(SeqCst) == 0;
         if in_use && !changed {
             // Only a read in progress can be using them.
             std::thread::sleep(Duration::from_millis(1));

@@ -1,5 +1,6 @@
 //! The replicas' state stores: log-structured merge trees with no journal of their own.
 
+mod export;
 mod keeper;
 mod memtable;
 mod policy;

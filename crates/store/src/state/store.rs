@@ -3,12 +3,13 @@
 //! Invariant: a write is visible as soon as it is made. It stays in a memtable until the runs that
 //! include it are published, and reads look at memtables first, newest first.
 
+use super::export;
 use super::keeper::{Keeper, Order};
 use super::memtable::Memtable;
 use super::table::plain_key;
 use crate::error::Result;
 use bytes::Bytes;
-use leasehold_core::node::disk::Store;
+use leasehold_core::node::disk::{Export, Store};
 use leasehold_core::rows::{Put, Rows, Space, StoreError, expired};
 use leasehold_proto::Timestamp;
 use std::cell::{Cell, RefCell};
@@ -165,6 +166,13 @@ impl Store for TableStore {
             }
         }
         self.visible = self.visible.max(index);
+    }
+
+    fn export(&mut self, batch_bytes: usize) -> Box<dyn Export> {
+        let (reader, batches) = export::pair(batch_bytes);
+        self.flush(None);
+        self.keeper.order(Order::Export(reader));
+        Box::new(batches)
     }
 
     fn checkpoint(&mut self, index: u64, blob: Vec<u8>) {

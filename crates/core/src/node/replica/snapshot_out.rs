@@ -2,7 +2,7 @@
 //!
 //! Invariant: the rows sent hold every write up to the checkpoint sent with them.
 //!
-//! The checkpoint is taken first. The rows are then scanned a chunk at a time while writes go on, so
+//! The checkpoint is taken first. The store then reads its rows out while writes go on, so
 //! they may hold later writes too, which the receiver's replay of the log makes right. A [`Window`] of
 //! chunks is in flight, and all of a node's snapshots share one throttle. A snapshot that its leader
 //! needs for a majority waits neither for that nor for its turn, since the shard is down meanwhile.
@@ -12,14 +12,15 @@
 
 use super::Replica;
 use super::followers::Follower;
-use super::state::State;
 use super::window::{self, Window};
+use crate::node::disk::Export;
 use crate::node::io::{Io, MS};
 use crate::node::message::{Body, Chunk, ChunkAck};
 use crate::node::record::LogEnd;
-use crate::rows::{Put, Space, StoreError};
+use crate::rows::StoreError;
 use leasehold_proto::*;
 use rand::Rng;
+use std::task::{Poll, ready};
 
 /// The throttle makes up for rounds that come this late.
 const SLACK: u64 = 2 * MS;
@@ -33,11 +34,8 @@ const PAUSE: u64 = 500 * MS;
 pub(super) struct Sending {
     transfer: u64,
     pub at: LogEnd,
-    /// The store must show this entry's writes before the scan begins.
-    written: u64,
-    /// The spaces that are left, and where the scan of the first goes on.
-    spaces: &'static [Space],
-    resume: Vec<u8>,
+    /// Until all of them have been read.
+    rows: Option<Box<dyn Export>>,
     /// What is left of it, until the last chunk has been made.
     checkpoint: Option<Bytes>,
     window: Window,
@@ -46,26 +44,23 @@ pub(super) struct Sending {
 }
 
 impl Sending {
-    fn next_chunk(&mut self, state: &State, limit: usize) -> Result<Option<Chunk>, StoreError> {
-        while let Some((&space, later)) = self.spaces.split_first() {
-            let (mut puts, mut bytes) = (Vec::new(), 0);
-            state.store.scan(space, &self.resume, None, &mut |key, value| {
-                puts.push(Put { space, key: Bytes::copy_from_slice(key), value: Bytes::copy_from_slice(value) });
-                bytes += key.len() + value.len();
-                bytes < limit
-            })?;
-            match puts.last().filter(|_| bytes >= limit) {
-                Some(last) => self.resume = [&last.key[..], &[0]].concat(),
-                None => (self.spaces, self.resume) = (later, Vec::new()),
-            }
-            if !puts.is_empty() {
-                return Ok(Some(Chunk::Rows(puts)));
+    /// Puts the next chunk into the window, if there is one.
+    fn fill(&mut self, limit: usize) -> Poll<Result<(), StoreError>> {
+        if let Some(rows) = &mut self.rows {
+            match ready!(rows.next_batch())? {
+                Some(puts) => {
+                    self.window.push(Chunk::Rows(puts));
+                    return Poll::Ready(Ok(()));
+                }
+                None => self.rows = None,
             }
         }
         if self.checkpoint.take_if(|rest| rest.is_empty()).is_some() {
-            return Ok(Some(Chunk::End));
+            self.window.push(Chunk::End);
+        } else if let Some(rest) = &mut self.checkpoint {
+            self.window.push(Chunk::Checkpoint(rest.split_to(limit.min(rest.len()))));
         }
-        Ok(self.checkpoint.as_mut().map(|rest| Chunk::Checkpoint(rest.split_to(limit.min(rest.len())))))
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -121,12 +116,11 @@ impl Replica {
         }
         io.snapshot_slots = io.snapshot_slots.saturating_sub(1);
         let (at, checkpoint) = self.checkpoint(io, state);
+        let Ok(state) = &mut self.state else { return };
         let sending = Sending {
             transfer: io.rng.random(),
             at,
-            written: state.written,
-            spaces: &Space::ALL,
-            resume: Vec::new(),
+            rows: Some(state.store.export(io.tuning.snapshot_chunk_bytes)),
             checkpoint: Some(checkpoint.into()),
             window: Window::new(Chunk::Begin { at, members: self.members.clone() }, io.now),
             send_at: io.now,
@@ -146,23 +140,18 @@ impl Replica {
     }
 
     fn due_chunk(&mut self, io: &mut Io, to: NodeId, throttled: bool) -> Result<Option<Body>, StoreError> {
-        let base = self.raft.store().base().index;
-        let (Some(leading), Ok(state)) = (&mut self.leading, &self.state) else { return Ok(None) };
-        let Some(follower) = leading.followers.iter_mut().find(|follower| follower.id == to) else { return Ok(None) };
+        let (group, base) = (self.group, self.log().base().index);
+        let Some(follower) = self.follower(to) else { return Ok(None) };
         follower.sending.take_if(|sending| {
             sending.at.index < base || io.now >= follower.heard_at + SILENCE || sending.window.is_forgotten(io.now)
         });
-        let Some(sending) = follower.sending.as_mut().filter(|sending| state.store.visible() >= sending.written) else {
-            return Ok(None);
-        };
+        let Some(sending) = &mut follower.sending else { return Ok(None) };
         if throttled && io.now < sending.send_at {
-            io.wake_at(sending.send_at, self.group);
+            io.wake_at(sending.send_at, group);
             return Ok(None);
         }
-        if sending.window.wants_more()
-            && let Some(chunk) = sending.next_chunk(state, io.tuning.snapshot_chunk_bytes)?
-        {
-            sending.window.push(chunk);
+        if sending.window.wants_more() && sending.fill(io.tuning.snapshot_chunk_bytes)?.is_pending() {
+            io.wake_at((io.now / MS + 1) * MS, group);
         }
         let Some((number, chunk, bytes)) = sending.window.next(io.now) else { return Ok(None) };
         follower.copied = follower.copied.max(sending.window.total_bytes);

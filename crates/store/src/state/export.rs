@@ -1,0 +1,92 @@
+//! Reads all of a store's rows for a snapshot, on a thread of its own.
+//!
+//! Invariant: the batches end without an error only if every row was in one of them.
+//!
+//! The thread starts after a flush, so it needs the tables alone. It reads past the block cache, which stays with the
+//! rows that transactions use, and it keeps a few batches ahead of the event loop. Tables that are merged meanwhile
+//! stay on the disk until it has passed them.
+
+use super::keeper::{Keeper, Order};
+use super::run::{Cursor, Merge};
+use super::table::plain_key;
+use crate::error::{Fault, Result};
+use crate::os;
+use bytes::BytesMut;
+use leasehold_core::node::disk::Export;
+use leasehold_core::rows::{Put, Space, StoreError};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
+use std::task::Poll;
+
+const BATCHES_AHEAD: usize = 8;
+
+/// `None` follows the last.
+type Batch = std::result::Result<Option<Vec<Put>>, StoreError>;
+
+pub struct Reader {
+    batches: SyncSender<Batch>,
+    batch_bytes: usize,
+}
+
+/// Dropping it ends the thread.
+pub struct Batches(Receiver<Batch>);
+
+pub fn pair(batch_bytes: usize) -> (Reader, Batches) {
+    let (batches, receiver) = sync_channel(BATCHES_AHEAD);
+    (Reader { batches, batch_bytes }, Batches(receiver))
+}
+
+impl Reader {
+    pub fn start(self, keeper: Arc<Keeper>) -> Result<()> {
+        let run = move || {
+            os::lower_thread_priority();
+            keeper.exports.fetch_add(1, SeqCst);
+            let end = keeper.reporter.check(self.read(&keeper));
+            keeper.exports.fetch_sub(1, SeqCst);
+            keeper.order(Order::Tidy);
+            let _ = self.batches.send(end.map(|()| None));
+        };
+        let started = std::thread::Builder::new().name("export".into()).spawn(run);
+        started.map(drop).map_err(|error| Fault::Failed(format!("cannot start a thread: {error}")))
+    }
+
+    /// Also returns once nobody wants the batches.
+    fn read(&self, keeper: &Keeper) -> Result<()> {
+        for space in Space::ALL {
+            let mut rows = Merge::new(keeper.runs()[space as usize].iter().map(Cursor::stream))?;
+            while rows.key().is_some() {
+                if self.batches.send(Ok(Some(self.batch(space, &mut rows)?))).is_err() {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Its rows share one buffer, so the loop has little to free.
+    fn batch(&self, space: Space, rows: &mut Merge) -> Result<Vec<Put>> {
+        let (mut buffer, mut puts, mut bytes) = (BytesMut::with_capacity(self.batch_bytes), Vec::new(), 0);
+        let mut copy = |part: &[u8]| {
+            buffer.extend_from_slice(part);
+            buffer.split().freeze()
+        };
+        while bytes < self.batch_bytes
+            && let Some((key, value)) = rows.advance()?
+        {
+            bytes += key.len() + value.len();
+            puts.push(Put { space, key: copy(plain_key(&key)), value: copy(&value) });
+        }
+        Ok(puts)
+    }
+}
+
+impl Export for Batches {
+    fn next_batch(&mut self) -> Poll<Batch> {
+        match self.0.try_recv() {
+            Ok(batch) => Poll::Ready(batch),
+            Err(TryRecvError::Empty) => Poll::Pending,
+            Err(TryRecvError::Disconnected) => Poll::Ready(Err(StoreError("it stopped before it was read out".into()))),
+        }
+    }
+}
