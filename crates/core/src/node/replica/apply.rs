@@ -12,7 +12,7 @@ use super::state::{Absent, MAX_BACKLOG, State};
 use crate::node::Event;
 use crate::node::disk::{Change, Entry, Opened, StoreId};
 use crate::node::io::{Io, MS};
-use crate::node::record::{self, CheckpointHeader, LogEnd};
+use crate::node::record::{CheckpointHeader, LogEnd};
 use crate::rows::StoreError;
 use leasehold_proto::*;
 use std::ops::Range;
@@ -125,12 +125,10 @@ impl Replica {
         Ok(())
     }
 
-    /// The checkpoint of all that has been applied.
-    pub(super) fn checkpoint(&self, io: &Io, state: &State) -> (LogEnd, Vec<u8>) {
+    /// For a checkpoint of all that has been applied.
+    pub(super) fn checkpoint_header(&self, io: &Io, state: &State) -> CheckpointHeader {
         let at = self.log().at(state.applied).expect("the log is trimmed only behind what is applied");
-        let mut blob = record::encode(&CheckpointHeader { cluster: io.map.cluster, group: self.group, at });
-        blob.extend(state.machine.checkpoint());
-        (at, blob)
+        CheckpointHeader { cluster: io.map.cluster, group: self.group, at }
     }
 
     pub(super) fn tick_store(&mut self, io: &mut Io) {
@@ -163,11 +161,13 @@ impl Replica {
         let Ok(state) = &self.state else { return };
         let idle = state.checkpoints.back().is_none_or(|(index, _)| *index <= state.checkpointed);
         let due = || state.bytes >= state.due.0 || io.now >= state.due.1 || state.store.wants_checkpoint();
-        let taken = (idle && state.applied > state.checkpointed && due()).then(|| self.checkpoint(io, state));
+        let header = (idle && state.applied > state.checkpointed && due()).then(|| self.checkpoint_header(io, state));
         let Ok(state) = &mut self.state else { return };
-        if let Some((at, blob)) = taken {
-            state.checkpoints.push_back((at.index, state.bytes));
-            state.unwritten = Some((at.index, blob));
+        // Nothing has been applied for a tick.
+        state.take_checkpoint();
+        if let Some(header) = header {
+            state.checkpoints.push_back((header.at.index, state.bytes));
+            state.untaken = Some(header);
             state.plan_checkpoint(io);
         }
         if let Some((index, blob)) = state.unwritten.take_if(|(index, _)| *index <= self.raft.raft_log.persisted) {

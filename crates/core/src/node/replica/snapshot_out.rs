@@ -115,7 +115,8 @@ impl Replica {
             return;
         }
         io.snapshot_slots = io.snapshot_slots.saturating_sub(1);
-        let (at, checkpoint) = self.checkpoint(io, state);
+        let header = self.checkpoint_header(io, state);
+        let (at, checkpoint) = (header.at, state.checkpoint(&header));
         let Ok(state) = &mut self.state else { return };
         let sending = Sending {
             transfer: io.rng.random(),

@@ -63,6 +63,8 @@ pub(super) struct State {
     pub checkpointed: u64,
     /// The index of each checkpoint whose log is still kept, and `bytes` then. The last may be under way.
     pub checkpoints: VecDeque<(u64, u64)>,
+    /// A checkpoint that whoever applies next takes first, so that a busy node's loop does not have to.
+    pub untaken: Option<CheckpointHeader>,
     /// A checkpoint that waits for its entry to be durable here.
     pub unwritten: Option<(u64, Vec<u8>)>,
     /// When the next checkpoint is due, in `bytes` and in time.
@@ -102,6 +104,7 @@ impl State {
             bytes: 0,
             checkpointed: at.index,
             checkpoints: VecDeque::from([(at.index, 0)]),
+            untaken: None,
             unwritten: None,
             due: (0, 0),
             alive: Arc::new(()),
@@ -117,8 +120,20 @@ impl State {
         self.due = (self.bytes + bytes * percent, io.now.saturating_add(delay.saturating_mul(percent)));
     }
 
+    /// The header must be for the last entry applied.
+    pub fn checkpoint(&self, header: &CheckpointHeader) -> Vec<u8> {
+        [record::encode(header), self.machine.checkpoint()].concat()
+    }
+
+    pub fn take_checkpoint(&mut self) {
+        if let Some(header) = self.untaken.take() {
+            self.unwritten = Some((header.at.index, self.checkpoint(&header)));
+        }
+    }
+
     /// Applies the first of `entries`, up to about `limit` bytes. They follow what is applied, and are committed.
     pub fn apply<'a>(&mut self, entries: impl Iterator<Item = &'a Entry>, limit: usize) -> Result<(), StoreError> {
+        self.take_checkpoint();
         let (mut puts, before) = (Vec::new(), self.bytes);
         for entry in entries {
             if !entry.members && !entry.data.is_empty() {
