@@ -14,23 +14,13 @@ pub struct History {
     pub txns: Vec<TxnRecord>,
     /// Each verdict, and when a replica first applied it. It settles commits whose outcome nobody heard.
     pub verdicts: FxHashMap<TxnId, (Verdict, Micros)>,
-    /// When a verdict on it first entered a log. A leader may act on one before it applies it.
-    pub proposed: FxHashMap<TxnId, Micros>,
-    /// When a verdict on it was first on two disks.
-    pub durable: FxHashMap<TxnId, Micros>,
-    pub asked: FxHashMap<(TxnId, GroupId), Asked>,
+    /// Each verdict on it that was logged, and when that was first on two disks.
+    pub durable: FxHashMap<TxnId, Vec<(Verdict, Micros)>>,
+    /// When requests for each of a shard's rows reached a node, from the coordinator or relayed.
+    pub asked: FxHashMap<(TxnId, GroupId), BTreeMap<Key, Vec<Micros>>>,
     /// When a commit request first reached a node.
     pub commit_arrived: FxHashMap<TxnId, Micros>,
     pub inspections: Vec<Inspection>,
-}
-
-/// A transaction's requests for one shard's locks.
-#[derive(Default)]
-pub struct Asked {
-    /// When the last reached a node.
-    pub last: Micros,
-    /// Which nodes were asked to relay one, and when.
-    pub relayed: Vec<(NodeId, Micros)>,
 }
 
 /// One transaction, or one snapshot, as its application saw it.
@@ -100,16 +90,18 @@ pub struct Inspection {
 }
 
 impl History {
-    pub fn note_call(&mut self, now: Micros, node: NodeId, call: &Call) {
-        match &call.request {
-            Request::Lock(Lock { txn, .. }) | Request::Prewrite(Prewrite { txn, .. }) => {
-                let asked = self.asked.entry((txn.id, call.group)).or_default();
-                asked.last = now;
-                asked.relayed.extend(call.relay.then_some((node, now)));
+    pub fn note_request(&mut self, now: Micros, group: GroupId, request: &Request) {
+        let (txn, keys): (_, Vec<_>) = match request {
+            Request::Lock(Lock { txn, keys, .. }) => (txn, keys.iter().map(|(key, _)| key).collect()),
+            Request::Prewrite(Prewrite { txn, writes, .. }) => (txn, writes.iter().map(|it| &it.key).collect()),
+            Request::Commit(commit) => {
+                self.commit_arrived.entry(commit.txn.id).or_insert(now);
+                return;
             }
-            Request::Commit(commit) => _ = self.commit_arrived.entry(commit.txn.id).or_insert(now),
-            _ => {}
-        }
+            _ => return,
+        };
+        let asked = self.asked.entry((txn.id, group)).or_default();
+        keys.into_iter().for_each(|key| asked.entry(key.clone()).or_default().push(now));
     }
 
     pub fn commit_arrived(&self, txn: &TxnRecord) -> Option<Micros> {
@@ -121,9 +113,11 @@ impl History {
         self.verdicts.get(&txn.identities.last()?.0).copied()
     }
 
-    /// The earliest that anybody can have acted on its verdict.
+    /// The earliest that anybody may act on its verdict: when the one that won was on two disks.
     pub fn undecided_until(&self, txn: &TxnRecord) -> Micros {
-        txn.identities.last().and_then(|(id, _)| self.proposed.get(id)).copied().unwrap_or(NEVER)
+        let logged = txn.identities.last().and_then(|(id, _)| self.durable.get(id)).into_iter().flatten();
+        let won = self.verdict(txn).map(|(verdict, _)| verdict);
+        logged.filter(|(verdict, _)| Some(*verdict) == won).map(|&(_, when)| when).min().unwrap_or(NEVER)
     }
 
     pub fn committed_at(&self, txn: &TxnRecord) -> Option<Timestamp> {

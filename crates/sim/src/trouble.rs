@@ -9,8 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 pub enum Trouble {
     /// The node is down, paused, stalled, cut off from some of its peers, or still catching up.
     Node(NodeId),
-    /// What this node sends to another lies behind a cut, and arrives when that heals.
-    Holding(NodeId),
     /// Messages between this coordinator and this node are lost, one way or both.
     Link(usize, NodeId),
     /// The coordinator is dead, paused, or has no round trip with any node.

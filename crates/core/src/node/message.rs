@@ -27,6 +27,16 @@ pub struct PeerMessage {
     pub(super) parts: Vec<Part>,
 }
 
+impl PeerMessage {
+    /// The clients' requests that it carries.
+    pub fn relayed(&self) -> impl Iterator<Item = (GroupId, &Request)> {
+        self.parts.iter().filter_map(|part| match part {
+            Part::ForLeader { group, work: Work::Call(_, request), .. } => Some((*group, request)),
+            _ => None,
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Part {
     /// Between the replicas of a group.

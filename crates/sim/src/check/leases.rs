@@ -1,15 +1,12 @@
-//! P4, P5 and P6, each judged only where the timeline shows that its conditions held.
+//! P5 and P6, each judged only where the timeline shows that its conditions held.
 
-use super::{Findings, Promise, name};
-use crate::history::{History, Inspection, TxnRecord};
-use crate::time::{At, MS, Micros, NEVER, SECOND};
+use super::{Findings, HANDOFF, Promise, lease, name};
+use crate::history::{History, TxnRecord};
+use crate::time::{At, MS, Micros, SECOND};
 use crate::trouble::{Spell, Timeline, Trouble};
 use leasehold_coordinator::Error;
 use leasehold_proto::limits::heartbeat_interval_ms;
-use leasehold_proto::{AbortReason, GroupId, TxnId, Verdict};
-
-/// P4 frees a silent coordinator's locks this long after its lease.
-pub const HANDOFF: Micros = 2 * SECOND;
+use leasehold_proto::{AbortReason, Verdict};
 
 /// P6 refuses a coordinator that was silent this long past its lease, as long as nodes' clocks run.
 const ZOMBIE: Micros = 8 * SECOND;
@@ -28,14 +25,8 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
         run.kept(txn, findings);
         for silence in timeline.spells(Trouble::Silent(txn.app)).iter().filter(|silence| txn.began <= silence.from) {
             run.no_zombie(txn, silence, findings);
-            run.freed(txn, silence, findings);
         }
     }
-    history.inspections.iter().for_each(|inspection| run.led(inspection, findings));
-}
-
-fn lease(txn: &TxnRecord) -> Micros {
-    Micros::from(txn.lease_ms) * MS
 }
 
 impl Run<'_> {
@@ -89,69 +80,6 @@ impl Run<'_> {
             let (from, until) = (At(silence.from), At(silence.until));
             findings
                 .broken(Promise::NoZombies, format!("{} was silent from {from} to {until}, and committed", name(txn)));
-        }
-    }
-
-    /// Whether P4 applies to a lease that ran from `from`: both shards kept a majority, and each lost at
-    /// most one leader as the lease ran out.
-    fn handoff_promised(&self, shards: [GroupId; 2], from: Micros, lease: Micros) -> bool {
-        let due = from + lease + HANDOFF;
-        shards.into_iter().all(|shard| {
-            self.timeline.majority(shard, from.saturating_sub(SECOND), due)
-                && self.timeline.failures(shard, from + lease - SECOND, due).count() <= 1
-        })
-    }
-
-    fn freed(&self, txn: &TxnRecord, silence: &Spell, findings: &mut Findings) {
-        let due = silence.from + lease(txn) + HANDOFF;
-        if let (Some(&(id, primary)), Some((_, decided))) = (txn.identities.last(), self.history.verdict(txn))
-            && txn.locks.first().is_some_and(|(_, granted)| *granted <= silence.from)
-            && decided.min(silence.until) > due
-            && self.handoff_promised([primary; 2], silence.from, lease(txn))
-        {
-            let (from, decided) = (At(silence.from), At(decided));
-            findings.broken(Promise::Freed, format!("{id}, silent since {from}, had no verdict until {decided}"));
-        }
-        for inspection in self.history.inspections.iter().filter(|it| due <= it.at && it.answered <= silence.until) {
-            let Some(locks) = &inspection.locks else { continue };
-            for &(id, primary) in &txn.identities {
-                let Some(from) = self.lease_ran_from(id, primary, inspection.shard, silence) else { continue };
-                let shards = [primary, inspection.shard];
-                if inspection.at < from + lease(txn) + HANDOFF || !self.handoff_promised(shards, from, lease(txn)) {
-                    continue;
-                }
-                if self.history.verdicts.get(&id).is_none_or(|&(_, decided)| decided > silence.from) {
-                    findings.tally.count("judged: locks freed on time");
-                }
-                if let Some(lock) = locks.iter().find(|lock| lock.holder == id) {
-                    let (from, at) = (At(silence.from), At(inspection.at));
-                    findings.broken(Promise::Freed, format!("{id}, silent since {from}, held {:?} at {at}", lock.key));
-                }
-            }
-        }
-    }
-
-    /// A coordinator that cannot hear may still ask another shard for a lock, which is then a new one.
-    fn lease_ran_from(&self, id: TxnId, primary: GroupId, shard: GroupId, silence: &Spell) -> Option<Micros> {
-        let asked = self.history.asked.get(&(id, shard))?;
-        // A relayed request that meets a cut within a hop's time arrives when that heals.
-        let held = asked.relayed.iter().flat_map(|&(node, at)| {
-            let cuts = self.timeline.spells(Trouble::Holding(node)).iter();
-            cuts.filter(move |cut| cut.from <= at + 20 * MS).map(|cut| cut.until)
-        });
-        let asked = held.fold(asked.last, Micros::max);
-        Some(if shard == primary { silence.from } else { asked.max(silence.from) }).filter(|&from| from != NEVER)
-    }
-
-    /// A shard with a majority has a leader a second after its last failure.
-    fn led(&self, inspection: &Inspection, findings: &mut Findings) {
-        let shard = inspection.shard;
-        let (from, until) = (inspection.at.saturating_sub(SECOND), inspection.at + 500 * MS);
-        let settled =
-            self.timeline.majority(shard, from, until) && self.timeline.failures(shard, from, until).count() == 0;
-        if settled && inspection.locks.is_none() {
-            let evidence = format!("shard {} had a majority but no leader at {}", inspection.shard, At(inspection.at));
-            findings.broken(Promise::Freed, evidence);
         }
     }
 }

@@ -1,14 +1,15 @@
 //! Judges a finished run against the promises. Nothing here shares logic with the store.
 
+mod freed;
 mod leases;
 mod outcomes;
 mod service;
 mod snapshots;
 
-pub use leases::HANDOFF;
+pub use freed::{ELECTION, HANDOFF, HANDOVER, LAST_LOOK};
 
 use crate::history::{History, TxnRecord};
-use crate::time::At;
+use crate::time::{At, MS, Micros};
 use crate::trouble::Timeline;
 use std::fmt;
 
@@ -74,8 +75,13 @@ impl Findings {
 pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     outcomes::check(history, findings);
     snapshots::check(history, findings);
+    freed::check(history, timeline, findings);
     leases::check(history, timeline, findings);
     service::check(history, timeline, findings);
+}
+
+fn lease(txn: &TxnRecord) -> Micros {
+    Micros::from(txn.lease_ms) * MS
 }
 
 /// Names a transaction so that it can be found in a trace.

@@ -24,7 +24,7 @@ pub fn check(history: &History, findings: &mut Findings) {
 fn told_the_verdict(history: &History, txn: &TxnRecord, findings: &mut Findings) {
     let committed = history.committed_at(txn);
     if let (Some(when), Some((id, _))) = (txn.acknowledged(), txn.identities.last())
-        && history.durable.get(id).is_none_or(|&durable| when < durable)
+        && when < history.undecided_until(txn)
     {
         findings.broken(Promise::Durable, format!("{id} was acknowledged at {}, before two disks had it", At(when)));
     }

@@ -6,16 +6,19 @@
 //! character has a coordinator, which never checks a lease itself, and one transaction at a time.
 //! After each command 50 ms pass, unless it ends in `&`.
 //!
-//! The commands are listed in [`cast`] and [`stage`]. The checks that judge a seed also judge a story.
+//! The commands are listed in [`cast`], [`stage`] and [`operator`]. The checks that judge a seed also
+//! judge a story.
 
 mod cast;
+mod operator;
 mod stage;
 mod words;
 
 use crate::check::Violation;
 use crate::time::{MS, Micros, SECOND};
 use crate::world::{Fault, Happening, Setup, World};
-use leasehold_proto::{DEFAULT_HISTORY_MS, GroupId, SLOTS};
+use leasehold_core::node::{Event, Tuning};
+use leasehold_proto::{DEFAULT_HISTORY_MS, GroupId, NodeId, SLOTS};
 use words::{SHARDS, Words};
 
 pub struct Telling {
@@ -31,13 +34,20 @@ struct Story {
     /// Those in force, each with the name of whom it struck.
     faults: Vec<(String, Fault)>,
     counted: stage::Counts,
+    /// What the nodes have logged, and when.
+    log: Vec<(Micros, NodeId, Event)>,
     output: Vec<String>,
 }
 
 /// Panics at a command that makes no sense.
 pub fn tell(script: &str, trace: bool) -> Telling {
     let history = script.lines().find_map(|line| line.strip_prefix("history "));
-    let mut story = Story::new(history.map_or(DEFAULT_HISTORY_MS, |it| words::duration(it) / MS), trace);
+    let history_ms = history.map_or(DEFAULT_HISTORY_MS, |it| words::duration(it) / MS);
+    let mut setup = Setup { nodes: 12, shards: 3, history_ms, ..Setup::default() };
+    if script.lines().any(|line| line == "short logs") {
+        setup.tuning = Tuning { checkpoint_bytes: 200, retained_bytes: 0, snapshot_chunk_bytes: 256, ..setup.tuning };
+    }
+    let mut story = Story::new(setup, trace);
     let (mut retold, mut lines) = (String::new(), script.lines());
     while let Some(line) = lines.next() {
         retold += &format!("{line}\n");
@@ -58,8 +68,7 @@ pub fn tell(script: &str, trace: bool) -> Telling {
 }
 
 impl Story {
-    fn new(history_ms: u64, trace: bool) -> Story {
-        let setup = Setup { nodes: 12, shards: 3, history_ms, ..Setup::default() };
+    fn new(setup: Setup, trace: bool) -> Story {
         let mut map = setup.map();
         map.shards = vec![vec![1, 2, 3], vec![4, 5, 6], vec![7, 8, 9]];
         map.meta = vec![10, 11, 12];
@@ -67,7 +76,8 @@ impl Story {
         let slots = leasehold_proto::ClusterMap { slots: (0..SLOTS as GroupId).collect(), ..map.clone() };
         (0..).zip(SHARDS).for_each(|(shard, tag)| map.slots[slots.shard_of(tag.as_bytes()) as usize] = shard);
         let world = World::new(0, setup, map, trace);
-        let mut story = Story { world, cast: vec![], faults: vec![], counted: Default::default(), output: vec![] };
+        let mut story =
+            Story { world, cast: vec![], faults: vec![], counted: Default::default(), log: vec![], output: vec![] };
         story.advance(2 * SECOND);
         story
     }
@@ -99,6 +109,7 @@ impl Story {
                 Happening::Done(txn, result) => self.hear(txn, result),
                 Happening::Stopped(txn) => self.say(txn, "stops".into()),
                 Happening::Decided(id, verdict) => self.announce(id, verdict),
+                Happening::Logged(node, event) => self.log.push((self.world.now, node, event)),
             }
         }
     }

@@ -1,17 +1,19 @@
 //! What a story can do to the cluster, and ask of it.
 //!
-//! `WHO` is a character, a node (`seat2`), a group's nodes (`seat`), or its leader (`seat.leader`).
+//! `WHO` is a character, a node (`seat2`, `spare1`), a group's nodes (`seat`), or its leader (`seat.leader`).
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s` | `history` sets the cluster's window |
+//! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s`, `short logs` | The last two set the cluster up |
 //! | `pause WHO`, `suspend WHO`, `stall WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
 //! | `kill WHO`, `power off WHO`, `restart WHO` | |
 //! | `back up WHO`, `wipe WHO`, `restore WHO` | The last two kill it, and leave an empty or the old disk |
 //! | `cut WHO [from WHO..]`, `deafen ..`, `mute ..`, `heal WHO` | Both ways, inward, or outward |
+//! | `reset WHO` | Its peers see its connections close |
 //! | `jump ann 1h` | Moves her clock |
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
-//! | `let through`, `deliver`, `lose` | Each stops holding. The last two dispose of what was kept |
+//! | `hold snapshots to NODE`, `copy ..`, `hold entries to NODE` | |
+//! | `let through`, `deliver [first]`, `lose` | Each stops holding. The last two dispose of what was kept |
 //! | `locks`, `status GROUP` | |
 //! | `count COUNTER.. at SHARD [under N]` | Starts counting, after checking the last count against `N` |
 
@@ -20,13 +22,21 @@ use super::words::{self, Words, plain};
 use crate::net::{Cut, Host};
 use crate::time::MS;
 use crate::world::{Damage, Fault, Filter, Message, Packet, Way};
+use leasehold_proto::wire::Lane;
 use leasehold_proto::{Counters, GroupId, NodeId, Role};
 use std::collections::BTreeMap;
 
 pub(super) type Counts = BTreeMap<(GroupId, String), u64>;
 
 impl Story {
+    pub(super) fn node(&mut self, who: &str) -> NodeId {
+        node(self.hosts(who)[0])
+    }
+
     fn hosts(&mut self, who: &str) -> Vec<Host> {
+        if let Some(number) = who.strip_prefix("spare") {
+            return vec![Host::Node(self.world.map.last_node + number.parse::<u64>().expect("a spare's number"))];
+        }
         let name = who.trim_end_matches(".leader").trim_end_matches(['1', '2', '3']);
         let Some(group) = words::group(name) else { return vec![Host::App(self.character(who))] };
         let replicas = self.world.map.replicas(group);
@@ -53,7 +63,7 @@ impl Story {
 
     pub(super) fn direct(&mut self, words: &Words) {
         match words.plain[..] {
-            ["history", _] => {}
+            ["history", _] | ["short", "logs"] => {}
             ["advance", time] => self.advance(words::duration(time)),
             [verb @ ("pause" | "suspend"), who] => {
                 self.strike(who, |host| Fault::Pause { host, suspend: verb != "pause" })
@@ -71,6 +81,7 @@ impl Story {
                 assert!(!over.is_empty(), "nothing ails {who}");
                 over.iter().for_each(|(_, fault)| self.world.relieve(fault));
             }
+            ["reset", who] => self.hosts(who).into_iter().for_each(|host| self.world.reset_peers(node(host))),
             ["jump", who, time] => {
                 let app = self.character(who);
                 self.world.jump_clock(Host::App(app), words::duration(time));
@@ -79,11 +90,17 @@ impl Story {
                 let to = Host::App(self.character(who));
                 self.world.catch(Filter { picks: Box::new(move |packet| packet.to == to), copies: false });
             }
+            [verb @ ("hold" | "copy"), what @ ("snapshots" | "entries"), "to", who] => {
+                let (to, lane) = (Host::Node(self.node(who)), if what == "entries" { Lane::Work } else { Lane::Bulk });
+                let picks = Box::new(move |packet: &Packet| (packet.to, packet.lane) == (to, lane));
+                self.world.catch(Filter { picks, copies: verb == "copy" });
+            }
             [verb @ ("hold" | "copy"), whose, kind, "to", shard] => self.catch(verb == "copy", whose, kind, shard),
             ["let", "through"] => self.world.stop_catching(),
-            [verb @ ("deliver" | "lose")] => {
+            [verb @ ("deliver" | "lose"), ref only @ ..] => {
                 self.world.stop_catching();
-                let caught = self.world.take_caught();
+                let mut caught = self.world.take_caught();
+                caught.truncate(if only == ["first"] { 1 } else { usize::MAX });
                 assert!(!caught.is_empty(), "nothing was kept");
                 caught.into_iter().filter(|_| verb == "deliver").for_each(|packet| self.world.deliver(packet));
             }
@@ -98,7 +115,7 @@ impl Story {
                     self.output.push(format!("{shard}: {count} {counter}"));
                 }
             }
-            _ => panic!("no such command: {:?}", words.plain),
+            _ => self.operate(words),
         }
     }
 

@@ -1,7 +1,7 @@
 //! How a story spells things.
 
 use crate::time::Micros;
-use leasehold_proto::{AbortReason, GroupId, Key, META, Value};
+use leasehold_proto::{AbortReason, GroupId, Key, META, NodeId, Value};
 
 pub const SHARDS: [&str; 3] = ["seat", "account", "order"];
 
@@ -29,6 +29,11 @@ pub fn duration(text: &str) -> Micros {
 
 pub fn group(name: &str) -> Option<GroupId> {
     SHARDS.iter().position(|&shard| shard == name).map(|shard| shard as GroupId).or((name == "meta").then_some(META))
+}
+
+pub fn node_name(node: NodeId) -> String {
+    let groups = SHARDS.iter().chain(&["meta", "spare"]);
+    format!("{}{}", groups.copied().nth((node as usize - 1) / 3).expect("at most three spares"), (node - 1) % 3 + 1)
 }
 
 /// `seat/A1` is the key `{seat}/A1`.

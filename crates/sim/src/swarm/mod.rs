@@ -9,7 +9,7 @@ mod plan;
 
 pub use mix::Shape;
 
-use crate::check::{Findings, HANDOFF, Promise};
+use crate::check::{ELECTION, Findings, HANDOFF, HANDOVER, LAST_LOOK, Promise};
 use crate::time::{MS, Micros, Queue, SECOND};
 use crate::trouble::Trouble;
 use crate::world::{Fault, Happening, TxnIndex, World};
@@ -18,6 +18,7 @@ use leasehold_proto::NodeId;
 use mix::Mix;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub struct Report {
@@ -115,7 +116,7 @@ impl Run {
             match self.world.next(limit.min(self.cues.next_at())) {
                 Some(Happening::Done(txn, result)) => self.answered(txn, result),
                 Some(Happening::Stopped(txn)) => self.stopped(txn),
-                Some(Happening::Decided(..)) => {}
+                Some(Happening::Decided(..) | Happening::Logged(..)) => {}
                 None => match self.cues.pop(limit) {
                     Some((_, cue)) => self.follow(cue),
                     None => return,
@@ -139,18 +140,21 @@ impl Run {
         }
     }
 
-    /// Looks at the locks at the very moment that P4 names, and again in case a leader was missing.
+    /// Looks at the locks up to the very moment that P4 names and after it, and for a leader after each failure.
     fn plan_inspections(&mut self) {
         for (trouble, from) in self.world.timeline.onsets.drain(..) {
-            let (due, again) = match trouble {
-                Trouble::Silent(_) => (from + Micros::from(self.mix.lease_ms) * MS + HANDOFF, true),
-                Trouble::Node(_) => (from + SECOND + 1, false),
+            let moments = match trouble {
+                Trouble::Silent(app) => {
+                    let open = self.world.history.txns.iter().filter(|txn| txn.app == app && txn.ended.is_none());
+                    let leases: BTreeSet<_> = open.map(|txn| txn.lease_ms).chain([self.mix.lease_ms]).collect();
+                    let ends = leases.into_iter().map(|lease_ms| from + Micros::from(lease_ms) * MS);
+                    let after = [HANDOFF / 2, HANDOFF * 3 / 4, HANDOFF - LAST_LOOK, HANDOFF, HANDOFF + SECOND];
+                    ends.flat_map(|end| after.map(|after| end + after)).collect()
+                }
+                Trouble::Node(_) => vec![from + ELECTION - HANDOVER, from + SECOND + 1],
                 _ => continue,
             };
-            self.cues.push(due.max(self.world.now), Cue::Inspect);
-            if again {
-                self.cues.push(due.max(self.world.now) + SECOND, Cue::Inspect);
-            }
+            moments.into_iter().for_each(|at| self.cues.push(at.max(self.world.now), Cue::Inspect));
         }
     }
 }

@@ -94,7 +94,7 @@ impl Fault {
             | Fault::StallLog(node)
             | Fault::StallStores(node) => vec![Trouble::Node(node)],
             Fault::Pause { host: Host::App(app), .. } => vec![Trouble::Silent(app)],
-            Fault::Cut { host, ref others, cut, .. } => {
+            Fault::Cut { host, ref others, .. } => {
                 let mut troubles: Vec<_> = (others.iter())
                     .filter_map(|&other| match (host, other) {
                         (Host::Node(node), Host::Node(_)) => Some(Trouble::Node(node)),
@@ -105,10 +105,6 @@ impl Fault {
                     })
                     .collect();
                 troubles.dedup();
-                troubles.extend(self.links().into_iter().filter_map(|link| match link {
-                    (Host::Node(from), Host::Node(_)) if cut == Cut::Hold => Some(Trouble::Holding(from)),
-                    _ => None,
-                }));
                 troubles
             }
             Fault::Overload(_) => vec![Trouble::Overload],

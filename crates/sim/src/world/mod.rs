@@ -83,6 +83,8 @@ pub enum Happening {
     Stopped(TxnIndex),
     /// A replica has applied a verdict that none had before.
     Decided(TxnId, Verdict),
+    /// A line of a node's own log.
+    Logged(NodeId, leasehold_core::node::Event),
 }
 
 enum Event {

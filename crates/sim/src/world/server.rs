@@ -1,7 +1,7 @@
 //! Drives each [`Node`] as the server does: all the input, one poll, then the outputs and a sync.
 
 use super::links::{Message, Packet, on_app};
-use super::{Event, Process, World};
+use super::{Event, Happening, Process, World};
 use crate::disk::{Folder, MemoryDisk};
 use crate::net::Host;
 use crate::time::{Micros, SECOND};
@@ -155,10 +155,13 @@ impl World {
         }
         for packet in server.process.inbox.drain(..) {
             match packet.message {
-                Message::Peer(message) => node.peer(micros, message),
+                Message::Peer(message) => {
+                    message.relayed().for_each(|(group, request)| self.history.note_request(now, group, request));
+                    node.peer(micros, message);
+                }
                 Message::PeerClosed(peer) => node.peer_closed(micros, peer),
                 Message::Call(connection, call) => {
-                    self.history.note_call(now, id, &call);
+                    self.history.note_request(now, call.group, &call.request);
                     node.call(micros, connection as u64, call);
                 }
                 Message::Closed(connection) => node.closed(micros, connection as u64),
@@ -195,6 +198,7 @@ impl World {
                 }
                 _ => {}
             }
+            self.happenings.push_back(Happening::Logged(id, event));
         }
         for (lane, message) in outputs.peers {
             self.send(host, Host::Node(message.to), lane, Message::Peer(message));

@@ -1,7 +1,7 @@
 //! Looks at what no application can see: each verdict as it is logged, synced and applied, and each shard's locks.
 
 use super::{Event, Happening, World};
-use crate::check::Promise;
+use crate::check::{HANDOVER, Promise};
 use crate::history::Inspection;
 use crate::time::{MS, NEVER};
 use leasehold_core::machine::Machine;
@@ -11,7 +11,7 @@ use std::mem::take;
 
 /// A shard's log entry.
 pub(super) struct Logged {
-    decides: Vec<TxnId>,
+    decides: Vec<(TxnId, Verdict)>,
     first_disk: Option<NodeId>,
 }
 
@@ -30,7 +30,7 @@ impl World {
         for node in self.newest_map().replicas(shard).to_vec() {
             self.ask(node, inspection as u64 + 1, shard, Request::Locks { prefix: Key::new(), limit: 10_000 });
         }
-        if self.now < at + 300 * MS {
+        if self.now < at + HANDOVER {
             self.queue.push(self.now + 100 * MS, Event::Inspect(inspection));
         }
     }
@@ -65,16 +65,16 @@ impl World {
                 // A verdict is stored whatever state it is applied to.
                 let mut puts = Vec::new();
                 Shard::new(*group).apply(&entry.data, &mut puts).expect("a leader logs sound entries");
-                let decides: Vec<_> = puts.iter().filter_map(verdict_in).map(|(txn, _)| txn).collect();
-                decides.iter().for_each(|&txn| _ = self.history.proposed.entry(txn).or_insert(self.now));
-                Logged { decides, first_disk: None }
+                Logged { decides: puts.iter().filter_map(verdict_in).collect(), first_disk: None }
             });
         }
         for (group, entry) in synced {
             if let Some(logged) = self.entries.get_mut(&(group, entry.term, entry.index))
                 && *logged.first_disk.get_or_insert(node) != node
             {
-                logged.decides.iter().for_each(|&txn| _ = self.history.durable.entry(txn).or_insert(self.now));
+                for (txn, verdict) in take(&mut logged.decides) {
+                    self.history.durable.entry(txn).or_default().push((verdict, self.now));
+                }
             }
         }
         for (txn, verdict) in applied.iter().filter_map(verdict_in) {

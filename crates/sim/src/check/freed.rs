@@ -1,0 +1,142 @@
+//! P4, judged only where the timeline shows that its conditions held.
+//!
+//! A silent coordinator's lock must be *seen* gone by its deadline: an inspection that is answered
+//! later proves nothing. And it must not be seen after the deadline.
+
+use super::{Findings, Promise, lease};
+use crate::history::{History, Inspection, TxnRecord};
+use crate::time::{At, MS, Micros, SECOND};
+use crate::trouble::{Spell, Timeline, Trouble};
+use leasehold_proto::{GroupId, Key, TxnId};
+
+/// P4 frees a silent coordinator's locks this long after its lease.
+pub const HANDOFF: Micros = 2 * SECOND;
+
+/// A failed leader is replaced within this time.
+pub const ELECTION: Micros = 700 * MS;
+
+/// An inspection is repeated for this long, since a sound leader may be handing over.
+pub const HANDOVER: Micros = 300 * MS;
+
+/// A serving leader answers an inspection within this time, so the last before a deadline is made then.
+pub const LAST_LOOK: Micros = 50 * MS;
+
+struct Run<'a> {
+    history: &'a History,
+    timeline: &'a Timeline,
+}
+
+/// One identity of a transaction whose coordinator has fallen silent.
+#[derive(Clone, Copy)]
+struct Silenced<'a> {
+    txn: &'a TxnRecord,
+    id: TxnId,
+    primary: GroupId,
+    silence: Spell,
+}
+
+pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
+    let run = Run { history, timeline };
+    for txn in &history.txns {
+        for &silence in timeline.spells(Trouble::Silent(txn.app)).iter().filter(|silence| txn.began <= silence.from) {
+            run.decided(txn, silence, findings);
+            for &(id, primary) in &txn.identities {
+                let silenced = Silenced { txn, id, primary, silence };
+                run.seen_gone(&silenced, findings);
+                run.not_seen_later(&silenced, findings);
+            }
+        }
+    }
+    history.inspections.iter().for_each(|inspection| run.led(inspection, findings));
+}
+
+impl Run<'_> {
+    /// Whether P4 applies to a lease that ran from `from`: both shards kept a majority, and each lost at
+    /// most one leader as the lease ran out.
+    fn promised(&self, shards: [GroupId; 2], from: Micros, lease: Micros) -> bool {
+        let due = from + lease + HANDOFF;
+        shards.into_iter().all(|shard| {
+            self.timeline.majority(shard, from.saturating_sub(SECOND), due)
+                && self.timeline.failures(shard, from + lease - SECOND, due).count() <= 1
+        })
+    }
+
+    fn decided(&self, txn: &TxnRecord, silence: Spell, findings: &mut Findings) {
+        if let (Some(&(id, primary)), Some((_, decided))) = (txn.identities.last(), self.history.verdict(txn))
+            && txn.locks.first().is_some_and(|(_, granted)| *granted <= silence.from)
+            && decided.min(silence.until) > silence.from + lease(txn) + HANDOFF
+            && self.promised([primary; 2], silence.from, lease(txn))
+        {
+            let (from, decided) = (At(silence.from), At(decided));
+            findings.broken(Promise::Freed, format!("{id}, silent since {from}, had no verdict until {decided}"));
+        }
+    }
+
+    /// When the lease on one row began to run, as things stood at `at`.
+    ///
+    /// A request that reaches another shard than the primary after the silence has begun takes a new
+    /// lock. It does not if the row was held already, and no verdict can have freed it.
+    fn ran_from(&self, it: &Silenced, shard: GroupId, key: &Key, at: Micros) -> Micros {
+        let from = it.silence.from;
+        let held = it.txn.identities.last().is_some_and(|(id, _)| *id == it.id)
+            && it.txn.locks.iter().any(|(held, since)| held == key && *since <= from)
+            && it.txn.let_go.is_none_or(|when| when > from);
+        let new_from = if held { self.history.undecided_until(it.txn) } else { from };
+        let asked = self.history.asked.get(&(it.id, shard)).and_then(|rows| rows.get(key)).into_iter().flatten();
+        asked.copied().filter(|when| shard != it.primary && (new_from..=at).contains(when)).fold(from, Micros::max)
+    }
+
+    fn seen_gone(&self, it: &Silenced, findings: &mut Findings) {
+        let (Silenced { id, primary, silence, .. }, lease) = (*it, lease(it.txn));
+        let due = silence.from + lease + HANDOFF;
+        // Inspections are in order of time.
+        let first = self.history.inspections.partition_point(|inspection| inspection.at <= silence.from);
+        let timely = || self.history.inspections[first..].iter().take_while(|inspection| inspection.at < due);
+        for shard in self.timeline.groups().filter(|_| due <= silence.until) {
+            let Some(rows) = self.history.asked.get(&(id, shard)) else { continue };
+            let looks = || timely().filter(|inspection| inspection.shard == shard);
+            if looks().all(|look| look.at < due - LAST_LOOK) || !self.promised([primary, shard], silence.from, lease) {
+                continue;
+            }
+            for key in rows.keys().filter(|key| self.ran_from(it, shard, key, due) == silence.from) {
+                if self.history.verdicts.get(&id).is_none_or(|&(_, decided)| decided > silence.from) {
+                    findings.tally.count("judged: locks freed on time");
+                }
+                let mut answers = looks().filter(|look| look.answered <= due).filter_map(|look| look.locks.as_ref());
+                if answers.all(|locks| locks.iter().any(|lock| lock.holder == id && lock.key == *key)) {
+                    let (from, due) = (At(silence.from), At(due));
+                    findings
+                        .broken(Promise::Freed, format!("{id}, silent since {from}, had not let {key:?} go by {due}"));
+                }
+            }
+        }
+    }
+
+    fn not_seen_later(&self, it: &Silenced, findings: &mut Findings) {
+        let (Silenced { id, primary, silence, .. }, lease) = (*it, lease(it.txn));
+        let late = |look: &&Inspection| silence.from + lease + HANDOFF <= look.at && look.answered <= silence.until;
+        for look in self.history.inspections.iter().filter(late) {
+            for lock in look.locks.iter().flatten().filter(|lock| lock.holder == id) {
+                let from = self.ran_from(it, look.shard, &lock.key, look.answered);
+                if look.at >= from + lease + HANDOFF && self.promised([primary, look.shard], from, lease) {
+                    let (from, at) = (At(silence.from), At(look.at));
+                    findings.broken(Promise::Freed, format!("{id}, silent since {from}, held {:?} at {at}", lock.key));
+                }
+            }
+        }
+    }
+
+    /// A shard with a majority is without a leader only for a handover, or for an election after a failure.
+    fn led(&self, &Inspection { at, shard, answered, .. }: &Inspection, findings: &mut Findings) {
+        let (from, due) = (at.saturating_sub(SECOND), at + HANDOVER);
+        let mut failures = self.timeline.failures(shard, from, due + LAST_LOOK);
+        let settled = failures.next().is_none_or(|failure| failure + ELECTION <= due) && failures.next().is_none();
+        if settled && self.timeline.majority(shard, from, due + LAST_LOOK) {
+            findings.tally.count("judged: leaders");
+            if answered > due + LAST_LOOK {
+                let evidence = format!("shard {shard} had a majority but no leader from {} to {}", At(at), At(due));
+                findings.broken(Promise::Freed, evidence);
+            }
+        }
+    }
+}
