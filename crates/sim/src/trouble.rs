@@ -117,12 +117,4 @@ impl Timeline {
             && self.majority(group, from, until)
             && moments.all(|at| hosts.iter().filter(|&&node| is_closed(node, at)).count() < 3)
     }
-
-    /// Whether it also had a path to the leader. Heartbeats are passed on twice, but calls only once.
-    pub fn served(&self, app: usize, group: GroupId, from: Micros, until: Micros) -> bool {
-        let spared = |trouble: &dyn Fn(NodeId) -> Trouble| {
-            self.hosts[&group].iter().all(|&it| self.never(trouble(it), from, until))
-        };
-        self.reached(app, group, from, until) && (spared(&Trouble::Node) || spared(&|node| Trouble::Link(app, node)))
-    }
 }

@@ -3,6 +3,7 @@
 use super::Node;
 use super::message::{Part, Work};
 use super::oracle::Waiter;
+use super::replica::Detour;
 use crate::machine::{Caller, ReplyTo};
 use leasehold_proto::*;
 
@@ -27,15 +28,27 @@ impl Node {
             Request::Timestamp => return self.io.oracle.wait(Waiter::Call(from)),
             _ if self.io.map.replicas(group).is_empty() => Response::Invalid(format!("there is no shard {group}")),
             Request::Command(_) if group != META => Response::Invalid("that command is for the meta group".into()),
+            Request::Probe if let Some(Detour { leader, term, .. }) = self.detour(group) => {
+                let (_, clock) = self.replicas[&group].standing(&self.io);
+                let response = Response::Leader { leader: Some(leader), epoch: self.io.map.epoch };
+                return self.io.reply(from, group, (term, clock), response);
+            }
             Request::Probe => Response::Leader { leader: self.leader_of(group), epoch: self.io.map.epoch },
             Request::Heartbeat(beat) if self.replicas.contains_key(&group) => {
                 self.io.traffic.heartbeats += 1;
                 let (replica, io) = self.wake(group).expect("the replica exists");
                 return replica.heartbeat(io, from, beat);
             }
+            request if let Some(Detour { via, .. }) = self.detour(group).filter(|_| relay) => {
+                return self.io.send(via, Part::ForLeader { group, hops: 1, work: Work::Call(from, request) });
+            }
             request => return self.for_leader(group, u8::from(relay), Work::Call(from, request)),
         };
         self.reply(from, group, response);
+    }
+
+    fn detour(&self, group: GroupId) -> Option<Detour> {
+        self.replicas.get(&group)?.detour(&self.io)
     }
 
     pub fn closed(&mut self, micros: u64, connection: u64) {

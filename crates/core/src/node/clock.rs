@@ -3,10 +3,12 @@
 //! Invariant: while some replica keeps running, the clock neither restarts nor freezes.
 //!
 //! Each replica runs the clock on its monotonic time, and moves it forward to any higher reading
-//! that a peer sends. A leader that has no reading starts a new *era*, far above every deadline in
-//! the log, so all open leases are expired. Readings of two eras say nothing about each other: the
-//! one that the later leader served by wins. Otherwise a leader that started an era, and was cut off
-//! before it logged anything, would expire every lease when it came back.
+//! that a peer sends. Its first reading must come in a message known to be recent.
+//!
+//! A leader that has no reading starts a new *era*, far above every deadline in the log, so all open
+//! leases are expired. Readings of two eras say nothing about each other: the one that the later
+//! leader served by wins. Otherwise a leader that started an era, and was cut off before it logged
+//! anything, would expire every lease when it came back.
 
 use super::message::MAX_NUMBER;
 use leasehold_proto::LeaseTime;

@@ -18,14 +18,22 @@ pub(super) const MS: u64 = 1_000;
 /// A round's parts for one peer are split into messages of about this size.
 const MESSAGE_BYTES: usize = 2 << 20;
 
+/// Answers take the way that a call came by for this long. A waiter repeats its call every second.
+const WAY_BACK: u64 = 3_000 * MS;
+
+/// Longer than a round trip, and short beside a lease.
+const CHALLENGE_LIFE: u64 = 200 * MS;
+
 /// What a node knows of another.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Peer {
     /// The seconds since it was heard, counted in ticks, which stand still while this node does.
     pub silent_secs: u64,
     pub heard: bool,
-    pub start: u32,
+    pub challenge: u32,
     pub map_sent_at: Option<u64>,
+    /// The node that last passed on a call of one of its clients, and when.
+    pub came_via: Option<(NodeId, u64)>,
 }
 
 impl Peer {
@@ -75,8 +83,18 @@ pub(super) struct Io {
 }
 
 impl Io {
-    pub fn start_tag(&self) -> u32 {
+    fn start_tag(&self) -> u32 {
         (self.start >> 32) as u32
+    }
+
+    /// Changes with each start, and every [`CHALLENGE_LIFE`].
+    fn challenge(&self) -> u32 {
+        self.start_tag().wrapping_add((self.now / CHALLENGE_LIFE) as u32)
+    }
+
+    /// Whether a message that echoes this challenge was sent within twice [`CHALLENGE_LIFE`].
+    pub fn is_fresh(&self, echo: u32) -> bool {
+        self.challenge().wrapping_sub(echo) <= 1
     }
 
     /// Names this start too, so that a late reply cannot reach a later client with the same number.
@@ -108,6 +126,11 @@ impl Io {
         if connection >> 32 == u64::from(self.start_tag()) && (node == self.id || node == 0) {
             self.outputs.notices.push((connection & u64::from(u32::MAX), notice));
         } else if node != self.id {
+            if let Some((via, at)) = self.peers.get(&node).and_then(|peer| peer.came_via)
+                && self.now < at + WAY_BACK
+            {
+                self.send(via, Part::NoticeFor { to: node, connection, notice: notice.clone() });
+            }
             self.send(node, Part::Notice { connection, notice });
         } else if let Some(asker) = Asker::of(connection) {
             match notice {
@@ -153,12 +176,12 @@ impl Io {
     /// Hands the round's log write to the disk, and its output to the driver.
     pub fn finish_round(&mut self, outputs: &mut Outputs) {
         self.traffic.log_writes += u64::from(self.journal.write(&mut *self.disk, self.now));
-        let (cluster, from, epoch, start) = (self.map.cluster, self.id, self.map.epoch, self.start_tag());
+        let (cluster, from, epoch, challenge) = (self.map.cluster, self.id, self.map.epoch, self.challenge());
         while let Some(((to, lane), mut parts)) = self.outbox.pop_first() {
-            let echo = self.peers.get(&to).map_or(0, |peer| peer.start);
+            let echo = self.peers.get(&to).map_or(0, |peer| peer.challenge);
             while !parts.is_empty() {
                 let rest = parts.split_off(fitting(&parts));
-                outputs.peers.push((lane, PeerMessage { cluster, from, to, epoch, start, echo, parts }));
+                outputs.peers.push((lane, PeerMessage { cluster, from, to, epoch, challenge, echo, parts }));
                 self.traffic.peer_messages_sent += 1;
                 parts = rest;
             }

@@ -25,6 +25,7 @@ pub(super) struct Journal {
     bytes: usize,
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: usize,
+    written_at: u64,
 }
 
 impl Journal {
@@ -37,6 +38,7 @@ impl Journal {
             bytes: 0,
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
+            written_at: 0,
         }
     }
 
@@ -68,6 +70,7 @@ impl Journal {
         self.unsynced.push_back(Unsynced { sequence: self.next.sequence, since: now, bytes, groups });
         self.unsynced_bytes += bytes;
         self.next.sequence += 1;
+        self.written_at = now;
         true
     }
 
@@ -92,6 +95,11 @@ impl Journal {
     /// How long the oldest write has waited for its sync.
     pub fn delay(&self, now: u64) -> u64 {
         self.unsynced.front().map_or(0, |write| now - write.since)
+    }
+
+    /// How long ago the last write was made, or zero while one is under way.
+    pub fn idle_for(&self, now: u64) -> u64 {
+        if self.changes.is_empty() && self.unsynced.is_empty() { now - self.written_at } else { 0 }
     }
 
     pub fn unsynced_bytes(&self) -> usize {

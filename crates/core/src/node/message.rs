@@ -20,9 +20,9 @@ pub struct PeerMessage {
     pub to: NodeId,
     /// Of the sender's map.
     pub(super) epoch: u64,
-    /// Names this start of the sender.
-    pub(super) start: u32,
-    /// The last `start` that the sender heard from the receiver.
+    /// A number that the sender changes often, so an echo of it shows that a message is recent.
+    pub(super) challenge: u32,
+    /// The last `challenge` that the sender heard from the receiver.
     pub(super) echo: u32,
     pub(super) parts: Vec<Part>,
 }
@@ -69,6 +69,12 @@ pub(super) enum Part {
     },
     /// For a client that the receiver relays for.
     Notice {
+        connection: u64,
+        notice: Notice,
+    },
+    /// The same for a client of the node `to`, which the sender may have no link to.
+    NoticeFor {
+        to: NodeId,
         connection: u64,
         notice: Notice,
     },
@@ -136,6 +142,10 @@ pub(super) enum Body {
         pre: bool,
         granted: bool,
     },
+    /// Answers a pre-vote: the sender is in touch with this leader.
+    Led {
+        leader: NodeId,
+    },
     Beat(Beat),
     BeatAck(BeatAck),
     /// Asks whether the sender still leads.
@@ -187,6 +197,10 @@ pub(super) struct Beat {
     pub everyone: u64,
     /// The leader could send a snapshot.
     pub has_store: bool,
+    /// The leader's log begins after this entry.
+    pub base: u64,
+    /// If the leader does not hear the receiver: a follower that it does hear.
+    pub via: Option<NodeId>,
     pub round: u64,
 }
 
@@ -243,7 +257,7 @@ impl Part {
             Part::Leaders(_) | Part::Map { .. } => Lane::Pulse,
             Part::Notice { notice: Notice::Reply(Reply { response: Response::Renewed { .. }, .. }), .. } => Lane::Pulse,
             Part::AskTerm { .. } | Part::Term { .. } => Lane::Work,
-            Part::ForLeader { .. } | Part::Notice { .. } | Part::Closed { .. } => Lane::Work,
+            Part::ForLeader { .. } | Part::Notice { .. } | Part::NoticeFor { .. } | Part::Closed { .. } => Lane::Work,
         }
     }
 }

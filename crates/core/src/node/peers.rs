@@ -4,9 +4,9 @@
 //! leads, and sends its map to one that is silent or shows an older epoch.
 
 use super::io::{MS, Peer};
-use super::message::{Leadership, Part};
+use super::message::{Leadership, Part, Work};
 use super::{GREETING, Node, PeerMessage};
-use crate::machine::Caller;
+use crate::machine::{Caller, ReplyTo};
 use crate::meta::Health;
 use leasehold_proto::*;
 
@@ -28,7 +28,7 @@ impl Node {
     /// A message from another node, on any lane. One that is for another cluster or node is ignored.
     pub fn peer(&mut self, micros: u64, message: PeerMessage) {
         self.advance(micros);
-        let PeerMessage { cluster, from, to, epoch, start, echo, parts } = message;
+        let PeerMessage { cluster, from, to, epoch, challenge, echo, parts } = message;
         if self.io.id == 0 {
             if let Some(Part::Map { map, starts }) = parts.into_iter().find(|part| matches!(part, Part::Map { .. })) {
                 self.join(to, *map, starts);
@@ -41,15 +41,15 @@ impl Node {
         let known = self.io.map.node(from).is_some();
         if known {
             let peer = self.io.peers.entry(from).or_default();
-            (peer.silent_secs, peer.heard, peer.start) = (0, true, start);
+            (peer.silent_secs, peer.heard, peer.challenge) = (0, true, challenge);
             // A new map is still on its way from the meta leader, and need not come from every other node too.
             if epoch < self.io.map.epoch && self.io.now >= self.map_adopted_at + MAP_INTERVAL {
                 self.offer_map(from);
             }
         }
-        let since_start = echo == self.io.start_tag();
+        let fresh = self.io.is_fresh(echo);
         for part in parts.into_iter().filter(|part| known || matches!(part, Part::Map { .. })) {
-            self.receive(from, since_start, part);
+            self.receive(from, fresh, part);
         }
     }
 
@@ -65,18 +65,26 @@ impl Node {
         }
     }
 
-    /// `since_start`: the part is known to have been sent after this node started.
-    fn receive(&mut self, from: NodeId, since_start: bool, part: Part) {
+    /// `fresh`: the part is known to have been sent a moment ago.
+    fn receive(&mut self, from: NodeId, fresh: bool, part: Part) {
         match part {
             Part::Replica { group, term, gossip, body } => {
                 if let Some((replica, io)) = self.wake(group) {
-                    replica.hear_gossip(io, gossip, since_start);
+                    replica.hear_gossip(io, gossip, fresh);
                     replica.receive(io, from, term, body);
                 }
             }
             Part::Leaders(leaders) => leaders.into_iter().for_each(|leadership| self.hear_of(leadership)),
             Part::Map { map, .. } => self.adopt_map(*map),
-            Part::ForLeader { group, hops, work } => self.for_leader(group, hops.min(MAX_HOPS), work),
+            Part::ForLeader { group, hops, work } => {
+                if let Work::Call(ReplyTo { caller, .. }, _) = work
+                    && let Some(peer) = self.io.peers.get_mut(&caller.node).filter(|_| caller.node != from)
+                {
+                    peer.came_via = Some((from, self.io.now));
+                }
+                self.for_leader(group, hops.min(MAX_HOPS), work);
+            }
+            Part::NoticeFor { to, connection, notice } => self.io.send(to, Part::Notice { connection, notice }),
             Part::Notice { connection, notice } => self.io.notify(Caller { node: self.io.id, connection }, notice),
             Part::AskTerm { id } => {
                 if let Some(term) = self.replicas.get(&META).and_then(|replica| replica.proven_term()) {

@@ -14,7 +14,7 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
         for &(started, ended) in txn.prompt_calls.iter().filter(|(started, ended)| ended - started > PROMPT) {
             let (from, until) = (started.saturating_sub(SECOND), started + PROMPT);
             let steady =
-                |it| timeline.served(txn.app, it, from, until) && timeline.failures(it, from, until).count() == 0;
+                |it| timeline.reached(txn.app, it, from, until) && timeline.failures(it, from, until).count() == 0;
             if timeline.groups().all(steady) {
                 findings
                     .broken(Promise::Service, format!("{} waited from {} to {}", name(txn), At(started), At(ended)));
@@ -23,7 +23,7 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
         for (error, when) in &txn.errors {
             let from = txn.began.saturating_sub(SECOND);
             let undisturbed = || {
-                timeline.groups().all(|group| timeline.served(txn.app, group, from, *when))
+                timeline.groups().all(|group| timeline.reached(txn.app, group, from, *when))
                     && timeline.began(Trouble::Jump(txn.app), from, *when).count() == 0
             };
             let groundless = match error {

@@ -24,6 +24,8 @@ impl Replica {
             Body::Note { from, beat, arrived, passed } => self.hear_note(io, from, beat, arrived, passed),
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, from, term, pre, log),
+            Body::Led { leader } if self.leader().is_none() => self.learn_detour(io, Some(from), leader, term),
+            Body::Led { .. } => {}
             Body::Vote { pre, granted } => {
                 let kind =
                     if pre { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
@@ -50,14 +52,15 @@ impl Replica {
             Body::Append { prev_index, prev_term, commit, entries } => {
                 self.append(io, from, LogEnd { term: prev_term, index: prev_index }, commit, entries);
             }
-            Body::Beat(Beat { commit, matched, everyone, has_store, round }) => {
+            Body::Beat(Beat { commit, matched, everyone, has_store, base, via, round }) => {
                 if has_store {
                     self.postpone_reopening(io);
                 }
                 if commit.term != 0 {
                     self.raft.raft_log.maybe_commit(commit.index, commit.term);
                 }
-                self.everyone = everyone;
+                (self.everyone, self.leaders_base) = (everyone, base);
+                self.learn_detour(io, via, from, self.raft.term);
                 let ack = BeatAck {
                     round,
                     lost: self.log_end().index < matched,

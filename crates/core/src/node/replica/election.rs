@@ -29,6 +29,9 @@ const STAGGER: u64 = 40 * MS;
 /// A pre-vote costs no write, so it is repeated soon.
 const RETRY: u64 = 50 * MS;
 
+/// A leader that has handed over stands again after this long, since its successor may be unable to win.
+const RECALL: u64 = 100 * MS;
+
 /// A candidate's patience doubles this often, for voters with slow disks.
 const MAX_DOUBLINGS: u32 = 5;
 
@@ -63,6 +66,8 @@ pub(super) struct Election {
     unfit_until: u64,
     /// It hands over only out of need before this.
     pub settled_until: u64,
+    /// The term that it last asked a successor to stand in.
+    pub successors_term: u64,
 }
 
 impl Replica {
@@ -78,6 +83,11 @@ impl Replica {
         let others = io.map.replicas(self.group).iter().filter(|&&id| id != self.raft.leader_id);
         let ahead = others.take_while(|&&id| id != io.id).count() as u64;
         (ahead + if self.is_fit(io) { 0 } else { 2 }) * STAGGER
+    }
+
+    /// How long it gives somebody else to win this term.
+    fn forbearance(&self, io: &mut Io) -> u64 {
+        if self.raft.term == self.election.successors_term { RECALL } else { TIMEOUT + self.turn(io) }
     }
 
     /// Takes `leader` as the leader of `term`, unless this replica is that itself.
@@ -120,8 +130,7 @@ impl Replica {
 
     pub fn leader_resigned(&mut self, io: &mut Io) {
         // A replica that is being removed would win only to step down, so it stands last.
-        let leaving = self.proposed.last().is_some_and(|members| !members.voters.contains(&io.id));
-        self.election.campaign_at = io.now + if leaving { TIMEOUT } else { self.turn(io) };
+        self.election.campaign_at = io.now + if self.is_being_removed(io.id) { TIMEOUT } else { self.turn(io) };
         self.raft.become_follower(self.raft.term, 0);
         self.notice_changes(io);
     }
@@ -134,13 +143,16 @@ impl Replica {
         let loyal = self.is_leader()
             || self.leader().is_some_and(|leader| leader != from) && io.now < self.election.leader_heard_at + LOYALTY;
         let voting = ![0, from].contains(&self.raft.vote) && io.now < self.election.voted_at + RETRY;
+        if let Some(leader) = self.leader_in_touch(io).filter(|_| pre && loyal) {
+            self.send(io, from, Body::Led { leader });
+        }
         if pre && (loyal || voting) || !self.proof.allows(log) {
             return;
         }
         let kind = if pre { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
         self.step(io, kind, Message { from, term, index: log.index, log_term: log.term, ..Default::default() });
         if !pre && (self.raft.term, self.raft.vote) == (term, from) {
-            (self.election.voted_at, self.election.campaign_at) = (io.now, io.now + TIMEOUT + self.turn(io));
+            (self.election.voted_at, self.election.campaign_at) = (io.now, io.now + self.forbearance(io));
         } else if !pre && term == self.raft.term && self.leader().is_none() && log < self.log_end() {
             // The candidate may well lose, and this replica could win.
             self.election.campaign_at = self.election.campaign_at.min(io.now + 2 * RETRY);
@@ -165,6 +177,7 @@ impl Replica {
     /// Whether it could serve at once, and well.
     pub(super) fn is_fit(&self, io: &Io) -> bool {
         self.may_lead(io)
+            && !self.is_behind()
             && io.now >= self.election.unfit_until
             && io.journal.delay(io.now) < STALL / 2
             && self.applied().is_some_and(|applied| self.committed() <= applied + MAX_APPLY_LAG)
@@ -217,7 +230,7 @@ impl Replica {
         self.election.invited = false;
         if let Some(leading) = self.leading.take() {
             io.outputs.events.push(Event::SteppedDown { group, term: old_term, why: leading.ends_because });
-            self.election.campaign_at = io.now + TIMEOUT + self.turn(io);
+            self.election.campaign_at = io.now + self.forbearance(io);
             self.stop_leading(io, leading);
         }
         match self.raft.state {

@@ -22,8 +22,14 @@ const BALANCE_INTERVAL: u64 = 5_000 * MS;
 /// How long a leader that is handing over waits for answers that are on their way.
 const DRAIN: u64 = 100 * MS;
 
+/// Nobody serves during a handover, so one that takes longer than this gives way to an election.
+const HANDOVER: u64 = 150 * MS;
+
 /// A follower that has not answered for this long is no successor.
 const RECENT: u64 = 150 * MS;
+
+/// How long the log may be idle while a follower is missing.
+const LOG_PROBE: u64 = 100 * MS;
 
 /// A follower that lacks more entries than this is not close behind.
 const MAX_LAG: u64 = 256;
@@ -130,11 +136,13 @@ impl Replica {
     pub(super) fn beat(&mut self, io: &mut Io) {
         let Some(leading) = &self.leading else { return };
         self.everyone = self.members.all().map(|id| self.matched(id)).min().unwrap_or(0);
+        let heard = self.voting_followers().find(|follower| follower.is_live(io.now)).map(|follower| follower.id);
         for follower in &leading.followers {
             let matched = self.matched(follower.id);
             let commit = self.log().at(matched.min(self.committed())).unwrap_or_default();
             let (everyone, has_store, round) = (self.everyone, self.has_store(), leading.round);
-            self.send(io, follower.id, Body::Beat(Beat { commit, matched, everyone, has_store, round }));
+            let (base, via) = (self.log().base().index, heard.filter(|_| !follower.is_live(io.now)));
+            self.send(io, follower.id, Body::Beat(Beat { commit, matched, everyone, has_store, base, via, round }));
         }
     }
 
@@ -144,7 +152,7 @@ impl Replica {
             return self.step_down(io, "it hears no majority");
         }
         if let Phase::HandingOver { since, .. } = leading.phase {
-            if io.now >= since + TIMEOUT {
+            if io.now >= since + HANDOVER {
                 return self.step_down(io, "its successor did not take over");
             }
         } else if let Some((to, why)) = self.successor(io) {
@@ -154,12 +162,23 @@ impl Replica {
         if beat {
             self.beat(io);
             self.change_members(io);
+            self.probe_log(io);
         }
     }
 
-    /// The voters that could take over, the map's favourite first.
+    /// A log that has nothing to write shows no stall. That matters once a follower is missing, since the
+    /// next entry then needs this disk, and would have to wait for the stall to be noticed.
+    fn probe_log(&mut self, io: &mut Io) {
+        if io.journal.idle_for(io.now) >= LOG_PROBE && self.voting_followers().any(|follower| !follower.is_live(io.now))
+        {
+            self.unsaved = true;
+            self.persist(io);
+        }
+    }
+
+    /// The voters that could take over, the map's favourite first. Not one whose removal has been proposed.
     fn heirs<'a>(&'a self, io: &'a Io) -> impl Iterator<Item = &'a Follower> {
-        let listed = io.map.replicas(self.group).iter();
+        let listed = io.map.replicas(self.group).iter().filter(|&&id| !self.is_being_removed(id));
         listed.filter_map(|&id| self.voting_followers().find(|follower| follower.id == id)).filter(|follower| {
             follower.fit_since.is_some() && io.now < follower.heard_at + RECENT && self.is_close_behind(follower.id)
         })
@@ -195,6 +214,7 @@ impl Replica {
         {
             self.beat(io);
             self.send(io, to, Body::TakeOver);
+            self.election.successors_term = self.raft.term + 1;
             self.leading.as_mut().expect("it leads").phase = Phase::HandingOver { to, since, invited: true };
         }
     }

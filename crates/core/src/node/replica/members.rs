@@ -53,6 +53,10 @@ impl Replica {
         }
     }
 
+    pub(super) fn is_being_removed(&self, id: NodeId) -> bool {
+        self.proposed.last().is_some_and(|members| !members.voters.contains(&id))
+    }
+
     /// The move that the map has under way for the group.
     fn current_move(&self, io: &Io) -> Option<Move> {
         io.map.moves.iter().find(|under_way| under_way.group == self.group).copied()

@@ -11,6 +11,7 @@
 
 mod apply;
 mod consensus;
+mod detour;
 mod election;
 mod followers;
 mod loan;
@@ -25,6 +26,7 @@ mod snapshot_out;
 mod state;
 mod window;
 
+pub(super) use detour::Detour;
 pub use loan::Job;
 pub(super) use shift::Rush;
 
@@ -96,6 +98,9 @@ pub(super) struct Replica {
     installed: Option<u64>,
     /// How much log every member is known to have.
     everyone: u64,
+    /// Its leader's log begins after this entry.
+    leaders_base: u64,
+    detour: Option<Detour>,
 }
 
 impl Replica {
@@ -129,6 +134,8 @@ impl Replica {
             receiving: None,
             installed: None,
             everyone: 0,
+            leaders_base: 0,
+            detour: None,
         };
         replica.open_store(io);
         replica.start_election_timer(io);
@@ -165,12 +172,14 @@ impl Replica {
         (self.raft.term, self.clock.now(io.now))
     }
 
-    /// A first reading must have been sent since the node started, or it could be of any age.
-    pub fn hear_gossip(&mut self, io: &Io, Gossip { clock, risked, members }: Gossip, since_start: bool) {
-        let may_replace = since_start && self.leadership().is_none();
+    /// A first reading must be `fresh`. The clock would otherwise lose all the time that it lay in a socket.
+    pub fn hear_gossip(&mut self, io: &mut Io, Gossip { clock, risked, members }: Gossip, fresh: bool) {
+        let may_replace = fresh && self.leadership().is_none();
         self.clock.hear(io.now, clock, may_replace);
         if members.index > self.committed() && members.term != 0 && !self.is_leader() {
             self.raft.raft_log.maybe_commit(members.index, members.term);
+            // It goes by them at once: this may be a pre-vote for a replica that has been removed.
+            self.persist(io);
         }
         self.unsaved |= risked > self.risked;
         self.risked = self.risked.max(risked);
@@ -214,7 +223,11 @@ impl Replica {
     pub fn status(&self, io: &Io) -> ReplicaStatus {
         let waiting = self.awaited_proof(io).or_else(|| {
             let step = if self.receiving.is_some() { "it is receiving a snapshot" } else { "it waits for a snapshot" };
-            let Err(Absent::Unusable(why)) = &self.state else { return None };
+            let why = match &self.state {
+                Err(Absent::Unusable(why)) => why,
+                _ if self.is_behind() => "it is behind its leader's log",
+                _ => return None,
+            };
             Some(format!("{why}; {step}"))
         });
         let role = match self.raft.state {
@@ -252,6 +265,11 @@ impl Replica {
 
     fn log_end(&self) -> LogEnd {
         LogEnd { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
+    }
+
+    /// Whether only a snapshot can bring it up to date.
+    fn is_behind(&self) -> bool {
+        self.log_end().index < self.leaders_base
     }
 
     fn committed(&self) -> u64 {

@@ -1,0 +1,38 @@
+//! A way to the leader for a follower whose own link to it is cut.
+//!
+//! Invariant: a client that reaches any replica in touch with the majority reaches the leader.
+//!
+//! A follower that does not hear the leader asks for pre-votes, and the other answers with its leader.
+//! One that hears but is not heard is told so in the beats. It then relays its clients' calls through
+//! the other follower, and the leader's node answers that way too. A wrong guess costs only a resend.
+
+use super::Replica;
+use super::election::TIMEOUT;
+use crate::node::io::Io;
+use leasehold_proto::NodeId;
+
+#[derive(Clone, Copy)]
+pub struct Detour {
+    pub via: NodeId,
+    pub leader: NodeId,
+    /// The leader's. This replica's own may be another, since it hears nothing of that leader.
+    pub term: u64,
+    until: u64,
+}
+
+impl Replica {
+    pub(super) fn learn_detour(&mut self, io: &Io, via: Option<NodeId>, leader: NodeId, term: u64) {
+        let via = via.filter(|&via| via != io.id && leader != io.id);
+        self.detour = via.map(|via| Detour { via, leader, term, until: io.now + TIMEOUT });
+    }
+
+    pub fn detour(&self, io: &Io) -> Option<Detour> {
+        let current = |detour: &Detour| self.leader().is_none_or(|leader| leader == detour.leader);
+        self.detour.filter(|detour| io.now < detour.until).filter(current)
+    }
+
+    /// The leader that it hears, and that hears it.
+    pub(super) fn leader_in_touch(&self, io: &Io) -> Option<NodeId> {
+        self.leader().filter(|&leader| leader != io.id && self.detour(io).is_none())
+    }
+}

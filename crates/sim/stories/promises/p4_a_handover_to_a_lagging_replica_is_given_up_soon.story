@@ -1,0 +1,11 @@
+# The map prefers seat1, which answers beats and is only a few entries behind. But those do not arrive.
+kill seat1
+restart seat1
+advance 1s
+hold entries to seat1
+ann: lock seat/A1
+advance 2s
+gaps seat under 250ms
+---
+ann: holds seat/A1=free
+seat: leaderless for under 250ms
