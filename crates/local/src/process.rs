@@ -32,6 +32,9 @@ fn die_with_parent(command: &mut Command) {
     use rustix::process::{getpid, getppid, set_parent_process_death_signal};
     use std::os::unix::process::CommandExt;
 
+    // When a shell exits, the groups that it started are orphaned, and a paused process in one gets SIGHUP.
+    // A group of its own is not orphaned while this process lives.
+    command.process_group(0);
     let parent = getpid();
     // SAFETY: the closure makes two system calls and allocates nothing, which is allowed between fork and exec.
     unsafe {
@@ -142,5 +145,15 @@ mod tests {
         assert!(usage(pid).memory_bytes > 0);
         drop(process);
         assert_eq!(usage(pid), Usage::default());
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_child_is_not_in_the_process_group_that_a_shell_can_orphan() {
+        let mut command = Command::new("sleep");
+        command.arg("60");
+        let process = Process::spawn(command).unwrap();
+        let pid = Pid::from_child(&process.child);
+        assert_eq!(rustix::process::getpgid(Some(pid)).unwrap(), pid);
     }
 }

@@ -68,7 +68,8 @@ impl Fleet<'_> {
         if !self.stage.is_aborted() {
             match coordinator.process.wait(Duration::from_secs(60)) {
                 Some(status) if status.success() => {}
-                status => self.stage.incident(format!("{} did not end cleanly: {status:?}", coordinator.name)),
+                Some(status) => self.stage.incident(format!("{} did not end cleanly ({status})", coordinator.name)),
+                None => self.stage.incident(format!("{} ignored SIGTERM", coordinator.name)),
             }
             self.runtime.block_on(probes.join_all()).into_iter().collect::<Result<()>>()?;
         }
