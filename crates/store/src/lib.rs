@@ -29,6 +29,7 @@ use leasehold_proto::{GroupId, NodeId};
 use report::Reporter;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -103,6 +104,10 @@ impl Disk for DataFolder {
 
     fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
         self.reporter.check(self.log.entries(group, low, high, max_bytes))
+    }
+
+    fn entries_later(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Receiver<Vec<Entry>> {
+        self.log.entries_later(group, low, high, max_bytes)
     }
 
     fn mark(&mut self, cluster: u64, node: NodeId) -> Option<Position> {

@@ -22,7 +22,7 @@ pub struct Tuning {
     /// How much applied log a replica keeps in memory.
     pub cached_bytes: usize,
     pub snapshot_chunk_bytes: usize,
-    /// For all the snapshots that a node sends.
+    /// For all the snapshots that a node sends, and for what followers that were away gain on its log.
     pub snapshot_bytes_per_sec: u64,
     /// How long a node may be silent before its replicas are rebuilt elsewhere.
     pub dead_after_ms: u64,

@@ -8,6 +8,7 @@
 use crate::rows::{Put, Rows, StoreError};
 use leasehold_proto::{Bytes, GroupId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
+use std::sync::mpsc::Receiver;
 use std::task::Poll;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,6 +95,9 @@ pub trait Disk: Send {
     /// The synced entries `low..high`, or as many of the first as fit in `max_bytes`, but at least one.
     /// Only for entries that have left the node's cache: at a restart, or for a follower far behind.
     fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError>;
+
+    /// Does [`Disk::entries`] on another thread, whatever is written meanwhile. Nothing is sent if that fails.
+    fn entries_later(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Receiver<Vec<Entry>>;
 
     /// What [`Disk::set_mark`] was last given for this node, unless the machine has booted since.
     fn mark(&mut self, cluster: u64, node: NodeId) -> Option<Position>;

@@ -24,6 +24,9 @@ const WAY_BACK: u64 = 3_000 * MS;
 /// Longer than a round trip, and short beside a lease.
 const CHALLENGE_LIFE: u64 = 200 * MS;
 
+/// The throttle makes up for rounds that come this late.
+const THROTTLE_SLACK: u64 = 2 * MS;
+
 /// What a node knows of another.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Peer {
@@ -76,7 +79,7 @@ pub(super) struct Io {
     pub rush: Rush,
     /// The leaders that are on a shift, or due for one at the end of the round.
     pub shifts: Vec<GroupId>,
-    /// When the throttle lets the next snapshot chunk go.
+    /// When the throttle lets the next snapshot chunk or old entries go.
     pub next_chunk_at: u64,
     /// How many more snapshots the node may begin to send.
     pub snapshot_slots: usize,
@@ -161,6 +164,13 @@ impl Io {
     /// For a store that no record names since `write`.
     pub fn may_destroy(&self, write: u64, store: StoreId) -> bool {
         self.journal.is_synced(write) && !self.is_lent(store)
+    }
+
+    /// Counts bytes that have gone to a replica which is catching up. Returns when more may go to it.
+    pub fn throttle(&mut self, bytes: u64) -> u64 {
+        let cost = bytes * 1_000_000 / self.tuning.snapshot_bytes_per_sec;
+        self.next_chunk_at = self.next_chunk_at.max(self.now.saturating_sub(THROTTLE_SLACK)) + cost;
+        self.next_chunk_at
     }
 
     pub fn wake_at(&mut self, at: u64, group: GroupId) {

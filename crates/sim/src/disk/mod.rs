@@ -11,6 +11,7 @@ use leasehold_core::rows::{Put, StoreError};
 use leasehold_proto::{Bytes, GroupId, NodeId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use store::{Files, MemoryStore};
 
@@ -31,6 +32,8 @@ pub struct Medium {
     /// The most that a store's writes take to become visible.
     store_lag: Micros,
     pub stores_stalled: bool,
+    /// Entries that have been read for [`Disk::entries_later`], and when they are handed over.
+    reads: Vec<(Micros, SyncSender<Vec<Entry>>, Vec<Entry>)>,
     now: Micros,
     rng: SmallRng,
 }
@@ -101,6 +104,7 @@ impl Medium {
     /// Lets the stores do the work that is due.
     pub fn advance(&mut self, now: Micros) {
         self.now = now;
+        self.reads.extract_if(.., |read| read.0 <= now).for_each(|(_, to, entries)| drop(to.send(entries)));
         if !self.stores_stalled {
             self.folder.stores.values_mut().for_each(|files| files.advance(now));
         }
@@ -140,6 +144,7 @@ impl MemoryDisk {
             applied: Vec::new(),
             store_lag,
             stores_stalled: false,
+            reads: Vec::new(),
             now: 0,
             rng: SmallRng::seed_from_u64(seed),
         })))
@@ -180,6 +185,15 @@ impl Disk for MemoryDisk {
             entry.index < high && (entry.index == low || bytes <= max_bytes)
         });
         Ok(fitting.cloned().collect())
+    }
+
+    fn entries_later(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Receiver<Vec<Entry>> {
+        let (to, receiver) = sync_channel(1);
+        if let Ok(entries) = self.entries(group, low, high, max_bytes) {
+            let Medium { reads, rng, now, store_lag, .. } = &mut *self.medium();
+            reads.push((*now + rng.random_range(0..=*store_lag), to, entries));
+        }
+        receiver
     }
 
     fn mark(&mut self, cluster: u64, node: NodeId) -> Option<Position> {

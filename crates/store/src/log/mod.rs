@@ -10,6 +10,7 @@ mod writer;
 use crate::Options;
 use crate::error::{At, Fault, Result, damaged};
 use crate::report::Reporter;
+use crate::state::{Priority, Workers};
 use index::{Chunk, Index};
 use janitor::Janitor;
 use leasehold_core::node::disk::{Entry, LogWrite, Recovered, RecoveredReplica};
@@ -39,6 +40,7 @@ pub struct Log {
     shared: Arc<Shared>,
     writer: mpsc::Sender<Message>,
     threads: Vec<JoinHandle<()>>,
+    reader: Workers,
 }
 
 impl Log {
@@ -87,7 +89,8 @@ impl Log {
             writer: messages.clone(),
             nudges,
         };
-        let mut log = Log { shared, writer: messages, threads: Vec::new() };
+        let reader = Workers::start("log-reader", 1, Priority::Normal).writing(folder)?;
+        let mut log = Log { shared, writer: messages, threads: Vec::new(), reader };
         log.spawn("janitor", move |reporter| janitor.run().unwrap_or_else(|fault| reporter.fail(&fault)))?;
         log.spawn("log", move |reporter| writer.run().unwrap_or_else(|fault| reporter.fail(&fault)))?;
         Ok((log, recovered))
@@ -106,9 +109,27 @@ impl Log {
     }
 
     pub fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>> {
-        let _reading = self.shared.reading.lock().unwrap();
+        self.shared.entries(group, low, high, max_bytes)
+    }
+
+    pub fn entries_later(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> mpsc::Receiver<Vec<Entry>> {
+        let (shared, (found, receiver)) = (self.shared.clone(), mpsc::sync_channel(1));
+        self.reader.queue.push(Box::new(move || {
+            // The node reads again by itself, and so meets any fault that is real.
+            if let Ok(entries) = shared.entries(group, low, high, max_bytes) {
+                let _ = found.send(entries);
+            }
+            false
+        }));
+        receiver
+    }
+}
+
+impl Shared {
+    fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>> {
+        let _reading = self.reading.lock().unwrap();
         let (mut chunks, mut stored) = (Vec::new(), 0);
-        for (first, chunk) in self.shared.index.lock().unwrap().chunks(group, low, high) {
+        for (first, chunk) in self.index.lock().unwrap().chunks(group, low, high) {
             chunks.push((first, chunk));
             stored += chunk.bytes as usize;
             if stored > max_bytes {
@@ -117,7 +138,7 @@ impl Log {
         }
         let (mut found, mut bytes) = (Vec::<Entry>::new(), 0);
         for in_segment in chunks.chunk_by(|(_, one), (_, other)| one.segment == other.segment) {
-            let path = segment::path(&self.shared.folder, in_segment[0].1.segment);
+            let path = segment::path(&self.folder, in_segment[0].1.segment);
             let file = File::open(&path).reading(&path)?;
             for (first, chunk) in in_segment {
                 let wanted = low.max(*first)..high.min(chunk.last + 1);
@@ -138,7 +159,7 @@ impl Log {
     }
 
     fn missing(&self, group: GroupId, index: u64) -> Fault {
-        damaged(&self.shared.folder, format_args!("it lacks entry {index} of group {group}"))
+        damaged(&self.folder, format_args!("it lacks entry {index} of group {group}"))
     }
 }
 

@@ -24,9 +24,9 @@ use std::sync::{Arc, Mutex, Weak};
 use store::{MemtableLimit, TableStore};
 use table::Caches;
 use tree::Tree;
-use workers::{Priority, Workers};
 
 pub use read_ahead::ReadAhead;
+pub(crate) use workers::{Priority, Workers};
 
 /// Of the stores that have been opened and not destroyed.
 type Keepers = Arc<Mutex<BTreeMap<StoreId, Weak<Keeper>>>>;

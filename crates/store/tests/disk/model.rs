@@ -133,6 +133,7 @@ impl LogModel {
         for (&group, (_, log)) in &self.groups {
             if let (Some(first), Some(last)) = (log.first(), log.last()) {
                 assert!(disk.entries(group, first.index, last.index + 1, 1 << 30)? == *log, "group {group} differs");
+                assert!(disk.entries_later(group, first.index, last.index + 1, 1 << 30).recv().unwrap() == *log);
                 assert!(disk.entries(group, first.index, last.index + 1, 0)?[0] == *first);
                 assert!(disk.entries(group, last.index, last.index + 1, 0)? == [last.clone()]);
             }

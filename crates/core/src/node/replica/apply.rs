@@ -7,15 +7,14 @@
 //! acknowledges. It deletes nothing before a peer's snapshot has arrived: the same full disk may have
 //! stopped them all.
 
-use super::Replica;
 use super::state::{Absent, MAX_BACKLOG, State};
+use super::{Replica, old_entries};
 use crate::node::Event;
-use crate::node::disk::{Change, Entry, Opened, StoreId};
+use crate::node::disk::{Change, Opened, StoreId};
 use crate::node::io::{Io, MS};
 use crate::node::record::{CheckpointHeader, LogEnd};
 use crate::rows::StoreError;
 use leasehold_proto::*;
-use std::ops::Range;
 
 /// A replica applies about this much in a round, so that replaying a long log holds nothing else up.
 pub(super) const APPLY_BYTES: usize = 256 << 10;
@@ -76,18 +75,6 @@ impl Replica {
         self.retired.extend(old.map(|old| (self.last_write, old)));
     }
 
-    /// Some of `range`, from its start, as the disk has it.
-    pub(super) fn read_entries(&self, io: &Io, range: Range<u64>, bytes: usize) -> Result<Vec<Entry>, StoreError> {
-        let entries = io.disk.entries(self.group, range.start, range.end, bytes)?;
-        let expected = |(index, entry): (u64, &Entry)| {
-            range.contains(&index) && self.log().at(index) == Some(LogEnd { term: entry.term, index: entry.index })
-        };
-        if entries.is_empty() || !(range.start..).zip(&entries).all(expected) {
-            return Err(StoreError(format!("its log lacks entry {} or one soon after", range.start)));
-        }
-        Ok(entries)
-    }
-
     /// Entries that a majority has are applied even before they are durable here. After a crash the
     /// store may then hold rows from beyond the log, which replaying the log again makes right.
     pub(super) fn apply(&mut self, io: &mut Io) {
@@ -114,8 +101,11 @@ impl Replica {
         if next > committed || state.backlog > MAX_BACKLOG {
             return Ok(());
         }
-        let old =
-            if next < first_cached { self.read_entries(io, next..first_cached, APPLY_BYTES)? } else { Vec::new() };
+        let old = if next < first_cached {
+            old_entries::read(io, self.group, self.log(), next..first_cached, APPLY_BYTES)?
+        } else {
+            Vec::new()
+        };
         let (log, Ok(state)) = (self.raft.store(), &mut self.state) else { return Ok(()) };
         let entries = old.iter().chain((next..).map_while(|index| log.cached(index)));
         state.apply(entries.take_while(|entry| entry.index <= committed), APPLY_BYTES)?;

@@ -4,10 +4,11 @@
 //! the map prefers another replica. It stops taking work, lets the answers on their way go out, and
 //! asks the successor to stand.
 
+use super::Replica;
 use super::election::TIMEOUT;
+use super::old_entries::CatchUp;
 use super::serve::Phase;
 use super::snapshot_out::Sending;
-use super::{APPEND_BYTES, Replica};
 use crate::node::io::{Io, MS};
 use crate::node::message::{Beat, BeatAck, Body};
 use leasehold_proto::NodeId;
@@ -34,9 +35,6 @@ const LOG_PROBE: u64 = 100 * MS;
 /// A follower that lacks more entries than this is not close behind.
 const MAX_LAG: u64 = 256;
 
-/// The unacknowledged messages of entries that were read from the disk.
-const OLD_APPENDS_IN_FLIGHT: usize = 4;
-
 #[derive(Default)]
 pub(super) struct Follower {
     pub id: NodeId,
@@ -47,6 +45,7 @@ pub(super) struct Follower {
     fit_since: Option<u64>,
     /// How much log it had acknowledged at its last answer to a beat.
     matched_at_beat: u64,
+    pub catch_up: CatchUp,
     pub sending: Option<Sending>,
     /// The size of its snapshot so far, until it has caught up with the log.
     pub copied: u64,
@@ -216,27 +215,6 @@ impl Replica {
             self.send(io, to, Body::TakeOver);
             self.election.successors_term = self.raft.term + 1;
             self.leading.as_mut().expect("it leads").phase = Phase::HandingOver { to, since, invited: true };
-        }
-    }
-
-    /// Serves followers that need entries which have left the cache.
-    pub(super) fn send_old_entries(&mut self, io: &mut Io) {
-        let uncached = self.log().base().index + 1..self.log().first_cached();
-        for at in 0..self.followers().len() {
-            let follower = &self.followers()[at];
-            let (id, Some(progress)) = (follower.id, self.raft.prs().get(follower.id)) else { continue };
-            if uncached.contains(&progress.next_idx)
-                && follower.is_live(io.now)
-                && !progress.is_paused()
-                && progress.ins.count() < OLD_APPENDS_IN_FLIGHT
-            {
-                match self.read_entries(io, progress.next_idx..uncached.end, APPEND_BYTES) {
-                    Ok(entries) => self.raft.mut_store().lent = entries,
-                    Err(error) => return self.fail(io, error),
-                }
-                self.raft.send_append(id);
-                self.raft.mut_store().lent = Vec::new();
-            }
         }
     }
 }

@@ -23,6 +23,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 /// A job applies about this much at most.
 const JOB_BYTES: usize = 4 << 20;
 
+/// The same for entries that must first be read from the disk.
+const REPLAY_BYTES: usize = 1 << 20;
+
 struct Task {
     /// Until the replica takes it back.
     state: Option<Box<State>>,
@@ -97,10 +100,7 @@ impl Replica {
 
     /// The node itself follows the meta group's map, so that state stays at hand.
     pub(super) fn applies_in_background(&self, io: &Io) -> bool {
-        io.tuning.background_apply
-            && self.group != META
-            && self.leader().is_some_and(|leader| leader != io.id)
-            && self.has_cached_backlog()
+        io.tuning.background_apply && self.group != META && self.leader().is_some_and(|leader| leader != io.id)
     }
 
     /// Whether all that it has yet to apply is in memory.
@@ -125,13 +125,24 @@ impl Replica {
     pub(super) fn lend_to_apply(&mut self, io: &mut Io) {
         // Until then the cache may hold entries that this round's input has replaced.
         self.persist(io);
-        if self.applies_in_background(io) && self.can_apply() {
-            self.lend(io, None);
+        let Some(applied) = self.applied().filter(|_| self.applies_in_background(io) && self.can_apply()) else {
+            return;
+        };
+        if self.has_cached_backlog() {
+            return self.lend(io, None);
+        }
+        match self.replay.poll(io, self.group, self.raft.store(), applied + 1, REPLAY_BYTES) {
+            Ok(Some(mut entries)) => {
+                entries.retain(|entry| entry.index <= self.committed());
+                self.lend_with(io, entries, None);
+            }
+            Ok(None) => {}
+            Err(error) => self.fail(io, error),
         }
     }
 
     pub(super) fn lend(&mut self, io: &mut Io, shift: Option<Shift>) {
-        let (Ok(state), Some(id)) = (&self.state, self.store_id()) else { return };
+        let Ok(state) = &self.state else { return };
         let (mut bytes, can_apply) = (0, self.can_apply());
         let committed = (state.applied + 1..=self.committed()).map_while(|index| self.log().cached(index));
         let fitting = committed.take_while(|entry| {
@@ -139,7 +150,11 @@ impl Replica {
             bytes += log::size(entry);
             fits
         });
-        let (entries, for_shift) = (fitting.cloned().collect(), shift.is_some());
+        self.lend_with(io, fitting.cloned().collect(), shift);
+    }
+
+    fn lend_with(&mut self, io: &mut Io, entries: Vec<Entry>, shift: Option<Shift>) {
+        let (Ok(state), Some(id), for_shift) = (&self.state, self.store_id(), shift.is_some()) else { return };
         if !io.is_lent(id) {
             io.lent.retain(|_, alive| alive.strong_count() > 0);
             io.lent.insert(id, Arc::downgrade(&state.alive));

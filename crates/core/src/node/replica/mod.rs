@@ -17,6 +17,7 @@ mod followers;
 mod loan;
 mod members;
 mod notes;
+mod old_entries;
 mod pace;
 mod proof;
 mod serve;
@@ -74,6 +75,7 @@ pub(super) struct Replica {
     /// When it tries its own store again, if that has failed.
     reopen_at: u64,
     store_tick_missed: bool,
+    replay: old_entries::Reader,
 
     /// The term and vote in the last record.
     saved: (u64, NodeId),
@@ -120,6 +122,7 @@ impl Replica {
             state: Err(Absent::Unusable("it has no copy of the data yet".into())),
             reopen_at: 0,
             store_tick_missed: false,
+            replay: old_entries::Reader::default(),
             saved: (term, vote),
             unsaved: true,
             last_write: 0,

@@ -22,9 +22,6 @@ use leasehold_proto::*;
 use rand::Rng;
 use std::task::{Poll, ready};
 
-/// The throttle makes up for rounds that come this late.
-const SLACK: u64 = 2 * MS;
-
 /// A snapshot is given up when its receiver has been silent for this long.
 const SILENCE: u64 = 5_000 * MS;
 
@@ -81,13 +78,6 @@ impl Replica {
         self.raft.prs().get(id).is_some_and(|progress| progress.next_idx <= self.log().base().index)
     }
 
-    /// Whether the group can commit nothing until this follower, or one like it, has a snapshot.
-    fn is_urgent(&self, io: &Io, id: NodeId) -> bool {
-        self.members.voters.contains(&id)
-            && self.is_past_the_log(id)
-            && !self.has_majority(|follower| follower.is_live(io.now) && !self.is_past_the_log(follower.id))
-    }
-
     pub(super) fn send_snapshots(&mut self, io: &mut Io) {
         let mut at = 0;
         while let Some(follower) = self.followers().get(at) {
@@ -97,7 +87,7 @@ impl Replica {
                     self.fail(io, error);
                 }
             } else if follower.last_ack.needs_snapshot || self.is_past_the_log(id) {
-                let turn = io.snapshot_slots > 0 || self.is_urgent(io, id);
+                let turn = io.snapshot_slots > 0 || self.is_needed_for_majority(io, id);
                 if turn && follower.is_live(io.now) && io.now >= follower.no_snapshot_before {
                     self.begin_snapshot(io, id);
                 }
@@ -133,7 +123,7 @@ impl Replica {
     }
 
     fn send_chunks(&mut self, io: &mut Io, to: NodeId) -> Result<(), StoreError> {
-        let throttled = !self.is_urgent(io, to);
+        let throttled = !self.is_needed_for_majority(io, to);
         while let Some(body) = self.due_chunk(io, to, throttled)? {
             self.send(io, to, body);
         }
@@ -157,9 +147,7 @@ impl Replica {
         let Some((number, chunk, bytes)) = sending.window.next(io.now) else { return Ok(None) };
         follower.copied = follower.copied.max(sending.window.total_bytes);
         if throttled {
-            let cost = bytes as u64 * 1_000_000 / io.tuning.snapshot_bytes_per_sec;
-            io.next_chunk_at = io.next_chunk_at.max(io.now.saturating_sub(SLACK)) + cost;
-            sending.send_at = io.next_chunk_at;
+            sending.send_at = io.throttle(bytes as u64);
         }
         Ok(Some(Body::Chunk { transfer: sending.transfer, number, chunk }))
     }

@@ -1,0 +1,141 @@
+//! Entries that have left the cache: for a follower that was away, and for a replay.
+//!
+//! Invariant: catching up costs a serving node's loop a small part of each round.
+//!
+//! The disk reads each batch on another thread, one ahead of its use. The log may change meanwhile, so a batch counts
+//! only if its terms are still the log's. A leader sends a follower as many entries as it logs anew, and more only
+//! under the throttle of the snapshots. So the follower gains at any load. One that is needed for a majority is not
+//! held back.
+
+use super::Replica;
+use crate::node::disk::Entry;
+use crate::node::io::{Io, MS};
+use crate::node::log::{self, Log};
+use crate::node::record::LogEnd;
+use crate::rows::StoreError;
+use leasehold_proto::{GroupId, NodeId};
+use std::ops::Range;
+use std::sync::mpsc::{Receiver, TryRecvError};
+
+/// The old entries in one message, unless a single one is larger.
+const MESSAGE_BYTES: usize = 128 << 10;
+
+/// The messages of old entries that a follower may have unacknowledged.
+const MESSAGES_IN_FLIGHT: usize = 16;
+
+/// Some of `range`, from its start, as the disk has it.
+pub(super) fn read(
+    io: &Io,
+    group: GroupId,
+    log: &Log,
+    range: Range<u64>,
+    bytes: usize,
+) -> Result<Vec<Entry>, StoreError> {
+    let entries = io.disk.entries(group, range.start, range.end, bytes)?;
+    if !begin(log, &range, &entries) {
+        return Err(StoreError(format!("its log lacks entry {} or one soon after", range.start)));
+    }
+    Ok(entries)
+}
+
+/// Whether `entries` are the first of `range` in `log`.
+fn begin(log: &Log, range: &Range<u64>, entries: &[Entry]) -> bool {
+    let expected = |(index, entry): (u64, &Entry)| {
+        range.contains(&index) && log.at(index) == Some(LogEnd { term: entry.term, index: entry.index })
+    };
+    !entries.is_empty() && (range.start..).zip(entries).all(expected)
+}
+
+/// The batch that is being read, and its first index.
+#[derive(Default)]
+pub(super) struct Reader(Option<(u64, Receiver<Vec<Entry>>)>);
+
+impl Reader {
+    /// The entries from `from` that are not cached, up to about `bytes`. `None` until the disk has read them.
+    pub fn poll(
+        &mut self,
+        io: &Io,
+        group: GroupId,
+        log: &Log,
+        from: u64,
+        bytes: usize,
+    ) -> Result<Option<Vec<Entry>>, StoreError> {
+        let range = from..log.first_cached();
+        let ask = |from| (from, io.disk.entries_later(group, from, range.end, bytes));
+        self.0.take_if(|(asked, _)| *asked != from);
+        let entries = match self.0.get_or_insert_with(|| ask(from)).1.try_recv() {
+            Err(TryRecvError::Empty) => return Ok(None),
+            Ok(entries) if begin(log, &range, &entries) => entries,
+            // Only a read that nothing can overtake tells damage from a change of the log.
+            _ => read(io, group, log, range.clone(), bytes)?,
+        };
+        self.0 = Some(from + entries.len() as u64).filter(|next| range.contains(next)).map(ask);
+        Ok(Some(entries))
+    }
+}
+
+/// A leader's progress with one follower.
+#[derive(Default)]
+pub(super) struct CatchUp {
+    reader: Reader,
+    /// Its next turn under the throttle.
+    send_at: u64,
+    /// How many entries it lacked after the last message.
+    lacked: Option<u64>,
+}
+
+impl Replica {
+    pub(super) fn send_old_entries(&mut self, io: &mut Io) {
+        let mut at = 0;
+        while let Some(follower) = self.followers().get(at) {
+            if let Err(error) = self.send_old_entries_to(io, follower.id) {
+                self.fail(io, error);
+            }
+            at += 1;
+        }
+    }
+
+    fn send_old_entries_to(&mut self, io: &mut Io, to: NodeId) -> Result<(), StoreError> {
+        let (group, last) = (self.group, self.log_end().index);
+        let Some(progress) = self.raft.prs().get(to) else { return Ok(()) };
+        let (from, has_room) = (progress.next_idx, !progress.is_paused() && progress.ins.count() < MESSAGES_IN_FLIGHT);
+        let is_old = (self.log().base().index + 1..self.log().first_cached()).contains(&from);
+        let throttled = is_old && !self.is_needed_for_majority(io, to);
+        let followers = self.leading.iter_mut().flat_map(|leading| &mut leading.followers);
+        let Some(follower) = { followers }.find(|follower| follower.id == to) else { return Ok(()) };
+        if !is_old || !follower.is_live(io.now) {
+            follower.catch_up = CatchUp::default();
+            return Ok(());
+        }
+        let catch_up = &mut follower.catch_up;
+        if !has_room {
+            return Ok(());
+        }
+        if throttled && io.now < catch_up.send_at {
+            io.wake_at(catch_up.send_at, group);
+            return Ok(());
+        }
+        let Some(entries) = catch_up.reader.poll(io, group, self.raft.store(), from, MESSAGE_BYTES)? else {
+            io.wake_at((io.now / MS + 1) * MS, group);
+            return Ok(());
+        };
+        let (count, bytes) = (entries.len() as u64, entries.iter().map(log::size).sum::<usize>() as u64);
+        let lacks = last + 1 - (from + count);
+        let gained = catch_up.lacked.replace(lacks).map_or(count, |lacked| lacked.saturating_sub(lacks).min(count));
+        catch_up.send_at = if throttled { io.throttle(bytes * gained / count) } else { io.now };
+        io.wake_at(catch_up.send_at, group);
+        self.raft.mut_store().lent = entries;
+        self.raft.send_append(to);
+        self.raft.mut_store().lent = Vec::new();
+        Ok(())
+    }
+
+    /// Whether the group can commit nothing until this follower, or another that is far behind, has caught up.
+    pub(super) fn is_needed_for_majority(&self, io: &Io, id: NodeId) -> bool {
+        let first_cached = self.log().first_cached();
+        let keeps_up = |id| self.raft.prs().get(id).is_some_and(|progress| progress.next_idx >= first_cached);
+        self.members.voters.contains(&id)
+            && !keeps_up(id)
+            && !self.has_majority(|follower| follower.is_live(io.now) && keeps_up(follower.id))
+    }
+}
