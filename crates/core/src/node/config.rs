@@ -28,8 +28,8 @@ pub struct Tuning {
     pub dead_after_ms: u64,
     /// The driver runs [`super::Outputs::jobs`], so followers need not apply entries in its rounds.
     pub background_apply: bool,
-    /// From this many requests a second, the node's leaders hand their work to the driver as jobs too.
-    pub shifts_from: Option<u32>,
+    /// A leader that has this many requests at the end of a round hands them to the driver as a job too.
+    pub shift_inputs: Option<usize>,
 }
 
 impl Default for Tuning {
@@ -43,7 +43,7 @@ impl Default for Tuning {
             snapshot_bytes_per_sec: 48 << 20,
             dead_after_ms: 300_000,
             background_apply: false,
-            shifts_from: None,
+            shift_inputs: None,
         }
     }
 }

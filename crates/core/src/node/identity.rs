@@ -60,7 +60,6 @@ impl Node {
             traffic: Traffic::default(),
             leaving: false,
             backlogged: false,
-            rush: Default::default(),
             shifts: Vec::new(),
             next_chunk_at: 0,
             snapshot_slots: 0,

@@ -4,7 +4,6 @@ use super::disk::StoreId;
 use super::journal::Journal;
 use super::message::{Part, PeerMessage, Work};
 use super::oracle::{Asker, Oracle};
-use super::replica::Rush;
 use super::{Disk, Event, Outputs, Tuning};
 use crate::machine::{Caller, ReplyTo};
 use leasehold_proto::wire::Lane;
@@ -76,7 +75,6 @@ pub(super) struct Io {
     pub leaving: bool,
     /// The driver has more input than it can keep up with.
     pub backlogged: bool,
-    pub rush: Rush,
     /// The leaders that are on a shift, or due for one at the end of the round.
     pub shifts: Vec<GroupId>,
     /// When the throttle lets the next snapshot chunk or old entries go.

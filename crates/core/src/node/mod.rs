@@ -170,7 +170,6 @@ impl Node {
         if now >= self.next_tick + WAKING && now >= self.io.waking_until + 4 * WAKING {
             self.io.waking_until = now + WAKING;
         }
-        self.io.rush.tick(self.io.tuning.shifts_from);
         let beat = now >= self.next_beat;
         self.next_tick = now + TICK;
         if beat {

@@ -16,7 +16,7 @@ pub struct Outputs {
     /// dropped, and should be when its link is down or full. Each fits in a frame.
     pub peers: Vec<(Lane, PeerMessage)>,
     pub events: Vec<Event>,
-    /// Only with [`super::Tuning::background_apply`] or [`super::Tuning::shifts_from`].
+    /// Only with [`super::Tuning::background_apply`] or [`super::Tuning::shift_inputs`].
     pub jobs: Vec<Job>,
 }
 

@@ -109,7 +109,7 @@ fn config(args: &Args, address: &str, threads: Threads) -> Result<Config> {
         checkpoint_bytes: args.checkpoint_kib << 10,
         retained_bytes: args.checkpoint_kib << 11,
         background_apply: threads.apply,
-        shifts_from: (threads.shards > 0).then_some(crate::threads::knob("LH_FROM", 8_000) as u32),
+        shift_inputs: (threads.shards > 0).then_some(crate::threads::knob("LH_N", 8)),
         ..Tuning::default()
     };
     Ok(Config {

@@ -100,9 +100,9 @@ impl Mix {
             background_apply: rng.random_ratio(3, 4),
             ..Tuning::default()
         };
-        // Some nodes always work in shifts, and some go in and out of them.
-        let shifts_from = if tuning.snapshot_chunk_bytes > 1 << 10 { 0 } else { 200 };
-        let tuning = Tuning { shifts_from: tuning.background_apply.then_some(shifts_from), ..tuning };
+        // Real nodes need more input for a shift than these runs bring.
+        let shift_inputs = if tuning.snapshot_chunk_bytes > 1 << 10 { 1 } else { 2 };
+        let tuning = Tuning { shift_inputs: tuning.background_apply.then_some(shift_inputs), ..tuning };
         // History is collected only after some seconds of peace, so some runs are long and sparse.
         let stretch = pick(rng, &[1, 1, 1, 1, 1, 1, 1, 3]);
         let setup = Setup {

@@ -84,7 +84,7 @@ impl Replica {
             if self.store_tick_missed && self.state.is_ok() {
                 self.tick_store(io);
             }
-            if !self.works_in_shifts(io)
+            if !self.awaits_shift(io)
                 && let Err(error) = self.try_apply(io)
             {
                 self.fail(io, error);

@@ -29,7 +29,6 @@ mod window;
 
 pub(super) use detour::Detour;
 pub use loan::Job;
-pub(super) use shift::Rush;
 
 use super::clock::LeaseClock;
 use super::disk::{Change, StoreId};
@@ -194,7 +193,9 @@ impl Replica {
         self.notes.expire(io.now);
         self.tick_election(io);
         self.tick_followers(io, beat);
-        self.tick_machine(io);
+        if let Some(gathered) = self.gathered() {
+            gathered.tick = true;
+        }
         let gone: Vec<_> = self.retired.extract_if(.., |(write, store)| io.may_destroy(*write, *store)).collect();
         for (_, store) in gone {
             io.disk.destroy(store);

@@ -191,8 +191,8 @@ impl Replica {
     }
 
     pub fn leader_changed(&mut self, group: GroupId) {
-        if let Some(leading) = self.leading.as_mut().filter(|leading| leading.phase == Phase::Serving) {
-            leading.gathered.inputs.push(Input::LeaderChanged(group));
+        if let Some(gathered) = self.gathered() {
+            gathered.inputs.push(Input::LeaderChanged(group));
         }
     }
 

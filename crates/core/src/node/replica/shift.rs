@@ -4,11 +4,12 @@
 //! else is asked of it.
 //!
 //! Shards have no state in common, and a machine's conclusions stay inside it until it is flushed. So a leader only
-//! gathers its input, and at the end of a round lends its state out for a *shift*: apply, take that input, flush. To
+//! gathers its input, and at the end of a round that brought much it lends its state out for a *shift*: apply, take that input, flush. To
 //! the machine the input has just arrived a moment later. The batch comes back with the state, and whatever needs the
 //! state sooner recalls it, so nothing else is logged in between.
 
 use super::Replica;
+use super::serve::Phase;
 use super::state::State;
 use crate::machine::{Batch, Context, GroupMessage, Machine, ReplyTo, TICK_MS};
 use crate::node::Node;
@@ -83,57 +84,27 @@ impl Shift {
     }
 }
 
-/// Says when a node has enough input for shifts to pay. Below that the two hops between threads would only add delay.
-#[derive(Default)]
-pub(in crate::node) struct Rush {
-    inputs: u32,
-    /// A moving average of the inputs in a tick, times eight.
-    average: u32,
-    on: bool,
-}
-
-impl Rush {
-    pub fn tick(&mut self, shifts_from: Option<u32>) {
-        self.average = (self.average - self.average / 8).saturating_add(std::mem::take(&mut self.inputs));
-        let per_second = (self.average / 8).saturating_mul((1_000 / TICK_MS) as u32);
-        self.on = shifts_from.is_some_and(|from| per_second >= if self.on { from - from / 4 } else { from });
-    }
-}
-
 impl Replica {
-    /// Whether its input and its committed entries are left for a shift.
-    pub(super) fn works_in_shifts(&self, io: &Io) -> bool {
-        self.is_serving() && (self.is_on_shift() || io.rush.on && self.group != META && self.has_cached_backlog())
+    /// Whether a shift, under way or due, will apply its entries and flush its machine. A little input is not worth
+    /// two hops between threads. The busier the loop, the longer its rounds, and the more often there is enough.
+    pub(super) fn awaits_shift(&self, io: &Io) -> bool {
+        let gathered = self.leading.as_ref().map_or(0, |leading| leading.gathered.inputs.len());
+        let enough = io.tuning.shift_inputs.is_some_and(|least| gathered >= least) && self.group != META;
+        self.is_on_shift() || enough && self.is_serving() && self.has_cached_backlog()
     }
 
     /// Does nothing unless the replica is serving.
     pub(super) fn gather(&mut self, io: &mut Io, input: Input) {
-        let (serving, later) = (self.is_serving(), self.works_in_shifts(io));
-        let Some(leading) = self.leading.as_mut().filter(|_| serving) else { return };
-        io.rush.inputs = io.rush.inputs.saturating_add(u32::from(self.group != META));
-        leading.gathered.inputs.push(input);
-        if !later || leading.gathered.inputs.len() >= MAX_GATHERED {
+        let Some(gathered) = self.gathered() else { return };
+        gathered.inputs.push(input);
+        if gathered.inputs.len() >= MAX_GATHERED || io.tuning.shift_inputs.is_none() || self.group == META {
             self.with_machine(io, |_, _| Ok(()));
         }
     }
 
-    pub(super) fn tick_machine(&mut self, io: &mut Io) {
-        let serving = self.is_serving();
-        if let Some(leading) = self.leading.as_mut().filter(|_| serving) {
-            leading.gathered.tick = true;
-        }
-        if !self.works_in_shifts(io) {
-            self.with_machine(io, |_, _| Ok(()));
-        }
-    }
-
-    /// Whether a shift, under way or due, will flush the machine.
-    pub(super) fn awaits_shift(&self, io: &Io) -> bool {
-        let gathered = self.leading.as_ref().map(|leading| &leading.gathered);
-        self.works_in_shifts(io)
-            && (self.is_on_shift()
-                || gathered.is_some_and(|gathered| gathered.tick || !gathered.inputs.is_empty())
-                || self.can_apply())
+    /// While it serves. The next flush gives this to the machine.
+    pub(super) fn gathered(&mut self) -> Option<&mut Gathered> {
+        self.leading.as_mut().filter(|leading| leading.phase == Phase::Serving).map(|leading| &mut leading.gathered)
     }
 
     fn begin_shift(&mut self, io: &mut Io) {
@@ -141,7 +112,7 @@ impl Replica {
             return;
         }
         let (early, overloaded) = (self.is_early(io), self.overloaded(io));
-        let gathered = &mut self.leading.as_mut().expect("it serves").gathered;
+        let gathered = self.gathered().expect("it serves");
         let room = Vec::with_capacity(gathered.inputs.len());
         let gathered = std::mem::replace(gathered, Gathered { inputs: room, tick: false });
         let (now, next_index) = (self.clock.now(io.now), self.log_end().index + 1);
