@@ -1,5 +1,6 @@
 //! Opens connections: routes, TLS, then the exchange of hellos.
 
+use crate::socket::Socket;
 use crate::{ClientBuilder, Error, Result};
 use leasehold_net::{Routes, TLS_VARIABLE, Tls};
 use leasehold_proto::wire::{self, Hello, Lane};
@@ -40,6 +41,7 @@ impl Dialer {
         // After a long cut a new connection is back sooner than TCP's next retransmission.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL))?;
+        let socket = Socket::new(socket);
         let mut stream: Box<dyn Stream> = match &self.tls {
             Some(tls) => Box::new(tls.connect(Tls::server_name(), socket).await?),
             None => Box::new(socket),

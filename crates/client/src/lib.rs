@@ -23,6 +23,7 @@ mod link;
 mod run;
 mod session;
 mod snapshot;
+mod socket;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transaction;

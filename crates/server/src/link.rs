@@ -78,6 +78,16 @@ impl Link {
         Ok(count)
     }
 
+    pub fn has_input(&self) -> bool {
+        !self.inbox.rest().is_empty()
+    }
+
+    /// Has TCP acknowledge every second segment instead of each. That lasts until the connection is idle for a moment.
+    pub fn acknowledge_lazily(&self) {
+        // A broken connection shows when it is read.
+        let _ = socket2::SockRef::from(&self.outlet.socket).set_tcp_quickack(false);
+    }
+
     /// The next whole frame that has been read.
     pub fn take<T: DeserializeOwned>(&mut self, limit: Limit) -> io::Result<Option<T>> {
         let Some((message, used)) = frames::decode(self.inbox.rest(), limit)? else { return Ok(None) };

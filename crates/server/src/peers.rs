@@ -3,10 +3,10 @@
 //! Invariant: a peer that is down, slow or cut off costs a bounded buffer, and never makes the loop wait.
 //!
 //! Messages may be lost, so what cannot be sent soon is dropped. A dialled connection carries messages one way, and
-//! brings back a hello and then receipts. One that owes a receipt for long is replaced, because after a cut TCP can
-//! take minutes to try again by itself.
+//! brings back only a hello. One that owes its hello or an acknowledgement for long is replaced, because after a cut TCP
+//! can take minutes to try again by itself.
 
-use crate::frames::Limit;
+use crate::frames::{Limit, invalid};
 use crate::link::{Link, check_hello, hello};
 use leasehold_core::node::{Node, PeerMessage};
 use leasehold_net::{Routes, Tls, rustls};
@@ -16,9 +16,11 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
+use socket2::SockRef;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
 
 /// Tokens from this one up are those of dialled connections.
 pub const FIRST_TOKEN: usize = 1 << 32;
@@ -32,7 +34,7 @@ const MAX_UNSENT_BYTES: usize = 32 << 20;
 enum State {
     Down { until: u64 },
     Resolving(Receiver<io::Result<Vec<SocketAddr>>>),
-    Open { link: Box<Link>, greeted: bool, unanswered_since: Option<u64> },
+    Open { link: Box<Link>, greeted: bool, dialled_at: u64 },
 }
 
 struct Peer {
@@ -71,11 +73,10 @@ impl Peers {
         {
             self.peers[at].fail(now, &error);
         }
-        if let State::Open { link, unanswered_since, .. } = &mut self.peers[at].state
+        if let State::Open { link, .. } = &mut self.peers[at].state
             && link.unsent() < MAX_UNSENT_BYTES
         {
             link.push(message);
-            unanswered_since.get_or_insert(now);
             self.mark_dirty(at);
         }
     }
@@ -109,12 +110,12 @@ impl Peers {
         }
     }
 
-    /// Replaces the connections that have gone silent.
+    /// Replaces the connections that have brought no hello.
     pub fn sweep(&mut self, now: u64) {
         for peer in &mut self.peers {
-            let State::Open { link, unanswered_since, .. } = &mut peer.state else { continue };
+            let State::Open { link, greeted, dialled_at } = &mut peer.state else { continue };
             link.shrink();
-            if unanswered_since.is_some_and(|since| now > since + SILENCE_MICROS) {
+            if !*greeted && now > *dialled_at + SILENCE_MICROS {
                 peer.fail(now, &ErrorKind::TimedOut.into());
             }
         }
@@ -151,19 +152,20 @@ impl Peers {
         };
         let tls = self.tls.as_ref().map(|tls| rustls::ClientConnection::new(tls.client_config(), Tls::server_name()));
         let tls = tls.transpose().map_err(io::Error::other)?.map(Into::into);
-        let mut link = Link::new(TcpStream::connect(target)?, tls, &self.registry, Token(FIRST_TOKEN + at))?;
+        let socket = TcpStream::connect(target)?;
+        SockRef::from(&socket).set_tcp_user_timeout(Some(Duration::from_micros(SILENCE_MICROS)))?;
+        let mut link = Link::new(socket, tls, &self.registry, Token(FIRST_TOKEN + at))?;
         link.push(&hello(node, peer.lane));
-        peer.state = State::Open { link: Box::new(link), greeted: false, unanswered_since: Some(now) };
+        peer.state = State::Open { link: Box::new(link), greeted: false, dialled_at: now };
         Ok(())
     }
 }
 
 impl Peer {
     fn listen(&mut self, event: &Event, node: &Node) -> io::Result<()> {
-        let State::Open { link, greeted, unanswered_since } = &mut self.state else { return Ok(()) };
+        let State::Open { link, greeted, .. } = &mut self.state else { return Ok(()) };
         link.note(event);
         while link.fill(&mut [0; 4 << 10])? > 0 {
-            *unanswered_since = None;
             if !*greeted && let Some(theirs) = link.take::<Hello>(Limit::SMALL)? {
                 check_hello(&theirs, hello(node, self.lane).cluster)?;
                 *greeted = true;
@@ -171,7 +173,9 @@ impl Peer {
                     tracing::info!(node = self.id, "reached a peer again");
                 }
             }
-            while *greeted && link.take::<()>(Limit::SMALL)?.is_some() {}
+            if *greeted && link.has_input() {
+                return Err(invalid("it sent more than its hello".to_owned()));
+            }
         }
         Ok(())
     }

@@ -245,15 +245,13 @@ impl Callers {
         self.enforce_budget();
     }
 
-    /// Sends receipts to the peers that were heard, and closes the connections that never said hello.
+    /// Gives back memory, and closes the connections that never said hello.
     pub fn sweep(&mut self, now: u64) {
         let mut silent = Vec::new();
         for (&id, connection) in &mut self.connections {
             match (connection.kind, std::mem::take(&mut connection.heard)) {
-                (Kind::Peer(_), true) if connection.link.unsent() == 0 => {
-                    connection.link.push(&());
-                    connection.mark_dirty(id, &mut self.dirty);
-                }
+                // No data goes back to a peer for its acknowledgements to ride on.
+                (Kind::Peer(_), true) => connection.link.acknowledge_lazily(),
                 // A courier may have drained it unseen.
                 _ if connection.paused => connection.mark_dirty(id, &mut self.dirty),
                 (Kind::Stranger { since }, _) if now > since + HELLO_MICROS => silent.push(id),
