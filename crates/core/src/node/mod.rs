@@ -40,7 +40,7 @@ const BEAT: u64 = 50 * MS;
 /// A node whose tick is this late has stood still, and gives its peers as long to be heard again.
 const WAKING: u64 = 120 * MS;
 
-/// How often a node tells all others what it leads.
+/// How often a node tells its neighbours what it leads.
 const GREETING: u64 = 1_000 * MS;
 
 /// The snapshots that a node sends at one time.

@@ -1,7 +1,11 @@
 //! Takes in other nodes' messages, and keeps track of who leads what and which map they have.
 //!
-//! Invariant: every hint heals. Each node greets all others every second with the groups that it
+//! Invariant: every hint heals. Each node greets its neighbours every second with the groups that it
 //! leads, and sends its map to one that is silent or shows an older epoch.
+//!
+//! Two nodes are neighbours if they share a group, or if either has a meta replica. So the meta leader
+//! hears of every leader, and its greetings pass that on to the rest. Without it their hints run out, and
+//! they send to all of a group's replicas.
 
 use super::io::{MS, Peer};
 use super::message::{Leadership, Part, Work};
@@ -9,6 +13,7 @@ use super::{GREETING, Node, PeerMessage};
 use crate::machine::{Caller, ReplyTo};
 use crate::meta::Health;
 use leasehold_proto::*;
+use std::collections::BTreeSet;
 
 /// A hint that has not been repeated for this long gives way to any other.
 const HINT_LIFE: u64 = 3 * GREETING;
@@ -141,19 +146,36 @@ impl Node {
         }
     }
 
+    fn neighbours(&self) -> BTreeSet<NodeId> {
+        let (map, own) = (&self.io.map, self.io.id);
+        if map.meta.contains(&own) {
+            return self.io.node_ids().into_iter().collect();
+        }
+        let shared = map.shards.iter().filter(|replicas| replicas.contains(&own));
+        shared.chain([&map.meta]).flatten().copied().collect()
+    }
+
     pub(super) fn greet(&mut self) {
         let led: Vec<Leadership> = self.replicas.values().filter_map(|replica| replica.leadership()).collect();
-        for to in self.io.node_ids() {
+        let mut known = led.clone();
+        if self.leader_of(META) == Some(self.io.id) {
+            let fresh = |hint: &Hint| hint.leader != self.io.id && self.io.now < hint.heard_at + 2 * GREETING;
+            let heard = self.leaders.iter().filter(|(_, hint)| fresh(hint));
+            known.extend(heard.map(|(&group, &Hint { term, leader, .. })| Leadership { group, term, leader }));
+        }
+        for to in self.neighbours() {
             if to != self.io.id && self.io.peers.get(&to).is_none_or(Peer::is_silent) {
                 self.offer_map(to);
             }
-            self.io.send(to, Part::Leaders(led.clone()));
+            // Meta replicas hear only first-hand, or they could keep an old hint alive between them.
+            let leaders = if self.io.map.meta.contains(&to) { &led } else { &known };
+            self.io.send(to, Part::Leaders(leaders.clone()));
         }
     }
 
     /// Called every second. If this node leads the meta group, that plans moves by what the node has heard.
     pub(super) fn survey(&mut self) {
-        let io = &mut self.io;
+        let (neighbours, io) = (self.neighbours(), &mut self.io);
         io.peers.retain(|id, _| io.map.node(*id).is_some());
         let mut health = Health::default();
         for id in io.node_ids().into_iter().filter(|&id| id != io.id) {
@@ -162,7 +184,8 @@ impl Node {
                 health.silent.push(id);
                 health.dead.extend((peer.silent_secs * 1_000 >= io.tuning.dead_after_ms).then_some(id));
             }
-            peer.silent_secs += 1;
+            // Only neighbours owe it a greeting, and it may become a meta replica.
+            peer.silent_secs = if neighbours.contains(&id) { peer.silent_secs + 1 } else { 0 };
         }
         if let Some(meta) = self.wake(META).and_then(|(replica, _)| replica.serving_meta()) {
             meta.plan(&health);

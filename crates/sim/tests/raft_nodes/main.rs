@@ -2,6 +2,7 @@
 
 mod cluster;
 mod garbled;
+mod greetings;
 mod snapshots;
 
 use cluster::{Cluster, SHARD};
