@@ -160,7 +160,13 @@ impl Coordinator {
                     self.advance(handle);
                 }
             }
-            Notice::Leader { .. } | Notice::Wanted { .. } => {}
+            Notice::Awaited { group, txn } if txn.coordinator == world.config.id && world.router.has_group(group) => {
+                match world.heartbeats.find(txn.number).and_then(|handle| self.entries.get_mut(&handle)) {
+                    Some(entry) => entry.txn.identity().patient.retain(|&shard| shard != group),
+                    None => world.router.hurry(group),
+                }
+            }
+            Notice::Leader { .. } | Notice::Wanted { .. } | Notice::Awaited { .. } => {}
         }
     }
 

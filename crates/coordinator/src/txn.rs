@@ -49,6 +49,8 @@ pub(crate) struct Identity {
     seq: u32,
     /// The other shards that may hold something of it.
     secondaries: Vec<GroupId>,
+    /// Those that have had a prewrite, and have not said since that somebody waits.
+    pub patient: Vec<GroupId>,
     /// Unacknowledged releases. Nothing else is sent to their shards meanwhile.
     releases: Vec<(u64, GroupId)>,
     pub commit_sent: bool,
@@ -205,6 +207,9 @@ impl Transaction {
         if shard != identity.txn.primary && !identity.secondaries.contains(&shard) {
             identity.secondaries.push(shard);
         }
+        if matches!(request, Request::Prewrite(_)) && !identity.patient.contains(&shard) {
+            identity.patient.push(shard);
+        }
         self.call(world, Target::Leader(shard), request)
     }
 
@@ -248,6 +253,7 @@ impl Transaction {
             refused: false,
             seq: 0,
             secondaries: Vec::new(),
+            patient: Vec::new(),
             releases: Vec::new(),
             commit_sent: false,
             verdict: None,
@@ -309,7 +315,12 @@ impl Transaction {
         self.let_go(world);
         let identity = self.identity();
         for shard in identity.secondaries.drain(..) {
-            world.router.tell(shard, Request::Resolve { txn: identity.txn.id, verdict });
+            let request = Request::Resolve { txn: identity.txn.id, verdict };
+            if matches!(verdict, Verdict::Committed(_)) && identity.patient.contains(&shard) {
+                world.router.tell_soon(shard, request);
+            } else {
+                world.router.tell(shard, request);
+            }
         }
     }
 

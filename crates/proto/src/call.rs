@@ -95,6 +95,11 @@ pub enum Notice {
         group: GroupId,
         txn: TxnId,
     },
+    /// Somebody waits for the verdict on what the transaction has prewritten here. Advice, sent once.
+    Awaited {
+        group: GroupId,
+        txn: TxnId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 //! so waiters rejoin a new leader's queues in their old order.
 
 mod paths;
+mod riders;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use crate::{Handle, MS, Micros, Output, Stats};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use paths::{Peer, Route};
+use riders::Riders;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -64,6 +66,7 @@ pub(crate) struct Router {
     /// The shards', then the meta group's.
     routes: Vec<Route>,
     peers: FxHashMap<NodeId, Peer>,
+    riders: Riders,
     /// Moves on when the node that takes [`Target::AnyNode`] calls does not answer.
     any_node: usize,
     map_asked_at: Micros,
@@ -86,6 +89,7 @@ impl Router {
             calls: BTreeMap::new(),
             last_id: OWN_ID,
             peers: FxHashMap::default(),
+            riders: Riders::default(),
             map_asked_at: 0,
             looked_at: 0,
             looked: 0,
@@ -119,7 +123,7 @@ impl Router {
     }
 
     pub fn has_unowned_calls(&self) -> bool {
-        self.calls.values().any(|call| matches!(call.owner, Owner::Until(_)))
+        !self.riders.is_empty() || self.calls.values().any(|call| matches!(call.owner, Owner::Until(_)))
     }
 
     pub fn send(&mut self, node: NodeId, lane: Lane, call: Call) {
@@ -140,6 +144,7 @@ impl Router {
         call.repeated = call.sent_at != 0;
         self.stats.resends += u64::from(call.repeated);
         (call.sent_at, call.term) = (self.now, self.route(group).term);
+        self.board(node);
         self.send(node, Lane::Work, Call { id, group, relay, request: call.request.clone() });
     }
 
@@ -179,6 +184,9 @@ impl Router {
             return None;
         }
         let (owner, repeated) = (call.owner, call.repeated);
+        if let Response::Prewritten { .. } = reply.response {
+            self.riders.prewritten(self.now - call.sent_at);
+        }
         if matches!(reply.response, Response::Queued { .. }) {
             call.patience = QUEUED_RESEND;
         } else {
@@ -217,7 +225,8 @@ impl Router {
             self.resend_overdue();
         }
         self.watch_nodes();
-        if !self.calls.is_empty() {
+        self.send_overdue_riders();
+        if !(self.calls.is_empty() && self.riders.is_empty()) {
             self.keep_ticking();
         }
     }

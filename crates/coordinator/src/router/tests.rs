@@ -55,3 +55,46 @@ fn a_silent_leader_is_bypassed_within_a_third_of_a_second() {
     run(&mut router, 330, |node| (node != 1).then_some(Response::Leader { leader: Some(1), epoch: 1 }));
     assert!(router.stats.relayed > 0);
 }
+
+/// Prewrites every 20 ms that take this long, and then a verdict. Gives the router, with what that sent.
+fn told_after_prewrites(took: Micros) -> Router {
+    let mut router = router(0);
+    for _ in 0..20 {
+        let id = router.open(Owner::Txn(Handle(1)), Target::Leader(SHARD), Request::Probe);
+        router.now += took;
+        let response = Response::Prewritten { min_commit: Timestamp::NONE };
+        router.reply(1, &Reply { id, group: SHARD, term: 0, clock: 0, response });
+        router.now += 20 * MS - took;
+        router.tick();
+    }
+    router.outputs.clear();
+    let (txn, verdict) = (TxnId { coordinator: 0, number: 1 }, Verdict::Committed(Timestamp::NONE));
+    router.tell_soon(SHARD, Request::Resolve { txn, verdict });
+    router
+}
+
+fn verdict_is_first(router: &Router) -> bool {
+    matches!(router.outputs.front(), Some(Output::Send { call: Call { request: Request::Resolve { .. }, .. }, .. }))
+}
+
+#[test]
+fn a_verdict_waits_only_on_a_slow_network_until_a_call_a_waiter_or_a_tenth_of_a_second() {
+    assert!(verdict_is_first(&told_after_prewrites(MS)));
+    let releases: [fn(&mut Router); 3] = [
+        |router| _ = router.open(Owner::Txn(Handle(1)), Target::Leader(SHARD), Request::Probe),
+        |router| router.hurry(SHARD),
+        |router| {
+            let limit = router.now + 100 * MS;
+            while let Some(due) = router.next_tick().filter(|&due| due < limit) {
+                router.now = due;
+                router.tick();
+            }
+        },
+    ];
+    for release in releases {
+        let mut router = told_after_prewrites(8 * MS);
+        assert!(router.outputs.is_empty() && router.has_unowned_calls());
+        release(&mut router);
+        assert!(verdict_is_first(&router) && !router.has_unowned_calls());
+    }
+}

@@ -9,6 +9,7 @@
 
 mod early;
 mod effect;
+mod hurry;
 mod inspect;
 mod leader;
 mod lease;

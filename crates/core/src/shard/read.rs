@@ -99,6 +99,7 @@ impl Leader {
             self.counters.reads += 1;
             return self.answer(from, response);
         };
+        writers.iter().for_each(|writer| self.hurry(writer.id));
         if self.readers.count < MAX_BLOCKED {
             self.readers.count += 1;
             let blocked = Blocked { from, request, at, writers, ask_at: cx.now + PATIENCE_MS, route: Route::Leader };

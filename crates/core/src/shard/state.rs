@@ -49,6 +49,8 @@ pub struct Holder {
     /// In a leader's copy: who wants to hear that somebody waits for these locks.
     #[serde(skip)]
     pub yields_to: Option<Caller>,
+    #[serde(skip)]
+    pub hurry: super::hurry::Hurry,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -159,6 +161,7 @@ impl Holder {
             min_commit: Timestamp::NONE,
             commits_above: Timestamp::NONE,
             yields_to: None,
+            hurry: Default::default(),
         }
     }
 

@@ -161,6 +161,25 @@ fn a_thousand_waiters_cost_one_watch_and_the_first_gets_the_row() {
 }
 
 #[test]
+fn a_coordinator_hears_once_that_its_prewrite_is_awaited_whoever_came_first() {
+    for waiter_first in [true, false] {
+        let (mut rig, holder) = (Rig::new(), txn(1, 1));
+        let awaited = |rig: &mut Rig| {
+            rig.settle().iter().filter(|output| matches!(output, Output::Notice(_, Notice::Awaited { .. }))).count()
+        };
+        rig.lock(holder, Expect::Any);
+        if waiter_first {
+            rig.lock(txn(2, 0), Expect::Any);
+        }
+        let writes = vec![Mutation { key: SEAT, value: None, held: true }];
+        rig.send(1, Request::Prewrite(Prewrite { txn: holder, start_ts: rig.timestamp(), writes }));
+        assert_eq!(awaited(&mut rig), usize::from(waiter_first));
+        (3..9).for_each(|id| rig.send(id, Request::Get(Get { at: Timestamp::NONE, keys: vec![SEAT] })));
+        assert_eq!(awaited(&mut rig), usize::from(!waiter_first));
+    }
+}
+
+#[test]
 fn renewals_take_ten_entries_a_second_however_many_heartbeats_come() {
     let mut rig = Rig::new();
     rig.lock(txn(1, 0), Expect::Any);

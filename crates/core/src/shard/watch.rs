@@ -91,6 +91,7 @@ impl Leader {
 
     /// Notes that a transaction is in somebody's way.
     pub fn suspect(&mut self, txn: TxnId, now: LeaseTime) {
+        self.hurry(txn);
         if self.guest(txn).is_some() && self.watches.suspects.back().is_none_or(|&(_, last)| last != txn) {
             self.watches.suspects.push_back((now + PATIENCE_MS, txn));
         }

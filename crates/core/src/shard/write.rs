@@ -40,6 +40,7 @@ impl Leader {
         self.enter(txn, cx.now);
         if txn.primary != self.id {
             self.readers.staged(&writes);
+            self.staged_by(txn.id, from.caller);
         }
         self.stage(txn.id, min_commit, writes);
         self.answer(from, Response::Prewritten { min_commit })

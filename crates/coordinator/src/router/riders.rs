@@ -1,0 +1,78 @@
+//! Lets the news of a commit ride on the next call to its node.
+//!
+//! Invariant: a verdict is held for less than a tenth of a second, and not once its shard says that
+//! somebody waits for it.
+//!
+//! In a large cluster few calls share a packet, and a sixth of them are verdicts that nobody waits for.
+//! They are held only where rounds are slow and another call is likely soon. Later calls of this
+//! coordinator always find them delivered, and one that is lost is made up for by a watch.
+
+use super::{Router, TICK};
+use crate::{MS, Micros};
+use leasehold_proto::*;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+/// Prewrites that are quicker than this show a network on which packets are cheap.
+const SLOW_ROUND: Micros = 3 * MS;
+/// The first tick after this sends a verdict by itself.
+const HOLD: Micros = 40 * MS;
+
+#[derive(Default)]
+pub(super) struct Riders {
+    /// A moving average of how long prewrites take.
+    round: Micros,
+    /// For each node, its last call and a moving average of the time between calls.
+    pace: FxHashMap<NodeId, (Micros, Micros)>,
+    /// With the time at which the first was held.
+    held: BTreeMap<NodeId, (Micros, Vec<(GroupId, Request)>)>,
+}
+
+impl Riders {
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    pub fn prewritten(&mut self, took: Micros) {
+        self.round = (7 * self.round + took) / 8;
+    }
+}
+
+impl Router {
+    /// Like [`Router::tell`], for a shard that will say so if it cannot wait.
+    pub fn tell_soon(&mut self, group: GroupId, request: Request) {
+        let via = self.route(group).via;
+        let busy = self.riders.pace.get(&via).is_some_and(|&(_, gap)| gap < HOLD + TICK);
+        if !busy || self.riders.round < SLOW_ROUND {
+            return self.tell(group, request);
+        }
+        self.riders.held.entry(via).or_insert((self.now, Vec::new())).1.push((group, request));
+        self.keep_ticking();
+    }
+
+    /// Somebody waits at this shard.
+    pub fn hurry(&mut self, group: GroupId) {
+        let via = self.route(group).via;
+        self.send_riders(via);
+    }
+
+    /// A call is about to leave for `node`.
+    pub(super) fn board(&mut self, node: NodeId) {
+        let (last, gap) = self.riders.pace.entry(node).or_default();
+        // Capped, so that a burst after a quiet time soon counts as busy.
+        *gap = (7 * *gap + (self.now - *last).min(4 * (HOLD + TICK))) / 8;
+        *last = self.now;
+        self.send_riders(node);
+    }
+
+    pub(super) fn send_overdue_riders(&mut self) {
+        let now = self.now;
+        let overdue: Vec<_> = self.riders.held.extract_if(.., |_, (since, _)| now - *since >= HOLD).collect();
+        overdue.into_iter().flat_map(|(_, (_, held))| held).for_each(|(group, request)| self.tell(group, request));
+    }
+
+    fn send_riders(&mut self, node: NodeId) {
+        let (_, held) = self.riders.held.remove(&node).unwrap_or_default();
+        held.into_iter().for_each(|(group, request)| self.tell(group, request));
+    }
+}

@@ -1,0 +1,38 @@
+//! Tells a coordinator that its verdict is awaited.
+//!
+//! Invariant: whoever has prewritten here under this leader is told, once, if its transaction is or
+//! comes to be in somebody's way.
+//!
+//! Otherwise it may hold the verdict back for a moment, to share a packet with its next call. This is
+//! only advice: if it is lost, the verdict comes that moment later.
+
+use super::leader::Leader;
+use crate::machine::{Caller, Output};
+use leasehold_proto::{Notice, TxnId};
+
+#[derive(Clone, Copy, Default)]
+pub enum Hurry {
+    #[default]
+    NoNeed,
+    /// Nobody waits yet.
+    Tell(Caller),
+    Awaited,
+}
+
+impl Leader {
+    /// Another primary's transaction has staged values at this caller's request.
+    pub fn staged_by(&mut self, txn: TxnId, caller: Caller) {
+        let Some(holder) = self.tip.txns.get_mut(&txn) else { return };
+        if let Hurry::Awaited = std::mem::replace(&mut holder.hurry, Hurry::Tell(caller)) {
+            self.hurry(txn);
+        }
+    }
+
+    /// The transaction is in somebody's way.
+    pub fn hurry(&mut self, txn: TxnId) {
+        let Some(holder) = self.tip.txns.get_mut(&txn) else { return };
+        if let Hurry::Tell(caller) = std::mem::replace(&mut holder.hurry, Hurry::Awaited) {
+            self.out.advice.push(Output::Notice(caller, Notice::Awaited { group: self.id, txn }));
+        }
+    }
+}
