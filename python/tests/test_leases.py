@@ -1,11 +1,11 @@
-"""The lease promises, with a Python process as the holder and a healthy gateway."""
+"""The lease promises, with a Python process as the holder."""
 
 import signal
 import time
 from pathlib import Path
 
 import pytest
-from conftest import Cluster, Process, Spawn, eventually, read_line
+from conftest import Cluster, Gateway, Process, Spawn, eventually, read_line
 from proxy import Proxy
 
 import leasehold
@@ -51,6 +51,26 @@ def test_a_paused_holder_loses_its_lock_to_the_next(
     victim.send_signal(signal.SIGCONT)
     assert commit(victim) == "Expired"
     assert db.get(key) == b"rival"
+
+
+def test_a_paused_holder_gets_no_second_lease_when_its_gateway_dies(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str
+) -> None:
+    doomed = Gateway(spawn, cluster.endpoints)
+    hold(spawn, "threads", doomed.address, key, lease=6).send_signal(signal.SIGSTOP)
+    time.sleep(5)
+    doomed.process.kill()
+    with db.transaction() as txn:
+        assert txn.lock([key], wait=6 + 2 - 5) == [None]
+
+
+def test_a_holder_that_pauses_for_less_than_its_lease_keeps_its_lock(cluster: Cluster, spawn: Spawn, key: str) -> None:
+    victim = hold(spawn, "threads", cluster.gateway, key, lease=6)
+    victim.send_signal(signal.SIGSTOP)
+    time.sleep(4.5)
+    victim.send_signal(signal.SIGCONT)
+    time.sleep(2.5)
+    assert commit(victim) == "committed"
 
 
 def test_a_killed_holder_loses_its_lock(cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str) -> None:

@@ -208,6 +208,16 @@ impl Transaction {
         }
     }
 
+    /// For a transaction that is run for somebody else, such as a remote application. From now on the lease is
+    /// renewed only up to that one's last sign of life, even if this process dies later. Call the result with
+    /// the age of each such sign, at least five times a lease. This call is the first.
+    pub fn on_behalf(&self) -> impl Fn(Duration) + Send + Sync + use<> {
+        let (client, handle) = (self.session.client.clone(), self.session.handle);
+        let vouch = move |ago| client.driver().update(|state, now| state.coordinator.vouch(now, handle, micros(ago)));
+        vouch(Duration::ZERO);
+        vouch
+    }
+
     fn note<T>(&mut self, result: Result<T>) -> Result<T> {
         self.failure = result.as_ref().err().cloned();
         result

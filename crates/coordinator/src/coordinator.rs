@@ -49,6 +49,7 @@ impl Coordinator {
             router: Router::new(map, config.id, EPOCH),
             contention: Contention::default(),
             last_number: 0,
+            locked_bytes: 0,
             config,
         };
         Coordinator {
@@ -92,6 +93,16 @@ impl Coordinator {
         self.entries.get_mut(&handle).ok_or_else(forgotten)?.txn.write(key, value)
     }
 
+    /// Says that the transaction is run for somebody else, who was alive this long ago. From now on its
+    /// lease is renewed only up to the latest such moment.
+    pub fn vouch(&mut self, now: Micros, handle: Handle, ago: Micros) {
+        self.set_time(now);
+        if let Some(entry) = self.entries.get_mut(&handle) {
+            let alive_at = self.world.now().saturating_sub(ago);
+            entry.txn.vouch(&mut self.world, alive_at);
+        }
+    }
+
     /// Starts an operation, which ends with one [`Output::Done`] unless it is cancelled. One that is
     /// still running is cancelled.
     pub fn submit(&mut self, now: Micros, handle: Handle, op: Op) {
@@ -131,7 +142,9 @@ impl Coordinator {
     fn forget(&mut self, handle: Handle) -> Option<Box<Entry>> {
         self.set_timer(handle, None);
         self.world.router.frozen.remove(&handle);
-        self.entries.remove(&handle)
+        let entry = self.entries.remove(&handle)?;
+        self.world.locked_bytes -= entry.txn.locked_bytes;
+        Some(entry)
     }
 
     pub fn status(&self, now: Micros, handle: Handle) -> Option<Status> {

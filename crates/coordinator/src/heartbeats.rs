@@ -9,18 +9,28 @@
 //!
 //! If a whole interval brings no renewal, not even a late one, the next goes to every replica. No sooner:
 //! a shard that is slow because of its heartbeats must not be sent more of them. A lease is five
-//! intervals, so there is time.
+//! intervals, so there is time. For the same reason nothing else is sent beside it, and a follower's word
+//! that its reading was stale gives the leader a moment to answer too, so that the fresh one need go only there.
+//!
+//! A transaction that is run for somebody else is renewed only up to that one's last sign of life. So its
+//! lease ends at the same time whether or not this coordinator outlives it.
 
-use crate::router::Router;
+use crate::router::{Reading, Router};
 use crate::{Handle, MS, Micros};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// Replies are matched to this many of the latest heartbeats.
 const REMEMBERED: usize = 8;
+
+/// A node refuses a frame that holds too many items, so a longer list takes several messages.
+const LISTED_IN_MESSAGE: usize = 50_000;
+
+/// Signs of life are rounded up to this, so that many transactions share one.
+const SIGN_MS: u64 = 50;
 
 pub(crate) fn interval(lease_ms: u32) -> Micros {
     heartbeat_interval_ms(lease_ms) * MS
@@ -33,6 +43,15 @@ struct Member {
     since: Micros,
     /// Until then it is too young to list, so short transactions send nothing.
     listed_from: Micros,
+    owner: Option<Owner>,
+}
+
+/// Somebody else, for whom a transaction is run.
+#[derive(Clone, Copy)]
+struct Owner {
+    alive_at: Micros,
+    /// The last sign of life that the shard has been sent.
+    told: Micros,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -58,6 +77,28 @@ struct Shard {
     renewed: Beat,
 }
 
+impl Shard {
+    /// The messages that list its members: none if all are too young.
+    fn list(&mut self, coordinator: u64, now: Micros, reading: Reading) -> Vec<Heartbeat> {
+        let mut listed = self.members.iter_mut().filter(|(_, member)| member.listed_from <= now).peekable();
+        let mut beats = Vec::new();
+        while listed.peek().is_some() {
+            let (mut numbers, mut capped) = (Vec::new(), BTreeMap::<LeaseTime, Vec<u64>>::new());
+            for (&number, member) in listed.by_ref().take(LISTED_IN_MESSAGE) {
+                let Some(owner) = &mut member.owner else {
+                    numbers.push(number);
+                    continue;
+                };
+                owner.told = owner.told.max(owner.alive_at);
+                let clock = reading.clock.saturating_add(owner.alive_at / MS).saturating_sub(reading.heard_at / MS);
+                capped.entry(clock.saturating_add(SIGN_MS - 1) / SIGN_MS * SIGN_MS).or_default().push(number);
+            }
+            beats.push(Heartbeat { coordinator, reading: reading.clock, numbers, capped: Vec::from_iter(capped) });
+        }
+        beats
+    }
+}
+
 pub(crate) struct Heartbeats {
     coordinator: u64,
     shards: Vec<Shard>,
@@ -70,15 +111,31 @@ impl Heartbeats {
         Heartbeats { coordinator, shards: (0..shards).map(|_| Shard::default()).collect(), due: None }
     }
 
-    /// Starts to renew a lease that counts from `since`.
-    pub fn join(&mut self, now: Micros, handle: Handle, txn: Txn, since: Micros) {
+    /// Starts to renew a lease that counts from `since`. `alive_at` is as for [`Heartbeats::vouch`].
+    pub fn join(&mut self, now: Micros, handle: Handle, txn: Txn, since: Micros, alive_at: Option<Micros>) {
         let interval = interval(txn.lease_ms);
         let shard = &mut self.shards[txn.primary as usize];
         let listed_from = now.max(since + interval / 2);
-        shard.members.insert(txn.id.number, Member { handle, interval, since, listed_from });
-        let due = now.max(since + interval);
-        for next in [&mut shard.due, &mut self.due] {
+        let owner = alive_at.map(|alive_at| Owner { alive_at, told: since });
+        shard.members.insert(txn.id.number, Member { handle, interval, since, listed_from, owner });
+        self.beat_by(txn.primary, now.max(since + interval));
+    }
+
+    fn beat_by(&mut self, group: GroupId, due: Micros) {
+        for next in [&mut self.shards[group as usize].due, &mut self.due] {
             *next = Some(next.map_or(due, |next| next.min(due)));
+        }
+    }
+
+    /// Renews the lease from no later than `alive_at`. After a long silence that cannot wait for its turn.
+    pub fn vouch(&mut self, now: Micros, txn: Txn, alive_at: Micros) {
+        let shard = &mut self.shards[txn.primary as usize];
+        let Some(Member { interval, since, owner, .. }) = shard.members.get_mut(&txn.id.number) else { return };
+        let told = owner.map_or(*since, |owner| owner.told);
+        *owner = Some(Owner { alive_at, told });
+        if alive_at > told && now + *interval * 5 / 2 > told + Micros::from(txn.lease_ms) * MS {
+            let rested = shard.unanswered.back().unwrap_or(&shard.renewed).sent_at + *interval / 4;
+            self.beat_by(txn.primary, now.max(rested));
         }
     }
 
@@ -98,7 +155,8 @@ impl Heartbeats {
     pub fn counts_from(&self, txn: Txn) -> Option<Micros> {
         let Shard { members, renewed, .. } = &self.shards[txn.primary as usize];
         let member = members.get(&txn.id.number)?;
-        Some(if renewed.sent_at >= member.listed_from { member.since.max(renewed.counts_from) } else { member.since })
+        let from = member.owner.map_or(renewed.counts_from, |owner| owner.told.min(renewed.counts_from));
+        Some(if renewed.sent_at >= member.listed_from { member.since.max(from) } else { member.since })
     }
 
     pub fn next_tick(&self) -> Option<Micros> {
@@ -135,19 +193,17 @@ impl Heartbeats {
             return;
         };
         (shard.due, shard.interval) = (Some(now + interval), interval);
-        let listed = shard.members.iter().filter(|(_, member)| member.listed_from <= now);
-        let numbers: Vec<u64> = listed.map(|(&number, _)| number).collect();
-        if numbers.is_empty() {
+        let reading = router.reading(group);
+        let beats = shard.list(self.coordinator, now, reading);
+        if beats.is_empty() {
             shard.unanswered.clear();
             shard.silent = false;
             return;
         }
 
-        let reading = router.reading(group);
         let nodes = match router.path(group) {
             Some((node, _)) if !shard.silent => vec![node],
             _ => {
-                router.search(group);
                 router.look_elsewhere(group);
                 router.map.replicas(group).to_vec()
             }
@@ -164,8 +220,7 @@ impl Heartbeats {
             stale_after: reading.clock + (interval + interval / 2) / MS,
             to_all: nodes.len() > 1,
         });
-        let beat = Heartbeat { coordinator: self.coordinator, reading: reading.clock, numbers };
-        for node in nodes {
+        for (&node, beat) in nodes.iter().flat_map(|node| beats.iter().map(move |beat| (node, beat))) {
             router.stats.heartbeats += 1;
             router.send(node, Lane::Pulse, Call { id, group, relay: false, request: Request::Heartbeat(beat.clone()) });
         }
@@ -187,7 +242,14 @@ impl Heartbeats {
         } else if !beat.to_all {
             router.search(reply.group);
         }
-        if stale && latest {
+        if !stale || !latest {
+            return;
+        }
+        let left = (beat.counts_from + 5 * shard.interval).saturating_sub(router.now);
+        let patience = if shard.silent && beat.to_all { (left / 4).min(shard.interval / 2) } else { 0 };
+        if patience > 0 {
+            self.beat_by(reply.group, router.now + patience);
+        } else {
             self.beat(router, reply.group);
             self.plan();
         }

@@ -22,6 +22,8 @@ pub(crate) struct World {
     pub heartbeats: Heartbeats,
     pub contention: Contention,
     pub last_number: u64,
+    /// The sum over all transactions.
+    pub locked_bytes: usize,
 }
 
 impl World {
@@ -88,11 +90,15 @@ pub(crate) struct Transaction {
     pub identity: Option<Identity>,
     /// The committed value of each locked row.
     pub held: FxHashMap<Key, Option<Value>>,
+    /// The size of those values, and of those that a running lock call has got.
+    pub locked_bytes: usize,
     pub writes: BTreeMap<Key, Option<Value>>,
     write_bytes: usize,
     /// Keys that are written and not held.
     unheld_writes: usize,
     pub met_holder: bool,
+    /// If it is run for somebody else: that one's last sign of life.
+    alive_at: Option<Micros>,
     /// A heartbeat's reply has said that it was rolled back.
     pub lost: bool,
     /// Its commit has been reported as unknown.
@@ -114,10 +120,12 @@ impl Transaction {
             options,
             identity: None,
             held: FxHashMap::default(),
+            locked_bytes: 0,
             writes: BTreeMap::new(),
             write_bytes: 0,
             unheld_writes: 0,
             met_holder: false,
+            alive_at: None,
             lost: false,
             unknown: false,
             calls: Vec::new(),
@@ -156,6 +164,10 @@ impl Transaction {
             return Err(Error::Invalid(format!("a transaction may lock or write at most {MAX_LOCKS} keys")));
         }
         Ok(())
+    }
+
+    pub fn set_locked_bytes(&mut self, world: &mut World, bytes: usize) {
+        world.locked_bytes = world.locked_bytes - std::mem::replace(&mut self.locked_bytes, bytes) + bytes;
     }
 
     pub fn hold(&mut self, key: Key, value: Option<Value>) {
@@ -273,7 +285,7 @@ impl Transaction {
         }
         self.close_calls(world);
         self.identify(world, primary);
-        world.heartbeats.join(now, self.handle, self.identity().txn, now);
+        world.heartbeats.join(now, self.handle, self.identity().txn, now, self.alive_at);
         true
     }
 
@@ -359,6 +371,13 @@ impl Transaction {
         self.lost = false;
     }
 
+    pub fn vouch(&mut self, world: &mut World, alive_at: Micros) {
+        let alive_at = *self.alive_at.insert(self.alive_at.unwrap_or(0).max(alive_at));
+        if let Some(identity) = &self.identity {
+            world.heartbeats.vouch(world.router.now, identity.txn, alive_at);
+        }
+    }
+
     pub fn freeze(&mut self, world: &mut World) {
         self.frozen = true;
         world.router.frozen.insert(self.handle);
@@ -370,7 +389,7 @@ impl Transaction {
     pub fn thaw(&mut self, world: &mut World) {
         world.router.frozen.remove(&self.handle);
         if let (true, Some(identity @ Identity { verdict: None, .. })) = (self.frozen, &self.identity) {
-            world.heartbeats.join(world.router.now, self.handle, identity.txn, identity.since);
+            world.heartbeats.join(world.router.now, self.handle, identity.txn, identity.since, self.alive_at);
         }
         self.frozen = false;
     }

@@ -6,6 +6,8 @@
 //! echo counts. A ping's number is the time at which it was made, and an echo counts from no later
 //! than one interval after that. So a delayed echo buys no time, and an application that can send
 //! but not hear loses its locks too. HTTP/2's own pings would not do: a proxy answers those.
+//!
+//! The shard's lease counts from the same echo, so the locks last no longer if the gateway dies too.
 
 use crate::api::response::Kind;
 use crate::api::{Ping, Request, Response};
@@ -26,7 +28,7 @@ pub enum Gone {
     Closed,
 }
 
-pub struct Link<S> {
+pub struct Link<S, V> {
     /// `None` once the application has sent its last request.
     inbox: Option<S>,
     outbox: Outbox,
@@ -37,14 +39,16 @@ pub struct Link<S> {
     interval: Duration,
     next_ping: Instant,
     deadline: Instant,
+    /// Takes the age of each sign of life.
+    vouch: V,
 }
 
-impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
-    pub fn new(first: Request, inbox: S, outbox: Outbox, lease_ms: u32) -> Self {
+impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S, V> {
+    pub fn new(first: Request, inbox: S, outbox: Outbox, lease_ms: u32, vouch: V) -> Self {
         let (start, lease) = (Instant::now(), Duration::from_millis(lease_ms.into()));
         let interval = Duration::from_millis(heartbeat_interval_ms(lease_ms));
         let (next_ping, deadline) = (start + interval, start + lease);
-        Link { inbox: Some(inbox), outbox, held: Some(first), start, lease, interval, next_ping, deadline }
+        Link { inbox: Some(inbox), outbox, held: Some(first), start, lease, interval, next_ping, deadline, vouch }
     }
 
     /// The next request that has a call or writes. Pings sent meanwhile carry `lease_in_doubt()`.
@@ -99,8 +103,10 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
                     // An echo that is read after the deadline revives nothing.
                     self.check()?;
                     if request.pong != 0 {
-                        let age = (Instant::now() - self.start).min(Duration::from_millis(request.pong) + self.interval);
-                        self.deadline = self.deadline.max(self.start + age + self.lease);
+                        let now = Instant::now() - self.start;
+                        let alive = now.min(Duration::from_millis(request.pong) + self.interval);
+                        self.deadline = self.deadline.max(self.start + alive + self.lease);
+                        (self.vouch)(now - alive);
                     }
                     self.held = Some(request).filter(|request| request.call.is_some() || !request.writes.is_empty());
                 }
@@ -128,7 +134,7 @@ mod tests {
     /// echoed one by one, each taking `delay`.
     async fn survives(answered: u64, delay: Duration) -> Duration {
         let ((requests, inbox), (outbox, mut responses)) = (mpsc::channel(1), mpsc::channel(1));
-        let mut link = Link::new(Request::default(), ReceiverStream::new(inbox), outbox, 5_000);
+        let mut link = Link::new(Request::default(), ReceiverStream::new(inbox), outbox, 5_000, drop);
         link.next(|| false).await.unwrap();
         tokio::spawn(async move {
             while let Some(Ok(Response { kind: Some(Kind::Ping(ping)), .. })) = responses.recv().await {

@@ -53,7 +53,7 @@ async fn run(service: &Service, mut first: Request, inbox: Streaming<Request>, o
         ended(Error::RolledBack(AbortReason::Expired))
     };
 
-    let mut link = Link::new(first, inbox, outbox.clone(), lease_ms);
+    let mut link = Link::new(first, inbox, outbox.clone(), lease_ms, txn.on_behalf());
     let mut room = write_room.clone().try_acquire_many_owned(0).expect("it is never closed");
     loop {
         let shared = &txn;

@@ -133,6 +133,12 @@ pub struct Granted {
     pub wanted: bool,
 }
 
+impl Granted {
+    pub fn value_bytes(&self) -> usize {
+        self.rows.iter().map(|row| if let Found::Value(value) = &row.value { value.len() } else { 0 }).sum()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GrantedRow {
     /// The key's position in the request.
@@ -197,6 +203,9 @@ pub struct Heartbeat {
     /// arrival and this plus one interval.
     pub reading: LeaseTime,
     pub numbers: Vec<u64>,
+    /// More numbers, of transactions that are run for somebody else. Their leases count from no later than
+    /// the reading at which that one was last known to be alive.
+    pub capped: Vec<(LeaseTime, Vec<u64>)>,
 }
 
 /// Reads at `at`, or at a new timestamp from the oracle if that is `NONE`.

@@ -5,7 +5,8 @@
 //! locked earlier were still its own then, and all that it has read is the state at that timestamp.
 //!
 //! A call is all or nothing. A failed first call takes its identity with it, and a later one gives
-//! back each key that it asked for.
+//! back each key that it asked for. Values are counted as they arrive, so a call for too many bytes fails
+//! before they are all in memory.
 
 use super::in_order::InOrder;
 use super::read::{Read, Reading};
@@ -61,6 +62,8 @@ pub(crate) struct Acquire {
     /// The primary to choose if there are no keys. Without one, such a call does nothing.
     opens: Option<GroupId>,
     wants_values: bool,
+    /// The size of the values that the transaction held before.
+    held_bytes: usize,
 }
 
 impl Acquire {
@@ -73,6 +76,7 @@ impl Acquire {
             first: txn.identity.is_none(),
             opens: None,
             wants_values: true,
+            held_bytes: txn.locked_bytes,
         }
     }
 
@@ -131,12 +135,16 @@ impl Acquire {
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         if let Stage::Fetching(read) = &mut self.stage {
-            return read.reply(txn, world, reply);
+            read.reply(txn, world, reply);
+            return self.count_values(txn, world);
         }
         let from_primary = txn.identity.as_ref().is_some_and(|identity| identity.txn.primary == reply.group);
         match (reply.response, &mut self.plan) {
             (Response::Leader { .. }, _) => {}
-            (Response::Granted(granted), plan) => {
+            (Response::Granted(mut granted), plan) => {
+                if !self.wants_values {
+                    granted.rows.iter_mut().for_each(|row| row.value = Found::Omitted);
+                }
                 self.reading.give_up_at = world.give_up_at();
                 self.stamps.raised = self.stamps.raised.max(granted.start_ts);
                 if from_primary {
@@ -148,6 +156,7 @@ impl Acquire {
                     (Stage::Taking, Plan::Skip(plan)) => txn.met_holder |= plan.granted(reply.group, granted),
                     _ => self.stage = Stage::Taking,
                 }
+                self.count_values(txn, world);
                 txn.stops_at(world, Step::Granted);
             }
             (Response::Queued { .. }, Plan::InOrder(plan)) => {
@@ -161,6 +170,18 @@ impl Acquire {
             }
             (response, _) => self.reading.other(txn, world, response),
         }
+    }
+
+    fn count_values(&mut self, txn: &mut Transaction, world: &mut World) {
+        let granted = match &self.plan {
+            Plan::InOrder(plan) => plan.bytes(),
+            Plan::Skip(plan) => plan.bytes,
+        };
+        let bytes = granted + if let Stage::Fetching(read) = &self.stage { read.bytes } else { 0 };
+        txn.set_locked_bytes(world, self.held_bytes + bytes);
+        let too_large = within("a set of locked rows", txn.locked_bytes, MAX_LOCKED_BYTES).err();
+        let crowded = (bytes > 0 && world.locked_bytes > MAX_CLIENT_LOCKED_BYTES).then_some(Error::Overloaded);
+        self.reading.failure = self.reading.failure.take().or(too_large).or(crowded);
     }
 
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<()> {
@@ -254,6 +275,7 @@ impl Acquire {
     }
 
     pub fn undo(self, txn: &mut Transaction, world: &mut World) {
+        txn.set_locked_bytes(world, self.held_bytes);
         if self.first {
             txn.discard_identity(world);
         } else if txn.verdict().is_none() {

@@ -36,6 +36,8 @@ struct Part {
     keys: Vec<(Key, Expect)>,
     /// The values of the keys granted so far, which are the first.
     found: Vec<Found>,
+    /// The size of those values.
+    bytes: usize,
     /// How many of the keys the shard may have granted.
     asked: usize,
     state: State,
@@ -64,7 +66,7 @@ impl Part {
 
     fn clear(&mut self, state: State) {
         self.found.clear();
-        (self.asked, self.state, self.wanted) = (0, state, false);
+        (self.bytes, self.asked, self.state, self.wanted) = (0, 0, state, false);
     }
 
     /// A queue says that one of the keys is contended, and only a short request says which.
@@ -89,7 +91,15 @@ pub(super) struct InOrder {
 impl InOrder {
     /// `keys` are distinct and in order.
     pub fn new(world: &World, keys: Vec<(Key, Expect)>, wait: Micros, earlier: bool) -> InOrder {
-        let part = |(shard, keys)| Part { shard, keys, found: Vec::new(), asked: 0, state: State::Idle, wanted: false };
+        let part = |(shard, keys)| Part {
+            shard,
+            keys,
+            found: Vec::new(),
+            bytes: 0,
+            asked: 0,
+            state: State::Idle,
+            wanted: false,
+        };
         let parts = by_shard(world, keys.into_iter(), |(key, _)| key).into_iter().map(part).collect();
         let wait_until = (wait > 0).then(|| world.now().saturating_add(wait));
         InOrder { parts, prefix: 0, wait_until, earlier, recheck_at: None }
@@ -108,12 +118,18 @@ impl InOrder {
         self.parts.iter().flat_map(|part| part.keys.iter().map(|(key, _)| key).zip(&part.found))
     }
 
+    /// The size of the values granted so far.
+    pub fn bytes(&self) -> usize {
+        self.parts.iter().map(|part| part.bytes).sum()
+    }
+
     fn part(&mut self, shard: GroupId) -> Option<&mut Part> {
         self.parts.iter_mut().find(|part| part.shard == shard)
     }
 
     pub fn granted(&mut self, world: &mut World, shard: GroupId, granted: Granted) {
         let Some(part) = self.part(shard) else { return };
+        part.bytes += granted.value_bytes();
         part.found.extend(granted.rows.into_iter().map(|row| row.value).take(part.asked - part.found.len()));
         part.state = State::Idle;
         if granted.wanted {
@@ -208,7 +224,7 @@ impl InOrder {
                 part.state = State::Missed;
             } else if recheck && !matches!(part.state, State::Asking { .. }) {
                 part.found.clear();
-                part.state = State::Idle;
+                (part.bytes, part.state) = (0, State::Idle);
             }
         }
     }

@@ -67,6 +67,8 @@ pub(crate) struct Read {
     reading: Reading,
     parts: Vec<Part>,
     values: Vec<Option<Value>>,
+    /// The size of the values that shards have sent.
+    pub bytes: usize,
 }
 
 impl Read {
@@ -89,7 +91,7 @@ impl Read {
             let (places, keys) = keys.into_iter().unzip();
             Part { shard, keys, places, done: 0, batch: usize::MAX, asking: false }
         });
-        Read { reading: Reading::new(world, at), parts: parts.collect(), values }
+        Read { reading: Reading::new(world, at), parts: parts.collect(), values, bytes: 0 }
     }
 
     pub fn is_remote(&self) -> bool {
@@ -102,6 +104,7 @@ impl Read {
                 self.reading.answered(txn, world, at);
                 (part.asking, part.batch) = (false, values.len() * 2 + 1);
                 for (&place, value) in part.places[part.done..].iter().zip(values) {
+                    self.bytes += value.as_ref().map_or(0, Value::len);
                     self.values[place] = value;
                     part.done += 1;
                 }

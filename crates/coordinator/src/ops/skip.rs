@@ -21,6 +21,8 @@ pub(super) struct Skip {
     /// The offers in each unanswered request.
     asking: BTreeMap<GroupId, Vec<usize>>,
     taken: BTreeMap<usize, Found>,
+    /// The size of the values taken.
+    pub bytes: usize,
 }
 
 impl Skip {
@@ -34,7 +36,7 @@ impl Skip {
         });
         let offers: Vec<(Key, Expect)> = offers.collect();
         let shards = offers.iter().map(|(key, _)| world.shard_of(key)).collect();
-        Skip { offers, shards, limit, next: 0, asking: BTreeMap::new(), taken: BTreeMap::new() }
+        Skip { offers, shards, limit, next: 0, asking: BTreeMap::new(), taken: BTreeMap::new(), bytes: 0 }
     }
 
     pub fn primary(&self) -> Option<GroupId> {
@@ -49,13 +51,14 @@ impl Skip {
     pub fn granted(&mut self, shard: GroupId, granted: Granted) -> bool {
         let offers = self.asking.remove(&shard).unwrap_or_default();
         let passed = granted.rows.last().is_none_or(|last| last.index as usize >= granted.rows.len());
+        self.bytes += granted.value_bytes();
         self.taken
             .extend(granted.rows.into_iter().filter_map(|row| Some((*offers.get(row.index as usize)?, row.value))));
         passed
     }
 
     pub fn reset(&mut self) {
-        self.next = 0;
+        (self.next, self.bytes) = (0, 0);
         self.asking.clear();
         self.taken.clear();
     }

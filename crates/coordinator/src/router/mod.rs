@@ -12,6 +12,7 @@ mod tests;
 use crate::{Handle, MS, Micros, Output, Stats};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
+pub(crate) use paths::Reading;
 use paths::{Peer, Route};
 use riders::Riders;
 use rustc_hash::{FxHashMap, FxHashSet};

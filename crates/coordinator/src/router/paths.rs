@@ -199,13 +199,13 @@ impl Router {
                 self.adopt_map(map);
                 true
             }
-            Response::Map(None) | Response::Timestamp(_) | Response::Status(_) | Response::Noted => true,
-            _ if term <= route.term || from != route.leader => true,
-            // It may be a follower by now, and passing on its successor's reply.
-            Response::Renewed { .. } => {
+            // Any replica answers a heartbeat, so this shows that there was an election but not who won it.
+            Response::Noted | Response::Renewed { .. } if term > route.term => {
                 self.search(group);
                 true
             }
+            Response::Map(None) | Response::Timestamp(_) | Response::Status(_) => true,
+            _ if term <= route.term || from != route.leader => true,
             _ => {
                 self.hint(from, group, term, Some(from));
                 true

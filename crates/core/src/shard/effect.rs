@@ -57,6 +57,7 @@ pub enum Effect {
 /// What only the primary knows of an open transaction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
+    /// Until the lease is first renewed. Read it through [`super::deadlines::Deadlines::of`].
     pub deadline: LeaseTime,
     pub name: String,
     /// The first start timestamp, or `NONE` if the record was opened ahead of it.

@@ -48,7 +48,7 @@ impl Leader {
         let lease = |&txn: &TxnId| {
             let holder = self.tip.txns.get(&txn)?;
             let record = holder.record.as_ref()?;
-            let left_ms = record.deadline.saturating_sub(now);
+            let left_ms = self.tip.deadlines.of(txn, record).saturating_sub(now);
             Some(LeaseInfo { txn, name: record.name.clone(), lease_ms: holder.txn.lease_ms, left_ms })
         };
         txns.iter().filter_map(lease).take(MAX_FRAME_BYTES / (limits::MAX_NAME_BYTES + LISTING_BYTES)).collect()

@@ -71,8 +71,8 @@ impl Leases {
 }
 
 /// When a lease starts for a message that echoed `reading`. Being delayed buys it no time.
-pub fn counts_from(txn: Txn, reading: LeaseTime, arrived: LeaseTime) -> LeaseTime {
-    arrived.min(reading.saturating_add(heartbeat_interval_ms(txn.lease_ms)))
+pub fn counts_from(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> LeaseTime {
+    arrived.min(reading.saturating_add(heartbeat_interval_ms(lease_ms)))
 }
 
 impl Leader {
@@ -82,7 +82,7 @@ impl Leader {
             return Ok(self.view(cx).verdict(txn)?.map_or(Standing::Unknown, Standing::Decided));
         };
         let Some(record) = &holder.record else { return Ok(Standing::Unknown) };
-        if cx.now <= record.deadline {
+        if cx.now <= self.tip.deadlines.of(txn, record) {
             return Ok(Standing::Open { start_ts: record.start_ts });
         }
         if self.leases.in_grace(cx.now) {
@@ -104,33 +104,30 @@ impl Leader {
     }
 
     pub fn heartbeat(&mut self, cx: &Context, from: ReplyTo, beat: Heartbeat, arrived: LeaseTime) -> Result {
-        let Heartbeat { coordinator, reading, numbers } = beat;
+        let Heartbeat { coordinator, reading, numbers, capped } = beat;
         let arrived = arrived.min(cx.now);
         self.counters.heartbeats += 1;
-        let mut renewed = BTreeMap::<LeaseTime, Vec<u64>>::new();
-        let (mut ended, mut in_doubt) = (Vec::new(), false);
-        for number in numbers {
-            let id = TxnId { coordinator, number };
-            if let Some(holder) = self.tip.txns.get_mut(&id)
-                && let Some(record) = holder.record.as_mut().filter(|record| arrived <= record.deadline)
-            {
-                let from = counts_from(holder.txn, reading, arrived);
-                let deadline = from + u64::from(holder.txn.lease_ms);
+        let (mut renewed, mut others) = (BTreeMap::<LeaseTime, Vec<u64>>::new(), Vec::new());
+        for (cap, numbers) in std::iter::once((LeaseTime::MAX, numbers)).chain(capped) {
+            self.tip.deadlines.visit(&mut self.tip.txns, coordinator, &numbers, |number, lease| {
+                let Some(lease) = lease.filter(|lease| arrived <= lease.deadline) else { return others.push(number) };
+                let from = counts_from(lease.ms, reading, arrived).min(cap);
                 // Followers pass on copies. A copy's answer follows the entry of the first.
-                if deadline > record.deadline {
-                    record.deadline = deadline;
-                    renewed.entry(from).or_default().push(number);
+                if lease.renew(from) {
+                    renewed.entry(from).or_insert_with(|| Vec::with_capacity(numbers.len().min(16))).push(number);
                 }
-                continue;
-            }
-            match self.standing(cx, id)? {
+            });
+        }
+        let effects = renewed.into_iter().map(|(from, numbers)| Effect::Renew { coordinator, numbers, from });
+        self.leases.renewals.extend(effects);
+        let (mut ended, mut in_doubt) = (Vec::new(), false);
+        for number in others {
+            match self.standing(cx, TxnId { coordinator, number })? {
                 Standing::Decided(verdict) => ended.push((number, verdict)),
                 Standing::Overdue => in_doubt = true,
                 Standing::Open { .. } | Standing::Unknown => {}
             }
         }
-        let effects = renewed.into_iter().map(|(from, numbers)| Effect::Renew { coordinator, numbers, from });
-        self.leases.renewals.extend(effects);
         // While a fate is open no answer would be true. The coordinator sends another heartbeat.
         if !in_doubt {
             self.leases.answers.push((from, Response::Renewed { ended }));
@@ -148,7 +145,8 @@ impl Leader {
             }
             self.leases.last_turn = turn;
             self.counters.renewal_entries += u64::from(!self.out.has_entry());
-            std::mem::take(&mut self.leases.renewals).into_iter().for_each(|effect| _ = self.emit(effect));
+            // The tip has had them since they arrived.
+            self.leases.renewals.drain(..).for_each(|effect| self.out.log(&effect));
         }
         self.leases.answers.drain(..).for_each(|(to, answer)| self.out.reply(to, answer));
     }
@@ -165,12 +163,8 @@ impl Leader {
         }
         if cx.now > leases.next_sweep {
             let (mut overdue, mut next) = (Vec::new(), LeaseTime::MAX);
-            for holder in self.tip.txns.values() {
-                match &holder.record {
-                    Some(record) if cx.now > record.deadline => overdue.push(holder.txn.id),
-                    Some(record) => next = next.min(record.deadline),
-                    None => {}
-                }
+            for (txn, deadline) in self.tip.deadlines.all(&self.tip.txns) {
+                if cx.now > deadline { overdue.push(txn) } else { next = next.min(deadline) }
             }
             self.leases.next_sweep = next.max(cx.now + SWEEP_MS);
             for txn in overdue {

@@ -72,7 +72,7 @@ impl Leader {
                         (None, Some(early)) => ceiling = early,
                         (None, None) => return self.wait_for_stamp(from, Request::Lock(lock)),
                     }
-                    let deadline = lease::counts_from(txn, open.reading, cx.now) + u64::from(txn.lease_ms);
+                    let deadline = lease::counts_from(txn.lease_ms, open.reading, cx.now) + u64::from(txn.lease_ms);
                     record = Some(Record { deadline, name: open.name.clone(), start_ts: lock.start_ts, ceiling });
                 }
             }

@@ -7,6 +7,7 @@
 //!
 //! Every replica keeps the applied [`State`]. A leader also keeps a copy that runs ahead of the log.
 
+mod deadlines;
 mod early;
 mod effect;
 mod hurry;
@@ -73,12 +74,12 @@ impl Machine for Shard {
     }
 
     fn checkpoint(&self) -> Vec<u8> {
-        crate::format::encode(&self.applied)
+        self.applied.encode()
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
         self.follow();
-        self.applied = crate::format::decode(checkpoint)?;
+        self.applied = State::decode(checkpoint)?;
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 use super::effect::{self, Effect};
 use crate::format;
 use crate::machine::{Output, ReplyTo};
-use leasehold_proto::{Found, Granted, Response, limits::CHUNK_BYTES};
+use leasehold_proto::{Granted, Response, limits::CHUNK_BYTES};
 use std::collections::VecDeque;
 
 /// A small request can ask for a large answer. Past this many bytes of values in one round, reads and
@@ -53,7 +53,7 @@ impl Outbox {
 
     /// For a grant that is answered later.
     pub fn count_granted(&mut self, granted: &Granted) {
-        self.value_bytes += granted_bytes(granted);
+        self.value_bytes += granted.value_bytes();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -97,11 +97,7 @@ fn value_bytes(response: &Response) -> usize {
     match response {
         Response::Values { values, .. } => values.iter().flatten().map(|value| value.len()).sum(),
         Response::Rows { rows, .. } => rows.iter().map(|(key, value)| key.len() + value.len()).sum(),
-        Response::Granted(granted) => granted_bytes(granted),
+        Response::Granted(granted) => granted.value_bytes(),
         _ => 0,
     }
-}
-
-fn granted_bytes(granted: &Granted) -> usize {
-    granted.rows.iter().map(|row| if let Found::Value(value) = &row.value { value.len() } else { 0 }).sum()
 }

@@ -5,8 +5,11 @@
 //! Nothing here reads a clock or the store. Locks that come and go between two checkpoints never
 //! reach the state store.
 
+use super::Result;
+use super::deadlines::Deadlines;
 use super::effect::{Effect, Record, Staged};
 use super::versions;
+use crate::format;
 use crate::machine::Caller;
 use crate::rows::Put;
 use leasehold_proto::*;
@@ -23,6 +26,9 @@ pub struct State {
     pub txns: FxHashMap<TxnId, Holder>,
     pub locks: FxHashMap<Key, RowLock>,
     pub staged_bytes: usize,
+    /// They follow the rest in a checkpoint. One from release 0.1.0 ends before them.
+    #[serde(skip)]
+    pub deadlines: Deadlines,
 }
 
 /// All that one undecided transaction has on this shard.
@@ -74,6 +80,19 @@ impl RowLock {
 }
 
 impl State {
+    pub fn encode(&self) -> Vec<u8> {
+        format::encode(&(self, &self.deadlines))
+    }
+
+    pub fn decode(checkpoint: &[u8]) -> Result<State> {
+        let (mut state, rest) =
+            postcard::take_from_bytes::<State>(format::body(checkpoint)?).map_err(format::malformed)?;
+        if !rest.is_empty() {
+            state.deadlines = postcard::from_bytes(rest).map_err(format::malformed)?;
+        }
+        Ok(state)
+    }
+
     /// Returns the holder that the effect cleared away, if any.
     pub fn apply(&mut self, effect: Effect, puts: &mut Vec<Put>) -> Option<Holder> {
         match effect {
@@ -82,13 +101,8 @@ impl State {
                 self.txns.insert(txn.id, Holder::new(txn, since, oldest, record));
             }
             Effect::Renew { coordinator, numbers, from } => {
-                for number in numbers {
-                    if let Some(Holder { txn, record: Some(record), .. }) =
-                        self.txns.get_mut(&TxnId { coordinator, number })
-                    {
-                        record.deadline = record.deadline.max(from.saturating_add(txn.lease_ms.into()));
-                    }
-                }
+                self.deadlines
+                    .visit(&mut self.txns, coordinator, &numbers, |_, lease| _ = lease.map(|it| it.renew(from)));
             }
             Effect::Grant { txn, seq, start_ts, keys } => {
                 let holder = self.txns.get_mut(&txn)?;
@@ -138,6 +152,7 @@ impl State {
             puts.push(versions::verdict_put(txn, verdict));
         }
         let holder = self.txns.remove(&txn)?;
+        self.deadlines.forget(&holder);
         self.staged_bytes -= holder.staged_bytes;
         holder.keys.iter().for_each(|key| _ = self.locks.remove(key));
         if let Verdict::Committed(at) = verdict {

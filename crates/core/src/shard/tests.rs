@@ -186,7 +186,10 @@ fn renewals_take_ten_entries_a_second_however_many_heartbeats_come() {
     rig.settle();
     let before = rig.entries;
     for _ in 0..1000 {
-        rig.send(9, Request::Heartbeat(Heartbeat { coordinator: 1, reading: rig.now, numbers: vec![1] }));
+        rig.send(
+            9,
+            Request::Heartbeat(Heartbeat { coordinator: 1, reading: rig.now, numbers: vec![1], capped: Vec::new() }),
+        );
         rig.advance(10);
     }
     assert!((90..=101).contains(&(rig.entries - before)), "{} entries in 10 s", rig.entries - before);
@@ -212,4 +215,40 @@ fn every_snapshot_sees_its_own_version_after_a_restore() {
         let rows = Response::Rows { at, rows: value.iter().map(|value| (SEAT, value.clone())).collect(), resume: None };
         assert_eq!(replies(&rig.settle()), [(1, &Response::Values { at, values: vec![value] }), (2, &rows)]);
     }
+}
+
+#[test]
+fn a_lease_ends_where_its_last_renewal_put_it_even_after_a_restore() {
+    let expired_after = |beat: fn(LeaseTime) -> Heartbeat| {
+        let mut rig = Rig::new();
+        let opened = rig.now;
+        rig.lock(txn(1, 0), Expect::Any);
+        rig.advance(3_000);
+        rig.send(9, Request::Heartbeat(beat(rig.now)));
+        rig.advance(200);
+        let checkpoint = rig.shard.checkpoint();
+        rig.shard.restore(&checkpoint).unwrap();
+        rig.with(|shard, cx| shard.lead(cx));
+        while !rig.advance(100).iter().any(|output| matches!(output, Output::Expired { .. })) {}
+        assert_eq!(rig.shard.checkpoint().last(), Some(&0), "no deadline is left behind");
+        (rig.now - opened) / 1_000
+    };
+    const NONE: Heartbeat = Heartbeat { coordinator: 1, reading: 0, numbers: Vec::new(), capped: Vec::new() };
+    assert_eq!(expired_after(|reading| Heartbeat { reading, numbers: vec![2], ..NONE }), 5);
+    assert_eq!(expired_after(|reading| Heartbeat { reading, numbers: vec![1], ..NONE }), 8);
+    assert_eq!(expired_after(|reading| Heartbeat { reading, capped: vec![(reading - 2_000, vec![1])], ..NONE }), 6);
+}
+
+#[test]
+fn a_checkpoint_of_the_first_release_opens() {
+    let mut rig = Rig::new();
+    rig.lock(txn(1, 0), Expect::Any);
+    rig.advance(1_000);
+    let without_deadlines = crate::format::encode(&rig.shard.applied);
+    rig.shard.restore(&without_deadlines).unwrap();
+    rig.with(|shard, cx| shard.lead(cx));
+    rig.send(1, Request::Leases { txns: vec![txn(1, 0).id] });
+    let outputs = rig.settle();
+    let [(1, Response::Leases(leases))] = replies(&outputs)[..] else { panic!("{outputs:?}") };
+    assert_eq!(leases[0].left_ms.div_ceil(100), 40);
 }

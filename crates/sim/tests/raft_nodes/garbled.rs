@@ -42,7 +42,12 @@ fn stir(cluster: &mut Cluster) {
         6..12 => return cluster.cuts.clear(),
         12..100 => cluster.writing(&format!("row{}", cluster.now_ms)),
         100..130 => Request::Get(Get { at: Timestamp::NONE, keys: vec![Bytes::from("row")] }),
-        130..150 => Request::Heartbeat(Heartbeat { coordinator: 1, reading: 1, numbers: vec![1, 2] }),
+        130..150 => Request::Heartbeat(Heartbeat {
+            coordinator: 1,
+            reading: 1,
+            numbers: vec![1, 2],
+            capped: vec![(1, vec![3])],
+        }),
         _ => return,
     };
     cluster.send(id, SHARD, request);

@@ -40,7 +40,8 @@ impl Note {
     }
 
     fn size(&self) -> usize {
-        size_of::<Note>() + size_of_val(&self.beat.numbers[..])
+        let capped = self.beat.capped.iter().map(|group| size_of_val(group) + size_of_val(&group.1[..]));
+        size_of::<Note>() + size_of_val(&self.beat.numbers[..]) + capped.sum::<usize>()
     }
 }
 

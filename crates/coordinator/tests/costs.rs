@@ -1,0 +1,147 @@
+//! What a coordinator keeps in memory, and what it sends to a shard that has stood still.
+
+use leasehold_coordinator::*;
+use leasehold_proto::limits::*;
+use leasehold_proto::*;
+use std::sync::Arc;
+
+const SECOND: Micros = 1_000_000;
+
+/// One shard on three nodes, led by the first. Every row has the largest value.
+struct Rig {
+    coordinator: Coordinator,
+    now: Micros,
+    value: Value,
+    /// The calls that the nodes have not read yet.
+    unread: Vec<(NodeId, Call)>,
+    values_sent: usize,
+    done: Option<Result<Answer, Error>>,
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let nodes = (1..=3).map(|node| (format!("n:{node}"), String::new())).collect();
+        let map = Arc::new(ClusterMap::new(1, nodes, 1, 3, 600_000).unwrap());
+        let (coordinator, value) = (Coordinator::new(Config::new(1), map, 0), vec![0; MAX_VALUE_BYTES].into());
+        Rig { coordinator, now: 0, value, unread: Vec::new(), values_sent: 0, done: None }
+    }
+
+    fn collect(&mut self) {
+        while let Some(output) = self.coordinator.poll() {
+            match output {
+                Output::Send { node, call, .. } => self.unread.push((node, call)),
+                Output::Done { result, .. } => self.done = Some(result),
+                Output::Stopped { .. } => unreachable!(),
+            }
+        }
+    }
+
+    fn wait(&mut self, time: Micros) {
+        for _ in 0..time / 10_000 {
+            self.now += 10_000;
+            self.coordinator.tick(self.now);
+            self.collect();
+        }
+    }
+
+    /// Answers what has been sent so far, followers first.
+    fn answer(&mut self) {
+        let (leader, at) = (self.coordinator.map().replicas(0)[0], Timestamp(1 << 20));
+        let mut calls = std::mem::take(&mut self.unread);
+        calls.sort_by_key(|(node, _)| *node == leader);
+        for (node, Call { id, group, request, .. }) in calls {
+            let response = match request {
+                Request::Probe => Response::Leader { leader: Some(leader), epoch: 1 },
+                Request::Heartbeat(_) if node == leader => Response::Renewed { ended: Vec::new() },
+                Request::Heartbeat(_) => Response::Noted,
+                Request::Lock(lock) => {
+                    let rows = (0..lock.keys.len() as u32).map(|index| GrantedRow { index, value: Found::Omitted });
+                    Response::Granted(Granted { start_ts: at, rows: rows.collect(), waited: false, wanted: false })
+                }
+                Request::Get(_) => {
+                    self.values_sent += 1;
+                    Response::Values { at, values: vec![Some(self.value.clone())] }
+                }
+                _ => Response::Done,
+            };
+            let reply = Reply { id, group, term: 1, clock: 1 + self.now / 1_000, response };
+            self.coordinator.receive(self.now, node, Notice::Reply(reply));
+        }
+        self.collect();
+    }
+
+    fn begin(&mut self) -> Handle {
+        self.coordinator.begin(Options::default()).unwrap()
+    }
+
+    fn lock(&mut self, handle: Handle, rows: std::ops::Range<usize>) -> Result<(), Error> {
+        let keys = rows.map(|row| (row.to_string().into(), Expect::Any)).collect();
+        self.coordinator.submit(self.now, handle, Op::Lock { keys, wait: 0 });
+        self.collect();
+        loop {
+            match self.done.take() {
+                Some(result) => return result.map(drop),
+                None => self.answer(),
+            }
+        }
+    }
+
+    fn unread_heartbeats(&self) -> Vec<&Heartbeat> {
+        let requests = self.unread.iter().map(|(_, call)| &call.request);
+        requests.filter_map(|request| if let Request::Heartbeat(beat) = request { Some(beat) } else { None }).collect()
+    }
+}
+
+const MOST_ROWS: usize = MAX_LOCKED_BYTES / MAX_VALUE_BYTES;
+
+#[test]
+fn a_lock_call_for_too_many_bytes_stops_at_the_limit_and_takes_nothing() {
+    let mut rig = Rig::new();
+    let txn = rig.begin();
+    rig.lock(txn, 0..10).unwrap();
+    assert!(matches!(rig.lock(txn, 10..50_000), Err(Error::Invalid(why)) if why.contains("locked rows")));
+    assert_eq!(rig.values_sent, MOST_ROWS + 1);
+    assert!(rig.unread.iter().any(|(_, call)| matches!(call.request, Request::Release(_))));
+    rig.lock(txn, 10..MOST_ROWS).unwrap();
+}
+
+#[test]
+fn a_client_full_of_locked_values_has_room_again_once_a_transaction_ends() {
+    let mut rig = Rig::new();
+    let full: Vec<_> = (0..MAX_CLIENT_LOCKED_BYTES / MAX_LOCKED_BYTES).map(|_| rig.begin()).collect();
+    full.iter().for_each(|&txn| rig.lock(txn, 0..MOST_ROWS).unwrap());
+    let late = rig.begin();
+    assert_eq!(rig.lock(late, 0..1), Err(Error::Overloaded));
+    rig.coordinator.end(rig.now, full[0]);
+    rig.lock(late, 0..MOST_ROWS).unwrap();
+}
+
+#[test]
+fn a_shard_that_wakes_finds_only_heartbeats_and_gets_one_more() {
+    let mut rig = Rig::new();
+    let txn = rig.begin();
+    rig.lock(txn, 0..1).unwrap();
+    rig.wait(3 * SECOND + SECOND / 10);
+    assert_eq!((rig.unread.len(), rig.unread_heartbeats().len()), (1 + 3 + 3, 1 + 3 + 3));
+    rig.answer();
+    assert_eq!((rig.unread.len(), rig.unread_heartbeats()[0].reading), (1, 3_101));
+}
+
+#[test]
+fn a_lease_for_somebody_else_follows_their_signs_of_life() {
+    let mut rig = Rig::new();
+    let txn = rig.begin();
+    rig.coordinator.vouch(0, txn, 0);
+    rig.lock(txn, 0..1).unwrap();
+    for _ in 0..4 {
+        rig.wait(SECOND);
+        let [beat] = rig.unread_heartbeats()[..] else { panic!("one heartbeat an interval") };
+        assert_eq!((&beat.numbers[..], &beat.capped[..]), (&[][..], &[(50, vec![1])][..]));
+        rig.answer();
+    }
+    // The next turn would come too late.
+    rig.wait(SECOND / 2);
+    rig.coordinator.vouch(rig.now, txn, SECOND / 10);
+    rig.wait(SECOND / 100);
+    assert_eq!(rig.unread_heartbeats()[0].capped, [(4_450, vec![1])]);
+}
