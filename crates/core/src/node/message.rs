@@ -142,7 +142,8 @@ pub(super) enum Body {
         pre: bool,
         granted: bool,
     },
-    /// Answers a pre-vote: the sender is in touch with this leader.
+    /// From a replica that has no leader. One that is in touch with a leader names it.
+    AskLeader,
     Led {
         leader: NodeId,
     },

@@ -34,8 +34,8 @@ struct Story {
     /// Those in force, each with the name of whom it struck.
     faults: Vec<(String, Fault)>,
     counted: stage::Counts,
-    /// What the nodes have logged, and when.
-    log: Vec<(Micros, NodeId, Event)>,
+    /// What the nodes have logged.
+    log: Vec<(NodeId, Event)>,
     output: Vec<String>,
 }
 
@@ -93,7 +93,7 @@ impl Story {
             Some((who, what)) => self.act(who, what),
             None => self.direct(&Words::new(command)),
         }
-        if command == line && !line.starts_with("advance") {
+        if command == line && !["advance", "await", "watch"].iter().any(|verb| line.starts_with(verb)) {
             let first = self.output.len();
             self.advance(50 * MS);
             // No promise says who hears first of two things that happen together.
@@ -109,7 +109,7 @@ impl Story {
                 Happening::Done(txn, result) => self.hear(txn, result),
                 Happening::Stopped(txn) => self.say(txn, "stops".into()),
                 Happening::Decided(id, verdict) => self.announce(id, verdict),
-                Happening::Logged(node, event) => self.log.push((self.world.now, node, event)),
+                Happening::Logged(node, event) => self.log.push((node, event)),
             }
         }
     }

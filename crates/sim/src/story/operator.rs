@@ -6,11 +6,11 @@
 //! | `stop NODE` | It hands over, as at SIGTERM |
 //! | `await NODE WORDS..` | Lets time pass until the node logs these words |
 //! | `leaders GROUP` | Who has led it, in order |
-//! | `gaps GROUP under 200ms` | The longest time from one leader's end to the next one's start |
+//! | `watch GROUP for 2s gaps under 200ms` | Lets time pass, and tells the longest that no replica served |
 
 use super::Story;
 use super::words::{self, Words};
-use crate::time::{MS, SECOND};
+use crate::time::{MS, Micros, SECOND};
 use crate::world::address;
 use leasehold_core::node::Event;
 use leasehold_proto::{Command, GroupId, META, NodeId, Request};
@@ -35,21 +35,16 @@ impl Story {
                 self.await_line(node, &text.join(" "));
             }
             ["leaders", name] => {
-                let terms = self.terms(words::group(name).expect("a group")).filter(|(.., begins)| *begins);
-                let leaders: Vec<_> = terms.map(|(_, node, _)| words::node_name(node)).collect();
+                let of = words::group(name).expect("a group");
+                let terms =
+                    self.log.iter().filter(|(_, event)| matches!(event, Event::Leading { group, .. } if *group == of));
+                let leaders: Vec<_> = terms.map(|&(node, _)| words::node_name(node)).collect();
                 self.output.push(format!("{name}: led by {}", leaders.join(", then ")));
             }
-            ["gaps", name, "under", limit] => {
-                let changes: Vec<_> = self.terms(words::group(name).expect("a group")).collect();
-                let gaps = changes.iter().enumerate().filter(|(_, (.., begins))| !begins).map(|(at, (from, ..))| {
-                    changes[at..].iter().find(|(.., begins)| *begins).map_or(self.world.now, |next| next.0) - from
-                });
-                let longest = gaps.max().unwrap_or(0);
-                let gap = if longest < words::duration(limit) {
-                    format!("under {limit}")
-                } else {
-                    format!("{}ms", longest / MS)
-                };
+            ["watch", name, "for", time, "gaps", "under", limit] => {
+                let gap = self.longest_gap(words::group(name).expect("a group"), words::duration(time));
+                let gap =
+                    if gap < words::duration(limit) { format!("under {limit}") } else { format!("{}ms", gap / MS) };
                 self.output.push(format!("{name}: leaderless for {gap}"));
             }
             _ => panic!("no such command: {:?}", words.plain),
@@ -63,18 +58,19 @@ impl Story {
 
     fn await_line(&mut self, node: NodeId, text: &str) {
         let (first, deadline) = (self.log.len(), self.world.now + 10 * SECOND);
-        while !self.log[first..].iter().any(|(_, from, event)| *from == node && event.to_string().contains(text)) {
+        while !self.log[first..].iter().any(|(from, event)| *from == node && event.to_string().contains(text)) {
             assert!(self.world.now < deadline, "n{node} never logged {text:?}");
             self.advance(MS / 10);
         }
     }
 
-    /// When a node began to serve the group, or else stopped leading it.
-    fn terms(&self, of: GroupId) -> impl Iterator<Item = (u64, NodeId, bool)> {
-        self.log.iter().filter_map(move |(at, node, event)| match *event {
-            Event::Leading { group, .. } if group == of => Some((*at, *node, true)),
-            Event::SteppedDown { group, .. } if group == of => Some((*at, *node, false)),
-            _ => None,
-        })
+    fn longest_gap(&mut self, group: GroupId, within: Micros) -> Micros {
+        let (mut gap, mut longest) = (0, 0);
+        for _ in 0..within / MS {
+            self.advance(MS);
+            gap = if self.world.leader(group).is_some() { 0 } else { gap + MS };
+            longest = longest.max(gap);
+        }
+        longest
     }
 }

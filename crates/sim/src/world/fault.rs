@@ -146,7 +146,7 @@ impl World {
         let now = self.now;
         for trouble in fault.troubles() {
             match (trouble, fault) {
-                (Trouble::Node(node), _) => self.server(node).mending += 1,
+                (Trouble::Node(node), _) => self.mend(node),
                 (_, Fault::Noise(noise)) => self.timeline.end(trouble, now + noise.delay + RECOVERY),
                 _ => self.timeline.end(trouble, now),
             }
@@ -249,8 +249,9 @@ impl World {
         self.note(format_args!("! a store of n{node} goes bad"));
         self.findings.tally.count("fault: bad disk");
         self.timeline.begin(Trouble::Node(node), self.now);
+        self.mend(node);
         let server = self.server(node);
-        (server.bad_disk, server.mending) = (true, server.mending + 1);
+        server.bad_disk = true;
         server.disk.medium().damage_a_store();
     }
 

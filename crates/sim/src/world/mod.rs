@@ -128,6 +128,7 @@ pub struct World {
     /// Every message, fault and operation, if it was asked for.
     pub trace: Option<String>,
     pub events: u64,
+    newest_map: ClusterMap,
     setup: Setup,
     queue: Queue<Event>,
     net: Net,
@@ -146,6 +147,7 @@ impl World {
         let mut world = World {
             now: 0,
             rng: SmallRng::seed_from_u64(seed),
+            newest_map: map.clone(),
             map: Arc::new(map),
             history: History::default(),
             timeline: Timeline::default(),

@@ -4,7 +4,7 @@ use super::links::{Message, Packet, on_app};
 use super::{Event, Happening, Process, World};
 use crate::disk::{Folder, MemoryDisk};
 use crate::net::Host;
-use crate::time::{Micros, SECOND};
+use crate::time::{MS, Micros, SECOND};
 use crate::trouble::{RECOVERY, Trouble};
 use leasehold_core::node::{self, Config, Node, Outputs};
 use leasehold_proto::wire::Lane;
@@ -13,6 +13,9 @@ use rand::Rng;
 
 /// The connection of the simulator's own calls, which no fault touches.
 const OWN: usize = u32::MAX as usize;
+
+/// A node that is back cannot know how far behind it is before it has heard a beat.
+const NEWS: Micros = 100 * MS;
 
 pub(super) struct Server {
     pub process: Process,
@@ -30,7 +33,8 @@ pub(super) struct Server {
     /// A sync that has ended, and that the node has not heard of.
     pub synced: Option<u64>,
     /// How many spells of trouble end once all its replicas are full members again.
-    pub mending: u32,
+    mending: u32,
+    mending_since: Micros,
     /// Its disk has lost data, and it has not caught up.
     pub bad_disk: bool,
     /// They run at some later round, unless its stores are stalled.
@@ -64,10 +68,9 @@ impl World {
         self.nodes().filter_map(term).max().map(|(_, node)| node)
     }
 
-    /// The newest map that a running node has.
+    /// The newest map that any node has had, also while all that have it are down.
     pub fn newest_map(&self) -> &ClusterMap {
-        let maps = self.servers.iter().filter_map(|server| server.node.as_ref()?.map());
-        maps.max_by_key(|map| map.epoch).unwrap_or(&self.map)
+        &self.newest_map
     }
 
     pub(super) fn found(&mut self) {
@@ -94,6 +97,7 @@ impl World {
             syncing: false,
             synced: None,
             mending: 0,
+            mending_since: 0,
             bad_disk: false,
             jobs: Vec::new(),
         };
@@ -193,6 +197,9 @@ impl World {
                 node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
                 node::Event::Map { .. } => {
                     let map = self.servers[id as usize - 1].node.as_ref().and_then(Node::map).expect("it has a map");
+                    if map.epoch > self.newest_map.epoch {
+                        self.newest_map = map.clone();
+                    }
                     let moved = self.timeline.place(map);
                     (0..moved).for_each(|_| self.findings.tally.count("replicas moved"));
                 }
@@ -258,12 +265,20 @@ impl World {
             && !self.servers[node as usize - 1].disk.medium().has_damaged_store()
     }
 
+    /// One of its spells of trouble may end.
+    pub(super) fn mend(&mut self, node: NodeId) {
+        let now = self.now;
+        let server = self.server(node);
+        (server.mending, server.mending_since) = (server.mending + 1, now);
+    }
+
     fn check_mended(&mut self, node: NodeId) {
-        if self.server(node).mending > 0 && self.is_whole(node) {
+        let Server { mending, mending_since, .. } = *self.server(node);
+        if mending > 0 && self.now >= mending_since + NEWS && self.is_whole(node) {
             self.note(format_args!("n{node} # is whole"));
             self.server(node).bad_disk = false;
             for _ in 0..std::mem::take(&mut self.server(node).mending) {
-                self.timeline.end(Trouble::Node(node), self.now + RECOVERY);
+                self.timeline.end(Trouble::Node(node), self.now - NEWS + RECOVERY);
             }
         }
     }

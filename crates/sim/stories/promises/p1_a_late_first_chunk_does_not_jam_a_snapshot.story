@@ -1,18 +1,22 @@
-# seat3 restarts in the middle of a snapshot, and a late copy of the first chunk reaches it before the next one.
+# seat3 misses more than the log keeps. The fans' records make its snapshot longer than one window of chunks.
 short logs
-100 times: ann: put seat/A1 a-value-that-helps-to-fill-chunks; ann: commit
-wipe seat3
+kill seat3
+advance 500ms
+3000 fans: lock seat/A1
+advance 500ms
+---
+fans: holds seat/A1=free
+
+# It restarts halfway through, and a late copy of the first chunk reaches it before the next one.
 copy snapshots to seat3
 restart seat3 &
 await seat.leader sending node 3 a snapshot
-advance 2ms
+advance 1700us
 kill seat3 &
-advance 1ms
+advance 10ms
 restart seat3 &
-advance 60ms
 deliver first
 advance 3s
 status seat
 ---
-ann: committed [100 times]
 seat1 is a member, seat2 is a member, seat3 is a member

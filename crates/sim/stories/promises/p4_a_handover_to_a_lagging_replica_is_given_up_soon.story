@@ -4,8 +4,7 @@ restart seat1
 advance 1s
 hold entries to seat1
 ann: lock seat/A1
-advance 2s
-gaps seat under 250ms
+watch seat for 2s gaps under 250ms
 ---
 ann: holds seat/A1=free
 seat: leaderless for under 250ms

@@ -7,9 +7,10 @@ await seat2 voters are [1, 2, 3, 13]
 advance 20ms
 hold entries to seat3 &
 hold entries to spare1 &
-advance 2s
+watch seat for 2s gaps under 50ms
 deliver
 advance 1s
 leaders seat
 ---
+seat: leaderless for under 50ms
 seat: led by seat1, then seat2

@@ -2,7 +2,6 @@
 add spare
 cut seat2 from seat3 spare1
 drain seat1
-advance 2s
-gaps seat under 200ms
+watch seat for 2s gaps under 200ms
 ---
 seat: leaderless for under 200ms

@@ -3,8 +3,7 @@ kill seat1
 restart seat1
 advance 1450ms
 stall seat1
-advance 2s
-gaps seat under 250ms
+watch seat for 2s gaps under 250ms
 leaders seat
 ---
 seat: leaderless for under 250ms

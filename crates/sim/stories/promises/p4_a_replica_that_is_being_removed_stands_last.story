@@ -4,9 +4,8 @@ add spare
 drain seat2
 await seat1 voters are [1, 3, 13]
 reset seat1
-advance 2s
+watch seat for 2s gaps under 100ms
 leaders seat
-gaps seat under 100ms
 ---
-seat: led by seat1
 seat: leaderless for under 100ms
+seat: led by seat1

@@ -24,6 +24,7 @@ impl Replica {
             Body::Note { from, beat, arrived, passed } => self.hear_note(io, from, beat, arrived, passed),
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, from, term, pre, log),
+            Body::AskLeader => self.name_leader(io, from),
             Body::Led { leader } if self.leader().is_none() => self.learn_detour(io, Some(from), leader, term),
             Body::Led { .. } => {}
             Body::Vote { pre, granted } => {

@@ -2,13 +2,14 @@
 //!
 //! Invariant: a client that reaches any replica in touch with the majority reaches the leader.
 //!
-//! A follower that does not hear the leader asks for pre-votes, and the other answers with its leader.
+//! A follower that does not hear the leader asks the others, and one that does names it.
 //! One that hears but is not heard is told so in the beats. It then relays its clients' calls through
 //! the other follower, and the leader's node answers that way too. A wrong guess costs only a resend.
 
 use super::Replica;
-use super::election::TIMEOUT;
+use super::election::{LOYALTY, TIMEOUT};
 use crate::node::io::Io;
+use crate::node::message::Body;
 use leasehold_proto::NodeId;
 
 #[derive(Clone, Copy)]
@@ -31,8 +32,18 @@ impl Replica {
         self.detour.filter(|detour| io.now < detour.until).filter(current)
     }
 
-    /// The leader that it hears, and that hears it.
-    pub(super) fn leader_in_touch(&self, io: &Io) -> Option<NodeId> {
-        self.leader().filter(|&leader| leader != io.id && self.detour(io).is_none())
+    /// Asks the map's replicas too, since the members may have changed without this one hearing of it.
+    pub(super) fn ask_for_leader(&self, io: &mut Io) {
+        if self.leader().is_none() {
+            self.others(io).into_iter().for_each(|to| self.send(io, to, Body::AskLeader));
+        }
+    }
+
+    /// Only a leader that it hears, and that hears it.
+    pub(super) fn name_leader(&self, io: &mut Io, to: NodeId) {
+        let in_touch = io.now < self.election.leader_heard_at + LOYALTY && self.detour(io).is_none();
+        if let Some(leader) = self.leader().filter(|&leader| in_touch && leader != io.id) {
+            self.send(io, to, Body::Led { leader });
+        }
     }
 }

@@ -21,7 +21,7 @@ use rand::Rng;
 pub(super) const TIMEOUT: u64 = 300 * MS;
 
 /// Pre-votes are ignored for this long after a leader was heard.
-const LOYALTY: u64 = 220 * MS;
+pub(super) const LOYALTY: u64 = 220 * MS;
 
 /// Between the turns of two followers.
 const STAGGER: u64 = 40 * MS;
@@ -143,9 +143,6 @@ impl Replica {
         let loyal = self.is_leader()
             || self.leader().is_some_and(|leader| leader != from) && io.now < self.election.leader_heard_at + LOYALTY;
         let voting = ![0, from].contains(&self.raft.vote) && io.now < self.election.voted_at + RETRY;
-        if let Some(leader) = self.leader_in_touch(io).filter(|_| pre && loyal) {
-            self.send(io, from, Body::Led { leader });
-        }
         if pre && (loyal || voting) || !self.proof.allows(log) {
             return;
         }

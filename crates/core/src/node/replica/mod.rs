@@ -196,6 +196,9 @@ impl Replica {
         if let Some(gathered) = self.gathered() {
             gathered.tick = true;
         }
+        if beat {
+            self.ask_for_leader(io);
+        }
         let gone: Vec<_> = self.retired.extract_if(.., |(write, store)| io.may_destroy(*write, *store)).collect();
         for (_, store) in gone {
             io.disk.destroy(store);

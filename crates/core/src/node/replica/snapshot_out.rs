@@ -91,7 +91,7 @@ impl Replica {
                 if turn && follower.is_live(io.now) && io.now >= follower.no_snapshot_before {
                     self.begin_snapshot(io, id);
                 }
-            } else if follower.copied > 0 && self.is_close_behind(id) {
+            } else if follower.copied > 0 && self.matched(id) >= self.committed() {
                 self.follower(id).expect("it was just seen").copied = 0;
             }
             at += 1;
