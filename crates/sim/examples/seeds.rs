@@ -27,6 +27,9 @@ struct Args {
     /// Run 400 coordinators on 60 shards of 3 replicas
     #[arg(long)]
     customer: bool,
+    /// Make faults overlap, and come three times as often
+    #[arg(long, conflicts_with = "customer")]
+    stormy: bool,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 20)]
     failures: u64,
@@ -43,7 +46,8 @@ struct Totals {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let shape = if args.customer { Shape::Customer } else { Shape::Small };
+    let small = if args.stormy { Shape::Stormy } else { Shape::Small };
+    let shape = if args.customer { Shape::Customer } else { small };
     let (started, next, totals) = (Instant::now(), AtomicU64::new(args.from), Mutex::new(Totals::default()));
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seed - args.from < args.seeds) {

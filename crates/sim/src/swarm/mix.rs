@@ -16,6 +16,8 @@ use rand::{Rng, rngs::SmallRng};
 pub enum Shape {
     /// A few nodes, shards and coordinators, on a few keys.
     Small,
+    /// The same, with faults that always overlap and come three times as often, and long holds.
+    Stormy,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -71,6 +73,15 @@ impl Mix {
         let small = Mix::small(rng);
         match shape {
             Shape::Small => small,
+            Shape::Stormy => Mix {
+                node_faults: some(rng, &NodeFault::ALL),
+                app_faults: some(rng, &AppFault::ALL),
+                overlapping: true,
+                node_gap: small.node_gap / 3,
+                app_gap: small.app_gap / 3,
+                long_hold: 0.15,
+                ..small
+            },
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
                 length: 20 * SECOND,
