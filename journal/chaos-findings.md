@@ -66,6 +66,18 @@ the fix 895dca3.
 ## On the last commit
 
 64 runs of 60 s on `95aa859`, eight at a time, recorded 1.37 million transactions. No history had a violation. Two runs (seeds 9153
-and 9852) still exited with a failure, because a process ended unasked: a node by SIGHUP, and a coordinator with status 1. Both were
-stopped by SIGSTOP at the moment when the shell that had started the runs in the background exited, which is the likely cause. That
-was not confirmed, and they were not run again. Before that, 66 runs on a build of `7dc134f` were clean.
+and 9852) still exited with a failure, because a process ended unasked: a node and a coordinator, each stopped by SIGSTOP at the
+moment when the shell that had started the runs in the background exited. Before that, 66 runs on a build of `7dc134f` were clean.
+
+The cause is confirmed. A job-control shell started `chaos --secs 15 --seed 9153 --faults pause` in the background, and the launcher
+exited as soon as a child was stopped. That orphans the process group.
+
+| Build | Runs | Ended with "node1 ended unasked (SIGHUP)" |
+|---|---|---|
+| ec31f7d | 4 | 4 |
+| The same under `nohup` | 1 | 0 |
+| Each child in a process group of its own (27c8ac8) | 3 | 0 |
+
+I had expected the whole group to get the signal, and `chaos` to die with it. On this machine only the stopped process died, and I
+did not find out why. A group of one whose parent lives is never orphaned, so the fix holds either way. The coordinator's
+"status 1" was most likely SIGHUP too: the incident printed the raw wait status. It now names the signal.

@@ -23,5 +23,21 @@ the later leader's does, even backwards.
 The other option was to take the leader's reading always. That loses a message's delay at each election,
 and seconds if a paused follower reads an old message, so elections would lengthen leases.
 
-A first reading is taken only from a message that echoes the receiver's own start. An older message could
-be of any age, and would give a paused coordinator that time back.
+## The first reading
+
+An old message could be of any age, and as a first reading it would give a paused coordinator that time back. So at
+first a reading counted only if its message echoed the receiver's own start.
+
+That was not enough, and seed 81020292 showed a zombie that committed after 13 s of silence on a 2.5 s lease. A replica
+restarted, and was paused before it had a reading. Messages with the right echo lay in its socket for 14 s. Meanwhile both
+peers restarted, so the stale reading was all that was left of the clock. A cut that holds messages does the same.
+
+| Option | Why not, or why |
+|---|---|
+| Add the receiver's uptime to the reading, as an upper bound | The highest reading wins, so that would end live leases on every replica. |
+| Take a first reading only soon after the start | A replica that starts behind a cut would never get one. |
+| Send a time and echo it in every message | Exact, but two more numbers in each message. |
+| **Change the echoed number every 200 ms**, and accept the last two | Costs nothing on the wire, and bounds the age at 0.4 s. |
+
+A replica whose round trips all take longer than that gets no reading. If it then leads, it expires every lease, which is
+the safe side, and such a network is not one that P5 covers.

@@ -24,7 +24,7 @@ Most were failures to recover, not wrong answers.
 `chaos` found one that the seeds had missed. A commit gave up its wait for a row, stopped renewing, and reported
 the expiry that followed instead of the wait (bbce1d2). It takes a coordinator that reaches only a follower which
 has no link to the leader, and two independent cuts rarely lined up for a whole lease. That is now a fault of its
-own, and a story. In that corner leases are renewed but calls wait, since a call is relayed only once.
+own, and a story.
 
 | Commit | New seeds | Failed |
 |---|---|---|
@@ -129,20 +129,83 @@ About 70,000 more on `a352a9e`, with those fixes, had four. Again none was a wro
 | Seed | Check | Cause | State |
 |---|---|---|---|
 | 50028827 | Recovery | A replica restarted while it received a snapshot. A late copy of the first chunk began the transfer again, the sender was two chunks on, and each waited for the other for good. | Fixed: a gap refuses the transfer. |
-| 50009025 | P4's inspection found no leader | A leader that was being moved handed over to a replica that a cut kept from winning. The group had no leader for 370 ms. | Open. |
-| 50069844 | The same | A leader's log stalled, and it handed over only 1.4 s later. Why not sooner was not found. | Open. |
-| 50043495 | P5 | A commit's lock wait ran out, so its coordinator gave the transaction up and stopped renewing. The rollback could not get through, and the coordinator was killed before it could report the timeout, which is what the check excuses. | Looks like a false alarm. The check is unchanged, and the seed fails it. |
+| 50009025 | P4's inspection found no leader | A leader that was being moved handed over to a replica that a cut kept from winning. | Fixed, [below](#leader-gaps). |
+| 50069844 | The same | A leader's log stalled, and it handed over only 1.4 s later. | The same. |
+| 50043495 | P5 | A commit's lock wait ran out, so its coordinator gave the transaction up and stopped renewing. The rollback could not get through, and the coordinator was killed before it could report the timeout. | Fixed, [below](#calls-behind-a-cut-link). |
 
 So about one seed in 20,000 failed a check of time or service, and each batch found something new.
 
 100,000 new seeds on `95aa859`, the last change to the store, had two failures and no wrong answer. Both were inspections that
-found a shard without a leader (60004415, 60095223). They have not been diagnosed.
+found a shard without a leader (60004415, 60095223). Both are [below](#leader-gaps).
 
 ## A workload that was narrowed, and put back
 
 Two seeds (1019228 on `c90774d`, 2007100 on `662913a`) failed recovery because megabyte checkpoints in 256-byte chunks did not arrive
 within 15 s. `5e823b9` answered that by never drawing small chunks with large values. That was wrong: it made the test easier, and the
-cause is the store's, which sends one chunk for each round trip. The draw is as it was again. The transfer still waits for each chunk,
-so such a seed can fail again; a window of chunks is the fix, and has not been built.
+cause is the store's, which sends one chunk for each round trip. The draw is as it was again. Snapshots go in a window of
+chunks since df03161.
 
 Every count of seeds from `5e823b9` to `95aa859` is of the narrower workload. With the draw restored, 20,000 new seeds passed.
+
+## A second reading of three corrections
+
+Each had been made after a failure, by whoever wrote the check. All three were laxer than the promise.
+
+| Correction | What it let through | Now |
+|---|---|---|
+| An inspection asks again for 300 ms | The one at lease + 2 s could be answered at 2.3 s, or from a leader's queue at any later time, and still count. If it got no answer, the locks were not judged. A failed leader had 1.3 s, not the documented 0.7 s. | A lock must be seen gone in an answer that came by the deadline, so inspections begin a second before it. Another follows each failure, and must be answered by 0.7 s plus 50 ms for the answer. |
+| A verdict is dated from its entry | Any entry counted, even a deposed leader's expiry that never committed. It ended the holder's tenure, so a second holder after it was not seen. | From when the verdict that won was on two disks. Refusals and acknowledgements are judged by the same time. |
+| A relayed lock is timed from when a cut healed | Any holding cut on any link of the relaying node excused it. And the last request of the whole run restarted the time for all of the transaction's rows on that shard, held ones too. | The simulator sees relayed requests arrive, so no cut excuses anything. Time is kept by row, and a held row gets more only from a request after the verdict. |
+
+The stricter P4 deadline and the stricter dating found nothing in the store. The 0.7 s found most of what follows.
+`docs/promises.md` had not said that a late request takes a new lock, and now does.
+
+The new check had one false alarm of its own (81217849): it took another coordinator's inspection, 3 ms before a deadline, for
+the last of a planned series. It now looks for the planned one.
+
+## Leader gaps
+
+The two undiagnosed seeds, the two open ones, and 6 of the first 40,000 under the stricter check. A group does not serve during
+a handover, and every way for one to fail cost 300 ms and then an election.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 60095223 | The leader handed over to the preferred replica in the tick after it had proposed to remove it. | Such a replica is no successor. |
+| 50009025, 81036243 | The successor stood and could not win: with four voters it needs three, or its idle disk had stopped. The old leader had stepped down, and waited a whole timeout. | It stands again after 100 ms. That is only a pre-vote, so it harms no successor that has won. |
+| 81007704, 81012144, 81022231 | The successor never got the whole log. It was a few megabyte entries behind, or its disk stopped just then. | A handover is given up after 150 ms. |
+| 50069844 | The log had nothing to write for a second, so its stall did not show. The other follower was cut off, so the first entry then waited for it. | A leader that misses a follower writes its record when the log has been idle for 100 ms. |
+| 81035611 | A replica that had been removed counted two pre-votes before it read, in those same messages, that it was out. Both voters then waited for it. | It goes by gossiped members at once. |
+| 60004415, 81015899 | A follower had been behind the leader's log for 1.5 s, and called itself healthy. The log was trimmed past each snapshot as it was sent, 40 times. When the leader died, the snapshot that its successor needed queued behind a learner's. | The log is kept, and an urgent snapshot goes first (df03161). Such a replica reports itself as recovering. |
+| 81124776, 81142089, 81160487, 81173185 | The kept log was let go once the follower was within 256 entries, which can be many megabytes. It needed the next snapshot at once. | It is kept until the follower has all that is committed. |
+
+I considered proving a successor before the handover, with an entry that it must acknowledge. That needs a second phase, and
+cannot tell whether it would win. Going back to serving in the same term would save an election, but the machine has been told
+that it follows. Two shorter timers cover every case, and leave a gap of at most about 250 ms. Trying the log always, and not
+only while a follower is missing, would make an idle cluster sync ten times a second for nothing: with both followers a
+stalled log delays no commit.
+
+## Calls behind a cut link
+
+A follower with no link to its leader passed on heartbeats but not calls. No promise was broken as they were written, but
+the coordinator could then neither commit nor roll back, and kept its rows for as long as the cut lasted. Seed 50043495 had been
+put down as a false alarm, and was this. So the store changed, and the P5 check did not. The check of service had excused
+this corner, and no longer does.
+
+The first version learned the way from answers to pre-votes. Those go only to the voters that a replica knows, and one that
+is cut off from its leader misses moves (81101459, 81118664). It now asks every replica in the map.
+
+The story of a commit that gives up had used this corner to stop a rollback. It now holds the rollback itself.
+
+## More bugs in the simulator
+
+- **It destroyed a second disk** (81112518). While every node that had a map was down, it went by the founding map, and took
+  an added node with a bad disk for one outside the cluster. The store rightly waited for an operator.
+- **It believed a node too soon** (81142893). A node that is back cannot know before its first beat that it needs a snapshot.
+  Its health is now read from 100 ms after the fault. Its trouble ends no later than before if it is healthy.
+
+## Stories for fixes
+
+A seed replays its failure only on the code that had it. So each fix above has a story, and so have 40039062, 40010447, 40024249
+and 50028827. Each fix is also undone by a planted bug. That mattered: five of my first twelve stories passed without their fix.
+Three let 50 ms go by at the wrong moment, one measured the gap from the leader's resignation and not from when it stopped
+serving, and one's snapshot was over before the restart.

@@ -95,7 +95,8 @@ impl Run<'_> {
         for shard in self.timeline.groups().filter(|_| due <= silence.until) {
             let Some(rows) = self.history.asked.get(&(id, shard)) else { continue };
             let looks = || timely().filter(|inspection| inspection.shard == shard);
-            if looks().all(|look| look.at < due - LAST_LOOK) || !self.promised([primary, shard], silence.from, lease) {
+            // A run plans inspections for this deadline only if a transaction with this lease was open.
+            if looks().all(|look| look.at != due - LAST_LOOK) || !self.promised([primary, shard], silence.from, lease) {
                 continue;
             }
             for key in rows.keys().filter(|key| self.ran_from(it, shard, key, due) == silence.from) {
