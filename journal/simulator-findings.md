@@ -175,7 +175,7 @@ a handover, and every way for one to fail cost 300 ms and then an election.
 | 81007704, 81012144, 81022231 | The successor never got the whole log. It was a few megabyte entries behind, or its disk stopped just then. | A handover is given up after 150 ms. |
 | 50069844 | The log had nothing to write for a second, so its stall did not show. The other follower was cut off, so the first entry then waited for it. | A leader that misses a follower writes its record when the log has been idle for 100 ms. |
 | 81035611 | A replica that had been removed counted two pre-votes before it read, in those same messages, that it was out. Both voters then waited for it. | It goes by gossiped members at once. |
-| 60004415, 81015899 | A follower had been behind the leader's log for 1.5 s, and called itself healthy. The log was trimmed past each snapshot as it was sent, 40 times. When the leader died, the snapshot that its successor needed queued behind a learner's. | The log is kept, and an urgent snapshot goes first (df03161). Such a replica reports itself as recovering. |
+| 60004415, 81015899 | A follower had been behind the leader's log for 1.5 s, and called itself healthy. The log was trimmed past each snapshot as it was sent, over and over. When the leader died, the snapshot that its successor needed queued behind a learner's. | The log is kept, and an urgent snapshot goes first (df03161). Such a replica reports itself as recovering. |
 | 81124776, 81142089, 81160487, 81173185 | The kept log was let go once the follower was within 256 entries, which can be many megabytes. It needed the next snapshot at once. | It is kept until the follower has all that is committed. |
 
 I considered proving a successor before the handover, with an entry that it must acknowledge. That needs a second phase, and
