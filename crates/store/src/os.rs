@@ -1,8 +1,10 @@
 //! The system calls that the standard library lacks.
 #![allow(unsafe_code)]
 
+use crate::error::Fault;
 use std::fs::File;
 use std::io;
+use std::thread::{Builder, JoinHandle};
 
 /// Lets the event loop and the log go first whenever they want this thread's core.
 pub fn lower_thread_priority() {
@@ -11,6 +13,18 @@ pub fn lower_thread_priority() {
     unsafe {
         libc::nice(10)
     };
+}
+
+/// Starts a thread of low priority.
+pub fn spawn_in_background<T: Send + 'static>(
+    name: &str,
+    run: impl FnOnce() -> T + Send + 'static,
+) -> Result<JoinHandle<T>, Fault> {
+    let started = Builder::new().name(name.into()).spawn(|| {
+        lower_thread_priority();
+        run()
+    });
+    started.map_err(|error| Fault::Failed(format!("cannot start a thread: {error}")))
 }
 
 /// Waits for the writes started by the last call, and starts those made since. A file written this

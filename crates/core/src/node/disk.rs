@@ -118,12 +118,15 @@ pub trait Disk: Send {
 /// One replica's rows and checkpoint. Writes and checkpoints take effect in the order given. The node
 /// polls for their progress. Dropping it closes it, and may lose all since the last checkpoint.
 pub trait Store: Rows + Send {
-    /// Queues the writes of the entries up to `index`. Of two puts of one key the later wins. While a
-    /// snapshot is received, `index` is zero.
+    /// Queues the writes of the entries up to `index`. Of two puts of one key the later wins.
     fn write(&mut self, index: u64, puts: Vec<Put>);
 
-    /// Begins to read out all rows, in batches of about `batch_bytes`. They hold every write queued so
-    /// far, and may hold later ones.
+    /// Queues a batch of a snapshot, for a new store. Reads may miss it until a checkpoint has followed,
+    /// which must come before any write. Rows that are not in the order of an export make the store fail.
+    fn ingest(&mut self, puts: Vec<Put>);
+
+    /// Begins to read out all rows by space and key, in batches of about `batch_bytes`. They hold every
+    /// write queued so far, and may hold later ones.
     fn export(&mut self, batch_bytes: usize) -> Box<dyn Export>;
 
     /// Queues a checkpoint: make all earlier writes durable, then replace the stored blob atomically.
@@ -134,8 +137,7 @@ pub trait Store: Rows + Send {
     /// An error once any write or checkpoint has failed.
     fn checkpointed(&self) -> Result<u64, StoreError>;
 
-    /// Asks for a checkpoint sooner than the node would take one. While a snapshot is received the
-    /// node takes none until its end, so the store must bound its memory by itself.
+    /// Asks for a checkpoint sooner than the node would take one.
     fn wants_checkpoint(&self) -> bool {
         false
     }

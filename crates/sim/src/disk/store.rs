@@ -133,11 +133,14 @@ impl Rows for MemoryStore {
 
 impl Store for MemoryStore {
     fn write(&mut self, index: u64, puts: Vec<Put>) {
-        if index > 0 {
-            self.disk.medium().applied.extend(puts.iter().filter(|put| put.space == Space::Verdicts).cloned());
-        }
+        self.disk.medium().applied.extend(puts.iter().filter(|put| put.space == Space::Verdicts).cloned());
         let lag = self.disk.medium().store_lag;
         self.queue(index, Job::Write(puts), lag);
+    }
+
+    fn ingest(&mut self, puts: Vec<Put>) {
+        let lag = self.disk.medium().store_lag;
+        self.queue(0, Job::Write(puts), lag);
     }
 
     fn export(&mut self, batch_bytes: usize) -> Box<dyn Export> {

@@ -9,7 +9,7 @@
 use super::keeper::{Keeper, Order};
 use super::run::{Cursor, Merge};
 use super::table::plain_key;
-use crate::error::{Fault, Result};
+use crate::error::Result;
 use crate::os;
 use bytes::BytesMut;
 use leasehold_core::node::disk::Export;
@@ -40,15 +40,13 @@ pub fn pair(batch_bytes: usize) -> (Reader, Batches) {
 impl Reader {
     pub fn start(self, keeper: Arc<Keeper>) -> Result<()> {
         let run = move || {
-            os::lower_thread_priority();
             keeper.exports.fetch_add(1, SeqCst);
             let end = keeper.reporter.check(self.read(&keeper));
             keeper.exports.fetch_sub(1, SeqCst);
             keeper.order(Order::Tidy);
             let _ = self.batches.send(end.map(|()| None));
         };
-        let started = std::thread::Builder::new().name("export".into()).spawn(run);
-        started.map(drop).map_err(|error| Fault::Failed(format!("cannot start a thread: {error}")))
+        os::spawn_in_background("export", run).map(drop)
     }
 
     /// Also returns once nobody wants the batches.

@@ -12,11 +12,12 @@ use super::workers::Queue;
 use crate::error::{Fault, Result};
 use crate::report::Reporter;
 use bytes::Bytes;
-use leasehold_core::rows::Space;
+use leasehold_core::rows::{Put, Space};
 use leasehold_proto::Timestamp;
 use lsm_tree::Slice;
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ pub enum Order {
     Create,
     /// With the checkpoint's log index and contents, if there is one.
     Flush([Arc<Writes>; 3], Option<(u64, Bytes)>),
+    Ingest(Receiver<Vec<Put>>),
     Sweep(Space),
     /// Follows a flush, so the tables hold every write that came before it.
     Export(Reader),
@@ -46,6 +48,8 @@ pub struct Keeper {
     pub horizon: AtomicU64,
     /// Tidying has something new to look at once the horizon passes this.
     pub next_expiry: AtomicU64,
+    /// The bytes that wait to be ingested.
+    pub ingesting: AtomicUsize,
     /// How many exports are holding on to tables.
     pub exports: AtomicU64,
     pub closed: AtomicBool,
@@ -64,6 +68,7 @@ impl Keeper {
             checkpointed: AtomicU64::new(0),
             horizon: AtomicU64::new(0),
             next_expiry: AtomicU64::new(0),
+            ingesting: AtomicUsize::new(0),
             exports: AtomicU64::new(0),
             closed: AtomicBool::new(false),
             fault: OnceLock::new(),
@@ -98,7 +103,12 @@ impl Keeper {
 
     /// Returns once a closed store has stopped touching its folder.
     pub fn wait_until_still(&self) {
-        drop(self.tree.lock());
+        // A fault has been reported already.
+        let _ = self.tree.lock().unwrap().end_ingest();
+    }
+
+    pub fn fail(&self, fault: Fault) {
+        let _ = self.reporter.check::<()>(Err(self.fault.get_or_init(|| fault).clone()));
     }
 
     fn take_turn(self: &Arc<Self>) -> bool {
@@ -106,7 +116,7 @@ impl Keeper {
         let stopped = self.closed.load(SeqCst) || self.fault.get().is_some() || self.reporter.has_failed();
         let more = !stopped
             && self.work(&mut tree).unwrap_or_else(|fault| {
-                let _ = self.reporter.check::<()>(Err(self.fault.get_or_init(|| fault).clone()));
+                self.fail(fault);
                 false
             });
         let mut orders = self.orders.lock().unwrap();
@@ -128,6 +138,7 @@ impl Keeper {
                 self.flushed.fetch_add(1, SeqCst);
                 self.checkpointed.fetch_max(index.unwrap_or(0), SeqCst);
             }
+            Some(Order::Ingest(batches)) => tree.begin_ingest(|ingest| ingest.start(self.clone(), batches))?,
             Some(Order::Sweep(space)) => tree.sweep(space)?,
             Some(Order::Export(reader)) => reader.start(self.clone())?,
             Some(Order::Free(_) | Order::Tidy) => {}

@@ -1,6 +1,7 @@
 //! The replicas' state stores: log-structured merge trees with no journal of their own.
 
 mod export;
+mod ingest;
 mod keeper;
 mod memtable;
 mod policy;

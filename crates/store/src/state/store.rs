@@ -3,10 +3,10 @@
 //! Invariant: a write is visible as soon as it is made. It stays in a memtable until the runs that
 //! include it are published, and reads look at memtables first, newest first.
 
-use super::export;
 use super::keeper::{Keeper, Order};
 use super::memtable::Memtable;
 use super::table::plain_key;
+use super::{export, ingest};
 use crate::error::Result;
 use bytes::Bytes;
 use leasehold_core::node::disk::{Export, Store};
@@ -16,6 +16,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::mpsc::{Sender, channel};
 
 /// Scans step over at least this many expired entries before they ask for a sweep.
 const MIN_WASTE: u64 = 10_000;
@@ -36,6 +37,8 @@ pub struct TableStore {
     horizon: Timestamp,
     /// The expired rows that scans have stepped over since the last sweep.
     waste: Cell<u64>,
+    /// From a snapshot's first batch until the next flush. The backlog bounds what it holds.
+    ingest: Option<Sender<Vec<Put>>>,
 }
 
 impl TableStore {
@@ -50,10 +53,12 @@ impl TableStore {
             visible: 0,
             horizon: Timestamp::NONE,
             waste: Cell::new(0),
+            ingest: None,
         }
     }
 
     fn flush(&mut self, checkpoint: Option<(u64, Bytes)>) {
+        self.ingest = None;
         let writes = self.memtables.each_mut().map(|memtables| {
             memtables.get_mut().push_front(Memtable::default());
             memtables.get_mut()[1].share()
@@ -168,6 +173,17 @@ impl Store for TableStore {
         self.visible = self.visible.max(index);
     }
 
+    fn ingest(&mut self, puts: Vec<Put>) {
+        let batches = self.ingest.get_or_insert_with(|| {
+            let (batches, receiver) = channel();
+            self.keeper.order(Order::Ingest(receiver));
+            batches
+        });
+        self.keeper.ingesting.fetch_add(ingest::bytes(&puts), SeqCst);
+        // The thread leaves early only after a fault.
+        let _ = batches.send(puts);
+    }
+
     fn export(&mut self, batch_bytes: usize) -> Box<dyn Export> {
         let (reader, batches) = export::pair(batch_bytes);
         self.flush(None);
@@ -204,7 +220,8 @@ impl Store for TableStore {
     /// Reads see every write, so this counts what waits behind the flush that is running.
     fn backlog(&self) -> usize {
         let waiting = (self.flushes - self.keeper.flushed.load(SeqCst)).saturating_sub(1);
-        self.sealed_bytes.borrow().iter().rev().take(waiting as usize).sum()
+        let sealed: usize = self.sealed_bytes.borrow().iter().rev().take(waiting as usize).sum();
+        sealed + self.keeper.ingesting.load(SeqCst)
     }
 }
 

@@ -7,6 +7,7 @@
 //! run and no longer to the inputs. So a merge of any size needs little spare disk, lets flushes and
 //! smaller merges go in between, and leaves a valid list of runs wherever it is interrupted.
 
+use super::ingest::{Ingest, Ingesting};
 use super::memtable::Writes;
 use super::policy;
 use super::run::{Cursor, Merge, Run};
@@ -58,6 +59,7 @@ pub struct Tree {
     named: Vec<Arc<Table>>,
     /// Tables that it no longer names, but that a reader may still be using.
     retired: Vec<Arc<Table>>,
+    ingesting: Option<Ingesting>,
 }
 
 fn checkpoint_path(folder: &Path, number: u64) -> PathBuf {
@@ -68,7 +70,18 @@ impl Tree {
     /// An empty tree. [`Tree::load`] or [`Tree::create`] must come next.
     pub fn new(folder: PathBuf, caches: Arc<Caches>, table_bytes: u64) -> Tree {
         let (runs, jobs, named, retired) = Default::default();
-        Tree { folder, caches, table_bytes, next_number: 0, checkpoint: None, runs, jobs, named, retired }
+        Tree {
+            folder,
+            caches,
+            table_bytes,
+            next_number: 0,
+            checkpoint: None,
+            runs,
+            jobs,
+            named,
+            retired,
+            ingesting: None,
+        }
     }
 
     /// Reads the folder, and returns its checkpoint.
@@ -116,8 +129,25 @@ impl Tree {
         expiring.map(|table| table.last_expiry).filter(|&at| at >= horizon).min().unwrap_or(Timestamp(u64::MAX))
     }
 
+    /// For a tree that has just been created.
+    pub fn begin_ingest(&mut self, start: impl FnOnce(Ingest) -> Result<Ingesting>) -> Result<()> {
+        let ingest = Ingest { folder: self.folder.clone(), caches: self.caches.clone(), table_bytes: self.table_bytes };
+        self.ingesting = Some(start(ingest)?);
+        Ok(())
+    }
+
+    /// Waits for the last batch to be written.
+    pub fn end_ingest(&mut self) -> Result<()> {
+        if let Some(thread) = self.ingesting.take() {
+            self.runs = thread.join().expect("a thread that panics ends the node")?;
+            self.next_number = self.tables().count() as u64;
+        }
+        Ok(())
+    }
+
     /// Makes the writes durable, and with them the checkpoint if there is one.
     pub fn flush(&mut self, writes: &[Arc<Writes>; 3], checkpoint: Option<Bytes>) -> Result<()> {
+        self.end_ingest()?;
         for (space, writes) in writes.iter().enumerate() {
             let entries = writes.sorted();
             if entries.is_empty() {

@@ -1,12 +1,13 @@
-//! Rows read out for a snapshot.
+//! Rows read out for a snapshot, and taken into a new store.
 
 use crate::harness::*;
 use crate::model::*;
 use leasehold_core::node::disk::{Disk, Export, StoreId};
-use leasehold_core::rows::{Put, StoreError};
+use leasehold_core::rows::{Put, Space, StoreError};
 use std::task::Poll;
 
 const SEED: u64 = 8;
+const COPY: StoreId = StoreId { generation: 2, ..STORE };
 
 fn next_batch(export: &mut dyn Export) -> Result<Option<Vec<Put>>, StoreError> {
     let mut batch = Poll::Pending;
@@ -23,16 +24,21 @@ fn a_copy_made_during_writes_and_merges_is_exact_after_the_replay() {
     let root = tempfile::tempdir().unwrap();
     let mut node = Node::open(root.path());
     let mut store = node.disk.open(STORE).unwrap().store;
-    let mut copy = node.disk.open(StoreId { generation: 2, ..STORE }).unwrap().store;
+    let mut copy = node.disk.open(COPY).unwrap().store;
     (1..=300).for_each(|index| store.write(index, entry(SEED, index)));
     let (mut export, mut last) = (store.export(1_000), 300);
     while let Some(puts) = next_batch(&mut *export).unwrap() {
-        copy.write(0, puts);
+        copy.ingest(puts);
         last += 1;
         store.write(last, entry(SEED, last));
         eventually("the backlog clears", || store.backlog() == 0);
     }
     assert!(last > 400, "there were only {} batches", last - 300);
+    checkpoint(&mut *copy, 300);
+    drop((copy, store, export, node));
+
+    let mut node = Node::open(root.path());
+    let mut copy = node.disk.open(COPY).unwrap().store;
     (301..=last).for_each(|index| copy.write(index, entry(SEED, index)));
     assert!(StoreModel::after(SEED, last).check_all(&*copy));
 }
@@ -70,4 +76,43 @@ fn a_damaged_table_ends_an_export_with_an_error() {
     let mut export = store.export(100);
     let end = std::iter::from_fn(|| next_batch(&mut *export).transpose()).find_map(Result::err);
     assert!(end.unwrap().0.contains("checksum"));
+}
+
+#[test]
+fn rows_out_of_order_fail_the_copy_and_not_the_node() {
+    let put = |space, key: &[u8]| Put { space, key: key.to_vec().into(), value: value(false, 1, b"") };
+    for second in [
+        put(Space::History, b"a"),
+        put(Space::History, b"b"),
+        put(Space::Rows, b"c"),
+        put(Space::History, &[b'c'; 1 << 16]),
+    ] {
+        let root = tempfile::tempdir().unwrap();
+        let mut node = Node::open(root.path());
+        let mut copy = node.disk.open(COPY).unwrap().store;
+        copy.ingest(vec![put(Space::History, b"b")]);
+        copy.ingest(vec![second]);
+        copy.checkpoint(1, Vec::new());
+        eventually("the copy has failed", || copy.checkpointed().is_err());
+        assert!(node.events.try_recv().is_err());
+    }
+}
+
+#[test]
+fn a_copy_that_is_given_up_leaves_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let mut copy = node.disk.open(COPY).unwrap().store;
+    let put = |row: u32| Put {
+        space: Space::Rows,
+        key: row.to_be_bytes().to_vec().into(),
+        value: value(false, 1, &[0; 500]),
+    };
+    (0..2_000).for_each(|row| copy.ingest(vec![put(row)]));
+    let stores = root.path().join("data/stores");
+    eventually("it has begun", || files(&stores).len() > 2);
+    drop(copy);
+    node.disk.destroy(COPY);
+    eventually("the folder has gone", || std::fs::read_dir(&stores).unwrap().count() == 0);
+    assert!(node.events.try_recv().is_err());
 }

@@ -85,7 +85,7 @@ impl Replica {
         }
         receiving.number = number;
         match chunk {
-            Chunk::Rows(puts) => store.write(0, puts),
+            Chunk::Rows(puts) => store.ingest(puts),
             Chunk::Checkpoint(piece) if checkpoint.len() < MAX_CHECKPOINT_BYTES => checkpoint.extend_from_slice(&piece),
             Chunk::End => return self.sync_snapshot(io).map(|()| None),
             _ => return Err(StoreError("its chunks make no sense".into())),
