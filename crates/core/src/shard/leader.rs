@@ -71,7 +71,7 @@ impl Leader {
     }
 
     /// Logs an effect and applies it to the tip.
-    pub fn emit(&mut self, effect: Effect) -> Option<Holder> {
+    pub fn emit(&mut self, effect: Effect) -> Option<Box<Holder>> {
         self.out.log(&effect);
         let cleared = self.tip.apply(effect, &mut self.puts);
         self.puts.drain(..).for_each(|put| self.overlay.put(put));
@@ -86,6 +86,7 @@ impl Leader {
     /// Makes room for another primary's transaction, unless it is here already.
     pub fn enter(&mut self, txn: Txn, since: LeaseTime) {
         if !self.tip.txns.contains_key(&txn.id) {
+            self.watches.expect(txn, since);
             self.emit(Effect::Enter { txn, since, oldest: self.mark, record: None });
         }
     }

@@ -198,6 +198,7 @@ impl Leader {
             self.counters.lock_waits += 1;
             self.raise_mark(lock.start_ts);
             self.say_queued(from, &lock);
+            self.watches.expect(lock.txn, cx.now);
             self.lines.join(lock, from, cx.now);
         } else if lock.yielding && lock.txn.primary != self.id {
             self.out.reply_now(from, Response::Blocked { key });

@@ -88,7 +88,7 @@ impl Leader {
         cx: &Context,
         txn: TxnId,
         verdict: Verdict,
-        holder: Option<Holder>,
+        holder: Option<Box<Holder>>,
         to_waiter: Response,
     ) -> Result {
         self.raise_mark(verdict.timestamp());

@@ -23,7 +23,8 @@ pub struct State {
     pub horizon: Timestamp,
     /// At least the confirmed start timestamp of every transaction whose primary this is.
     pub high: Timestamp,
-    pub txns: FxHashMap<TxnId, Holder>,
+    /// Boxed, so that the table stays in the processor's cache beside many long transactions.
+    pub txns: FxHashMap<TxnId, Box<Holder>>,
     pub locks: FxHashMap<Key, RowLock>,
     pub staged_bytes: usize,
     /// They follow the rest in a checkpoint. One from release 0.1.0 ends before them.
@@ -94,11 +95,11 @@ impl State {
     }
 
     /// Returns the holder that the effect cleared away, if any.
-    pub fn apply(&mut self, effect: Effect, puts: &mut Vec<Put>) -> Option<Holder> {
+    pub fn apply(&mut self, effect: Effect, puts: &mut Vec<Put>) -> Option<Box<Holder>> {
         match effect {
             Effect::Enter { txn, since, oldest, record } => {
                 self.high = self.high.max(oldest);
-                self.txns.insert(txn.id, Holder::new(txn, since, oldest, record));
+                self.txns.insert(txn.id, Box::new(Holder::new(txn, since, oldest, record)));
             }
             Effect::Renew { coordinator, numbers, from } => {
                 self.deadlines
@@ -146,7 +147,7 @@ impl State {
         None
     }
 
-    fn finish(&mut self, txn: TxnId, verdict: Verdict, primary: bool, puts: &mut Vec<Put>) -> Option<Holder> {
+    fn finish(&mut self, txn: TxnId, verdict: Verdict, primary: bool, puts: &mut Vec<Put>) -> Option<Box<Holder>> {
         self.high = self.high.max(verdict.timestamp());
         if primary {
             puts.push(versions::verdict_put(txn, verdict));

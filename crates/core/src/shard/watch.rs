@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// How long a transaction may be in somebody's way before it is watched.
 const PATIENCE_MS: u64 = 50;
-/// A sweep walks every transaction of the shard.
+/// A sweep walks every transaction of the shard, so there is none before a lease may end, and then this often at most.
 const SWEEP_MS: u64 = 500;
 /// Once a lease may have run out its watch is sent again this often, whether or not anybody waits: to
 /// every replica, in case the link between the two leaders is down.
@@ -29,6 +29,7 @@ pub struct Watches {
     /// Transactions that were in somebody's way, and when to look at them again.
     suspects: VecDeque<(LeaseTime, TxnId)>,
     watching: FxHashMap<TxnId, Watch>,
+    last_sweep: LeaseTime,
     next_sweep: LeaseTime,
     next_repeat: LeaseTime,
     /// As a primary: who waits for each verdict, and the verdicts to send.
@@ -46,7 +47,17 @@ struct Watch {
 /// Transactions by primary.
 type Asks = BTreeMap<GroupId, Vec<TxnId>>;
 
+/// One sweep early, so that the watch is in place when the lease ends.
+fn due(txn: Txn, since: LeaseTime) -> LeaseTime {
+    (since + u64::from(txn.lease_ms)).saturating_sub(SWEEP_MS)
+}
+
 impl Watches {
+    /// Plans a sweep for another primary's transaction, which has been here since then.
+    pub fn expect(&mut self, txn: Txn, since: LeaseTime) {
+        self.next_sweep = self.next_sweep.min(due(txn, since).max(self.last_sweep + SWEEP_MS));
+    }
+
     pub fn forget(&mut self, txn: TxnId) {
         self.watching.remove(&txn);
     }
@@ -111,12 +122,14 @@ impl Leader {
             }
         }
         if now >= self.watches.next_sweep {
-            self.watches.next_sweep = now + SWEEP_MS;
+            (self.watches.last_sweep, self.watches.next_sweep) = (now, LeaseTime::MAX);
             let holders = self.tip.txns.values().map(|holder| (holder.txn, holder.since));
-            for (txn, since) in holders.chain(self.lines.waiters().map(|waiter| (waiter.request.txn, waiter.since))) {
-                // One sweep early, so that the watch is in place when the lease ends.
-                if txn.primary != self.id && now + SWEEP_MS >= since + u64::from(txn.lease_ms) {
+            let all = holders.chain(self.lines.waiters().map(|waiter| (waiter.request.txn, waiter.since)));
+            for (txn, since) in all.filter(|(txn, _)| txn.primary != self.id) {
+                if now >= due(txn, since) {
                     self.watches.start(txn, true, &mut asks);
+                } else {
+                    self.watches.expect(txn, since);
                 }
             }
         }
