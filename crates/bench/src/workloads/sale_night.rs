@@ -147,8 +147,6 @@ fn report(leader: &Leader, window: Window) -> u64 {
     report.set("hot_seats_per_sec", hot.seats_sold as f64 / secs);
     report.set("hot_attempts_per_sec", hot.ended as f64 / secs);
     report.set("hot_refused", hot.refused);
-    report.set("hot_releases_to_grants", handoffs.release_to_grant.count());
-    report.set("hot_release_to_grant_p90_ms", handoffs.release_to_grant.ms(0.9));
     report.set("hot_release_to_grant_p50_ms", handoffs.release_to_grant.ms(0.5));
     report.set("hot_release_to_grant_p99_ms", handoffs.release_to_grant.ms(0.99));
     report.set("hot_sale_to_no_p50_ms", handoffs.sale_to_refusal.ms(0.5));

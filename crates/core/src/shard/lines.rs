@@ -10,12 +10,7 @@
 use crate::machine::{Caller, ReplyTo};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, BTreeSet};
-
-/// An experiment: a released key is kept for the head of its line only once she has been overtaken there
-/// this often. Until then it goes to the first who can use it.
-static OVERTAKES: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("LEASEHOLD_OVERTAKES").map_or(0, |text| text.parse().unwrap()));
+use std::collections::{BTreeMap, VecDeque};
 
 pub struct Waiter {
     /// With its start timestamp filled in, at the primary.
@@ -30,21 +25,10 @@ pub struct Line {
     places: BTreeMap<u64, TxnId>,
     /// Those that a write to the row may turn away, each with the key's position in its request.
     picky: BTreeMap<u64, (TxnId, usize)>,
-    released: bool,
-    /// The places of those that have taken the key ahead of somebody who still waits.
-    takers: Vec<u64>,
+    kept: bool,
 }
 
 impl Line {
-    fn is_kept(&self) -> bool {
-        let head = self.places.keys().next();
-        self.released && self.takers.iter().filter(|taker| Some(*taker) > head).count() >= *OVERTAKES
-    }
-
-    fn offer(&self, key: &Key, from: u64) -> Option<(u64, Key)> {
-        self.places.range(from..).next().map(|(&place, _)| (place, key.clone()))
-    }
-
     pub fn waiters(&self) -> impl ExactSizeIterator<Item = TxnId> {
         self.places.values().copied()
     }
@@ -59,10 +43,8 @@ pub struct Lines {
     waiters: FxHashMap<TxnId, Waiter>,
     lines: FxHashMap<Key, Line>,
     arrivals: u64,
-    /// Released keys, each with the first place that has not been tried.
-    offers: BTreeSet<(u64, Key)>,
-    /// The last waiter to leave.
-    left: Option<(TxnId, u64)>,
+    /// Kept keys whose head has not been tried since it became the head.
+    offers: VecDeque<Key>,
 }
 
 impl Lines {
@@ -87,7 +69,7 @@ impl Lines {
     }
 
     pub fn kept_for(&self, key: &[u8]) -> Option<TxnId> {
-        self.line(key).filter(|line| line.is_kept())?.waiters().next()
+        self.line(key).filter(|line| line.kept)?.waiters().next()
     }
 
     /// The transaction must not be waiting already.
@@ -113,7 +95,6 @@ impl Lines {
 
     pub fn leave(&mut self, txn: TxnId) -> Option<Waiter> {
         let waiter = self.waiters.remove(&txn)?;
-        self.left = Some((txn, waiter.place));
         for (key, _) in &waiter.request.keys {
             let Some(line) = self.lines.get_mut(key) else { continue };
             let was_head = line.waiters().next() == Some(txn);
@@ -121,8 +102,8 @@ impl Lines {
             line.picky.remove(&waiter.place);
             if line.places.is_empty() {
                 self.lines.remove(key);
-            } else if line.released && was_head {
-                self.offers.extend(line.offer(key, 0));
+            } else if line.kept && was_head {
+                self.offers.push_back(key.clone());
             }
         }
         Some(waiter)
@@ -136,30 +117,21 @@ impl Lines {
 
     pub fn released(&mut self, key: &Key) {
         if let Some(line) = self.lines.get_mut(key) {
-            line.released = true;
-            self.offers.extend(line.offer(key, 0));
+            line.kept = true;
+            self.offers.push_back(key.clone());
         }
     }
 
     /// Returns whether anybody waits for the key.
-    pub fn taken(&mut self, key: &[u8], by: TxnId) -> bool {
-        let Some(line) = self.lines.get_mut(key) else { return false };
-        line.takers.push(self.left.filter(|(txn, _)| *txn == by).map_or(self.arrivals + 1, |(_, place)| place));
-        line.takers.retain(|taker| Some(taker) > line.places.keys().next());
-        line.released = false;
-        true
+    pub fn taken(&mut self, key: &[u8]) -> bool {
+        self.lines.get_mut(key).map(|line| line.kept = false).is_some()
     }
 
-    /// The next waiter that may be able to take its keys, in order of arrival.
+    /// The next waiter that may be able to take its keys.
     pub fn next_candidate(&mut self) -> Option<TxnId> {
-        while let Some((place, key)) = self.offers.pop_first() {
-            let Some(line) = self.lines.get(&key).filter(|line| line.released) else { continue };
-            if line.is_kept() {
-                return line.waiters().next();
-            }
-            self.offers.extend(line.offer(&key, place + 1));
-            if let Some(&txn) = line.places.get(&place) {
-                return Some(txn);
+        while let Some(key) = self.offers.pop_front() {
+            if let Some(head) = self.kept_for(&key) {
+                return Some(head);
             }
         }
         None

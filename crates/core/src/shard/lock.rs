@@ -230,7 +230,7 @@ impl Leader {
         self.emit(Effect::Grant { txn, seq: lock.seq, start_ts: granted.start_ts, keys });
         for (index, row) in rows {
             let key = &lock.keys[index].0;
-            granted.wanted |= self.lines.taken(key, txn);
+            granted.wanted |= self.lines.taken(key);
             if let Some(row) = row.filter(|row| row.stored.len() <= REMEMBERED_ROW_BYTES)
                 && let Some(held) = self.tip.locks.get_mut(key)
             {

@@ -134,9 +134,7 @@ impl Leader {
             let (mut writes, mut bytes) = (Vec::with_capacity(rest.len().min(64)), 0);
             while let Some(write) = rest.next_if(|_| bytes < CHUNK_BYTES) {
                 bytes += write.bytes();
-                if !self.tip.locks.contains_key(&write.key) {
-                    self.lines.taken(&write.key, txn);
-                }
+                self.lines.taken(&write.key);
                 writes.push(write);
             }
             self.emit(Effect::Stage { txn, min_commit, writes });
