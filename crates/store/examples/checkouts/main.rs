@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use std::{fs, sync::mpsc};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const LOCK_BYTES: usize = 150;
 const COMMIT_BYTES: usize = 1450;
