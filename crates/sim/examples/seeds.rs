@@ -30,6 +30,9 @@ struct Args {
     /// Make faults overlap, and come three times as often
     #[arg(long, conflicts_with = "customer")]
     stormy: bool,
+    /// Use a slow network or slow disks
+    #[arg(long, conflicts_with_all = ["customer", "stormy"])]
+    slow: bool,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 20)]
     failures: u64,
@@ -46,8 +49,8 @@ struct Totals {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let small = if args.stormy { Shape::Stormy } else { Shape::Small };
-    let shape = if args.customer { Shape::Customer } else { small };
+    let shapes = [(args.customer, Shape::Customer), (args.stormy, Shape::Stormy), (args.slow, Shape::Slow)];
+    let shape = shapes.into_iter().find(|(chosen, _)| *chosen).map_or(Shape::Small, |(_, shape)| shape);
     let (started, next, totals) = (Instant::now(), AtomicU64::new(args.from), Mutex::new(Totals::default()));
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seed - args.from < args.seeds) {

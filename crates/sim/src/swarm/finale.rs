@@ -60,7 +60,7 @@ impl Run {
     fn is_unlocked(&mut self) -> bool {
         let first = self.world.history.inspections.len();
         self.world.inspect();
-        self.run_until(self.world.now + 50 * MS);
+        self.run_until(self.world.now + (50 * MS).max(3 * self.mix.setup.latency.1));
         let mut replicas = self.world.nodes().filter_map(|node| self.world.status(node)).flat_map(|it| it.replicas);
         self.world.history.inspections[first..].iter().all(|it| it.locks.as_ref().is_some_and(Vec::is_empty))
             && replicas.all(|replica| replica.activity.open + replica.activity.waiters == 0)

@@ -18,6 +18,8 @@ pub enum Shape {
     Small,
     /// The same, with faults that always overlap and come three times as often, and long holds.
     Stormy,
+    /// A small cluster on a slow network, slow disks or both. The promises that need a timely one are not judged.
+    Slow,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -82,6 +84,12 @@ impl Mix {
                 long_hold: 0.15,
                 ..small
             },
+            Shape::Slow => {
+                let (far, sluggish) = (pick(rng, &[(10 * MS, 15 * MS), (30 * MS, 50 * MS)]), (20 * MS, 200 * MS));
+                let Setup { latency, sync, .. } = small.setup;
+                let (latency, sync) = pick(rng, &[(far, sync), (latency, sluggish), (far, sluggish)]);
+                Mix { setup: Setup { latency, sync, ..small.setup }, ..small }
+            }
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
                 length: 20 * SECOND,

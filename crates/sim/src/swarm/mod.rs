@@ -79,6 +79,9 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
         calm: false,
         audit_answer: None,
     };
+    if shape == Shape::Slow {
+        run.world.timeline.begin(Trouble::Noise, 0);
+    }
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| run.play())) {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         run.world.findings.broken(Promise::NoPanic, message.unwrap_or_default().to_owned());
