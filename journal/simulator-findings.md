@@ -160,7 +160,7 @@ Each had been made after a failure, by whoever wrote the check. All three were l
 The stricter P4 deadline and the stricter dating found nothing in the store. The 0.7 s found most of what follows.
 `docs/promises.md` had not said that a late request takes a new lock, and now does.
 
-The new check had one false alarm of its own (81217849): it took another coordinator's inspection, 3 ms before a deadline, for
+The new check had a false alarm of its own (81217849, 81250708, 81257660): it took another coordinator's inspection, just before a deadline, for
 the last of a planned series. It now looks for the planned one.
 
 ## Leader gaps
@@ -183,6 +183,15 @@ cannot tell whether it would win. Going back to serving in the same term would s
 that it follows. Two shorter timers cover every case, and leave a gap of at most about 250 ms. Trying the log always, and not
 only while a follower is missing, would make an idle cluster sync ten times a second for nothing: with both followers a
 stalled log delays no commit.
+
+Fixed timers were wrong for slow hardware, which no seed drew. I added a shape with round trips of up to 100 ms and syncs of up
+to 200 ms. There the old leader took the lead back from a successor that was only slow, again and again, and moves never ended.
+
+| Timers | Slow seeds that did not recover |
+|---|---|
+| 300 ms, as before | 0 of 4,000 |
+| 150 and 100 ms | 5 of the same 4,000 |
+| Those, or four times the quickest of the last three commits if that is longer | 0 of 12,000, the same 4,000 among them |
 
 ## Calls behind a cut link
 

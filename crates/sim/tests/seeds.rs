@@ -3,10 +3,10 @@
 use leasehold_sim::swarm::{Shape, run};
 use leasehold_sim::tally::Tally;
 
-fn run_all(seeds: impl IntoIterator<Item = u64>) -> Tally {
+fn run_all(shape: Shape, seeds: impl IntoIterator<Item = u64>) -> Tally {
     let mut tally = Tally::default();
     for seed in seeds {
-        let findings = run(seed, Shape::Small, false).findings;
+        let findings = run(seed, shape, false).findings;
         assert_eq!(findings.violations, [], "seed {seed}");
         tally.add(&findings.tally);
     }
@@ -15,7 +15,7 @@ fn run_all(seeds: impl IntoIterator<Item = u64>) -> Tally {
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
-    let tally = run_all(0..120);
+    let tally = run_all(Shape::Small, 0..120);
     for what in [
         "judged: outcomes",
         "judged: reads",
@@ -24,6 +24,7 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
         "judged: locks freed on time",
         "judged: locks kept past a lease",
         "judged: zombies",
+        "judged: leaders",
         "fault: bad disk",
         "fault: power loss",
         "replicas moved",
@@ -35,11 +36,22 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
     }
 }
 
+#[test]
+fn stormy_seeds_keep_every_promise() {
+    run_all(Shape::Stormy, 0..20);
+}
+
+/// In the last five, leaders once took the lead back from successors that were only slow.
+#[test]
+fn slow_clusters_give_right_answers_and_recover() {
+    run_all(Shape::Slow, (0..15).chain([81400177, 81401446, 81401807, 81403616, 81403918]));
+}
+
 /// A seed replays its failure only on the code that had it, but keeps its mix of faults.
 #[test]
 fn seeds_that_once_failed_pass() {
     let list = include_str!("regression-seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    run_all(list.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()));
+    run_all(Shape::Small, list.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()));
 }
 
 #[test]

@@ -29,9 +29,6 @@ const STAGGER: u64 = 40 * MS;
 /// A pre-vote costs no write, so it is repeated soon.
 const RETRY: u64 = 50 * MS;
 
-/// A leader that has handed over stands again after this long, since its successor may be unable to win.
-const RECALL: u64 = 100 * MS;
-
 /// A candidate's patience doubles this often, for voters with slow disks.
 const MAX_DOUBLINGS: u32 = 5;
 
@@ -64,10 +61,6 @@ pub(super) struct Election {
     /// Terms that it has stood in since it last had a leader.
     attempts: u32,
     unfit_until: u64,
-    /// It hands over only out of need before this.
-    pub settled_until: u64,
-    /// The term that it last asked a successor to stand in.
-    pub successors_term: u64,
 }
 
 impl Replica {
@@ -87,7 +80,7 @@ impl Replica {
 
     /// How long it gives somebody else to win this term.
     fn forbearance(&self, io: &mut Io) -> u64 {
-        if self.raft.term == self.election.successors_term { RECALL } else { TIMEOUT + self.turn(io) }
+        self.handover.recall_after(self.raft.term).unwrap_or_else(|| TIMEOUT + self.turn(io))
     }
 
     /// Takes `leader` as the leader of `term`, unless this replica is that itself.

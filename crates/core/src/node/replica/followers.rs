@@ -1,33 +1,13 @@
-//! What a leader knows of its followers, and when it gives way to one.
-//!
-//! A leader hands over when its node is shutting down, when its disk or store has stalled, or when
-//! the map prefers another replica. It stops taking work, lets the answers on their way go out, and
-//! asks the successor to stand.
+//! What a leader knows of its followers.
 
 use super::Replica;
 use super::election::TIMEOUT;
 use super::old_entries::CatchUp;
-use super::serve::Phase;
 use super::snapshot_out::Sending;
 use crate::node::io::{Io, MS};
 use crate::node::message::{Beat, BeatAck, Body};
 use leasehold_proto::NodeId;
 use raft::eraftpb::{Message, MessageType};
-
-/// A preferred replica gets the lead once it has been fit for this long.
-const PROBATION: u64 = 1_500 * MS;
-
-/// The least time between two handovers that are only for the sake of balance.
-const BALANCE_INTERVAL: u64 = 5_000 * MS;
-
-/// How long a leader that is handing over waits for answers that are on their way.
-const DRAIN: u64 = 100 * MS;
-
-/// Nobody serves during a handover, so one that takes longer than this gives way to an election.
-const HANDOVER: u64 = 150 * MS;
-
-/// A follower that has not answered for this long is no successor.
-const RECENT: u64 = 150 * MS;
 
 /// How long the log may be idle while a follower is missing.
 const LOG_PROBE: u64 = 100 * MS;
@@ -42,7 +22,7 @@ pub(super) struct Follower {
     /// The last round in which it confirmed this leader.
     pub round: u64,
     pub last_ack: BeatAck,
-    fit_since: Option<u64>,
+    pub fit_since: Option<u64>,
     /// How much log it had acknowledged at its last answer to a beat.
     matched_at_beat: u64,
     pub catch_up: CatchUp,
@@ -78,7 +58,7 @@ impl Replica {
         self.leading.as_mut()?.followers.iter_mut().find(|follower| follower.id == id)
     }
 
-    fn voting_followers(&self) -> impl Iterator<Item = &Follower> {
+    pub(super) fn voting_followers(&self) -> impl Iterator<Item = &Follower> {
         self.followers().iter().filter(|follower| self.members.voters.contains(&follower.id))
     }
 
@@ -146,18 +126,13 @@ impl Replica {
     }
 
     pub(super) fn tick_followers(&mut self, io: &mut Io, beat: bool) {
-        let Some(leading) = &self.leading else { return };
+        if !self.is_leader() {
+            return;
+        }
         if io.now >= io.waking_until && !self.has_majority(|follower| follower.is_live(io.now)) {
             return self.step_down(io, "it hears no majority");
         }
-        if let Phase::HandingOver { since, .. } = leading.phase {
-            if io.now >= since + HANDOVER {
-                return self.step_down(io, "its successor did not take over");
-            }
-        } else if let Some((to, why)) = self.successor(io) {
-            self.election.settled_until = io.now + BALANCE_INTERVAL;
-            self.begin_handover(io, to, why);
-        }
+        self.tick_handover(io);
         if beat {
             self.beat(io);
             self.change_members(io);
@@ -172,49 +147,6 @@ impl Replica {
         {
             self.unsaved = true;
             self.persist(io);
-        }
-    }
-
-    /// The voters that could take over, the map's favourite first. Not one whose removal has been proposed.
-    fn heirs<'a>(&'a self, io: &'a Io) -> impl Iterator<Item = &'a Follower> {
-        let listed = io.map.replicas(self.group).iter().filter(|&&id| !self.is_being_removed(id));
-        listed.filter_map(|&id| self.voting_followers().find(|follower| follower.id == id)).filter(|follower| {
-            follower.fit_since.is_some() && io.now < follower.heard_at + RECENT && self.is_close_behind(follower.id)
-        })
-    }
-
-    fn successor(&self, io: &Io) -> Option<(NodeId, &'static str)> {
-        let heir = self.heirs(io).next()?;
-        let preferred = io.map.replicas(self.group).first() == Some(&heir.id)
-            && heir.fit_since.is_some_and(|since| io.now >= since + PROBATION);
-        let why = match () {
-            _ if io.leaving => "the node is shutting down",
-            _ if !self.has_store() => "its store is damaged",
-            _ if self.is_stalled(io) => "its disk has stalled",
-            // A successor would have to send a snapshot from its beginning.
-            _ if io.now < self.election.settled_until || self.snapshots_sending() > 0 => return None,
-            _ if preferred => "another replica is preferred",
-            _ if self.is_due_to_leave(io) => "the replica is moving",
-            _ => return None,
-        };
-        Some((heir.id, why))
-    }
-
-    pub fn handed_over(&self, io: &Io) -> bool {
-        !self.voting_followers().any(|follower| follower.is_live(io.now))
-    }
-
-    /// Asks the successor to stand once it has the whole log.
-    pub(super) fn continue_handover(&mut self, io: &mut Io) {
-        let Some(leading) = &self.leading else { return };
-        if let Phase::HandingOver { to, since, invited: false } = leading.phase
-            && self.matched(to) == self.log_end().index
-            && (leading.is_drained() || io.now >= since + DRAIN)
-        {
-            self.beat(io);
-            self.send(io, to, Body::TakeOver);
-            self.election.successors_term = self.raft.term + 1;
-            self.leading.as_mut().expect("it leads").phase = Phase::HandingOver { to, since, invited: true };
         }
     }
 }

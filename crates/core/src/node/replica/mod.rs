@@ -14,6 +14,7 @@ mod consensus;
 mod detour;
 mod election;
 mod followers;
+mod handover;
 mod loan;
 mod members;
 mod notes;
@@ -90,6 +91,7 @@ pub(super) struct Replica {
     retired: Vec<(u64, StoreId)>,
 
     election: election::Election,
+    handover: handover::Handover,
     proof: proof::Proof,
     notes: notes::Notes,
     /// Present exactly while Raft leads.
@@ -130,6 +132,7 @@ impl Replica {
             held: VecDeque::new(),
             retired: Vec::new(),
             election: election::Election::default(),
+            handover: handover::Handover::default(),
             proof: proof::Proof::new(io, trust),
             notes: notes::Notes::default(),
             leading: None,

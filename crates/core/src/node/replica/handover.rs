@@ -1,0 +1,125 @@
+//! When a leader gives way to a follower.
+//!
+//! Invariant: a handover that fails costs less than an election timeout, unless commits are that slow anyway.
+//!
+//! A leader hands over when its node is shutting down, when its disk or store has stalled, or when
+//! the map prefers another replica. It stops taking work, lets the answers on their way go out, and
+//! asks the successor to stand. The successor may lag, have stalled unnoticed or be unable to win, and
+//! nobody serves meanwhile. So it gets only a few times as long as a commit takes.
+
+use super::Replica;
+use super::election::TIMEOUT;
+use super::followers::Follower;
+use super::serve::Phase;
+use crate::node::io::{Io, MS};
+use crate::node::message::Body;
+use leasehold_proto::NodeId;
+
+/// A preferred replica gets the lead once it has been fit for this long.
+const PROBATION: u64 = 1_500 * MS;
+
+/// The least time between two handovers that are only for the sake of balance.
+const BALANCE_INTERVAL: u64 = 5_000 * MS;
+
+/// How long a leader that is handing over waits for answers that are on their way.
+const DRAIN: u64 = 100 * MS;
+
+/// A successor that has not stood after this long gives way to an election.
+const HANDOVER: u64 = 150 * MS;
+
+/// A leader whose successor has stood, and has not won after this long, stands again.
+const RECALL: u64 = 100 * MS;
+
+/// A follower that has not answered for this long is no successor.
+const RECENT: u64 = 150 * MS;
+
+#[derive(Default)]
+pub(super) struct Handover {
+    /// It hands over only out of need before this.
+    settled_until: u64,
+    /// The term that it last asked a successor to stand in.
+    successors_term: u64,
+    /// The last entry that was timed, and since when if it has not committed.
+    timed: (u64, Option<u64>),
+    /// How long the last few took to commit, to within a tick.
+    commits: [u64; 3],
+}
+
+impl Handover {
+    fn time_commits(&mut self, now: u64, last: u64, committed: u64) {
+        if self.timed.1.is_none() && last != self.timed.0 {
+            self.timed = (last, Some(now));
+        }
+        if let Some(since) = self.timed.1.take_if(|_| committed >= self.timed.0.min(last)) {
+            self.commits = [self.commits[1], self.commits[2], now - since];
+        }
+    }
+
+    /// At least `least`, and more where disks or links are slow. One slow commit does not show that.
+    fn allowance(&self, least: u64) -> u64 {
+        (4 * self.commits.into_iter().min().unwrap_or(0)).max(least)
+    }
+
+    /// How long the successor gets to win, if `term` is its.
+    pub fn recall_after(&self, term: u64) -> Option<u64> {
+        Some(self.allowance(RECALL)).filter(|&recall| term == self.successors_term && recall < TIMEOUT)
+    }
+}
+
+impl Replica {
+    pub(super) fn tick_handover(&mut self, io: &mut Io) {
+        let Some(leading) = &self.leading else { return };
+        self.handover.time_commits(io.now, self.log_end().index, self.committed());
+        if let Phase::HandingOver { since, .. } = leading.phase {
+            if io.now >= since + self.handover.allowance(HANDOVER).min(TIMEOUT) {
+                self.step_down(io, "its successor did not take over");
+            }
+        } else if let Some((to, why)) = self.successor(io) {
+            self.handover.settled_until = io.now + BALANCE_INTERVAL;
+            self.begin_handover(io, to, why);
+        }
+    }
+
+    /// The voters that could take over, the map's favourite first. Not one whose removal has been proposed.
+    fn heirs<'a>(&'a self, io: &'a Io) -> impl Iterator<Item = &'a Follower> {
+        let listed = io.map.replicas(self.group).iter().filter(|&&id| !self.is_being_removed(id));
+        listed.filter_map(|&id| self.voting_followers().find(|follower| follower.id == id)).filter(|follower| {
+            follower.fit_since.is_some() && io.now < follower.heard_at + RECENT && self.is_close_behind(follower.id)
+        })
+    }
+
+    fn successor(&self, io: &Io) -> Option<(NodeId, &'static str)> {
+        let heir = self.heirs(io).next()?;
+        let preferred = io.map.replicas(self.group).first() == Some(&heir.id)
+            && heir.fit_since.is_some_and(|since| io.now >= since + PROBATION);
+        let why = match () {
+            _ if io.leaving => "the node is shutting down",
+            _ if !self.has_store() => "its store is damaged",
+            _ if self.is_stalled(io) => "its disk has stalled",
+            // A successor would have to send a snapshot from its beginning.
+            _ if io.now < self.handover.settled_until || self.snapshots_sending() > 0 => return None,
+            _ if preferred => "another replica is preferred",
+            _ if self.is_due_to_leave(io) => "the replica is moving",
+            _ => return None,
+        };
+        Some((heir.id, why))
+    }
+
+    pub fn handed_over(&self, io: &Io) -> bool {
+        !self.voting_followers().any(|follower| follower.is_live(io.now))
+    }
+
+    /// Asks the successor to stand once it has the whole log.
+    pub(super) fn continue_handover(&mut self, io: &mut Io) {
+        let Some(leading) = &self.leading else { return };
+        if let Phase::HandingOver { to, since, invited: false } = leading.phase
+            && self.matched(to) == self.log_end().index
+            && (leading.is_drained() || io.now >= since + DRAIN)
+        {
+            self.beat(io);
+            self.send(io, to, Body::TakeOver);
+            self.handover.successors_term = self.raft.term + 1;
+            self.leading.as_mut().expect("it leads").phase = Phase::HandingOver { to, since, invited: true };
+        }
+    }
+}
