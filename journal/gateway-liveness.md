@@ -13,7 +13,7 @@ Only the last was built. The others were ruled out by reasoning, not by measurem
 |---|---|
 | HTTP/2 keepalive pings | The application would need no code. But any HTTP/2 proxy answers them itself, and their timeout belongs to a connection, while leases differ by transaction. |
 | The application sends "alive" every second | A cut that drops only replies would leave it holding locks that it cannot use, which breaks P4. Messages held by a cut and delivered late would also buy time. |
-| Renew at the shard only when the application asks | It would cover the double failure below, but needs a second heartbeat path in the coordinator. |
+| Renew at the shard only when the application asks | It needs a second heartbeat path in the coordinator, and a message for each transaction. |
 | **The gateway pings on the stream, and the application echoes** | Chosen. |
 
 The ping's number is its age in milliseconds, so the gateway keeps no list of pings. An echo counts from the earlier of
@@ -32,10 +32,24 @@ it by token. `test_a_holder_cut_off_while_its_commit_waits_loses_its_locks` cove
 The first version also limited buffered writes only for each transaction, and read scans in pages of 1,024 rows, which is
 a gigabyte when values are large. Both are now limited in bytes.
 
-## What is left
+## When the application fails, and then its gateway
 
-If the application pauses and the gateway dies just under a lease later, the shard's lease starts from the gateway's last
-heartbeat. The locks are then held for up to two leases.
+At first the gateway renewed every open transaction until its own timer ended it. If the application paused and the gateway
+died just under a lease later, the shard's lease started from the gateway's last heartbeat: two leases in all. That was
+documented as an exception to P4, for no better reason than that it was not built. Only the last option here was built.
+
+| Option | Worst hold after the silence | |
+|---|---|---|
+| List a transaction only while its last echo is fresh | Lease + an interval and some slack | No change on the wire. But with an election at the end it passes lease + 2 s, and an application whose echoes are always slow would lose its locks. |
+| Send each echo's age, for the shard to subtract | Lease + half a lease | A heartbeat that is held up on its way moves the echo later by as much. Subtracting from the capped time instead counts a stall twice. |
+| **Send the echo's time on the shard's own clock** (9d4987a) | Lease + 50 ms | Chosen. |
+
+The coordinator knows a reading of the lease clock and when it heard it, so it can put the echo on that clock. The shard takes
+the lower of that and what it would have taken anyway, so the gateway's clock can only shorten a lease. Times are rounded up to
+50 ms, which lets transactions share one and keeps the message and the log entry small.
+
+The price is that the shard's deadline now lags the gateway's by up to one heartbeat. An application that comes back late in
+its lease could miss the next turn, so such an echo brings the heartbeat forward. `test_leases.py` has both cases.
 
 ## Saving round trips
 

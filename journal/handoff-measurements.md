@@ -70,13 +70,30 @@ Searches for a leader slow down while nobody answers (4f1e623).
 
 Heartbeats also stay with one replica while late renewals arrive (22595fd). That removes the same loop for round trips
 above 1 s, but its measurement was mixed: with stops of 2, 2.5 and 3 s on 2 or 3 cores it lost 1,444, 101,936 and 4,361,
-against 52,219, 201 and 50,333. So the cluster now recovers, but stopping every node for 2 s or more, on cores that 400
-coordinators share, can still cost leases. One round to all replicas is still about 15 times the usual messages.
+against 52,219, 201 and 50,333. So the cluster now recovered, but stopping every node for 2 s or more, on cores that 400
+coordinators share, could still cost leases. The next section has the rest.
 
 Two early sale nights on a debug build at a load of 80 also stood still for over 20 s, and freed locks after 12-20 s.
 Their logs were not kept. This loop is the likely cause. No later run repeated it.
 
-## Not explained
+## The rush after every node has stood still
 
-At the hot sale a released seat reaches the next buyer in 11 ms at the median, but in 2.5 s at p99. The likely cause is
-that it is kept for a waiter who also needs another seat, until her 3 s run out.
+On ec31f7d, with the nodes and 400 coordinators on 3 cores, stops of 2.5 s lost 143,669 and 1,280 of 150,000 leases. One of 3 s on
+2 cores lost 117,349. I expected the nodes to be drowning in followers' notes. They were not: in the first 1.5 s after the stop the
+coordinators had 4.1 s of the processor and the nodes 0.55 s. 400 busy processes leave three others next to nothing.
+
+55% of all that time was the kernel clearing huge pages. The burst of replies made each coordinator touch memory that it had not used
+before, the allocator asked for 2 MiB pages, and on this virtual machine the first touch of one takes milliseconds. The same binary with
+`MIMALLOC_ALLOW_THP=0` lost nothing (one run). So a part of the fault was never in the protocol. But a burst that is large enough to
+matter is, and a user's allocator is not ours to choose. 9d4987a made it smaller in three ways:
+
+- **No probes beside the heartbeats.** A silent shard was also asked who leads, at all three replicas. Now a search starts only when an
+  answer shows a later term, which is the only time that it can find anything.
+- **The fresh reading goes to one replica.** The first answer after a stop is usually a follower's, and it sent the next heartbeat to all
+  three at once, each of which bred its notes. Now the coordinator gives the leader up to half an interval, less if the lease is nearly over.
+- **A renewal is cheaper** on every replica, as described above.
+
+For a stop that spans three heartbeats, a coordinator now sends each shard 8 messages where it sent 16 or more. With huge pages still on, the
+stops of 2.5 s on 3 cores and of 3 s on 2 lost nothing (one run each), and the coordinators took 0.8 s in place of 4.1 s.
+
+I did not thin out the notes between replicas. Their two paths are what keeps a lease when a link between replicas is cut too.

@@ -34,8 +34,27 @@ for 300 seats the first few hundred take nearly everything before any line forms
 overlaps it, which cuts the chains. The two cannot be told apart on this evidence. The chosen rule stays because it leaves no
 seat idle that nobody has been waiting for, at the price of one flag.
 
-## What neither fixes
+## Why a released seat can take seconds to reach its next buyer
 
-A released seat is kept for the head of its line even while she waits for its neighbour, up to her 3 s. That is the likely cause
-of the p99 from a release to the next grant, against a median of a few milliseconds. Only the fourth option removes it, and it
-gives up first come, first served.
+At the hot sale the time from a release to the next grant had a p99 of 2-3 s, even with nothing else running. Either the
+measurement was wrong, or the seat really stood idle: it is kept for the head of its line while she waits for its neighbour.
+Nine times in ten the neighbour is sold, so she is turned away after keeping everybody behind her waiting for a whole payment.
+
+a2a46b0 settles it. There a released key goes to the first in line who can use it at once, and is kept for the head only after she
+has been passed over at that key a given number of times. Any finite number rules out starvation. Three seeds of
+`bench sale-night --rate 0 --secs 120 --no-cuts`, the four rules side by side on a busy machine with the data in memory, 600-770 handoffs a run:
+
+| The key is kept | Hot seats a second | Release to grant: p50, ms | p90, ms | p99, ms |
+|---|---|---|---|---|
+| Always (chosen) | 74, 72, 69 | 31, 20, 28 | 1,558, 1,532, 1,666 | 2,548, 2,482, 2,570 |
+| After one pass | 77, 77, 79 | 5, 7, 8 | 510, 308, 248 | 1,839, 1,671, 1,858 |
+| After three | 81, 79, 79 | 5, 5, 6 | 16, 19, 22 | 42, 45, 76 |
+| Never | 79, 77, 77 | 4, 6, 7 | 19, 30, 30 | 62, 89, 196 |
+
+So the measurement is right, and the rule is the cause. I had expected one pass to remove the tail. It does not; my guess is that many heads have
+already been passed once by the very holder who now releases, who took the seat while it was free.
+
+The faster rules were removed all the same (8d84b2a). Each lets a later buyer buy a seat that an earlier one is still
+waiting for, and that is what first come, first served forbids. No rule can do without: while her neighbour's holder may yet
+decline, the head may yet succeed, and a lock cannot be lent to somebody else and taken back. They also search the line at
+each release, where the chosen rule looks at one waiter. The price of the order is about a tenth of the hot seats a second, and this tail.
