@@ -33,6 +33,17 @@ pub(super) enum Input {
 }
 
 impl Input {
+    /// About how much work it is, in ordinary requests.
+    fn weight(&self) -> usize {
+        let rows = match self {
+            Input::Request(_, Request::Lock(lock)) => lock.keys.len(),
+            Input::Request(_, Request::Get(get)) => get.keys.len(),
+            Input::Request(_, Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. })) => writes.len(),
+            _ => 0,
+        };
+        1 + rows / 4
+    }
+
     fn give(self, machine: &mut dyn Machine, cx: &Context) -> Result<(), StoreError> {
         match self {
             Input::Request(from, request) => machine.request(cx, from, request),
@@ -88,8 +99,9 @@ impl Replica {
     /// Whether a shift, under way or due, will apply its entries and flush its machine. A little input is not worth
     /// two hops between threads. The busier the loop, the longer its rounds, and the more often there is enough.
     pub(super) fn awaits_shift(&self, io: &Io) -> bool {
-        let gathered = self.leading.as_ref().map_or(0, |leading| leading.gathered.inputs.len());
-        let enough = io.tuning.shift_inputs.is_some_and(|least| gathered >= least) && self.group != META;
+        let gathered = self.leading.as_ref().map_or(&[][..], |leading| &leading.gathered.inputs);
+        let weight: usize = gathered.iter().map(Input::weight).sum();
+        let enough = io.tuning.shift_inputs.is_some_and(|least| weight >= least) && self.group != META;
         self.is_on_shift() || enough && self.is_serving() && self.has_cached_backlog()
     }
 
