@@ -7,7 +7,7 @@ use super::record::{self, Record, Salt};
 use crate::error::{At, Result, damaged};
 use crate::{file, os};
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -81,18 +81,12 @@ impl Segment {
     }
 
     fn open(path: PathBuf, number: u64, salt: Salt, bytes: usize) -> Result<Segment> {
-        let flags = if std::env::var_os("LH_DIRECT").is_some() { libc::O_DIRECT } else { 0 };
-        let file = File::options().write(true).custom_flags(flags).open(&path).writing(&path)?;
+        let file = File::options().write(true).open(&path).writing(&path)?;
         os::uncache(&file);
         Ok(Segment { number, salt, bytes, path, file })
     }
 
     pub fn write_durably(&self, blocks: &[u8], offset: usize) -> Result<()> {
-        let mut room = Vec::<u8>::with_capacity(blocks.len() + BLOCK_BYTES);
-        let start = room.as_ptr().align_offset(BLOCK_BYTES);
-        room.resize(start, 0);
-        room.extend_from_slice(blocks);
-        let blocks = &room[start..];
         self.file.write_all_at(blocks, offset as u64).and_then(|()| self.file.sync_data()).writing(&self.path)
     }
 }

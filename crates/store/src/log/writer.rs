@@ -72,15 +72,9 @@ pub struct Writer {
 impl Writer {
     pub fn run(mut self) -> Result<()> {
         let mut stop = false;
-        let spin = std::env::var("LH_LOG_SPIN").map_or(0, |text| text.parse().unwrap());
         while !stop && !self.shared.reporter.has_failed() {
             let (mut writes, mut moves, mut bytes) = (Vec::new(), Vec::new(), 0);
-            let (idle, mut first) = (std::time::Instant::now(), self.inbox.try_recv().ok());
-            while first.is_none() && idle.elapsed().as_micros() < spin {
-                std::thread::yield_now();
-                first = self.inbox.try_recv().ok();
-            }
-            for message in first.or_else(|| self.inbox.recv().ok()).into_iter().chain(self.inbox.try_iter()) {
+            for message in self.inbox.recv().into_iter().chain(self.inbox.try_iter()) {
                 match message {
                     Message::Write(write) => {
                         bytes += entry_bytes(&write);
