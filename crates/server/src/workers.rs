@@ -34,6 +34,7 @@ impl Workers {
                     let Some(job) = next.or_else(|| jobs.recv().ok()) else { return };
                     job.run();
                     doorbell.ring();
+                    leasehold_store::count_disk_reads();
                 }
             })
         };

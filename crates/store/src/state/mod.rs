@@ -26,7 +26,7 @@ use store::{MemtableLimit, TableStore};
 use table::Caches;
 use tree::Tree;
 
-pub use read_ahead::ReadAhead;
+pub use read_ahead::{ReadAhead, count_disk_reads};
 pub(crate) use workers::{Priority, Workers};
 
 /// Of the stores that have been opened and not destroyed.

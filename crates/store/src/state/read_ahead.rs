@@ -11,6 +11,7 @@ use super::workers::{Priority, Workers};
 use crate::os;
 use leasehold_core::rows::Space;
 use leasehold_proto::{Call, Commit, Key, Prewrite, Request};
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak, mpsc};
 
@@ -28,12 +29,25 @@ const COLD_BYTES: u64 = 128 << 10;
 const PERIOD_MICROS: u64 = 100_000;
 const LINGER_MICROS: u64 = 1_000_000;
 
+/// From the disk, by the threads that serve calls. Merges and copies do not count.
+static BYTES_READ: AtomicU64 = AtomicU64::new(0);
+
+/// For any thread that looks rows up for calls, after it has done so.
+pub fn count_disk_reads() {
+    thread_local!(static COUNTED: Cell<u64> = const { Cell::new(0) });
+    let total = os::bytes_read_by_thread();
+    BYTES_READ.fetch_add(total - COUNTED.replace(total), Relaxed);
+}
+
+fn bytes_read() -> u64 {
+    count_disk_reads();
+    BYTES_READ.load(Relaxed)
+}
+
 struct Shared {
     keepers: Keepers,
     done: mpsc::Sender<(u64, Call)>,
     wake: Box<dyn Fn() + Send + Sync>,
-    /// By the threads, from the disk.
-    bytes_read: AtomicU64,
 }
 
 /// Belongs to the event loop's thread.
@@ -51,11 +65,11 @@ impl ReadAhead {
     pub(super) fn start(keepers: Keepers, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
         let (sender, done) = mpsc::channel();
         Ok(ReadAhead {
-            shared: Arc::new(Shared { keepers, done: sender, wake: Box::new(wake), bytes_read: AtomicU64::new(0) }),
+            shared: Arc::new(Shared { keepers, done: sender, wake: Box::new(wake) }),
             done,
             held: 0,
             next_period: 0,
-            bytes_read: os::bytes_read_by_thread(),
+            bytes_read: bytes_read(),
             cold_until: 0,
             workers: Workers::start("read-ahead", THREADS, Priority::Normal)?,
         })
@@ -64,7 +78,7 @@ impl ReadAhead {
     /// Returns the call, or keeps it for [`ReadAhead::next_ready`]. `micros` is a monotonic clock.
     pub fn admit(&mut self, micros: u64, connection: u64, call: Call) -> Option<Call> {
         if micros >= self.next_period {
-            let total = os::bytes_read_by_thread() + self.shared.bytes_read.load(Relaxed);
+            let total = bytes_read();
             if total >= std::mem::replace(&mut self.bytes_read, total) + COLD_BYTES {
                 self.cold_until = micros + LINGER_MICROS;
             }
@@ -87,10 +101,9 @@ impl ReadAhead {
         let (shared, mut call) = (self.shared.clone(), Some(call));
         self.workers.queue.push(Box::new(move || {
             let call = call.take().expect("the task runs once");
-            let before = os::bytes_read_by_thread();
             // The loop meets any fault again, and deals with it.
             let _ = read(&shared.keepers, &call);
-            shared.bytes_read.fetch_add(os::bytes_read_by_thread() - before, Relaxed);
+            count_disk_reads();
             let _ = shared.done.send((connection, call));
             (shared.wake)();
             false
@@ -150,7 +163,7 @@ mod tests {
         let mut ahead = ReadAhead::start(Keepers::default(), move || wake.send(()).unwrap()).unwrap();
         assert!(ahead.admit(0, 1, get(0, 10)).is_some());
 
-        ahead.shared.bytes_read.fetch_add(COLD_BYTES, Relaxed);
+        BYTES_READ.fetch_add(COLD_BYTES, Relaxed);
         assert!(ahead.admit(PERIOD_MICROS, 1, get(0, MAX_CALL_BYTES)).is_some());
         assert!(ahead.admit(PERIOD_MICROS, 1, Call { request: Request::Probe, ..get(0, 0) }).is_some());
         let passed = (0..1_000).filter_map(|id| ahead.admit(PERIOD_MICROS, id, get(id, 10))).count();

@@ -38,7 +38,9 @@ impl Input {
         let rows = match self {
             Input::Request(_, Request::Lock(lock)) => lock.keys.len(),
             Input::Request(_, Request::Get(get)) => get.keys.len(),
-            Input::Request(_, Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. })) => writes.len(),
+            Input::Request(_, Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. })) => {
+                writes.len()
+            }
             _ => 0,
         };
         1 + rows / 4
