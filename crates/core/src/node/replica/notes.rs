@@ -5,6 +5,9 @@
 //!
 //! The replica sends it to all the others, and each of those passes it to the leader that it knows.
 //! All of them keep it for a while, and send it again to every new leader.
+//!
+//! A replica that has stood still reads a coordinator's repeats one after the other. They all echo the same
+//! reading, so the last renews as much as all of them, and only that is passed on.
 
 use super::Replica;
 use super::shift::Input;
@@ -20,6 +23,9 @@ const KEEP: u64 = 6_000 * MS;
 
 /// The oldest notes go first beyond this.
 const MAX_BYTES: usize = 8 << 20;
+
+/// Heartbeats that were read this close together count as having come at once.
+const AT_ONCE: u64 = 10 * MS;
 
 struct Note {
     from: ReplyTo,
@@ -37,6 +43,13 @@ type NoteId = (Caller, u64, LeaseTime);
 impl Note {
     fn id(&self) -> Option<NoteId> {
         Some((self.from.caller, self.from.id, self.arrived?))
+    }
+
+    /// For two that came straight from coordinators. The parts of one long heartbeat share an id.
+    fn replaces(&self, earlier: &Note) -> bool {
+        let unsent = self.arrived.is_none() && earlier.arrived.is_none();
+        let same = (self.from.caller, self.beat.reading) == (earlier.from.caller, earlier.beat.reading);
+        unsent && same && self.from.id > earlier.from.id && self.noted_at <= earlier.noted_at + AT_ONCE
     }
 
     fn size(&self) -> usize {
@@ -58,6 +71,9 @@ impl Notes {
     fn add(&mut self, note: Note) {
         if note.id().is_some_and(|id| !self.known.insert(id)) {
             return;
+        }
+        if let Some(replaced) = self.notes.pop_back_if(|last| note.replaces(last)) {
+            self.bytes -= replaced.size();
         }
         let now = note.noted_at;
         self.bytes += note.size();
@@ -120,5 +136,24 @@ impl Replica {
                 self.send(io, to, Body::Note { from, beat: beat.clone(), arrived, passed });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_repeat_that_was_read_with_the_first_replaces_it() {
+        let mut notes = Notes::default();
+        // Connection, id, reading, and when it was read.
+        let read = [(1, 1, 7, 0), (1, 2, 7, 0), (1, 2, 7, 0), (1, 3, 8, 0), (2, 4, 8, 0), (2, 5, 8, 1_000 * MS)];
+        for (connection, id, reading, noted_at) in read {
+            let from = ReplyTo { caller: Caller { node: 1, connection }, id };
+            let beat = Heartbeat { coordinator: connection, reading, numbers: vec![1], capped: Vec::new() };
+            notes.add(Note { from, beat, noted_at, arrived: None, elsewhere: false });
+        }
+        assert_eq!(Vec::from_iter(notes.notes.iter().map(|note| note.from.id)), [2, 2, 3, 4, 5]);
+        assert_eq!(notes.bytes, notes.notes.iter().map(Note::size).sum());
     }
 }
