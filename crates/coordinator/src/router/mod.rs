@@ -70,7 +70,10 @@ pub(crate) struct Router {
     riders: Riders,
     /// Moves on when the node that takes [`Target::AnyNode`] calls does not answer.
     any_node: usize,
-    map_asked_at: Micros,
+    /// The nodes that it has moved on from. They come last, until all have had their turn.
+    passed_over: FxHashSet<NodeId>,
+    /// When a node was last asked for the map, for each reason.
+    map_asked_at: [Micros; 2],
     /// When nodes outside a group were last asked about it, and how many have been.
     looked_at: Micros,
     looked: usize,
@@ -91,7 +94,8 @@ impl Router {
             last_id: OWN_ID,
             peers: FxHashMap::default(),
             riders: Riders::default(),
-            map_asked_at: 0,
+            passed_over: FxHashSet::default(),
+            map_asked_at: [0; 2],
             looked_at: 0,
             looked: 0,
             tick_at: None,

@@ -57,6 +57,14 @@ impl Route {
     }
 }
 
+/// Each is paced by itself, or guesses at nodes that are cut off could use up every turn.
+#[derive(Clone, Copy)]
+enum MapAsk {
+    Guess,
+    /// The node has named a newer map.
+    Newer,
+}
+
 #[derive(Default)]
 pub(super) struct Peer {
     heard_at: Micros,
@@ -89,18 +97,27 @@ impl Router {
 
     /// Leaders come first: they have connections, and are asking the oracle anyway.
     pub(super) fn pick_any_node(&mut self, avoid: Option<NodeId>) -> NodeId {
-        let (routes, nodes) = (&self.routes, &self.map.nodes);
-        let choices = routes.len() + nodes.len();
-        let at = |index: usize| routes.get(index).map_or_else(|| nodes[index - routes.len()].id, |route| route.via);
-        let mut turns = (0..choices).map(|turn| (self.any_node + turn) % choices);
-        let trusted = turns.find(|&index| !self.is_suspect(at(index)) && Some(at(index)) != avoid);
+        let choices = self.routes.len() + self.map.nodes.len();
+        let at = |index| self.choice(index);
+        let turns = (0..choices).map(|turn| (self.any_node + turn) % choices);
+        let mut trusted = turns.filter(|&index| !self.is_suspect(at(index)) && Some(at(index)) != avoid);
+        let trusted = trusted.clone().find(|&index| !self.passed_over.contains(&at(index))).or_else(|| trusted.next());
         self.any_node = trusted.unwrap_or((self.any_node + usize::from(avoid.is_some())) % choices);
-        at(self.any_node)
+        self.choice(self.any_node)
+    }
+
+    fn choice(&self, index: usize) -> NodeId {
+        let nodes = &self.map.nodes;
+        self.routes.get(index).map_or_else(|| nodes[(index - self.routes.len()) % nodes.len()].id, |route| route.via)
     }
 
     pub(super) fn change_any_node(&mut self) -> NodeId {
-        let current = self.pick_any_node(None);
+        let current = self.choice(self.any_node);
         let next = self.pick_any_node(Some(current));
+        if self.passed_over.contains(&next) {
+            self.passed_over.clear();
+        }
+        self.passed_over.insert(current);
         if !self.is_suspect(current) && (next == current || self.is_suspect(next)) {
             // The only node that answers is of no use. The others are sent nothing, so they would stay suspect.
             for node in self.map.clone().nodes.iter().map(|node| node.id).filter(|&node| node != current) {
@@ -135,7 +152,7 @@ impl Router {
         if long {
             // The group may have moved to nodes that this map does not name.
             let node = self.change_any_node();
-            self.ask_for_map(node);
+            self.ask_for_map(node, MapAsk::Guess);
         }
     }
 
@@ -158,9 +175,9 @@ impl Router {
         self.send(node, Lane::Pulse, Call { id: OWN_ID, group, relay: false, request: Request::Probe });
     }
 
-    fn ask_for_map(&mut self, node: NodeId) {
-        if self.now - self.map_asked_at >= MAP_PACE {
-            self.map_asked_at = self.now;
+    fn ask_for_map(&mut self, node: NodeId, why: MapAsk) {
+        if self.now - self.map_asked_at[why as usize] >= MAP_PACE {
+            self.map_asked_at[why as usize] = self.now;
             self.send(node, Lane::Work, Call { id: OWN_ID, group: META, relay: false, request: Request::Map });
         }
     }
@@ -190,7 +207,7 @@ impl Router {
                 let refused = matches!(reply.response, Response::NotLeader { .. });
                 route.unanswered = 0;
                 if epoch > self.map.epoch {
-                    self.ask_for_map(from);
+                    self.ask_for_map(from, MapAsk::Newer);
                 }
                 self.hint(from, group, term, leader.filter(|&leader| !(refused && leader == from)));
                 !refused && leader.is_some() && clock != 0 && self.route(group).via == from

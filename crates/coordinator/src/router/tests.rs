@@ -98,3 +98,42 @@ fn a_verdict_waits_only_on_a_slow_network_until_a_call_a_waiter_or_a_tenth_of_a_
         assert!(verdict_is_first(&router) && !router.has_unowned_calls());
     }
 }
+
+/// The nodes that are sent `request` in this time, while only node 1 answers, and only probes.
+fn asked_for(router: &mut Router, millis: u64, request: &Request, epoch: u64) -> Vec<NodeId> {
+    let mut asked = Vec::new();
+    for _ in 0..millis {
+        router.now += MS;
+        for output in std::mem::take(&mut router.outputs) {
+            let Output::Send { node, call, .. } = output else { unreachable!() };
+            asked.extend((call.request == *request).then_some(node));
+            if (node, call.request) == (1, Request::Probe) {
+                let response = Response::Leader { leader: None, epoch };
+                router.heard(node);
+                router.reply(node, &Reply { id: call.id, group: call.group, term: 0, clock: 0, response });
+            }
+        }
+        router.tick();
+    }
+    asked
+}
+
+#[test]
+fn a_node_that_gives_no_timestamp_is_not_asked_again_before_the_others() {
+    let nodes = (1..=4).map(|node| (format!("n{node}:1"), String::new())).collect();
+    let mut router = Router::new(Arc::new(ClusterMap::new(1, nodes, 2, 3, 60_000).unwrap()), 0, 10_000 * MS);
+    router.open(Owner::Txn(Handle(1)), Target::AnyNode, Request::Timestamp);
+    let mut asked = asked_for(&mut router, 1_500, &Request::Timestamp, 1);
+    asked.truncate(4);
+    asked.sort_unstable();
+    assert_eq!(asked, [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_long_search_does_not_keep_the_map_from_being_asked_of_a_node_that_has_a_newer_one() {
+    let mut router = router(1);
+    (2..=3).for_each(|node| router.suspect(node));
+    router.lose(SHARD);
+    asked_for(&mut router, 3_000, &Request::Map, 1);
+    assert!(asked_for(&mut router, 500, &Request::Map, 2).contains(&1));
+}

@@ -26,6 +26,9 @@ pub(super) const LOYALTY: u64 = 220 * MS;
 /// Between the turns of two followers.
 const STAGGER: u64 = 40 * MS;
 
+/// After the turns of three other followers.
+const LAST_TURN: u64 = 3 * STAGGER;
+
 /// A pre-vote costs no write, so it is repeated soon.
 const RETRY: u64 = 50 * MS;
 
@@ -123,7 +126,7 @@ impl Replica {
 
     pub fn leader_resigned(&mut self, io: &mut Io) {
         // A replica that is being removed would win only to step down, so it stands last.
-        self.election.campaign_at = io.now + if self.is_being_removed(io.id) { TIMEOUT } else { self.turn(io) };
+        self.election.campaign_at = io.now + if self.is_being_removed(io.id) { LAST_TURN } else { self.turn(io) };
         self.raft.become_follower(self.raft.term, 0);
         self.notice_changes(io);
     }

@@ -42,7 +42,7 @@ pub(super) struct Handover {
     /// The last entry that was timed, and since when if it has not committed.
     timed: (u64, Option<u64>),
     /// How long the last few took to commit, to within a tick.
-    commits: [u64; 3],
+    commits: [Option<u64>; 3],
 }
 
 impl Handover {
@@ -51,13 +51,13 @@ impl Handover {
             self.timed = (last, Some(now));
         }
         if let Some(since) = self.timed.1.take_if(|_| committed >= self.timed.0.min(last)) {
-            self.commits = [self.commits[1], self.commits[2], now - since];
+            self.commits = [self.commits[1], self.commits[2], Some(now - since)];
         }
     }
 
     /// At least `least`, and more where disks or links are slow. One slow commit does not show that.
     fn allowance(&self, least: u64) -> u64 {
-        (4 * self.commits.into_iter().min().unwrap_or(0)).max(least)
+        (4 * self.commits.into_iter().flatten().min().unwrap_or(0)).max(least)
     }
 
     /// How long the successor gets to win, if `term` is its.
