@@ -30,6 +30,8 @@ pub struct Span {
     pub begun: Latencies,
     /// Of [`Kind::Payment`], which has no hold.
     pub payments: Latencies,
+    /// How long refusals took to arrive.
+    pub refusals: Latencies,
 }
 
 #[derive(Default)]
@@ -74,6 +76,9 @@ impl Tally {
             let second = self.seconds.entry(self.second_of(sample.ended)).or_default();
             second.committed += u64::from(committed);
             second.refused += u64::from(refused && !sample.apart);
+            if refused && !sample.apart {
+                second.refusals.record(sample.ended - sample.began - sample.held);
+            }
             if sample.kind == Kind::Payment && !sample.apart {
                 second.payments.record(took);
             }
@@ -113,13 +118,14 @@ impl Tally {
             sum.store_time.add(&second.store_time);
             sum.begun.add(&second.begun);
             sum.payments.add(&second.payments);
+            sum.refusals.add(&second.refusals);
             sum
         })
     }
 
     pub fn series(&self) -> Value {
         let point = |second| {
-            let Span { committed, refused, store_time, begun, payments } = self.span(second..second + 1);
+            let Span { committed, refused, store_time, begun, payments, refusals } = self.span(second..second + 1);
             json!({
                 "second": second,
                 "committed": committed,
@@ -128,6 +134,8 @@ impl Tally {
                 "p99_ms": store_time.ms(0.99),
                 "begun_p99_ms": begun.ms(0.99),
                 "payment_p99_ms": payments.ms(0.99),
+                "refusal_p50_ms": refusals.ms(0.5),
+                "refusal_p99_ms": refusals.ms(0.99),
             })
         };
         (0..self.second_of(self.window.to)).map(point).collect()
