@@ -83,3 +83,55 @@ fn certs_replaces_nothing_and_sells_no_role_as_a_host() {
     assert!(run(&[&again[..], &["--name", "edge"]].concat()).status.success());
     assert_eq!(load(&certs, "edge").role(), leasehold_net::Role::Client);
 }
+
+/// A cluster of one node, which reads its certificates again at each call of the function that comes with it.
+fn restartable(dir: &Path, certs: &Path) -> (String, impl FnMut() + use<>) {
+    let mut cluster = Cluster::start(Options { certs: Some(certs.into()), ..options(&dir.join("data"), 1) }).unwrap();
+    (cluster.node(0).address.clone(), move || {
+        cluster.kill(0);
+        cluster.restart(0).unwrap();
+    })
+}
+
+#[test]
+fn a_revoked_certificate_is_shut_out_and_the_others_are_not() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    let (address, mut restart) = restartable(dir.path(), &certs);
+    let admits = |name| Session::open(&address, Some(&load(&certs, name)), PATIENCE).is_ok();
+    let mut revoke = |name, reader: &str| {
+        assert!(run(&["certs", "--dir", certs.to_str().unwrap(), "--revoke", name]).status.success());
+        std::fs::copy(certs.join("revoked.pem"), certs.join(reader).join("revoked.pem")).unwrap();
+        restart();
+    };
+    revoke("client", "node");
+    assert_eq!(["client", "gateway", "operator"].map(admits), [false, true, true]);
+    revoke("gateway", "node");
+    assert_eq!(["client", "gateway", "operator"].map(admits), [false, false, true]);
+    revoke("node", "operator");
+    assert!(!admits("operator"), "it no longer trusts the node");
+
+    assert!(refusal(&["certs", "--dir", certs.to_str().unwrap(), "--revoke", "nobody"]).contains("cannot read"));
+    std::fs::write(certs.join("node/revoked.pem"), "").unwrap();
+    assert!(Tls::load(certs.join("node")).unwrap_err().to_string().contains("revoked.pem"));
+}
+
+#[test]
+fn the_authority_is_replaced_in_three_rounds_of_restarts() {
+    let dir = tempfile::tempdir().unwrap();
+    let (old, new) = (issue(dir.path().join("old")), issue(dir.path().join("new")));
+    let (address, mut restart) = restartable(dir.path(), &old);
+    let admitted = || [&old, &new].map(|certs| Session::open(&address, Some(&load(certs, "client")), PATIENCE).is_ok());
+    let both = [&old, &new].map(|certs| std::fs::read(certs.join("authority/ca.pem")).unwrap()).concat();
+    for folder in [old.join("node"), old.join("client"), new.join("client")] {
+        std::fs::write(folder.join("ca.pem"), &both).unwrap();
+    }
+    let rounds = [&[][..], &["cert.pem", "key.pem"], &["ca.pem"]].map(|files| {
+        files
+            .iter()
+            .for_each(|file| _ = std::fs::copy(new.join("node").join(file), old.join("node").join(file)).unwrap());
+        restart();
+        admitted()
+    });
+    assert_eq!(rounds, [[true, true], [true, true], [false, true]]);
+}

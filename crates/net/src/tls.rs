@@ -5,8 +5,9 @@
 //! A role is a reserved DNS name in the certificate. Whoever dials a node demands the node's name, so a client's
 //! certificate cannot answer as one, and a node reads its caller's role from the verified certificate.
 
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::client::WebPkiServerVerifier;
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 use std::path::{Path, PathBuf};
@@ -73,6 +74,8 @@ impl Tls {
     pub const AUTHORITY_FILE: &str = "ca.pem";
     pub const CERTIFICATE_FILE: &str = "cert.pem";
     pub const KEY_FILE: &str = "key.pem";
+    /// The certificates that are no longer accepted. A folder need not have it.
+    pub const REVOKED_FILE: &str = "revoked.pem";
 
     /// Reads a folder that `leasehold certs` wrote.
     pub fn load(dir: impl AsRef<Path>) -> Result<Tls, TlsError> {
@@ -81,11 +84,18 @@ impl Tls {
         let authorities = read(dir.join(Tls::AUTHORITY_FILE), certificates)?;
         let chain = read(dir.join(Tls::CERTIFICATE_FILE), certificates)?;
         let key = read(dir.join(Tls::KEY_FILE), |path| PrivateKeyDer::from_pem_file(path))?;
-        read(dir.to_owned(), |_| Tls::new(authorities, chain, key))
+        let revoked = read(dir.join(Tls::REVOKED_FILE), |path| {
+            path.try_exists()
+                .map_err(pem::Error::Io)?
+                .then(|| CertificateRevocationListDer::from_pem_file(path))
+                .transpose()
+        })?;
+        read(dir.to_owned(), |_| Tls::new(authorities, revoked, chain, key))
     }
 
     fn new(
         authorities: Vec<CertificateDer<'static>>,
+        revoked: Option<CertificateRevocationListDer<'static>>,
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Tls, Box<dyn std::error::Error>> {
@@ -95,13 +105,16 @@ impl Tls {
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small and quick to build")]
         let (roots, provider) = (Arc::new(roots), Arc::new(rustls::crypto::ring::default_provider()));
 
+        let servers =
+            WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).with_crls(revoked.clone());
+        let clients = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).with_crls(revoked);
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots.clone())
+            .with_webpki_verifier(servers.build()?)
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
+        let mut server = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
+            .with_client_cert_verifier(clients.build()?)
             .with_single_cert(chain, key)?;
         // A resumed session would not check again that the certificate is still valid.
         server.send_tls13_tickets = 0;

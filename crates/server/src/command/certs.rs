@@ -1,11 +1,14 @@
 //! `leasehold certs`.
 //!
-//! Invariant: a certificate names exactly one role, and no file that exists is ever replaced.
+//! Invariant: a certificate names exactly one role, and no file that exists is ever replaced but the list of
+//! revoked ones, which only grows.
 
 use anyhow::{Context, Result, ensure};
+use leasehold_net::rustls::pki_types::{CertificateDer, pem::PemObject};
 use leasehold_net::{Role, Tls};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rcgen::{CertificateRevocationListParams, KeyIdMethod, RevokedCertParams};
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -14,6 +17,8 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 const AUTHORITY: &str = "authority";
+/// In the authority's folder: every certificate that it has revoked.
+const REVOKED_CERTIFICATES: &str = "revoked-certificates.pem";
 const AUTHORITY_DAYS: u32 = 30 * 365;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -47,6 +52,9 @@ pub struct Args {
     /// How long the certificates are valid
     #[arg(long, default_value_t = 730, value_parser = clap::value_parser!(u32).range(1..=i64::from(AUTHORITY_DAYS)))]
     pub days: u32,
+    /// Issue nothing, and add this certificate to the folder's revoked.pem
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["role", "hosts", "days"])]
+    pub revoke: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -56,7 +64,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     ensure!(args.name.iter().all(|name| plain(name) && !name.is_empty()), "a name is letters, digits, - and _");
 
     let home = args.dir.join(AUTHORITY);
-    if !home.exists() {
+    if !home.exists() && args.revoke.is_none() {
         let key = KeyPair::generate()?;
         let certificate = authority().self_signed(&key)?.pem();
         write_folder(&home, &[(Tls::AUTHORITY_FILE, &certificate), (Tls::KEY_FILE, &key.serialize_pem())])?;
@@ -66,6 +74,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         |file| fs::read_to_string(home.join(file)).with_context(|| format!("cannot read {file} in {}", home.display()));
     let (trusted, issuer) =
         (read(Tls::AUTHORITY_FILE)?, Issuer::new(authority(), KeyPair::from_pem(&read(Tls::KEY_FILE)?)?));
+    if let Some(name) = &args.revoke {
+        return revoke(&args.dir, name, &issuer);
+    }
 
     let all = [Holder::Node, Holder::Operator, Holder::Client, Holder::Gateway];
     for holder in all.into_iter().filter(|&holder| args.role.is_none_or(|role| role == holder)) {
@@ -84,10 +95,46 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn revoke(dir: &Path, name: &str, issuer: &Issuer<KeyPair>) -> Result<ExitCode> {
+    let path = dir.join(name).join(Tls::CERTIFICATE_FILE);
+    let certificate = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    revocation(&CertificateDer::from_pem_slice(certificate.as_bytes())?)
+        .with_context(|| format!("{} is damaged", path.display()))?;
+    let record = dir.join(AUTHORITY).join(REVOKED_CERTIFICATES);
+    let mut file = File::options().append(true).create(true).open(&record)?;
+    file.write_all(certificate.as_bytes())?;
+    file.sync_all()?;
+
+    let revoked_certs: Vec<_> =
+        CertificateDer::pem_file_iter(&record)?.map(|certificate| revocation(&certificate?)).collect::<Result<_>>()?;
+    let list = CertificateRevocationListParams {
+        this_update: SystemTime::now().into(),
+        next_update: (SystemTime::now() + DAY * AUTHORITY_DAYS).into(),
+        crl_number: (revoked_certs.len() as u64).into(),
+        issuing_distribution_point: None,
+        revoked_certs,
+        key_identifier_method: KeyIdMethod::Sha256,
+    };
+    let path = dir.join(Tls::REVOKED_FILE);
+    fs::write(&path, list.signed_by(issuer)?.pem()?)?;
+    println!("{}: copy it into the --tls folder of each node and gateway, and restart them in turn.", path.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+fn revocation(certificate: &CertificateDer) -> Result<RevokedCertParams> {
+    let serial_number = webpki::EndEntityCert::try_from(certificate)?.serial().to_vec().into();
+    Ok(RevokedCertParams {
+        serial_number,
+        revocation_time: SystemTime::now().into(),
+        reason_code: None,
+        invalidity_date: None,
+    })
+}
+
 fn authority() -> CertificateParams {
     let mut params = named(CertificateParams::default(), "Leasehold authority", AUTHORITY_DAYS);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     params
 }
 
