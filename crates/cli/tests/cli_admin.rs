@@ -26,6 +26,23 @@ fn a_machine_is_replaced_and_the_rows_stay() {
 }
 
 #[test]
+fn a_node_that_was_removed_while_it_was_down_is_told_and_deletes_its_replicas() {
+    let mut site = Site::start(4, 2);
+    site.ok(&["put", "seat", "ann"]);
+    let old = site.cluster.node(0).clone();
+    site.cluster.kill(0);
+    site.ok(&["drain-node", &old.address]);
+    site.ok(&["remove-node", &old.address]);
+    let stores = || std::fs::read_dir(old.dir.join("stores")).unwrap().count();
+    assert!(stores() > 0);
+
+    site.cluster.restart(0).unwrap();
+    eventually(|| std::fs::read_to_string(&old.log).unwrap(), |log| log.contains("has been removed from the cluster"));
+    eventually(stores, |&count| count == 0);
+    assert_eq!(site.ok(&["get", "seat"]), "ann\n");
+}
+
+#[test]
 fn only_an_explicit_yes_accepts_the_risk_of_an_empty_disk() {
     let mut site = Site::start(3, 2);
     site.ok(&["put", "seat", "ann"]);

@@ -78,10 +78,6 @@ impl Link {
         Ok(count)
     }
 
-    pub fn has_input(&self) -> bool {
-        !self.inbox.rest().is_empty()
-    }
-
     /// Has TCP acknowledge every second segment instead of each. That lasts until the connection is idle for a moment.
     pub fn acknowledge_lazily(&self) {
         // A broken connection shows when it is read.

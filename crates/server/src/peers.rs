@@ -3,10 +3,10 @@
 //! Invariant: a peer that is down, slow or cut off costs a bounded buffer, and never makes the loop wait.
 //!
 //! Messages may be lost, so what cannot be sent soon is dropped. A dialled connection carries messages one way, and
-//! brings back only a hello. One that owes its hello or an acknowledgement for long is replaced, because after a cut TCP
-//! can take minutes to try again by itself.
+//! brings back only a hello, and the map if this node has been removed. One that owes its hello or an acknowledgement for
+//! long is replaced, because after a cut TCP can take minutes to try again by itself.
 
-use crate::frames::{Limit, invalid};
+use crate::frames::Limit;
 use crate::link::{Link, check_hello, hello};
 use leasehold_core::node::{Node, PeerMessage};
 use leasehold_net::{Routes, Tls, rustls};
@@ -90,9 +90,9 @@ impl Peers {
         }
     }
 
-    pub fn note(&mut self, event: &Event, node: &Node, now: u64) {
+    pub fn note(&mut self, event: &Event, node: &mut Node, now: u64) {
         let at = event.token().0 - FIRST_TOKEN;
-        match self.peers[at].listen(event, node) {
+        match self.peers[at].listen(event, node, now) {
             Ok(()) => self.mark_dirty(at),
             Err(error) => self.peers[at].fail(now, &error),
         }
@@ -162,7 +162,7 @@ impl Peers {
 }
 
 impl Peer {
-    fn listen(&mut self, event: &Event, node: &Node) -> io::Result<()> {
+    fn listen(&mut self, event: &Event, node: &mut Node, now: u64) -> io::Result<()> {
         let State::Open { link, greeted, .. } = &mut self.state else { return Ok(()) };
         link.note(event);
         while link.fill(&mut [0; 4 << 10])? > 0 {
@@ -173,8 +173,8 @@ impl Peer {
                     tracing::info!(node = self.id, "reached a peer again");
                 }
             }
-            if *greeted && link.has_input() {
-                return Err(invalid("it sent more than its hello".to_owned()));
+            while *greeted && let Some(farewell) = link.take(Limit::PEER)? {
+                node.peer(now, farewell);
             }
         }
         Ok(())

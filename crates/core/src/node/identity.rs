@@ -133,6 +133,9 @@ impl Node {
     pub(super) fn adopt_map(&mut self, map: ClusterMap) {
         if map.cluster == self.io.map.cluster && map.epoch > self.io.map.epoch && map.is_valid() {
             self.io.outputs.events.push(Event::Map { epoch: map.epoch });
+            if map.node(self.io.id).is_none() {
+                self.io.outputs.events.push(Event::Removed);
+            }
             self.io.map = map.into();
             self.map_adopted_at = self.io.now;
             self.follow_map();

@@ -28,6 +28,8 @@ pub enum Event {
         cluster: u64,
         node: NodeId,
     },
+    /// The map no longer has this node.
+    Removed,
     /// [`super::Node::map`] has changed.
     Map {
         epoch: u64,
@@ -65,6 +67,7 @@ impl fmt::Display for Event {
         let name = |group: &GroupId| if *group == META { "meta group".to_owned() } else { format!("shard {group}") };
         match self {
             Event::Joined { cluster, node } => write!(f, "this is node {node} of cluster {cluster:016x}"),
+            Event::Removed => write!(f, "this node has been removed from the cluster: stop it, and empty its folder"),
             Event::Map { epoch } => write!(f, "the cluster map is at epoch {epoch}"),
             Event::Leading { group, term } => write!(f, "{}: leading in term {term}", name(group)),
             Event::SteppedDown { group, term, why } => write!(f, "{}: stopped leading term {term}: {why}", name(group)),

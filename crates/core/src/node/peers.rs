@@ -58,6 +58,14 @@ impl Node {
         }
     }
 
+    /// For a peer that has connected although it has been removed. Nobody dials it, so this must go back on its own
+    /// connection.
+    pub fn farewell(&self, to: NodeId) -> Option<PeerMessage> {
+        let map = self.map().filter(|map| to <= map.last_node && map.node(to).is_none())?;
+        let parts = vec![Part::Map { map: Box::new(map.clone()), starts: Vec::new() }];
+        Some(PeerMessage { cluster: map.cluster, from: self.io.id, to, epoch: map.epoch, challenge: 0, echo: 0, parts })
+    }
+
     /// A peer's connection has closed, so its process has probably ended. The groups that it led stand for
     /// election at once. If it is still there, the other follower ignores that, and its next beat ends it.
     pub fn peer_closed(&mut self, micros: u64, peer: NodeId) {

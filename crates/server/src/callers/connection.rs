@@ -116,6 +116,9 @@ impl Connection {
             (Some(peer), Lane::Pulse) => (Kind::Peer(peer), Class::PeerPulse),
             (Some(peer), _) => (Kind::Peer(peer), Class::Peer),
         };
+        if let Some(farewell) = theirs.node.and_then(|peer| node.farewell(peer)) {
+            self.link.push(&farewell);
+        }
         Ok(())
     }
 
