@@ -54,6 +54,8 @@ impl Leader {
                     self.emit(Effect::Grant { txn: txn.id, seq: 0, start_ts, keys: Vec::new() });
                     lock.start_ts = start_ts;
                 }
+                // A late copy of the first request may have given the record a later timestamp than the transaction's.
+                Standing::Open { .. } if lock.pinned && !unstamped => {}
                 Standing::Open { start_ts } => lock.start_ts = lock.start_ts.max(start_ts),
                 Standing::Overdue => return self.wait_for_grace(from, Request::Lock(lock)),
                 Standing::Decided(verdict) => return self.answer(from, Response::Decided(verdict)),
