@@ -240,6 +240,10 @@ impl Router {
             }
             return;
         };
+        if term == 0 && self.route(group).term > 0 && self.route(group).via == from {
+            // It has no replica any more, and so no reading of the lease clock.
+            return self.lose(group);
+        }
         let via = if self.is_suspect(leader) { from } else { leader };
         let route = self.route(group);
         // Terms go back only when an operator has accepted the loss of a majority.

@@ -137,3 +137,14 @@ fn a_long_search_does_not_keep_the_map_from_being_asked_of_a_node_that_has_a_new
     asked_for(&mut router, 3_000, &Request::Map, 1);
     assert!(asked_for(&mut router, 500, &Request::Map, 2).contains(&1));
 }
+
+#[test]
+fn a_relay_that_has_lost_its_replica_is_given_up() {
+    let mut router = router(1);
+    router.suspect(1);
+    router.hint(2, SHARD, 2, Some(1));
+    assert_eq!(router.path(SHARD), Some((2, true)));
+    router.hint(2, SHARD, 0, Some(1));
+    router.hint(3, SHARD, 2, Some(1));
+    assert_eq!(router.path(SHARD), Some((3, true)));
+}

@@ -62,8 +62,11 @@ pub fn command(map: &mut ClusterMap, command: Command) -> Result<(), String> {
     Ok(())
 }
 
+/// The group of a move that was called off says which replica it has let go: the newcomer, or the old one after all.
 pub fn moved(map: &mut ClusterMap, done: Move) {
-    if map.moves.extract_if(.., |under_way| *under_way == done).count() > 0 {
+    let called_off = Move { from: done.to, ..done };
+    let listed = map.replicas(done.group).contains(&done.from);
+    if listed && map.moves.extract_if(.., |under_way| [done, called_off].contains(under_way)).count() > 0 {
         replicas_mut(map, done.group).retain(|&id| id != done.from);
     }
 }

@@ -47,6 +47,9 @@ pub fn tell(script: &str, trace: bool) -> Telling {
     if script.lines().any(|line| line == "short logs") {
         setup.tuning = Tuning { checkpoint_bytes: 200, retained_bytes: 0, snapshot_chunk_bytes: 256, ..setup.tuning };
     }
+    if let Some(time) = script.lines().find_map(|line| line.strip_prefix("dead after ")) {
+        setup.tuning.dead_after_ms = words::duration(time) / MS;
+    }
     let mut story = Story::new(setup, trace);
     let (mut retold, mut lines) = (String::new(), script.lines());
     while let Some(line) = lines.next() {

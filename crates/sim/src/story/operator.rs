@@ -7,6 +7,7 @@
 //! | `await NODE WORDS..` | Lets time pass until the node logs these words |
 //! | `leaders GROUP` | Who has led it, in order |
 //! | `watch GROUP for 2s gaps under 200ms` | Lets time pass, and tells the longest that no replica served |
+//! | `watch GROUP for 2s voters` | The same, and tells the fewest voters that it had |
 
 use super::Story;
 use super::words::{self, Words};
@@ -47,6 +48,10 @@ impl Story {
                     if gap < words::duration(limit) { format!("under {limit}") } else { format!("{}ms", gap / MS) };
                 self.output.push(format!("{name}: leaderless for {gap}"));
             }
+            ["watch", name, "for", time, "voters"] => {
+                let fewest = self.fewest_voters(words::group(name).expect("a group"), words::duration(time));
+                self.output.push(format!("{name}: never fewer than {fewest} voters"));
+            }
             _ => panic!("no such command: {:?}", words.plain),
         }
     }
@@ -62,6 +67,15 @@ impl Story {
             assert!(self.world.now < deadline, "n{node} never logged {text:?}");
             self.advance(MS / 10);
         }
+    }
+
+    fn fewest_voters(&mut self, group: GroupId, within: Micros) -> usize {
+        let voters = |_| {
+            self.advance(MS);
+            let mut replicas = self.world.status(self.world.leader(group)?)?.replicas.into_iter();
+            Some(replicas.find(|replica| replica.group == group)?.voters.len())
+        };
+        (0..within / MS).filter_map(voters).min().expect("a leader")
     }
 
     fn longest_gap(&mut self, group: GroupId, within: Micros) -> Micros {

@@ -4,7 +4,7 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s`, `short logs` | The last two set the cluster up |
+//! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s`, `short logs`, `dead after 2s` | The last three set the cluster up |
 //! | `pause WHO`, `suspend WHO`, `stall WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
 //! | `kill WHO`, `power off WHO`, `restart WHO` | |
 //! | `back up WHO`, `wipe WHO`, `restore WHO` | The last two kill it, and leave an empty or the old disk |
@@ -63,7 +63,7 @@ impl Story {
 
     pub(super) fn direct(&mut self, words: &Words) {
         match words.plain[..] {
-            ["history", _] | ["short", "logs"] => {}
+            ["history", _] | ["short", "logs"] | ["dead", "after", _] => {}
             ["advance", time] => self.advance(words::duration(time)),
             [verb @ ("pause" | "suspend"), who] => {
                 self.strike(who, |host| Fault::Pause { host, suspend: verb != "pause" })

@@ -57,9 +57,15 @@ impl Replica {
         self.proposed.last().is_some_and(|members| !members.voters.contains(&id))
     }
 
-    /// The move that the map has under way for the group.
+    /// The move that the map has under way for the group. One that was called off stands after all if the
+    /// old replica is out already and the newcomer is alive, or the group would be left with a voter too few.
     fn current_move(&self, io: &Io) -> Option<Move> {
-        io.map.moves.iter().find(|under_way| under_way.group == self.group).copied()
+        let under_way = *io.map.moves.iter().find(|under_way| under_way.group == self.group)?;
+        let Move { from, to, .. } = under_way;
+        let alive = to == io.id || self.followers().iter().any(|it| it.id == to && it.is_live(io.now));
+        let stands = from == to && alive && self.members.voters.contains(&to);
+        let out = io.map.replicas(self.group).iter().find(|&&id| stands && self.members.all().all(|it| it != id));
+        Some(out.map_or(under_way, |&from| Move { from, ..under_way }))
     }
 
     /// Whether the next step of the move is to remove this replica.
@@ -110,7 +116,8 @@ impl Replica {
             (None, _) => return,
         }
         // A leader hands over rather than remove itself, and makes no change that would cost it its majority.
-        let heard = 1 + live().filter(|follower| new.voters.contains(&follower.id)).count();
+        // A new leader takes every follower for live, so only those count that have acknowledged something.
+        let heard = 1 + live().filter(|it| new.voters.contains(&it.id) && self.matched(it.id) > 0).count();
         if new.is_valid() && new.voters.contains(&io.id) && heard >= new.majority() {
             self.propose(true, record::encode(&new));
         }
