@@ -1,12 +1,12 @@
 //! Spaces a busy leader's batches where rounds are slow.
 //!
-//! Each batch costs four packets and three syncs however little it holds. Where a round takes
-//! milliseconds, letting the next batch fill for a quarter of one adds little to the wait and removes
-//! most of that work. A leader with nothing on its way never waits.
+//! Each batch costs four packets and three syncs however little it holds, and where those are dear they
+//! slow every round. So the slower the rounds, the closer a leader comes to one batch at a time. A leader
+//! with nothing on its way never waits.
 
-/// Rounds quicker than this are not paced: there the wait would show, and the packets are cheap.
-const SLOW_ROUND_MICROS: u64 = 2_000;
-const LONGEST_GAP_MICROS: u64 = 1_200;
+/// The next batch may leave this long before the last is due back. So quicker rounds are not paced.
+const OVERLAP_MICROS: u64 = 1_500;
+const LONGEST_GAP_MICROS: u64 = 4_000;
 
 #[derive(Default)]
 pub(super) struct Pace {
@@ -26,9 +26,6 @@ impl Pace {
 
     /// The earliest time for the next batch, while another is on its way.
     pub fn next(&self) -> u64 {
-        if self.round_micros < SLOW_ROUND_MICROS {
-            return 0;
-        }
-        self.last_sent + (self.round_micros / 4).min(LONGEST_GAP_MICROS)
+        self.last_sent + self.round_micros.saturating_sub(OVERLAP_MICROS).min(LONGEST_GAP_MICROS)
     }
 }
