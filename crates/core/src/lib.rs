@@ -7,3 +7,4 @@ pub mod meta;
 pub mod node;
 pub mod rows;
 pub mod shard;
+pub mod shed;

@@ -8,6 +8,7 @@
 //! leader's state, and callers ask again.
 
 use crate::rows::{Put, Rows, StoreError};
+use crate::shed::Shed;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +39,8 @@ pub struct Context<'a> {
     pub next_index: u64,
     pub rows: &'a dyn Rows,
     pub map: &'a ClusterMap,
-    /// The node is past one of its bounds, so new transactions and reads are refused.
-    pub overloaded: bool,
+    /// The new transactions and reads to refuse: all of them, if the node is past one of its bounds.
+    pub shed: Shed,
 }
 
 /// From one group's leader to another's. May be lost, repeated or late.

@@ -144,7 +144,7 @@ impl Driver {
             self.send(node, &mut outputs);
             let end = self.clock.now();
             self.account(end - now);
-            node.set_overloaded(admission.after_round(end, end - now, self.callers.take_wait()));
+            node.set_shed(admission.after_round(end, end - now, self.callers.take_wait()));
             self.answer_probes(node, exit_at.is_some());
 
             if self.stop.load(SeqCst) {

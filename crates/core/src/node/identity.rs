@@ -59,7 +59,7 @@ impl Node {
             lent: Default::default(),
             traffic: Traffic::default(),
             leaving: false,
-            backlogged: false,
+            shed: Default::default(),
             shifts: Vec::new(),
             next_chunk_at: 0,
             snapshot_slots: 0,

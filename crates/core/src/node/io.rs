@@ -6,6 +6,7 @@ use super::message::{Part, PeerMessage, Work};
 use super::oracle::{Asker, Oracle};
 use super::{Disk, Event, Outputs, Tuning};
 use crate::machine::{Caller, ReplyTo};
+use crate::shed::Shed;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rand::rngs::SmallRng;
@@ -73,8 +74,8 @@ pub(super) struct Io {
     pub traffic: Traffic,
     /// The node is shutting down.
     pub leaving: bool,
-    /// The driver has more input than it can keep up with.
-    pub backlogged: bool,
+    /// What to refuse because the driver has more input than it can keep up with.
+    pub shed: Shed,
     /// The leaders that are on a shift, or due for one at the end of the round.
     pub shifts: Vec<GroupId>,
     /// When the throttle lets the next snapshot chunk or old entries go.

@@ -26,6 +26,7 @@ pub use output::{Event, Outputs};
 pub use replica::Job;
 
 use crate::machine::{ReplyTo, TICK_MS};
+use crate::shed::Shed;
 use disk::StoreId;
 use io::{Io, MS};
 use leasehold_proto::*;
@@ -125,16 +126,15 @@ impl Node {
             start: self.io.start,
             uptime_ms: (self.io.now - self.started_at) / MS,
             commit_latency: Vec::new(),
-            overloaded: self.replicas.values().any(|replica| replica.overloaded(&self.io)),
+            overloaded: self.replicas.values().any(|replica| replica.shed(&self.io) > Shed::NONE),
             traffic: self.io.traffic,
             replicas: self.replicas.values().map(|replica| replica.status(&self.io)).collect(),
         }
     }
 
-    /// Says whether input is arriving faster than the driver can handle it. While it is, new
-    /// transactions and reads are refused.
-    pub fn set_overloaded(&mut self, overloaded: bool) {
-        self.io.backlogged = overloaded;
+    /// Says which new transactions and reads to refuse, while input is arriving faster than the driver can handle it.
+    pub fn set_shed(&mut self, shed: Shed) {
+        self.io.shed = shed;
     }
 
     /// Before a shutdown: hands over every group that it leads, and stands for no election.

@@ -99,9 +99,13 @@ impl Leader {
         self.emit(Effect::Enter { txn, since: cx.now, oldest, record: Some(record) });
     }
 
-    pub fn is_full(&self, cx: &Context) -> bool {
-        cx.overloaded
-            || self.stamps.is_full()
+    /// For a transaction that is new here.
+    pub fn turns_away(&self, cx: &Context, txn: TxnId) -> bool {
+        cx.shed.refuses(txn) || self.is_full()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.stamps.is_full()
             || self.tip.txns.len() >= MAX_TXNS
             || self.tip.locks.len() >= MAX_HELD_LOCKS
             || self.lines.waiting() >= MAX_WAITERS

@@ -64,7 +64,7 @@ impl Leader {
                     if cx.now.saturating_sub(open.reading) > 2 * heartbeat_interval_ms(txn.lease_ms) {
                         return self.answer(from, Response::Stale);
                     }
-                    if self.out.is_full() || fresh.is_none() && self.is_full(cx) {
+                    if self.out.is_full() || fresh.is_none() && self.turns_away(cx, txn.id) {
                         return self.refuse_as_overloaded(from);
                     }
                     let mut ceiling = Timestamp::NONE;
@@ -78,7 +78,7 @@ impl Leader {
                     record = Some(Record { deadline, name: open.name.clone(), start_ts: lock.start_ts, ceiling });
                 }
             }
-        } else if lock.start_ts == Timestamp::NONE && lock.wait == Wait::No && self.is_full(cx) {
+        } else if lock.start_ts == Timestamp::NONE && lock.wait == Wait::No && self.turns_away(cx, txn.id) {
             return self.refuse_as_overloaded(from);
         }
         if self.is_too_old(&lock) {

@@ -71,7 +71,7 @@ impl Leader {
         if *at == Timestamp::NONE {
             match fresh {
                 Some(fresh) => *at = fresh,
-                None if self.is_full(cx) => return self.refuse_as_overloaded(from),
+                None if cx.shed.refuses_call(from) || self.is_full() => return self.refuse_as_overloaded(from),
                 None => return self.wait_for_stamp(from, request),
             }
         }

@@ -4,6 +4,7 @@ mod edges;
 
 use super::*;
 use crate::rows::{Rows, Space};
+use crate::shed::Shed;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -72,7 +73,7 @@ impl Rig {
 
     fn with<T>(&mut self, step: impl FnOnce(&mut Shard, &Context) -> T) -> T {
         let (now, next_index) = (self.now, self.rows.index + 1);
-        let cx = Context { now, micros: now * 1000, next_index, rows: &self.rows, map: &self.map, overloaded: false };
+        let cx = Context { now, micros: now * 1000, next_index, rows: &self.rows, map: &self.map, shed: Shed::NONE };
         step(&mut self.shard, &cx)
     }
 

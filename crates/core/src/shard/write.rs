@@ -54,7 +54,7 @@ impl Leader {
             Standing::Unknown if commit.one_shot && start_ts >= self.tip.horizon => false,
             Standing::Unknown | Standing::Decided(_) => return self.rollback(cx, from, txn.id, start_ts),
         };
-        if !is_open && self.is_full(cx) {
+        if !is_open && self.turns_away(cx, txn.id) {
             return self.refuse_as_overloaded(from);
         }
         let Some(lowest) = self.lowest_commit(start_ts) else {

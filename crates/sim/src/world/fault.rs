@@ -6,6 +6,7 @@ use crate::disk::Folder;
 use crate::net::{Cut, Host, Noise};
 use crate::time::Micros;
 use crate::trouble::{RECOVERY, Spell, Trouble};
+use leasehold_core::shed::Shed;
 use leasehold_proto::{NodeId, wire::Lane};
 
 /// Lasts from [`World::inflict`] to [`World::relieve`].
@@ -136,7 +137,7 @@ impl World {
             }
             Fault::StallLog(node) => self.server(node).stalls += 1,
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = true,
-            Fault::Overload(node) => self.server(node).node.iter_mut().for_each(|it| it.set_overloaded(true)),
+            Fault::Overload(node) => self.server(node).node.iter_mut().for_each(|it| it.set_shed(Shed::ALL)),
             Fault::Noise(noise) => self.net.noise = noise,
         }
     }
@@ -177,7 +178,7 @@ impl World {
                 self.start_sync(node);
             }
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = false,
-            Fault::Overload(node) => self.server(node).node.iter_mut().for_each(|it| it.set_overloaded(false)),
+            Fault::Overload(node) => self.server(node).node.iter_mut().for_each(|it| it.set_shed(Shed::NONE)),
             Fault::Noise(_) => self.net.noise = Noise::default(),
         }
     }

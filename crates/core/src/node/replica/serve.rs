@@ -20,6 +20,7 @@ use crate::node::message::{Body, Leadership, Part, Work};
 use crate::node::oracle::{Asker, Waiter};
 use crate::node::record::Trust;
 use crate::rows::StoreError;
+use crate::shed::Shed;
 use leasehold_proto::*;
 use std::collections::VecDeque;
 
@@ -110,9 +111,12 @@ impl Replica {
         (self.trust == Trust::Proven).then_some(self.raft.term)
     }
 
-    pub fn overloaded(&self, io: &Io) -> bool {
-        io.backlogged
-            || io.journal.unsynced_bytes() > 2 * OVERLOAD_BYTES
+    pub fn shed(&self, io: &Io) -> Shed {
+        if self.is_past_a_bound(io) { Shed::ALL } else { io.shed }
+    }
+
+    fn is_past_a_bound(&self, io: &Io) -> bool {
+        io.journal.unsynced_bytes() > 2 * OVERLOAD_BYTES
             || self.log().cached_bytes() > io.tuning.cached_bytes + OVERLOAD_BYTES
             || self.state.as_ref().is_ok_and(|state| state.backlog > OVERLOAD_BYTES)
             || self.leading.as_ref().is_some_and(|leading| leading.pending_answers > OVERLOAD_ANSWERS)
@@ -128,10 +132,10 @@ impl Replica {
         if !self.is_serving() {
             return None;
         }
-        let (overloaded, next_index) = (self.overloaded(io), self.raft.raft_log.last_index() + 1);
+        let (shed, next_index) = (self.shed(io), self.raft.raft_log.last_index() + 1);
         let state = self.state.as_mut().ok().expect("a replica serves only with its state at hand");
         let (now, rows) = (self.clock.now(io.now), &*state.store);
-        let cx = Context { now, micros: io.now, next_index, rows, map: &io.map, overloaded };
+        let cx = Context { now, micros: io.now, next_index, rows, map: &io.map, shed };
         let gathered = &mut self.leading.as_mut().expect("it serves").gathered;
         let caught_up = gathered.give(&mut *state.machine, &cx);
         caught_up.and_then(|()| act(&mut *state.machine, &cx)).map_err(|error| self.fail(io, error)).ok()

@@ -15,6 +15,7 @@ use crate::machine::{Batch, Context, GroupMessage, Machine, ReplyTo, TICK_MS};
 use crate::node::Node;
 use crate::node::io::{Io, MS};
 use crate::rows::StoreError;
+use crate::shed::Shed;
 use leasehold_proto::*;
 use std::sync::Arc;
 
@@ -85,13 +86,13 @@ pub(super) struct Shift {
     micros: u64,
     next_index: u64,
     map: Arc<ClusterMap>,
-    overloaded: bool,
+    shed: Shed,
 }
 
 impl Shift {
     pub fn work(mut self, state: &mut State) -> Result<Batch, StoreError> {
-        let Shift { now, micros, next_index, overloaded, .. } = self;
-        let cx = Context { now, micros, next_index, rows: &*state.store, map: &self.map, overloaded };
+        let Shift { now, micros, next_index, shed, .. } = self;
+        let cx = Context { now, micros, next_index, rows: &*state.store, map: &self.map, shed };
         self.gathered.give(&mut *state.machine, &cx)?;
         Ok(if self.early { state.machine.flush_advice(&cx) } else { state.machine.flush(&cx) })
     }
@@ -125,12 +126,12 @@ impl Replica {
         if self.is_on_shift() || !self.awaits_shift(io) {
             return;
         }
-        let (early, overloaded) = (self.is_early(io), self.overloaded(io));
+        let (early, shed) = (self.is_early(io), self.shed(io));
         let gathered = self.gathered().expect("it serves");
         let room = Vec::with_capacity(gathered.inputs.len());
         let gathered = std::mem::replace(gathered, Gathered { inputs: room, tick: false });
         let (now, next_index) = (self.clock.now(io.now), self.log_end().index + 1);
-        let shift = Shift { gathered, early, now, micros: io.now, next_index, map: io.map.clone(), overloaded };
+        let shift = Shift { gathered, early, now, micros: io.now, next_index, map: io.map.clone(), shed };
         self.lend(io, Some(shift));
     }
 }

@@ -64,7 +64,7 @@ fn an_overloaded_shard_refuses_a_commit_that_would_begin_a_transaction() {
     let commit = |rig: &mut Rig, txn: Txn, one_shot: bool| {
         let writes = vec![Mutation { key: SEAT, value: Some("ann".into()), held: !one_shot }];
         let commit = Commit { txn, start_ts: rig.timestamp(), min_commit: Timestamp::NONE, writes, one_shot };
-        rig.with(|shard, cx| shard.request(&Context { overloaded: true, ..*cx }, reply_to(1), Request::Commit(commit)))
+        rig.with(|shard, cx| shard.request(&Context { shed: Shed::ALL, ..*cx }, reply_to(1), Request::Commit(commit)))
             .unwrap();
         let response = only_reply(rig);
         rig.advance(10);
