@@ -18,9 +18,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-const SHARDS_AT_ONCE: usize = 4;
-/// A shard also ends a page at about a megabyte.
-const PAGE_ROWS: u32 = 2_000;
+const SHARDS_AT_ONCE: usize = 12;
+/// Few, since a shard serves nothing else while it reads a page. It also ends one at about a megabyte.
+const PAGE_ROWS: u32 = 250;
 /// How long a shard may refuse before the backup gives up.
 const PATIENCE: Duration = Duration::from_secs(60);
 
