@@ -24,15 +24,9 @@ struct Args {
     /// Print every message, fault and operation
     #[arg(long)]
     trace: bool,
-    /// Run 400 coordinators on 60 shards of 3 replicas
-    #[arg(long)]
-    customer: bool,
-    /// Make faults overlap, and come three times as often
-    #[arg(long, conflicts_with = "customer")]
-    stormy: bool,
-    /// Use a slow network or slow disks
-    #[arg(long, conflicts_with_all = ["customer", "stormy"])]
-    slow: bool,
+    /// The kind of cluster and faults
+    #[arg(long, value_enum, default_value_t = Shape::Small)]
+    shape: Shape,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 20)]
     failures: u64,
@@ -49,12 +43,10 @@ struct Totals {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let shapes = [(args.customer, Shape::Customer), (args.stormy, Shape::Stormy), (args.slow, Shape::Slow)];
-    let shape = shapes.into_iter().find(|(chosen, _)| *chosen).map_or(Shape::Small, |(_, shape)| shape);
     let (started, next, totals) = (Instant::now(), AtomicU64::new(args.from), Mutex::new(Totals::default()));
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seed - args.from < args.seeds) {
-            let report = swarm::run(seed, shape, args.trace);
+            let report = swarm::run(seed, args.shape, args.trace);
             let mut totals = totals.lock().expect("no thread panics while it counts");
             print!("{}", report.trace);
             report.findings.violations.iter().take(3).for_each(|violation| println!("seed {seed}: {violation:.400}"));

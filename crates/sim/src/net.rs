@@ -35,6 +35,8 @@ pub struct Noise {
     /// A second copy arrives up to `delay` later.
     pub repeat: f64,
     pub delay: Micros,
+    /// Copies are often long delayed, and those of calls are relayed to whoever leads by then.
+    pub echoing: bool,
 }
 
 impl Noise {
@@ -77,7 +79,8 @@ impl Net {
         // Short delays are the likeliest to land inside a race, so every scale is as likely as another.
         let late = |rng: &mut SmallRng| due + (rng.random_range(0..=noise.delay) >> rng.random_range(0..8));
         let first = if rng.random_bool(noise.hold) { late(rng) } else { due };
-        let copy = rng.random_bool(noise.repeat).then(|| late(rng));
+        let echo = |rng: &mut SmallRng| if noise.echoing { due + rng.random_range(0..=noise.delay) } else { late(rng) };
+        let copy = rng.random_bool(noise.repeat).then(|| echo(rng));
         [(!rng.random_bool(noise.lose)).then_some(first), copy]
     }
 

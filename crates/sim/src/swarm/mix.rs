@@ -12,7 +12,7 @@ use leasehold_proto::{DEFAULT_HISTORY_MS, Key};
 use rand::seq::IndexedRandom;
 use rand::{Rng, rngs::SmallRng};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Shape {
     /// A few nodes, shards and coordinators, on a few keys.
     Small,
@@ -20,6 +20,8 @@ pub enum Shape {
     Stormy,
     /// A small cluster on a slow network, slow disks or both. The promises that need a timely one are not judged.
     Slow,
+    /// Leaders change all the time, while copies of half of all messages arrive up to 3 s late.
+    Echoing,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -50,6 +52,8 @@ pub struct Mix {
     pub app_gap: Micros,
     pub app_faults: Vec<AppFault>,
     pub noisy: bool,
+    /// Its noise is always late copies.
+    pub echoing: bool,
     /// Nodes are added, drained and removed, and dead ones are replaced.
     pub operated: bool,
     pub spares: usize,
@@ -81,6 +85,7 @@ impl Mix {
                 overlapping: true,
                 node_gap: small.node_gap / 3,
                 app_gap: small.app_gap / 3,
+                kinds: [&small.kinds[..], &[Kind::Browsing]].concat(),
                 long_hold: 0.15,
                 ..small
             },
@@ -90,6 +95,17 @@ impl Mix {
                 let (latency, sync) = pick(rng, &[(far, sync), (latency, sluggish), (far, sluggish)]);
                 Mix { setup: Setup { latency, sync, ..small.setup }, ..small }
             }
+            Shape::Echoing => Mix {
+                node_faults: vec![NodeFault::Terminate, NodeFault::Depose, NodeFault::Pause, NodeFault::Terminate],
+                overlapping: true,
+                node_gap: pick(rng, &[SECOND, 3 * SECOND]),
+                long_hold: 0.15,
+                large_value: 0.0,
+                noisy: true,
+                echoing: true,
+                kinds: [&small.kinds[..], &[Kind::Browsing, Kind::Browsing, Kind::Erratic, Kind::Blind]].concat(),
+                ..small
+            },
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
                 length: 20 * SECOND,
@@ -154,6 +170,7 @@ impl Mix {
             app_gap: pick(rng, &[SECOND, 4 * SECOND, 10 * SECOND]),
             app_faults: if rng.random_ratio(1, 6) { Vec::new() } else { some(rng, &AppFault::ALL) },
             noisy: rng.random_ratio(2, 5),
+            echoing: false,
             operated,
             spares: if operated { rng.random_range(1..=2) } else { 0 },
         }

@@ -198,8 +198,10 @@ impl Run {
         let [lose, hold, repeat] =
             [[0.0, 0.0, 0.01, 0.2], [0.0, 0.02, 0.1, 0.5], [0.0, 0.02, 0.1, 0.3]].map(|it| pick(rng, &it));
         let delay = pick(rng, &[10 * MS, 10 * MS, 300 * MS, 2 * SECOND, 6 * SECOND]);
+        let echoing = self.mix.echoing;
+        let (repeat, delay) = if echoing { (0.5, pick(rng, &[300 * MS, SECOND, 3 * SECOND])) } else { (repeat, delay) };
         let (lasting, gap) = (self.within(6 * SECOND), self.within(3 * SECOND));
-        self.strike(Fault::Noise(Noise { lose, hold, repeat, delay }), lasting);
+        self.strike(Fault::Noise(Noise { lose, hold, repeat, delay, echoing }), lasting);
         self.cues.push(self.world.now + lasting + gap, Cue::Noise);
     }
 

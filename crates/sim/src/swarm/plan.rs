@@ -30,6 +30,8 @@ pub enum Kind {
     Inquirer,
     /// Any steps in any order.
     Erratic,
+    /// Locks, reads other rows, and after a while locks and writes more. Only some shapes draw it.
+    Browsing,
 }
 
 impl Kind {
@@ -73,6 +75,9 @@ impl Planner<'_> {
             Kind::Checkout => vec![self.lock(0.5), self.hold(), WriteHeld, self.write(), self.finish()],
             Kind::Payment => vec![self.lock(0.0), WriteHeld, self.finish()],
             Kind::TwoCalls => vec![self.lock(0.1), self.hold(), self.lock(0.1), WriteHeld, self.finish()],
+            Kind::Browsing => {
+                vec![self.lock(0.0), self.read(), self.hold(), self.lock(0.0), WriteHeld, self.write(), self.finish()]
+            }
             Kind::Insistent => {
                 let op = Op::Lock { keys: self.expectations(0.0), wait: self.wait() };
                 let impatient = Impatiently(op.clone(), self.rng.random_range(0..5 * MS));

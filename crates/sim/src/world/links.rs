@@ -61,7 +61,11 @@ impl World {
         let packet = Box::new(Packet { from, to, lane, message });
         let [first, copy] = self.net.arrivals(&mut self.rng, self.now, (from, to, lane));
         if let Some(at) = copy {
-            self.queue.push(at, Event::Arrive(packet.clone()));
+            let mut copy = packet.clone();
+            if let Message::Call(_, call) = &mut copy.message {
+                call.relay |= self.net.noise.echoing;
+            }
+            self.queue.push(at, Event::Arrive(copy));
         }
         match first {
             Some(at) => self.queue.push(at, Event::Arrive(packet)),
