@@ -37,8 +37,9 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
 }
 
 #[test]
-fn stormy_seeds_keep_every_promise() {
+fn stormy_and_echoing_seeds_keep_every_promise() {
     run_all(Shape::Stormy, 0..20);
+    run_all(Shape::Echoing, 0..20);
 }
 
 /// In the last six, leaders once took the lead back from successors that were only slow.

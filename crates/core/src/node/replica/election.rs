@@ -103,9 +103,13 @@ impl Replica {
     }
 
     /// Somebody who does not lead has a later term. A leader stands again at once: most likely that is
-    /// a replica which has rejoined, and nobody else is standing. One that is handing over knows better.
+    /// a replica which has rejoined, and nobody else is standing. One that has invited a successor knows better.
     pub(super) fn outdated(&mut self, io: &mut Io, term: u64) {
-        let led = self.leading.as_ref().is_some_and(|leading| !matches!(leading.phase, Phase::HandingOver { .. }));
+        let invited = matches!(&self.leading, Some(Leading { phase: Phase::HandingOver { invited: true, .. }, .. }));
+        let led = self.is_leader() && !invited;
+        if invited {
+            self.handover.successors_term = term;
+        }
         self.raft.become_follower(term, 0);
         self.notice_changes(io);
         if led {

@@ -38,7 +38,7 @@ pub(super) struct Handover {
     /// It hands over only out of need before this.
     settled_until: u64,
     /// The term that it last asked a successor to stand in.
-    successors_term: u64,
+    pub successors_term: u64,
     /// The last entry that was timed, and since when if it has not committed.
     timed: (u64, Option<u64>),
     /// How long the last few took to commit, to within a tick.
