@@ -46,8 +46,36 @@ showed that this overstates the cost: 27,117/s before, 19,681 during and 19,804 
 has flushed. With 33 s of warm-up and 12 s phases the ratios were 0.91, 1.07 and 0.98, and those of the p99
 1.12, 0.99 and 0.90 (shared), which is too noisy to
 say that 95% is met. The profile puts the cost at a little under a tenth of a saturated loop, mostly cache misses: each
-replica looks up each transaction once a second. A deadline kept for each coordinator, with work for a transaction only
-when the list changes, would remove that. It has not been built.
+replica looks up each transaction once a second.
+
+### Taking the cache misses out
+
+Profiles of the same payments with and without the open transactions showed two costs, and I had expected only the first.
+
+| Cost | What was done |
+|---|---|
+| Each renewal looked its transaction up in a table of 200-byte entries: three times at the leader, and once at each follower | Renewed deadlines moved to a table of their own, by coordinator, so a heartbeat's six transactions share a few cache lines. The leader's second look went (9d4987a). |
+| The *payments* missed the cache. Alone they use tables of a few dozen entries. Beside 2,500 open transactions a shard, each insert lands on a cold line. After the first change this was the larger cost, about 2% of all cores against 0.7% | Holders are boxed, which makes that table an eighth of the size (ab5a010) |
+| The sweep for unwatched locks walked every transaction twice a second | It runs only once a guest's lease may end (ab5a010) |
+
+The plan had been one deadline for each coordinator and shard, with a list that is logged only when it changes. I did not build it. The
+misses are in finding the coordinator's entry, which that design needs too; the arithmetic on six neighbouring deadlines is nothing beside
+them. It would also need a second way to renew, for mixed lease lengths and for a gateway's transactions, each of which has its own last
+sign of life. The log entry stays as it was, at two or three bytes for each transaction.
+
+Nor did I split the lock table into a young and an old one, which would take most of what is left. On a sale night most locks would
+have to move from one to the other, so the main job would pay for it.
+
+The first comparisons were useless for another reason: a compaction that falls into one phase moves its rate by 10% or more. The workload now
+alternates several times (`--rounds`). On a quiet machine, alternately, with `scripts/heartbeats 0-25 26-31 --clients 512 --warm-up 15`:
+
+| | Payments' rate, with over without | Their p99 |
+|---|---|---|
+| ec31f7d, one round of 7 s | 0.91, 0.90, 0.86 | 1.25, 1.08, 1.25 |
+| da77c33, three rounds of 5 s | 0.99, 1.04, 0.96 | 0.96, 0.97, 1.09 |
+
+The host took processor time from the run that gave 1.04. The second build has other changes too, among them the allocator and the
+node's threads. Single rounds on the shared machine gave 0.97 after the first change and 0.84 after the second, the latter with a compaction in it.
 
 ## Slow heartbeats bred more heartbeats
 
@@ -83,17 +111,32 @@ On ec31f7d, with the nodes and 400 coordinators on 3 cores, stops of 2.5 s lost 
 coordinators had 4.1 s of the processor and the nodes 0.55 s. 400 busy processes leave three others next to nothing.
 
 55% of all that time was the kernel clearing huge pages. The burst of replies made each coordinator touch memory that it had not used
-before, the allocator asked for 2 MiB pages, and on this virtual machine the first touch of one takes milliseconds. The same binary with
-`MIMALLOC_ALLOW_THP=0` lost nothing (one run). So a part of the fault was never in the protocol. But a burst that is large enough to
-matter is, and a user's allocator is not ours to choose. 9d4987a made it smaller in three ways:
+before, the allocator asked for 2 MiB pages, and on this virtual machine the first touch of one takes milliseconds. So a part of the fault was never
+in the protocol, and the binary no longer asks for huge pages. But a user's allocator is not ours to choose, so the burst had to shrink too.
+
+9d4987a changed the coordinator. For a stop that spans three heartbeats it sends each shard 8 messages, where it sent 16 or more:
 
 - **No probes beside the heartbeats.** A silent shard was also asked who leads, at all three replicas. Now a search starts only when an
-  answer shows a later term, which is the only time that it can find anything.
+  answer shows a later term.
 - **The fresh reading goes to one replica.** The first answer after a stop is usually a follower's, and it sent the next heartbeat to all
   three at once, each of which bred its notes. Now the coordinator gives the leader up to half an interval, less if the lease is nearly over.
-- **A renewal is cheaper** on every replica, as described above.
 
-For a stop that spans three heartbeats, a coordinator now sends each shard 8 messages where it sent 16 or more. With huge pages still on, the
-stops of 2.5 s on 3 cores and of 3 s on 2 lost nothing (one run each), and the coordinators took 0.8 s in place of 4.1 s.
+My first runs of that lost nothing, and I nearly took it for the fix. But the build had lost its huge pages in the same minutes. Taken apart,
+with stops of 3 s, the variants side by side on cores of their own:
+
+| Leases lost of 150,000 | 2 cores, huge pages | 2 cores, none | 1 core, none |
+|---|---|---|---|
+| ec31f7d | 149,157; 148,252; 126,119 | 0; 0; 0 | |
+| With 9d4987a alone | 46,251; 0; 41,843 | 0; 0; 0 | |
+| Just before da77c33 | | 0 | 131,189; 141,335; 142,819 |
+| da77c33 | | | 806; 259 |
+
+Two of the three runs with 9d4987a and no huge pages had 33 and 47 elections, and kept both cores busy for over 3 s. So I looked at one core, where the
+heartbeats alone take half of it. There the nodes did have most of the time, and spent it on notes: a follower woke to two or three repeats
+of each heartbeat, and passed on each by two paths. They echo the same reading, so the last is worth as much as all. da77c33 passes on only that.
+
+What is left is a matter of capacity. A stop of 3 s leaves between 1 and 2 s of the lease in which to read 400 coordinators' backlog. A leader
+could hold back expiry while heartbeats lie unread in its sockets, but a stale reading buys only one interval, so that would gain a second at most,
+and it would put P4's bound at the mercy of the load.
 
 I did not thin out the notes between replicas. Their two paths are what keeps a lease when a link between replicas is cut too.
