@@ -66,3 +66,20 @@ fn a_transfer_outlives_more_log_than_a_leader_usually_keeps() {
     });
     assert_eq!(begun(&cluster), 1);
 }
+
+#[test]
+fn a_snapshot_whose_last_answers_are_lost_is_not_sent_again() {
+    let mut installed_unheard = 0;
+    for cut_after in 3..12 {
+        let mut cluster = wiped(14);
+        cluster.pass(cut_after);
+        cluster.cuts.push((3, 1));
+        cluster.pass(100);
+        installed_unheard += u32::from(has_caught_up(&mut cluster));
+        assert!(cluster.put(1, "meanwhile"));
+        cluster.cuts.clear();
+        cluster.pass(1_500);
+        assert_eq!((has_caught_up(&mut cluster), begun(&cluster)), (true, 1), "cut after {cut_after} ms");
+    }
+    assert!(installed_unheard > 0);
+}

@@ -73,7 +73,7 @@ impl Replica {
                 Chunk::Begin { at, members } if number == 0 => {
                     self.begin_receiving(io, from, transfer, at, members).map(Some)
                 }
-                Chunk::End if self.has_store() && self.installed == Some(transfer) => Ok(Some(ChunkAck::Done)),
+                _ if self.has_store() && self.installed == Some(transfer) => Ok(Some(ChunkAck::Done)),
                 _ => Ok(Some(ChunkAck::Refused)),
             };
         };
