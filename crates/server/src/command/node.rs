@@ -43,7 +43,7 @@ pub struct Args {
     /// How long another node may be silent before its replicas are rebuilt elsewhere
     #[arg(long, default_value_t = Duration::from_millis(Tuning::default().dead_after_ms).into(), value_name = "TIME")]
     pub dead_after: humantime::Duration,
-    /// How fast this node copies replicas to others, in MiB a second
+    /// How fast this node lets replicas on others catch up, in MiB a second
     #[arg(long, default_value_t = Tuning::default().snapshot_bytes_per_sec >> 20, value_name = "MIB")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 20))]
     pub copy_rate_mib: u64,
