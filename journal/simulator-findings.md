@@ -8,6 +8,9 @@ Seed numbers are of the commit named. Most of them mean another run on later cod
 |---|---|---|
 | **A lost commit.** A node was removed from the meta group and added again. A replica that had missed both changes won an election with the vote of its empty log. | Timestamps went back. One seed in 12,000. | a8b9adf |
 | **A wrong read.** A first lock carries no timestamp to the other shards. One arrived more than a history window late, after the row had been deleted and the deletion collected. It was granted as absent since for ever, and shown at the primary's old timestamp. By reading, a waiter that the horizon passes had the same hole. | Seed 20000662 of a551706, after 100,000 others had shown no wrong answer. A story reproduces it. | A grant is true only from the horizon on |
+| **A lost update.** A first grant is logged before its timestamp has come, so the next leader's record has none. A late copy of the first request gave it a new one. The primary raised the transaction's next lock to that, although it had read at the old one. The lock missed its conflict, and the commit overwrote a row that had changed since the read. | Seed 81694209 of 7269573, after more than 700,000 others. | b10db33: a pinned timestamp is never raised |
+| **A zombie committed.** A restarted replica took a 14 s old reading for its lease clock. See [lease-clock.md](lease-clock.md#the-first-reading). | Seed 81020292. | a25224d |
+| **A move was called off after the old replica had gone.** The meta leader took the newcomer for dead across a cut. The group dropped it, which left two voters. One was down, but a new leader takes every follower for live. | A shard without a leader for 4 s: seed 81668372 of 7269573. | 44d49b9: the move stands, and only followers that have answered count |
 | **A replaced entry was applied.** With followers applying on another thread, one could apply an entry that the same round had replaced. | Caught before the server switched it on. | a90437a |
 | **A follower never caught up.** It was down for 256 appends, and its next entry had left the leader's cache. Raft could not send the entry, and the reader of old entries waited for a window that never emptied. It called itself healthy, so the shard ran on two copies for good. Default settings reach this under load. | Only the last check, that replicas hold the same rows: seed 1406 of 4d72612, 3 in 6,000. | ca964e7 |
 | **Probes doubled every round trip.** Two transactions waited for a reading from a leader that was elected and not yet serving. Each answer resent both calls. | 3 million messages in 200 ms: seeds 340, 491 and 801 of 4d72612, 1 in 300. | 2f17b62 |
@@ -165,7 +168,7 @@ the last of a planned series. It now looks for the planned one.
 
 ## Leader gaps
 
-The two undiagnosed seeds, the two open ones, and 6 of the first 40,000 under the stricter check. A group does not serve during
+The two undiagnosed seeds, the two open ones, 6 of the first 40,000 under the stricter check, and a few later. A group does not serve during
 a handover, and every way for one to fail cost 300 ms and then an election.
 
 | Seeds | Cause | Fix |
@@ -175,6 +178,8 @@ a handover, and every way for one to fail cost 300 ms and then an election.
 | 81007704, 81012144, 81022231 | The successor never got the whole log. It was a few megabyte entries behind, or its disk stopped just then. | A handover is given up after 150 ms. |
 | 50069844 | The log had nothing to write for a second, so its stall did not show. The other follower was cut off, so the first entry then waited for it. | A leader that misses a follower writes its record when the log has been idle for 100 ms. |
 | 81035611 | A replica that had been removed counted two pre-votes before it read, in those same messages, that it was out. Both voters then waited for it. | It goes by gossiped members at once. |
+| 81577249 | Only a replica that was being removed had the newest log, and it waited 300 ms to stand: the fix for 40010447, overdone. | It waits 120 ms, which is still last. |
+| 81706797 | A replica rejoined in a later term during a handover, and the leader took it for its successor. | A leader that has invited nobody stands at once. |
 | 60004415, 81015899 | A follower had been behind the leader's log for 1.5 s, and called itself healthy. The log was trimmed past each snapshot as it was sent, over and over. When the leader died, the snapshot that its successor needed queued behind a learner's. | The log is kept, and an urgent snapshot goes first (df03161). Such a replica reports itself as recovering. |
 | 81124776, 81142089, 81160487, 81173185 | The kept log was let go once the follower was within 256 entries, which can be many megabytes. It needed the next snapshot at once. | It is kept until the follower has all that is committed. |
 
@@ -193,6 +198,8 @@ to 200 ms. There the old leader took the lead back from a successor that was onl
 | 150 and 100 ms | 5 of the same 4,000 |
 | Those, or four times the quickest of the last three commits if that is longer | 0 of 12,000, the same 4,000 among them |
 
+One more in the next 50,000 (81456070) had a leader that had timed fewer than three commits, and counted the others as instant.
+
 ## Calls behind a cut link
 
 A follower with no link to its leader passed on heartbeats but not calls. No promise was broken as they were written, but
@@ -203,6 +210,15 @@ this corner, and no longer does.
 The first version learned the way from answers to pre-votes. Those go only to the voters that a replica knows, and one that
 is cut off from its leader misses moves (81101459, 81118664). It now asks every replica in the map.
 
+Three more failures of service were the coordinator's. They have tests in `router/tests.rs`, since my stories for two of them
+passed without the fix.
+
+| Seed | Cause |
+|---|---|
+| 81534061 | Looking for a node that gives timestamps, it skipped untried ones and went back to a removed one. |
+| 81542222 | Its blind requests for the map, to nodes that were cut off, used up the turns for asking the node that had a newer one. |
+| 81690490 | It relayed through a node that had lost its replica, and asked that for a reading of the lease clock for ever. |
+
 The story of a commit that gives up had used this corner to stop a rollback. It now holds the rollback itself.
 
 ## More bugs in the simulator
@@ -210,11 +226,24 @@ The story of a commit that gives up had used this corner to stop a rollback. It 
 - **It destroyed a second disk** (81112518). While every node that had a map was down, it went by the founding map, and took
   an added node with a bad disk for one outside the cluster. The store rightly waited for an operator.
 - **It believed a node too soon** (81142893). A node that is back cannot know before its first beat that it needs a snapshot.
-  Its health is now read from 100 ms after the fault. Its trouble ends no later than before if it is healthy.
+  Its health is now read from 100 ms after the fault. Its trouble ends no later than before if it is healthy, and lasts until it has caught up if it is not.
 
 ## Stories for fixes
 
-A seed replays its failure only on the code that had it. So each fix above has a story, and so have 40039062, 40010447, 40024249
-and 50028827. Each fix is also undone by a planted bug. That mattered: five of my first twelve stories passed without their fix.
+A seed replays its failure only on the code that had it. So the nodes' fixes above have stories, and so have 40039062, 40010447, 40024249
+and 50028827. A planted bug undoes each, but for the timers of slow clusters, which have only seeds. That mattered: five of my first twelve stories passed without their fix.
 Three let 50 ms go by at the wrong moment, one measured the gap from the leader's resignation and not from when it stopped
 serving, and one's snapshot was over before the restart.
+
+## Shapes
+
+The lost update had got past more than 700,000 seeds. I planted it again, and changed the runs until they found it.
+
+| Run | Seeds that found it |
+|---|---|
+| Leaders change all the time, and half of all messages are copied up to 3 s late | 0 of 20,000 |
+| Copies of calls are also relayed to the new leader, and are late more often | 0 of 10,000 |
+| Transactions also lock, read other rows, wait, and lock again | 4 of 5,000 |
+
+I had blamed the faults, and the load mattered as much: only an erratic transaction ever read between two locks, although that
+is what an application would do. The last row is now `--shape echoing`. The usual shape is as it was, so that its seeds keep their draws.
