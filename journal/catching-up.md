@@ -6,7 +6,7 @@ The log decides every write, and no write depends on what the store holds. So a 
 view of the store: the leader takes its checkpoint, scans the rows while writes go on, and the receiver's
 replay makes them exact. That kept the store's interface to a scan and a write, and memory to one chunk.
 
-## The target is missed
+## The first version missed the target
 
 A shard's p99 should stay under twice its usual value during a catch-up. I ran `sale-night` at 5,000 a
 second with `--cold-gb 1 --no-cuts --hot-buyers 0`, on 3 nodes and 12 shards sharing 14 cores with the load.
@@ -33,4 +33,107 @@ The timers showed two causes of our own:
 - One survivor sent 8 of the 13 snapshots. The first map always put the same follower second, so that node
   took over all the failed node's shards. The followers now take turns. The runs above are from before that.
 
-The loop's longest round was 36 ms, so these two do not explain the worst seconds. What does is not known.
+The loop's longest round was 36 ms, so these two do not explain the worst seconds. What did was not known then.
+
+## A window (df03161)
+
+One chunk for each round trip failed the simulator's recovery check with small chunks, and would give 2.5 MiB/s on a
+round trip of 50 ms. Now up to 4 MiB or 256 chunks are unacknowledged. The receiver still takes chunks in order only and
+buffers none, since a connection keeps their order. I did not build selective repeats. After a silence only the oldest
+chunk is sent again, because the usual reason is a slow disk, and a window of copies every 200 ms would make that worse.
+
+The window broke two things that waiting for each chunk had given for free:
+
+- A gap used to mean that the receiver had restarted and a late first chunk had begun the transfer again. Now gaps are
+  ordinary, so the sender has to notice: the answers to its copies name less than was acknowledged before.
+- The receiver can install the snapshot while the sender, whose answers were lost, still repeats an earlier chunk. That
+  was refused, and the whole snapshot was sent again. No seed showed it, since the second one arrives too. I found it by
+  reading, and a test failed before the fix (4925ad5).
+
+The same commit has two fixes for seed 60004415. The log was trimmed at a fixed 32 times the usual, even under a
+transfer, which then began again for ever. The bound now grows by the snapshot's own size: a log that outgrows the
+snapshot cannot be caught up with anyway. And a snapshot that the leader needs for its majority ignores the throttle.
+
+## Where the time went
+
+Each second's p99 could not say, because a checkout is counted when it ends: one stall of 300 ms shows for four seconds.
+So I logged every round over 3 ms and every sync over 5 ms with its time, kept each payment's latency (payments have no
+hold), and took `perf` stacks only from inside the slow rounds. All runs in this section are single, with 3 nodes and 12
+shards on 18 cores and one disk, while other work ran on the other cores.
+
+### A wiped node
+
+`scripts/catch-up` at 5,000 a second. The figures are the median and the worst of each second's p99, in ms.
+
+| Build | Copied | Before | While copying | Senders' memory, MiB |
+|---|---|---|---|---|
+| ec31f7d | 1.7 GiB in 23 s | 22 / 31 | 73 / 116 | 400, then 1,100 |
+| Rows read on a thread (cabd1ab) | 1.7 GiB in 20 s | 12 / 28 | 19 / 67 | 420, then 650 |
+| The log paced too, no huge pages, no purging (1d74f54) | 1.3 GiB in 20 s | 5.1 / 18 | 7.9 / 125 | 550, then 780 |
+| The same, with the kill 5 s earlier and purging on | 1.3 GiB in 15 s | 5.2 / 18 | 9.3 / 29 | 350, then 560 |
+| Rows written straight into tables (aa636d2) | 1.0 GiB in 11 s | 9.9 / 14 | 9.5 / 35 | 290, then 450 |
+
+In the first three rows the kill itself falls into the copying. The disk was shared, which is why "before" varies so much.
+
+- The scan had cost more than its own time. It made the memtable order all its keys, in the loop, and it filled the block
+  cache with rows that nobody wanted, on fresh pages. Now the store flushes, and a thread streams the tables alone.
+- The receiver put the rows through its memtable, flushed four stores at about the same moment, and then merged what was
+  already in order. The senders' syncs, on the same disk, took 5-7 ms in those bursts. Writing tables directly writes
+  each byte once. My first try kept the open table in the tree, for the shared workers, but the library's writer cannot
+  move between threads. So this has a thread too.
+- The worst second that is left is the first. A replica with an empty disk must rejoin in a later term, so all twelve
+  shards hold an election within 60 ms, of 10-19 ms each. I left that: it is what makes an empty disk safe, and
+  spreading the elections out would spoil more seconds.
+
+### A node that comes back
+
+I had guessed at cold caches in the node that gets its leaderships back. The handovers cost nothing that I could see. The
+7 s were 1.9 s of real trouble, smeared by the holds, and had two causes:
+
+- Each leader sent all that was missed at once, up to 2 MiB for each of six shards, and read it in its loop with a system
+  call for each entry. Half of that time was page faults of buffers that grew. Rounds took 20-85 ms.
+- The returning node replayed its own log in its loop. Its meta replica had nothing to replay, looked fit, and was handed
+  the lead. The handover timed out, and there was no oracle for 300 ms.
+
+| `sale-night --rate 8000 --kill-node-at 4 --no-cuts` | Payments' p99 in the three seconds after the return, ms |
+|---|---|
+| cabd1ab | 107, 447, 362 |
+| Old entries read on a thread, sent in 128 KiB under the throttle, and replayed in the background (1d74f54) | 39, 45, 10 |
+
+A plain throttle would let a busy shard outrun its follower for ever. So only what the follower *gains* is charged. I had
+planned a flag that keeps leaderships away from a node that is catching up, and dropped it when the loop stayed free.
+What remained in the slow rounds was the allocator: huge pages being cleared, or without them memory being returned.
+
+## A shard far larger than memory (ae69af6)
+
+One shard of 6.4 GiB, three nodes with `--memory-mib 128`, 2,500 transactions a second, on a machine with nothing else.
+One run each. With kills, the sender got SIGKILL after 8 s and the receiver after 18 s, and each started again at once.
+
+| Build | Throttle | Took | p99 before | While copying: median / worst | Receiver; senders, MiB at most |
+|---|---|---|---|---|---|
+| ec31f7d, with kills | 128 MiB/s | 77 s | 4.3 ms | 9.7 / 277 ms | 416; 301, 316 |
+| ae69af6, with kills | 128 MiB/s | 71 s | 6.0 ms | 6.2 / 433 ms | 115; 283, 290 |
+| ae69af6 | 48 MiB/s | 146 s | 5.2 ms | 7.2 / 52 ms | 114; 325, 157 |
+
+Nothing was refused or lost. With kills the worst second is the sender's death: the shard has one good replica until it is
+back. In the last run 27 seconds in a row were over 12 ms. That machine's CPUs waited 54 s for their host during the run,
+against 0.3 s in the others, which is the likely cause but not a proven one. In the second run the lead went back to the
+rebuilt node inside the measurement, and cost two seconds of 53-56 ms. I did not find out why. With 12 smaller shards the
+same handovers cost under 20 ms.
+
+A crash at either end starts the transfer again. Going on from the middle would need the new sender to have the log from the
+old one's checkpoint, which it has usually trimmed.
+
+## Backups
+
+That shard's 6.6 GB were backed up in 51 s under the same load, with a history window of 20 s, and restored into 12 shards
+in 73 s. A backup of those had the same rows and bytes. Nothing grew with the size: the commands took 22-69 MiB.
+
+But the p99 beside the backup went from 5 to 13 ms. A shard serves nothing else while it reads a page, so the size of a page
+matters, and a pause between pages would not. 1.1 GB in 12 shards under 5,000 a second, whose payments' p99 was 5-12 ms:
+
+| Rows in a page | Shards at once | Took | Payments' p99 of each second, ms |
+|---|---|---|---|
+| 2,000 | 4 | 2.6 s, 2.4 s | 35-37, 22-28 |
+| 250 | 4 | 4.0 s | 10-12 |
+| 250 | 12 (aa636d2) | 2.5 s | 10-20 |
