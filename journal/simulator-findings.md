@@ -227,6 +227,8 @@ The story of a commit that gives up had used this corner to stop a rollback. It 
   an added node with a bad disk for one outside the cluster. The store rightly waited for an operator.
 - **It believed a node too soon** (81142893). A node that is back cannot know before its first beat that it needs a snapshot.
   Its health is now read from 100 ms after the fault. Its trouble ends no later than before if it is healthy, and lasts until it has caught up if it is not.
+- **It timed a recovery before the last fault had struck** (echoing seed 81875805). A node was handing over when the faults stopped,
+  and was then ended for longer than the 15 s. The last phase now waits for that too.
 
 ## Stories for fixes
 

@@ -20,7 +20,9 @@ impl Run {
 
     fn recover(&mut self) -> Step {
         // A coordinator's long silence runs its course, since the checks want to see it wake.
-        self.await_that("the faults end", 20 * SECOND, |run| run.faults.iter().all(Option::is_none))?;
+        self.await_that("the faults end", 20 * SECOND, |run| {
+            run.terminating == 0 && run.faults.iter().all(Option::is_none)
+        })?;
         self.await_whole()?;
         self.await_that("every transaction ends", 60 * SECOND, |run| run.is_idle())?;
         // A request that the network has delayed for 6 s may yet take a lock.

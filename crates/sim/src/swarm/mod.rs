@@ -56,6 +56,8 @@ struct Run {
     gossip: plan::Gossip,
     /// Those in force.
     faults: Vec<Option<Fault>>,
+    /// Nodes that are handing over, and have yet to be ended.
+    terminating: usize,
     /// Strikes the next transaction that reaches a drawn step of the protocol.
     ambush: Option<nemesis::AppFault>,
     /// No new fault or transaction begins.
@@ -75,6 +77,7 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
         owners: FxHashMap::default(),
         gossip: plan::Gossip::default(),
         faults: Vec::new(),
+        terminating: 0,
         ambush: None,
         calm: false,
         audit_answer: None,

@@ -141,6 +141,7 @@ impl Run {
             NodeFault::Rot if !self.world.has_bad_disk() => return self.world.damage_store(node),
             NodeFault::Terminate => {
                 self.world.hand_over(node);
+                self.terminating += 1;
                 let patience = self.within(200 * MS);
                 return self.cues.push(self.world.now + patience, Cue::Terminate(node, lasting));
             }
@@ -169,6 +170,7 @@ impl Run {
     }
 
     pub(super) fn terminate(&mut self, node: NodeId, lasting: Micros) {
+        self.terminating -= 1;
         if self.world.status(node).is_some() {
             self.strike(Fault::Crash { node, power: false, damage: None }, lasting);
         }
