@@ -3,6 +3,7 @@ bob: get seat/A2
 suspend seat1 &
 cut seat1 from seat2 seat3
 advance 1s
+cut ann from seat1
 ann: put seat/A1 ann
 ann: commit
 advance 1s
