@@ -18,8 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 const FOOTER_BYTES: u64 = 1024;
-static WRITE_BACK_BYTES: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| std::env::var("LH_WB").map_or(512, |text| text.parse().unwrap()) << 10);
+const WRITE_BACK_BYTES: u64 = 512 << 10;
 
 /// What all the tables of a node share.
 pub struct Caches {
@@ -177,7 +176,7 @@ impl TableWriter {
             summary.first_expiry = summary.first_expiry.min(at);
             summary.last_expiry = summary.last_expiry.max(at);
         }
-        if summary.bytes >= self.written_back + *WRITE_BACK_BYTES {
+        if summary.bytes >= self.written_back + WRITE_BACK_BYTES {
             self.written_back = summary.bytes;
             os::write_back(&self.file).writing(&self.path)?;
         }
