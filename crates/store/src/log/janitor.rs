@@ -20,7 +20,7 @@ use std::time::Duration;
 const SPARES: u64 = 3;
 
 /// Unneeded segments that are kept for reuse, since trimming frees them in bursts.
-const KEPT: u64 = 32;
+const KEPT: u64 = 128;
 
 /// Copying is spread out, in pieces of this size with a pause after each.
 const MOVE_BYTES: usize = 64 << 10;

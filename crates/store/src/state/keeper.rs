@@ -3,6 +3,7 @@
 //! Invariant: the event loop never waits for the disk here. The locks that it takes are held only
 //! to move a pointer, and the tree has a lock of its own.
 
+use super::allowance::Allowance;
 use super::export::Reader;
 use super::memtable::{Memtable, Writes};
 use super::run::{Cursor, Merge};
@@ -52,6 +53,9 @@ pub struct Keeper {
     pub ingesting: AtomicUsize,
     /// How many exports are holding on to tables.
     pub exports: AtomicU64,
+    /// A merge is waiting for the allowance.
+    postponed: AtomicBool,
+    allowance: Arc<Allowance>,
     pub closed: AtomicBool,
     pub fault: OnceLock<Fault>,
 }
@@ -60,6 +64,8 @@ impl Keeper {
     pub fn new(tree: Tree, queue: Arc<Queue>, reporter: Arc<Reporter>) -> Keeper {
         Keeper {
             runs: Mutex::new(Arc::new(tree.runs().clone())),
+            allowance: tree.allowance.clone(),
+            postponed: AtomicBool::new(false),
             tree: Mutex::new(tree),
             orders: Mutex::default(),
             queue,
@@ -98,6 +104,13 @@ impl Keeper {
         if !running {
             let keeper = self.clone();
             self.queue.push(Box::new(move || keeper.take_turn()));
+        }
+    }
+
+    pub fn resume_merging(self: &Arc<Self>) {
+        if self.postponed.load(SeqCst) && self.allowance.is_left() {
+            self.postponed.store(false, SeqCst);
+            self.order(Order::Tidy);
         }
     }
 
@@ -154,6 +167,7 @@ impl Keeper {
             self.publish(tree);
         }
         self.next_expiry.store(tree.next_expiry(horizon).0, SeqCst);
+        self.postponed.store(!changed && tree.is_merging(), SeqCst);
         let in_use = tree.remove_retired() && self.exports.load(SeqCst) == 0;
         if in_use && !changed {
             // Only a read in progress can be using them.

@@ -1,5 +1,6 @@
 //! The replicas' state stores: log-structured merge trees with no journal of their own.
 
+mod allowance;
 mod export;
 mod ingest;
 mod keeper;
@@ -15,6 +16,7 @@ mod workers;
 use crate::error::{At, Result};
 use crate::report::Reporter;
 use crate::{Options, file, os};
+use allowance::Allowance;
 use keeper::{Keeper, Order};
 use leasehold_core::node::disk::{Opened, StoreId};
 use lsm_tree::{Cache, DescriptorTable};
@@ -43,6 +45,7 @@ pub struct Stores {
     limit: MemtableLimit,
     keepers: Keepers,
     reporter: Arc<Reporter>,
+    allowance: Arc<Allowance>,
     workers: Workers,
 }
 
@@ -59,6 +62,7 @@ impl Stores {
             limit: MemtableLimit::default(),
             keepers: Keepers::default(),
             reporter,
+            allowance: Arc::default(),
             workers,
         };
         for path in file::list(&stores.folder)?.iter().filter(|path| path.extension() == Some("old".as_ref())) {
@@ -82,7 +86,8 @@ impl Stores {
         if let Some(earlier) = earlier {
             earlier.wait_until_still();
         }
-        let mut tree = Tree::new(self.path(id), self.caches.clone(), self.options.table_bytes as u64);
+        let mut tree =
+            Tree::new(self.path(id), self.caches.clone(), self.allowance.clone(), self.options.table_bytes as u64);
         let (checkpoint, order) = if tree.exists()? { (tree.load()?, Order::Tidy) } else { (None, Order::Create) };
         let keeper = Arc::new(Keeper::new(tree, self.workers.queue.clone(), self.reporter.clone()));
         keeper.order(order);

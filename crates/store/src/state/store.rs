@@ -206,6 +206,7 @@ impl Store for TableStore {
     fn set_horizon(&mut self, horizon: Timestamp) {
         self.free_flushed();
         self.sweep_if_wasteful();
+        self.keeper.resume_merging();
         if horizon <= self.horizon {
             return;
         }

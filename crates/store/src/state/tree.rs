@@ -7,6 +7,7 @@
 //! run and no longer to the inputs. So a merge of any size needs little spare disk, lets flushes and
 //! smaller merges go in between, and leaves a valid list of runs wherever it is interrupted.
 
+use super::allowance::Allowance;
 use super::ingest::{Ingest, Ingesting};
 use super::memtable::Writes;
 use super::policy;
@@ -46,9 +47,16 @@ struct Job {
     residence: Residence,
 }
 
+impl Job {
+    fn is_large(&self) -> bool {
+        self.residence == Residence::Cached
+    }
+}
+
 pub struct Tree {
     folder: PathBuf,
     caches: Arc<Caches>,
+    pub allowance: Arc<Allowance>,
     table_bytes: u64,
     next_number: u64,
     checkpoint: Option<u64>,
@@ -68,11 +76,12 @@ fn checkpoint_path(folder: &Path, number: u64) -> PathBuf {
 
 impl Tree {
     /// An empty tree. [`Tree::load`] or [`Tree::create`] must come next.
-    pub fn new(folder: PathBuf, caches: Arc<Caches>, table_bytes: u64) -> Tree {
+    pub fn new(folder: PathBuf, caches: Arc<Caches>, allowance: Arc<Allowance>, table_bytes: u64) -> Tree {
         let (runs, jobs, named, retired) = Default::default();
         Tree {
             folder,
             caches,
+            allowance,
             table_bytes,
             next_number: 0,
             checkpoint: None,
@@ -119,6 +128,10 @@ impl Tree {
         &self.runs
     }
 
+    pub fn is_merging(&self) -> bool {
+        self.jobs.iter().any(|jobs| !jobs.is_empty())
+    }
+
     pub fn crowded(&self) -> bool {
         self.runs.iter().any(|runs| runs.len() > policy::MAX_RUNS)
     }
@@ -159,6 +172,7 @@ impl Tree {
             }
             let tables = vec![Arc::new(writer.finish(&self.caches)?)];
             self.runs[space].insert(0, Run { from: Vec::new(), tables });
+            self.allowance.flushed(self.runs[space][0].bytes());
         }
         let Some(checkpoint) = checkpoint else { return self.save() };
         let number = self.take_number();
@@ -193,7 +207,8 @@ impl Tree {
             if let Some(count) = policy::by_size(space, &sizes, taken == 0) {
                 self.start_job(index, count)?;
             }
-            if let Some(job) = self.jobs[index].pop() {
+            let urgent = self.runs[index].len() > policy::MAX_RUNS / 2;
+            if let Some(job) = self.jobs[index].pop_if(|job| !job.is_large() || urgent || self.allowance.is_left()) {
                 self.step(index, job, horizon)?;
                 changed = true;
             }
@@ -247,6 +262,9 @@ impl Tree {
                 }
                 .add(key, value)?;
             }
+        }
+        if job.is_large() {
+            self.allowance.merged(read);
         }
         let written = writer.map(|writer| writer.finish(&self.caches).map(Arc::new)).transpose()?;
 
