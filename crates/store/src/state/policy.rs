@@ -11,21 +11,16 @@ use leasehold_proto::Timestamp;
 /// Past this many runs in one space, merging goes before flushing, which holds writes back.
 pub const MAX_RUNS: usize = 40;
 
-static WIDTH: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| std::env::var("LH_WIDTH").map_or(4, |text| text.parse().unwrap()));
-static WASTE: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| std::env::var("LH_WASTE").map_or(2, |text| text.parse().unwrap()));
-
 /// How many of the newest runs to merge, given their sizes, newest first. `whole` says that these
 /// are all the runs of the space.
 pub fn by_size(space: Space, sizes: &[u64], whole: bool) -> Option<usize> {
     // History is seldom read, and soon expires anyway.
-    let width: u64 = if space == Space::History { 8 } else { *WIDTH };
+    let width: u64 = if space == Space::History { 8 } else { 4 };
     let mut newer = 0;
     let mut choice = None;
     for (index, &size) in sizes.iter().enumerate() {
         // The newer rows may all replace old ones, so this bounds the space wasted at a half.
-        let wasteful = space == Space::Rows && whole && index + 1 == sizes.len() && newer * *WASTE >= size;
+        let wasteful = space == Space::Rows && whole && index + 1 == sizes.len() && newer * 2 >= size;
         if index as u64 + 1 >= width && (wasteful || newer + size / 4 >= size * (width - 1)) {
             choice = Some(index + 1);
         }
