@@ -8,6 +8,7 @@
 use mio::{Events, Poll, Token, Waker};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 pub struct Doorbell {
@@ -50,7 +51,7 @@ impl Doorbell {
     }
 }
 
-/// Decides whether the loop polls for a moment before it sleeps: only while most of its waits are that short.
+/// Decides whether a thread polls for a moment before it sleeps: only while most of its waits are that short.
 pub struct Spin {
     longest: Duration,
     /// One bit for each of the last waits, set if it was short.
@@ -60,6 +61,20 @@ pub struct Spin {
 impl Spin {
     pub fn new(longest: Duration) -> Spin {
         Spin { longest, short: 0 }
+    }
+
+    /// `None` once the sender has gone.
+    pub fn receive<T>(&mut self, channel: &Receiver<T>) -> Option<T> {
+        let start = Instant::now();
+        let next = loop {
+            match channel.try_recv() {
+                Ok(next) => break next,
+                Err(_) if start.elapsed() < self.window() => std::thread::yield_now(),
+                Err(_) => break channel.recv().ok()?,
+            }
+        };
+        self.waited(start.elapsed());
+        Some(next)
     }
 
     fn window(&self) -> Duration {

@@ -3,14 +3,14 @@
 //! A shard stays with the thread that it first came to, where its memory is warm. Followers' jobs are long, so they
 //! have a thread of their own.
 
-use crate::doorbell::Doorbell;
+use crate::doorbell::{Doorbell, Spin};
 use leasehold_core::node::Job;
 use leasehold_proto::GroupId;
 use rustc_hash::FxHashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 pub struct Workers {
     followers: Sender<Job>,
@@ -19,19 +19,11 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn start(for_leaders: usize, doorbell: &Arc<Doorbell>) -> io::Result<Workers> {
-        let spin = Duration::from_micros(crate::threads::knob("LH_SPIN", 0) as u64);
+    pub fn start(for_leaders: usize, spin: Duration, doorbell: &Arc<Doorbell>) -> io::Result<Workers> {
         let leader = |_| {
-            let doorbell = doorbell.clone();
+            let (doorbell, mut spin) = (doorbell.clone(), Spin::new(spin));
             spawn("shards", move |jobs| {
-                loop {
-                    let idle = Instant::now();
-                    let mut next = jobs.try_recv().ok();
-                    while next.is_none() && idle.elapsed() < spin {
-                        std::thread::yield_now();
-                        next = jobs.try_recv().ok();
-                    }
-                    let Some(job) = next.or_else(|| jobs.recv().ok()) else { return };
+                while let Some(job) = spin.receive(&jobs) {
                     job.run();
                     doorbell.ring();
                     leasehold_store::count_disk_reads();

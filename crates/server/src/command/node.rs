@@ -2,7 +2,7 @@
 
 use crate::callers::Bounds;
 use crate::driver::Driver;
-use crate::threads::Threads;
+use crate::threads::{SHIFT_INPUTS, Threads};
 use crate::{http, logging, security};
 use anyhow::{Context, Result, ensure};
 use leasehold_core::node::{Config, Node, Tuning};
@@ -109,7 +109,7 @@ fn config(args: &Args, address: &str, threads: Threads) -> Result<Config> {
         checkpoint_bytes: args.checkpoint_kib << 10,
         retained_bytes: args.checkpoint_kib << 11,
         background_apply: threads.apply,
-        shift_inputs: (threads.shards > 0).then_some(crate::threads::knob("LH_N", 8)),
+        shift_inputs: (threads.shards > 0).then_some(SHIFT_INPUTS),
         ..Tuning::default()
     };
     Ok(Config {
