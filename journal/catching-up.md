@@ -137,3 +137,29 @@ matters, and a pause between pages would not. 1.1 GB in 12 shards under 5,000 a 
 | 2,000 | 4 | 2.6 s, 2.4 s | 35-37, 22-28 |
 | 250 | 4 | 4.0 s | 10-12 |
 | 250 | 12 (aa636d2) | 2.5 s | 10-20 |
+
+## Old against new, on a machine with nothing else (7436524)
+
+`scripts/catch-up -- --rate 5000 --cold-gb 0.5 --no-cuts --hot-buyers 0`. There was time for one run of the old build only.
+The allocator and the node's loop had changed too by then.
+
+| Build | Each second's p99 before, median | While copying | Senders' memory, MiB |
+|---|---|---|---|
+| ec31f7d | 10.0 | 48 41 41 53 43 119 73 72 69 36 49 37 36 31 | 1,070, 1,116 |
+| 7436524 | 10.4 | 26 19 12 10 12 10 28 39 14 10 13 9 10 12 | 452, 549 |
+| | 7.4 | 20 13 13 10 11 10 10 12 10 9 9 7 8 | 514, 536 |
+| | 9.8 | 27 18 11 9 13 34 30 24 16 12 10 8 10 | 492, 483 |
+
+The median second meets the target of twice the usual, and one to four seconds of about thirteen do not. The bump in the middle of two
+runs falls where the first snapshots have been installed and their leaderships go back. I did not profile it.
+
+`sale-night --rate 12000 --secs 21 --kill-node-at 8`, three runs, against 247 255 225 164 116 78 27 in [the race](race.md):
+
+```text
+33 25 18 17 14 15 15 13 | killed: 135 109 63 18 20 | restarted: 23 23 24  31 24 19 16 14
+25 16 14 14 13 17 15 15 | killed: 147 119 75 18 17 | restarted: 18 19 30 113 83 65 35 22
+37 16 14 13 17 18 15 14 | killed:  99  85 38 18 18 | restarted: 25 24 32  27 27 19 16 15
+```
+
+In the second round of runs the machine's CPUs waited 20 s for their host, against 2-3 s. The kill itself now costs more than the
+race's 66 ms. My guess is that a process without huge pages takes longer to die, and that its sockets close only then.
