@@ -81,13 +81,8 @@ machine with far more runnable threads than cores, a helper that loses its core 
 Checkout with 768 clients, alternating: 51,500 and 47,800 a second without, 46,400 and 47,000 with. The p99 went from
 24 ms to 25-27 ms.
 
-## What limits it now
+## What limited it then
 
-The sale night's p99 is 22-40 ms at 20,000 a second, against a goal of 20, and 46-74 ms at 30,000, against 50. I did
-not get a quiet profile of that tail. Candidates, from profiles on a busy machine:
-
-- A row lookup is a fifth of the loop, mostly in the tables' index blocks and in loading data blocks.
-- Links between nodes carry messages one way, so each message draws a bare TCP acknowledgement: up to 7% of the loop.
-  One connection for both directions would save part of that. Switching quick acknowledgements off would too, but
-  could stall a sender for 40 ms, so I did not try it.
-- A leader applies each effect twice, once ahead of the log and once from it.
+The sale night's p99 was 22-40 ms at 20,000 a second, against a goal of 20, and 46-74 ms at 30,000, against 50. I suspected row
+lookups, bare TCP acknowledgements and the leader's second apply. None of them was the cause. [shifts.md](shifts.md) has what was,
+and why the fork and join and mimalloc have gone.
