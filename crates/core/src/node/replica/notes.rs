@@ -37,12 +37,14 @@ struct Note {
     elsewhere: bool,
 }
 
-/// The same for a note's copies, which come by two ways, and again after each election.
-type NoteId = (Caller, u64, LeaseTime);
+/// The same for a note's copies, which come by two ways, and again after each election. The parts of one long
+/// heartbeat differ only in what they list, so it ends with the first of that.
+type NoteId = (Caller, u64, LeaseTime, Option<u64>);
 
 impl Note {
     fn id(&self) -> Option<NoteId> {
-        Some((self.from.caller, self.from.id, self.arrived?))
+        let mut listed = self.beat.numbers.iter().chain(self.beat.capped.iter().flat_map(|(_, numbers)| numbers));
+        Some((self.from.caller, self.from.id, self.arrived?, listed.next().copied()))
     }
 
     /// For two that came straight from coordinators. The parts of one long heartbeat share an id.
@@ -155,5 +157,18 @@ mod tests {
         }
         assert_eq!(Vec::from_iter(notes.notes.iter().map(|note| note.from.id)), [2, 2, 3, 4, 5]);
         assert_eq!(notes.bytes, notes.notes.iter().map(Note::size).sum());
+    }
+
+    #[test]
+    fn every_part_of_a_long_heartbeat_is_kept_once() {
+        let mut notes = Notes::default();
+        let parts =
+            [(vec![1, 2], vec![]), (vec![3], vec![]), (vec![], vec![(7, vec![4])]), (vec![], vec![(7, vec![5])])];
+        for (numbers, capped) in parts.iter().chain(&parts).cloned() {
+            let from = ReplyTo { caller: Caller { node: 1, connection: 1 }, id: 1 };
+            let beat = Heartbeat { coordinator: 1, reading: 7, numbers, capped };
+            notes.add(Note { from, beat, noted_at: 0, arrived: Some(8), elsewhere: true });
+        }
+        assert_eq!(Vec::from_iter(notes.notes.into_iter().map(|note| (note.beat.numbers, note.beat.capped))), parts);
     }
 }
