@@ -42,10 +42,13 @@ fn stormy_and_echoing_seeds_keep_every_promise() {
     run_all(Shape::Echoing, 0..20);
 }
 
-/// In the last six, leaders once took the lead back from successors that were only slow.
+/// In those that are listed, leaders once took the lead back from successors that were only slow.
 #[test]
 fn slow_clusters_give_right_answers_and_recover() {
-    run_all(Shape::Slow, (0..15).chain([81400177, 81401446, 81401807, 81403616, 81403918, 81456070]));
+    run_all(
+        Shape::Slow,
+        (0..15).chain([81400177, 81401446, 81401807, 81403616, 81403918, 81456070, 82305184, 82317188, 82331140]),
+    );
 }
 
 /// A seed replays its failure only on the code that had it, but keeps its mix of faults.

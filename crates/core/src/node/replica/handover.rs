@@ -1,11 +1,11 @@
 //! When a leader gives way to a follower.
 //!
-//! Invariant: a handover that fails costs less than an election timeout, unless commits are that slow anyway.
+//! Invariant: a handover that fails costs less than an election timeout, unless commits are slow.
 //!
 //! A leader hands over when its node is shutting down, when its disk or store has stalled, or when
 //! the map prefers another replica. It stops taking work, lets the answers on their way go out, and
 //! asks the successor to stand. The successor may lag, have stalled unnoticed or be unable to win, and
-//! nobody serves meanwhile. So it gets only a few times as long as a commit takes.
+//! nobody serves meanwhile. So it gets little time.
 
 use super::Replica;
 use super::election::TIMEOUT;
@@ -30,6 +30,9 @@ const HANDOVER: u64 = 150 * MS;
 /// A leader whose successor has stood, and has not won after this long, stands again.
 const RECALL: u64 = 100 * MS;
 
+/// Those two hold only where commits take no longer than this. A slower successor would lose the lead again.
+const QUICK_COMMIT: u64 = 25 * MS;
+
 /// A follower that has not answered for this long is no successor.
 const RECENT: u64 = 150 * MS;
 
@@ -52,12 +55,14 @@ impl Handover {
         }
         if let Some(since) = self.timed.1.take_if(|_| committed >= self.timed.0.min(last)) {
             self.commits = [self.commits[1], self.commits[2], Some(now - since)];
+            // The entries that have come meanwhile are under way, and would look quicker than they are.
+            self.timed.0 = last;
         }
     }
 
-    /// At least `least`, and more where disks or links are slow. One slow commit does not show that.
-    fn allowance(&self, least: u64) -> u64 {
-        (4 * self.commits.into_iter().flatten().min().unwrap_or(0)).max(least)
+    /// `quick`, or a whole timeout where disks or links are slow. One slow commit does not show that.
+    fn allowance(&self, quick: u64) -> u64 {
+        if self.commits.into_iter().flatten().min().is_some_and(|took| took > QUICK_COMMIT) { TIMEOUT } else { quick }
     }
 
     /// How long the successor gets to win, if `term` is its.
@@ -71,7 +76,7 @@ impl Replica {
         let Some(leading) = &self.leading else { return };
         self.handover.time_commits(io.now, self.log_end().index, self.committed());
         if let Phase::HandingOver { since, .. } = leading.phase {
-            if io.now >= since + self.handover.allowance(HANDOVER).min(TIMEOUT) {
+            if io.now >= since + self.handover.allowance(HANDOVER) {
                 self.step_down(io, "its successor did not take over");
             }
         } else if let Some((to, why)) = self.successor(io) {
