@@ -13,6 +13,7 @@ mod ops;
 mod router;
 mod token;
 mod txn;
+mod world;
 
 pub use api::*;
 pub use coordinator::Coordinator;

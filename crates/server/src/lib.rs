@@ -1,7 +1,7 @@
 //! A node on real sockets, disks and clocks.
 //!
-//! One thread, the loop, runs the node. In each round it reads the sockets that are ready, steps the node, and writes each
-//! socket once, so the busier it is, the less each request costs.
+//! One thread, the loop, runs the node. In each round it reads the sockets that are ready, steps the node, and writes
+//! each socket once, so the busier it is, the less each request costs.
 
 mod admission;
 mod buffer;

@@ -3,8 +3,8 @@
 //! Invariant: a peer that is down, slow or cut off costs a bounded buffer, and never makes the loop wait.
 //!
 //! Messages may be lost, so what cannot be sent soon is dropped. A dialled connection carries messages one way, and
-//! brings back only a hello, and the map if this node has been removed. One that owes its hello or an acknowledgement for
-//! long is replaced, because after a cut TCP can take minutes to try again by itself.
+//! brings back only a hello, and the map if this node has been removed. One that owes its hello or an acknowledgement
+//! for long is replaced, because after a cut TCP can take minutes to try again by itself.
 
 use crate::frames::Limit;
 use crate::link::{Link, check_hello, hello};

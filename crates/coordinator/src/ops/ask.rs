@@ -2,7 +2,8 @@
 
 use super::{Advance, Progress, ended, pending, refusal};
 use crate::router::Target;
-use crate::txn::{Phase, Transaction, World};
+use crate::txn::{Phase, Transaction};
+use crate::world::World;
 use crate::*;
 use leasehold_proto::*;
 

@@ -14,7 +14,8 @@ use super::read::Reading;
 use super::stage::{self, Staging};
 use super::{Advance, Progress, pending, refusal};
 use crate::router::Target;
-use crate::txn::{Phase, Transaction, World};
+use crate::txn::{Phase, Transaction};
+use crate::world::World;
 use crate::*;
 use leasehold_proto::*;
 

@@ -10,7 +10,8 @@
 
 use super::acquire::Stamps;
 use super::{Advance, Progress, by_shard, pending};
-use crate::txn::{Transaction, World};
+use crate::txn::Transaction;
+use crate::world::World;
 use crate::*;
 use leasehold_proto::*;
 

@@ -13,7 +13,8 @@ mod scan;
 mod skip;
 mod stage;
 
-use crate::txn::{Transaction, World};
+use crate::txn::Transaction;
+use crate::world::World;
 use crate::*;
 use acquire::Acquire;
 use ask::Ask;

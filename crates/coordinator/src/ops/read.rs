@@ -5,7 +5,8 @@
 
 use super::{Advance, Progress, by_shard, pending, refusal};
 use crate::router::Target;
-use crate::txn::{Transaction, World};
+use crate::txn::Transaction;
+use crate::world::World;
 use crate::*;
 use leasehold_proto::*;
 

@@ -5,7 +5,8 @@
 use super::read::Reading;
 use super::{Advance, Progress, pending};
 use crate::router::Target;
-use crate::txn::{Transaction, World};
+use crate::txn::Transaction;
+use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::MAX_KEY_BYTES;
 use leasehold_proto::*;

@@ -6,7 +6,8 @@
 
 use super::acquire::Stamps;
 use super::{Advance, Progress, pending};
-use crate::txn::{Transaction, World};
+use crate::txn::Transaction;
+use crate::world::World;
 use crate::*;
 use leasehold_proto::*;
 use rustc_hash::FxHashSet;

@@ -4,7 +4,8 @@
 //! when every other write is durable under its lock.
 
 use super::by_shard;
-use crate::txn::{Transaction, World};
+use crate::txn::Transaction;
+use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::CHUNK_BYTES;
 use leasehold_proto::*;

@@ -4,9 +4,9 @@
 //! else is asked of it.
 //!
 //! Shards have no state in common, and a machine's conclusions stay inside it until it is flushed. So a leader only
-//! gathers its input, and at the end of a round that brought much it lends its state out for a *shift*: apply, take that input, flush. To
-//! the machine the input has just arrived a moment later. The batch comes back with the state, and whatever needs the
-//! state sooner recalls it, so nothing else is logged in between.
+//! gathers its input, and at the end of a round that brought much it lends its state out for a *shift*: apply, take
+//! that input, flush. To the machine the input has just arrived a moment later. The batch comes back with the state,
+//! and whatever needs the state sooner recalls it, so nothing else is logged in between.
 
 use super::Replica;
 use super::serve::Phase;

@@ -1,0 +1,195 @@
+//! What a coordinator keeps for one transaction: its rows, its open calls and its lease.
+
+mod identity;
+
+use crate::heartbeats;
+use crate::router::{Owner, Target};
+use crate::world::World;
+use crate::*;
+use identity::Identity;
+use leasehold_proto::limits::*;
+use leasehold_proto::*;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// The application has seen nothing of an identity.
+    Fresh,
+    /// The identity is final.
+    Established,
+    /// A commit or a rollback has been asked for.
+    Ending,
+}
+
+pub(crate) struct Transaction {
+    pub handle: Handle,
+    pub options: Options,
+    pub phase: Phase,
+    pub start_ts: Timestamp,
+    pub stamped_at: Micros,
+    pub pinned: bool,
+    pub identity: Option<Identity>,
+    /// The committed value of each locked row.
+    pub held: FxHashMap<Key, Option<Value>>,
+    /// The size of those values, and of those that a running lock call has got.
+    pub locked_bytes: usize,
+    pub writes: BTreeMap<Key, Option<Value>>,
+    write_bytes: usize,
+    /// Keys that are written and not held.
+    unheld_writes: usize,
+    pub met_holder: bool,
+    /// If it is run for somebody else: that one's last sign of life.
+    alive_at: Option<Micros>,
+    /// A heartbeat's reply has said that it was rolled back.
+    pub lost: bool,
+    /// Its commit has been reported as unknown.
+    pub unknown: bool,
+    /// The running operation's open calls.
+    calls: Vec<u64>,
+    pub frozen: bool,
+    pub stop_at: Option<Step>,
+}
+
+impl Transaction {
+    pub fn new(handle: Handle, options: Options, now: Micros) -> Transaction {
+        Transaction {
+            handle,
+            phase: Phase::Fresh,
+            start_ts: options.start_ts,
+            stamped_at: now,
+            pinned: options.pinned,
+            options,
+            identity: None,
+            held: FxHashMap::default(),
+            locked_bytes: 0,
+            writes: BTreeMap::new(),
+            write_bytes: 0,
+            unheld_writes: 0,
+            met_holder: false,
+            alive_at: None,
+            lost: false,
+            unknown: false,
+            calls: Vec::new(),
+            frozen: false,
+            stop_at: None,
+        }
+    }
+
+    pub fn write(&mut self, key: Key, value: Option<Value>) -> Result<(), Error> {
+        let length = |value: &Option<Value>| value.as_ref().map_or(0, Value::len);
+        self.check_usable()?;
+        check_key(&key)?;
+        within("a value", length(&value), MAX_VALUE_BYTES)?;
+        let replaced = self.writes.get(&key).map(|old| key.len() + length(old));
+        let write_bytes = self.write_bytes - replaced.unwrap_or(0) + key.len() + length(&value);
+        within("a transaction", write_bytes, MAX_WRITE_BYTES)?;
+        if replaced.is_none() && !self.held.contains_key(&key) {
+            self.has_room_for(1)?;
+            self.unheld_writes += 1;
+        }
+        self.write_bytes = write_bytes;
+        self.writes.insert(key, value);
+        Ok(())
+    }
+
+    pub fn check_usable(&self) -> Result<(), Error> {
+        if self.phase == Phase::Ending {
+            return Err(Error::Invalid("the transaction has ended".into()));
+        }
+        Ok(())
+    }
+
+    /// Checks that it may lock or write this many more keys.
+    pub fn has_room_for(&self, keys: usize) -> Result<(), Error> {
+        if self.held.len() + self.unheld_writes + keys > MAX_LOCKS {
+            return Err(Error::Invalid(format!("a transaction may lock or write at most {MAX_LOCKS} keys")));
+        }
+        Ok(())
+    }
+
+    pub fn set_locked_bytes(&mut self, world: &mut World, bytes: usize) {
+        world.locked_bytes = world.locked_bytes - std::mem::replace(&mut self.locked_bytes, bytes) + bytes;
+    }
+
+    pub fn hold(&mut self, key: Key, value: Option<Value>) {
+        let written = self.writes.contains_key(&key);
+        if self.held.insert(key, value).is_none() && written {
+            self.unheld_writes -= 1;
+        }
+    }
+
+    /// What the transaction sees at `key` without asking a shard.
+    pub fn known(&self, key: &Key) -> Option<&Option<Value>> {
+        self.writes.get(key).or_else(|| self.held.get(key))
+    }
+
+    pub fn stamp(&mut self, world: &World, at: Timestamp) {
+        if self.start_ts == Timestamp::NONE {
+            self.stamped_at = world.now();
+        }
+        self.start_ts = self.start_ts.max(at);
+    }
+
+    /// Makes a call for the running operation.
+    pub fn call(&mut self, world: &mut World, target: Target, request: Request) -> u64 {
+        let id = world.router.open(Owner::Txn(self.handle), target, request);
+        self.calls.push(id);
+        id
+    }
+
+    pub fn close_call(&mut self, world: &mut World, id: u64) {
+        world.router.close(id);
+        self.calls.retain(|&open| open != id);
+    }
+
+    pub fn close_calls(&mut self, world: &mut World) {
+        self.calls.drain(..).for_each(|id| world.router.close(id));
+    }
+
+    pub fn vouch(&mut self, world: &mut World, alive_at: Micros) {
+        let alive_at = *self.alive_at.insert(self.alive_at.unwrap_or(0).max(alive_at));
+        if let Some(identity) = &self.identity {
+            world.heartbeats.vouch(world.router.now, identity.txn, alive_at);
+        }
+    }
+
+    pub fn freeze(&mut self, world: &mut World) {
+        self.frozen = true;
+        world.router.frozen.insert(self.handle);
+        let Some(identity) = &mut self.identity else { return };
+        identity.since = world.heartbeats.counts_from(identity.txn).unwrap_or(identity.since);
+        world.heartbeats.leave(identity.txn);
+    }
+
+    pub fn thaw(&mut self, world: &mut World) {
+        world.router.frozen.remove(&self.handle);
+        if let (true, Some(identity @ Identity { verdict: None, .. })) = (self.frozen, &self.identity) {
+            world.heartbeats.join(world.router.now, self.handle, identity.txn, identity.since, self.alive_at);
+        }
+        self.frozen = false;
+    }
+
+    /// Freezes the transaction if a test asked for that at this step.
+    pub fn stops_at(&mut self, world: &mut World, step: Step) -> bool {
+        if self.stop_at.take_if(|stop| *stop == step).is_some() {
+            self.freeze(world);
+            world.router.outputs.push_back(Output::Stopped { handle: self.handle, step });
+        }
+        self.frozen
+    }
+
+    pub fn lease(&self, world: &World, now: Micros) -> Lease {
+        let Some(identity) = &self.identity else { return Lease::None };
+        let Txn { lease_ms, .. } = identity.txn;
+        let counts_from = world.heartbeats.counts_from(identity.txn).unwrap_or(identity.since);
+        match identity.verdict {
+            _ if self.phase == Phase::Fresh => Lease::None,
+            Some(Verdict::Committed(_)) => Lease::None,
+            Some(Verdict::RolledBack { .. }) => Lease::Lost,
+            None if self.lost => Lease::Lost,
+            None if now + heartbeats::interval(lease_ms) / 2 < counts_from + Micros::from(lease_ms) * MS => Lease::Held,
+            None => Lease::InDoubt,
+        }
+    }
+}
