@@ -3,7 +3,9 @@
 All on one 32-core virtual machine over loopback, with a 5 s lease. "Quiet" means that nothing else ran. "Shared" means
 14 cores of a machine whose other cores and disk were busy, and "busy" that the cores were shared too.
 
-## Results
+## The first results
+
+[docs/performance.md](../docs/performance.md#the-handoff) has the current ones.
 
 | Case | Command | Result |
 |---|---|---|
@@ -77,6 +79,11 @@ alternates several times (`--rounds`). On a quiet machine, alternately, with `sc
 The host took processor time from the run that gave 1.04. The second build has other changes too, among them the allocator and the
 node's threads. Single rounds on the shared machine gave 0.97 after the first change and 0.84 after the second, the latter with a compaction in it.
 
+I took that for the target met. The same command on f20b4dd, on another quiet machine, gave 0.94, 0.87 and 0.94, the host taking time from the
+second. The four undisturbed runs of both builds average 0.96, with single rounds from 0.88 to 1.02. So the cost has fallen from about a tenth to
+about a twentieth, which is the target itself, and these runs cannot say on which side it lies. A profile of a saturated loop, before the sweep was
+changed, agrees: about 4% for the heartbeats and the sweep, and 3% for the payments' own misses. The split of the lock table is what I would try next.
+
 ## Slow heartbeats bred more heartbeats
 
 On a machine at a load of 60-80, one `heartbeats` run stood still for 50 s and lost 113,730 leases. I first blamed the
@@ -135,7 +142,7 @@ Two of the three runs with 9d4987a and no huge pages had 33 and 47 elections, an
 heartbeats alone take half of it. There the nodes did have most of the time, and spent it on notes: a follower woke to two or three repeats
 of each heartbeat, and passed on each by two paths. They echo the same reading, so the last is worth as much as all. da77c33 passes on only that.
 
-What is left is a matter of capacity. A stop of 3 s leaves between 1 and 2 s of the lease in which to read 400 coordinators' backlog. A leader
+What is left is a matter of capacity. On f20b4dd and 2 cores, one stop of 3.5 s in three lost 321 leases. A stop of 3 s leaves between 1 and 2 s of the lease in which to read 400 coordinators' backlog. A leader
 could hold back expiry while heartbeats lie unread in its sockets, but a stale reading buys only one interval, so that would gain a second at most,
 and it would put P4's bound at the mercy of the load.
 
