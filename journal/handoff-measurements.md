@@ -80,7 +80,7 @@ The host took processor time from the run that gave 1.04. The second build has o
 node's threads. Single rounds on the shared machine gave 0.97 after the first change and 0.84 after the second, the latter with a compaction in it.
 
 I took that for the target met. The same command on f20b4dd, on another quiet machine, gave 0.94, 0.87 and 0.94, the host taking time from the
-second. The four undisturbed runs of both builds average 0.96, with single rounds from 0.88 to 1.02. So the cost has fallen from about a tenth to
+second. The four undisturbed runs of both builds average 0.96, with single rounds from 0.88 to 1.03. So the cost has fallen from about a tenth to
 about a twentieth, which is the target itself, and these runs cannot say on which side it lies. A profile of a saturated loop, before the sweep was
 changed, agrees: about 4% for the heartbeats and the sweep, and 3% for the payments' own misses. The split of the lock table is what I would try next.
 
