@@ -81,3 +81,5 @@ exited as soon as a child was stopped. That orphans the process group.
 I had expected the whole group to get the signal, and `chaos` to die with it. On this machine only the stopped process died, and I
 did not find out why. A group of one whose parent lives is never orphaned, so the fix holds either way. The coordinator's
 "status 1" was most likely SIGHUP too: the incident printed the raw wait status. It now names the signal.
+
+16 runs of 60 s on `f20b4dd` (seeds 81000 to 81015, four at a time) then recorded 510,000 transactions, with no violation and no incident.

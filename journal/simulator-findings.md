@@ -198,7 +198,9 @@ to 200 ms. There the old leader took the lead back from a successor that was onl
 | 150 and 100 ms | 5 of the same 4,000 |
 | Those, or four times the quickest of the last three commits if that is longer | 0 of 12,000, the same 4,000 among them |
 
-One more in the next 50,000 (81456070) had a leader that had timed fewer than three commits, and counted the others as instant.
+That was not the end. One in the next 50,000 (81456070) had a leader that had timed fewer than three commits, and counted the others
+as instant. Then 3 of 40,000 failed where the old timers failed none: the leader also timed entries that were already under way.
+Since f4a8f27 it times only new ones, and uses the old timers whenever commits take over 25 ms. The same 40,000 pass.
 
 ## Calls behind a cut link
 
@@ -249,3 +251,35 @@ The lost update had got past more than 700,000 seeds. I planted it again, and ch
 
 I had blamed the faults, and the load mattered as much: only an erratic transaction ever read between two locks, although that
 is what an application would do. The last row is now `--shape echoing`. The usual shape is as it was, so that its seeds keep their draws.
+
+## Batches under the stricter checks
+
+| Commit | Shape | New seeds | Failed |
+|---|---|---|---|
+| Before a25224d | small | 40,000 | 7: the zombie, and leader gaps |
+| a25224d | small | 100,000 | 8: second snapshots, missed moves, and the simulator's two |
+| f8bb0ff | small | 70,000 | 3: the new check's false alarm |
+| f8bb0ff | stormy | 100,000 | 0 |
+| 26c21d0 | small | 100,000 | 3: two of service, and a leader gap |
+| 7269573 | small | 100,000 | 3: the lost update, the late call-off, and one of service |
+| 7269573 | customer | 8 | 0 |
+| 44d49b9 | small | 100,000 | 1: a leader gap |
+| 44d49b9 | echoing | 100,000 | 1: the simulator's |
+| 7436524 | small | 100,000 | 0 |
+| f20b4dd | stormy | 50,000 | 0 |
+| f4a8f27 | slow | 40,000, not new | 0 |
+| 27c5cb2 | small | 100,000 | 2, both open |
+| 27c5cb2 | echoing | 30,000 | 0 |
+
+Neither open one is a wrong answer or a lost lock. In each a call waited 2.1 s, and the check allows 2 s.
+
+| Seed on 27c5cb2 | Cause | Likely fix |
+|---|---|---|
+| 82443761 | The coordinator could not hear the leader, and relayed through a follower that could send to no other node. That answered its probes, so it stayed with it until the cut healed, although the other follower would have done. | Change the relay when a relayed call is overdue. |
+| 82473861 | A deaf node got a request for a timestamp twice, 1.7 s in all. The route that had named it pointed elsewhere by then, so another node was passed over in its place. | Pass over the node that the call went to. |
+
+So one clean batch was luck as much as progress: about one seed in 100,000 still finds a slow call. Two wrong answers turned up
+after batches of that size had been clean of them, so more may remain.
+
+All 41 planted bugs are caught by a story (43e3ec2). On 7436524 the first 3,000 seeds caught the 23 older ones, and one of the 18 newer.
+The story of a deposed leader had stopped catching its bug, because a stray commit could hold the stale read back. It is now cut off.
