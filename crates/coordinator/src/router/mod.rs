@@ -109,7 +109,7 @@ impl Router {
 
     pub fn open(&mut self, owner: Owner, target: Target, request: Request) -> u64 {
         let id = self.next_id();
-        let patience = if is_bulky(&request) { LONGEST_RESEND } else { FIRST_RESEND };
+        let patience = first_patience(&request);
         let mut call = OpenCall { owner, target, request, node: None, term: 0, sent_at: 0, repeated: false, patience };
         self.transmit(id, &mut call);
         self.calls.insert(id, call);
@@ -188,7 +188,7 @@ impl Router {
             }
             return None;
         }
-        let (owner, repeated) = (call.owner, call.repeated);
+        let (owner, target, repeated) = (call.owner, call.target, call.repeated);
         if let Response::Prewritten { .. } = reply.response {
             self.riders.prewritten(self.now - call.sent_at);
         }
@@ -196,6 +196,9 @@ impl Router {
             call.patience = QUEUED_RESEND;
         } else {
             self.close(reply.id);
+        }
+        if let Target::Leader(group) = target {
+            self.answered(from, group);
         }
         if let Owner::Txn(handle) = owner { Some((handle, repeated)) } else { None }
     }
@@ -239,9 +242,10 @@ impl Router {
     fn resend_overdue(&mut self) {
         let now = self.now;
         let overdue = |call: &OpenCall| call.node.is_none() || now - call.sent_at >= call.patience;
-        if self.calls.values().any(|call| call.target == Target::AnyNode && overdue(call)) {
-            self.change_any_node();
+        if let Some(call) = self.calls.values().find(|call| call.target == Target::AnyNode && overdue(call)) {
+            self.change_any_node(call.node);
         }
+        self.doubt_relays();
         self.resend(|call| {
             let due = overdue(call);
             if due && call.node.is_some() {
@@ -252,8 +256,8 @@ impl Router {
     }
 }
 
-/// Such a request takes long to answer, and costs much to repeat.
-fn is_bulky(request: &Request) -> bool {
+/// A bulky request takes long to answer, and costs much to repeat.
+fn first_patience(request: &Request) -> Micros {
     let weight = match request {
         Request::Lock(Lock { keys, .. }) => crate::chunk::weight(keys),
         Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. }) => {
@@ -261,5 +265,5 @@ fn is_bulky(request: &Request) -> bool {
         }
         _ => 0,
     };
-    weight > limits::CHUNK_BYTES / 4
+    if weight > limits::CHUNK_BYTES / 4 { LONGEST_RESEND } else { FIRST_RESEND }
 }

@@ -2,9 +2,10 @@
 //!
 //! All that is kept here is a guess, and a wrong guess costs only time. A node that owes an answer and
 //! has been quiet is probed, and suspected if it stays quiet. The other replicas of its groups are
-//! then asked who leads, until the leader itself answers again.
+//! then asked who leads, until the leader itself answers again. A relay can answer probes and still
+//! deliver nothing, so it is judged by the calls that it is given.
 
-use super::{OWN_ID, Router, Target};
+use super::{OWN_ID, Router, Target, first_patience};
 use crate::{MS, Micros};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
@@ -38,6 +39,10 @@ pub(super) struct Route {
     pub via: NodeId,
     /// Since when `via` has been of no use.
     lost: Option<Micros>,
+    /// When a call was last answered through `via`.
+    answered_at: Micros,
+    /// `via` relays and seems to deliver nothing. The next other replica that names the leader takes its place.
+    doubted: bool,
     asked_at: Micros,
     /// Searches since a replica last answered.
     unanswered: u32,
@@ -53,7 +58,17 @@ pub(crate) struct Reading {
 
 impl Route {
     pub fn new(leader: NodeId) -> Route {
-        Route { leader, term: 0, via: leader, lost: None, asked_at: 0, unanswered: 0, reading: Reading::default() }
+        Route {
+            leader,
+            term: 0,
+            via: leader,
+            lost: None,
+            answered_at: 0,
+            doubted: false,
+            asked_at: 0,
+            unanswered: 0,
+            reading: Reading::default(),
+        }
     }
 }
 
@@ -111,8 +126,9 @@ impl Router {
         self.routes.get(index).map_or_else(|| nodes[(index - self.routes.len()) % nodes.len()].id, |route| route.via)
     }
 
-    pub(super) fn change_any_node(&mut self) -> NodeId {
-        let current = self.choice(self.any_node);
+    /// Moves on from the node that was `asked`, if any was: the route that named it may point elsewhere by now.
+    pub(super) fn change_any_node(&mut self, asked: Option<NodeId>) -> NodeId {
+        let current = asked.unwrap_or_else(|| self.choice(self.any_node));
         let next = self.pick_any_node(Some(current));
         if self.passed_over.contains(&next) {
             self.passed_over.clear();
@@ -151,7 +167,7 @@ impl Router {
         }
         if long {
             // The group may have moved to nodes that this map does not name.
-            let node = self.change_any_node();
+            let node = self.change_any_node(None);
             self.ask_for_map(node, MapAsk::Guess);
         }
     }
@@ -248,20 +264,44 @@ impl Router {
         let route = self.route(group);
         // Terms go back only when an operator has accepted the loss of a majority.
         let last_resort = from == leader && route.lost.is_some_and(|since| now - since > LONG_SEARCH);
-        let better = term > route.term || route.lost.is_some() || (via == leader && route.via != leader);
+        let replaced = (route.doubted && via != route.via).then_some(route.via);
+        let useless = route.lost.is_some() || replaced.is_some();
+        let better = term > route.term || useless || (via == leader && route.via != leader);
         if !better || (term < route.term && !last_resort) {
             return;
         }
         // The first guess was right, so the calls that are on their way will be answered.
         let guessed = route.term == 0 && route.via == via;
-        *route = Route { leader, term, via, lost: None, ..*route };
+        *route = Route { leader, term, via, lost: None, doubted: false, ..*route };
         self.resend(|call| {
             if guessed && call.target == Target::Leader(group) {
                 call.term = term;
             }
-            let rested = call.node.is_none() && now - call.sent_at >= RESEND_GAP;
+            let rested = (call.node.is_none() || call.node == replaced) && now - call.sent_at >= RESEND_GAP;
             call.target == Target::Leader(group) && (rested || call.term != term)
         });
+    }
+
+    /// A call to the group's leader was answered through `from`.
+    pub(super) fn answered(&mut self, from: NodeId, group: GroupId) {
+        let now = self.now;
+        let route = self.route(group);
+        if route.via == from {
+            (route.answered_at, route.doubted) = (now, false);
+        }
+    }
+
+    /// Doubts each relay through which nothing has been answered since it was given a call that is now late.
+    /// It stays in use meanwhile, since it may be the only one.
+    pub(super) fn doubt_relays(&mut self) {
+        let meta = self.routes.len() - 1;
+        for call in self.calls.values() {
+            let Target::Leader(group) = call.target else { continue };
+            let route = &mut self.routes[meta.min(group as usize)];
+            let relayed = route.via != route.leader && call.node == Some(route.via);
+            route.doubted |=
+                relayed && route.answered_at < call.sent_at && self.now - call.sent_at >= first_patience(&call.request);
+        }
     }
 
     /// Holds the group's calls back until a replica names a leader.

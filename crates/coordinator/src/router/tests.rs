@@ -148,3 +148,44 @@ fn a_relay_that_has_lost_its_replica_is_given_up() {
     router.hint(3, SHARD, 2, Some(1));
     assert_eq!(router.path(SHARD), Some((3, true)));
 }
+
+/// The relays that are given a call in this time. The leader is silent, and both followers answer probes.
+fn relays_used(millis: u64, relayed_answer: Option<Response>) -> Vec<NodeId> {
+    let mut router = router(1);
+    let mut relays = Vec::new();
+    for _ in 0..millis {
+        router.now += MS;
+        for output in std::mem::take(&mut router.outputs) {
+            let Output::Send { node, call, .. } = output else { unreachable!() };
+            relays.extend(call.relay.then_some(node));
+            let names_leader = Some(Response::Leader { leader: Some(1), epoch: 1 });
+            let answer = if call.relay { relayed_answer.clone() } else { names_leader };
+            if let Some(response) = answer.filter(|_| node != 1) {
+                router.heard(node);
+                router.reply(node, &Reply { id: call.id, group: call.group, term: 2, clock: 0, response });
+            }
+        }
+        router.tick();
+    }
+    relays
+}
+
+#[test]
+fn a_relay_that_answers_probes_but_delivers_nothing_is_changed_within_a_second() {
+    assert_eq!(relays_used(1_050, None).last(), Some(&3));
+    assert!(relays_used(10_000, None).len() < 25, "a storm");
+}
+
+#[test]
+fn a_relay_through_which_a_waiter_is_answered_is_kept() {
+    assert_eq!(relays_used(3_000, Some(Response::Queued { start_ts: Timestamp::NONE })), [2, 2, 2]);
+}
+
+#[test]
+fn the_node_that_gave_no_timestamp_is_passed_over_even_if_its_route_has_changed() {
+    let mut router = router(0);
+    router.open(Owner::Txn(Handle(1)), Target::AnyNode, Request::Timestamp);
+    router.hint(2, SHARD, 2, Some(2));
+    router.hint(1, META, 2, Some(1));
+    assert_eq!(asked_for(&mut router, 600, &Request::Timestamp, 1), [1, 2]);
+}
