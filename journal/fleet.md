@@ -2,7 +2,7 @@
 
 All on 4-core AMD EPYC virtual machines with 16 GiB and an 8 GiB data disk. Their network is a tunnel that runs on the machines'
 own cores. Idle, a TCP round trip took 1.5 to 3.2 ms, and a sync after an overwrite 0.3 ms. Machines and runs vary a good deal,
-and every figure here is one run. The runs at 20 and 60 shards, and the scaling table, are of `d736ef3`.
+and a figure is one run unless it says otherwise. The first part is of `d736ef3`.
 
 ## What limits it
 
@@ -29,7 +29,7 @@ My first guess was the oracle. It was not: the meta leader's process used a thir
 each node combines its questions. My second was a chatty protocol, because the kernel counted 21 segments for each transaction. Half
 of those were the tunnel's own.
 
-## What was tried
+## The first attempts
 
 1. **One round trip fewer.** The first grant is logged while its timestamp is fetched ([timestamps.md](timestamps.md)), and a
    timestamp takes one round trip from any node ([oracle-round-trips.md](oracle-round-trips.md)). The runs before and after were on
@@ -44,21 +44,102 @@ of those were the tunnel's own.
    | None | 29.5 | 104 |
    | 2 ms | 29.1 | 74.9 |
 
-   An earlier series at 15,000 gave medians of 64, 52 and 49 ms for none, 1 and 2 ms. The wait is now a quarter of the measured round,
+   An earlier series at 15,000 gave medians of 64, 52 and 49 ms for none, 1 and 2 ms. The wait became a quarter of the measured round,
    at most 1.2 ms, and nothing where rounds take under 2 ms, because on one machine it would lengthen the hold on a hot row.
 3. **Leaders spread over machines.** The first placement evened out leaders over nodes, and put three on some machines.
 
-Not tried: sending a coordinator's requests through one node of its own, so that they share packets at the price of a hop; and
-dropping the quiet connections' traffic, which is a fifth of all packets.
+At 150,000 arrivals a second that build committed 133,900, refused 4.9%, and had a median of 139 ms. At 20 shards and 50,000 it had
+a median of 70 ms, and refused over 1%.
 
-## Scaling
+## Fewer packets
 
-The table is in [the performance page](../docs/performance.md#separate-machines). Commits at 2,500 arrivals for each shard scale at
-95% from 6 to 60 shards. Capacity within 50 ms does not scale at all: it lies between 10,000 and 20,000 at 20 shards, and between
-15,000 and 60,000 at 60, and the 6-shard runs on that day's machines, where one shard also carries the whole hot sale, missed 50 ms
-at 6,000. The larger the cluster, the fewer messages share a packet, and the likelier a checkout is to meet the slowest machine.
+A few shards with 400 coordinators send as sparsely as sixty do, so most trials had that shape, at 2,500 transactions a second for each
+shard. Runs of 10 to 20 s. Figures are the checkout's p50 / p99 in ms.
 
-Only 92 of the 103 machines asked for could be had, so 400 coordinators ran on 29 machines and not 40.
+| Change | Commit | What it did |
+|---|---|---|
+| No receipts between nodes; TCP's own timeout notices a cut | `0fd8d3e` | Quiet connections between nodes: 0.40 to 0.26 packets a transaction, on loopback with 21 nodes, together with the greetings |
+| Acknowledgements wait for a call to ride on | `0fd8d3e` | Coordinators' bare acknowledgements: 1.55 to 0.93 a transaction, on loopback |
+| Greetings only within groups and to the meta group | `474b147` | 5 a second from each node, in place of 182 |
+| A commit's verdict rides on the next call | `f13ca27` | A coordinator machine's packets: 37,400 to 33,100 a second. On loopback, with the hold forced on, 11.6 to 9.9 a transaction |
+| Nearer to one batch at a time | `5f1c9d4` | Below |
+
+Linux leaves its delayed-acknowledgement mode whenever one has waited 40 ms in vain, which a coordinator's connection in a large
+cluster does all the time. Asking for the mode again after each lull was the cheapest gain.
+
+Holding a verdict is only right if nobody waits for it. The coordinator cannot know that, so the shard tells it. A waiter then loses
+one round trip, and a lock that does not wait can find the row taken for up to 100 ms after the acknowledgement.
+
+The wait between a leader's batches, at 4 shards, in this order:
+
+| Wait | p50 / p99 | Disk writes a second, on two machines |
+|---|---|---|
+| One round | 25.9 / 49.5 | 2,000, 1,500 |
+| A quarter of a round, as before | 26.1 / 60.1 | 4,400, 3,500 |
+| One round, no thread for applying | 28.3 / 56.1 | 2,000, 1,600 |
+| One round less 1.5 ms (chosen) | 23.1 / 44.4 | 3,500, 2,500 |
+| One round | 26.1 / 44.8 | 2,100, 1,700 |
+
+The chosen one needs no threshold: it is zero for quick rounds. At 20 shards, a round less 0.3 ms was no better (31.0 / 59.6 against
+31.5 / 59.0).
+
+Old against new, on two sets of 11 machines that took turns: 6 shards, 400 coordinators, 15,000 a second, 300 hot buyers, ordinary
+priority. The new build also has other work, among it another allocator.
+
+| Build | p50 | p99 | Packets a second on a storage machine |
+|---|---|---|---|
+| `ec31f7d` | 29.4, 26.3, 29.4, 24.3 | 81, 86, 83, 56 | 46,000-48,000 |
+| `7436524` | 21.3, 23.7, 21.1, 24.4 | 62, 62, 61, 69 | 39,000-42,000 |
+
+Not built:
+
+- **One connection for both directions between nodes.** It would save about a tenth of the packets. But a node would then send entries to
+  whoever dialled in under a peer's number, and not to the address in the map, so an old copy of a machine could acknowledge them.
+- **Sending to the second follower lazily.** The tail here comes from slow machines, and the quicker of two followers hides one.
+- **Relays that combine coordinators' calls.** A pair of machines exchanges a message every 3 ms, so sharing a packet costs more time than
+  it saves, before the extra hop.
+
+## The loop waited for a core
+
+At 20 shards and 50,000 a second the p99 still wandered between 70 and 120 ms, with bursts of refusals from leaders that used half a
+core. I guessed at disk reads on the loop, and found it waiting for the disk in under 0.3% of samples. The scheduler's own account had the
+answer: the loop ran for 45% of the time, and was ready but not running for another 27%, while a third of the machine was idle. The likely
+cause is that the threads it wakes, the tunnel's above all, are put on its core. On a slower machine the two shares add up to nearly all.
+
+| Trial, in this order | p50 / p99 | Refused |
+|---|---|---|
+| Two oracle requests in flight | 31.4 / 75 | 0 |
+| `nice -n -10` | 32.1 / 78 | 0 |
+| A thread for writing to clients | 35.1 / 116 | 5,761 |
+| The loop at real-time priority | 32.4 / 61 | 0 |
+| No change | 37.1 / 89 | 0 |
+| Loop and log at real-time priority, the rest only when idle | 53.3 / 100 | 0 |
+| The store's threads only when idle | 32.0 / 104 | 759 |
+| The loop at real-time priority | 31.5 / 59 | 0 |
+
+With that priority the loop waited for 1% of the time. It takes a privilege, so it is advice in the operations page and not a default, and
+all the final runs have it. At 5 shards, sleeping 250 µs between rounds (35.7 / 159) and keeping the nodes on two cores (refusals) made
+things worse.
+
+One process for each machine, hosting three replicas, was no different from three processes: 23.4 / 39.7 against 22.7 / 42.0 at 6 shards.
+
+## What is left
+
+A checkout meets three shards and one coordinator's machine, so its p99 is that of the slowest machines. In one run at 20 shards a
+prewrite's median was 6 ms at the quickest shards and 16 ms at the slowest, whose Raft rounds took only 2.2 and 3.4 ms. The rest is
+mostly the queue in that machine's tunnel. Which machines are slow changes within minutes.
+
+@@SCALING@@
+
+## When the network gives way
+
+Sixty shards on only 20 machines, with 400 coordinators on 9, at 30,000 a second (`7436524`). The tunnels of two coordinator machines
+could not keep up, and dropped 480,000 packets. Five shards lost their majority for a while. 2,048 transactions lost their leases, most
+of them on the worse of the two machines, and one handoff took 8.6 s while its shard had no leader. The audit found every row right.
+At 15,000 a second the same cluster was well.
+
+Nothing was refused for overload. A node measures how long calls wait for its loop, and these waited in the network, where slow answers
+bring probes and new connections on top. A coordinator that held back new transactions when its calls grow slow would be the cure.
 
 ## Power loss
 
@@ -75,10 +156,11 @@ Take 1,000 storage machines, 1,000 shards, 3,000 node processes and 6,700 coordi
 
 | Grows with | At 60 | At 1,000 |
 |---|---|---|
-| Greetings: each node to each other, every second | 180 a second for each node | 3,000, each on a connection of its own |
-| Connections from coordinators, for each leader | 800 | 13,400, past the 10,000 that a node accepts |
+| Oracle requests: one in flight for each leader | 42,000-48,000 packets a second at the meta leader, a third of a core in its loop | 17 times that, or timestamps 17 times as slow |
+| A coordinator's calls to one node | One every 40 ms, so verdicts and acknowledgements ride on them | One every 700 ms, so none do: about 16 packets a transaction in place of 10 |
+| Connections from coordinators, for each leader | 800 | 13,400, which needs a limit of 27,000 open files |
 | Heartbeats for each shard | 400 a second | About 2,000: nearly one for each open transaction, as a coordinator has less than one on a shard |
-| Oracle requests | 12,000 a second, a third of a core | 200,000, or five cores on one loop |
+| The meta leader's greetings | 183 a second, of 61 leaders each | 3,000, of 1,001 each: about 15 MB a second |
 
-The oracle's single loop gives way first, at about 180 shards. The map takes no more than 1,000 nodes, or 333 such shards, and the
-connections run out at about 750. Combining timestamps in two levels, and greeting only the nodes that share a group, are the next steps.
+The oracle gives way first. On this network its machine is full at about 70,000 packets a second, which is 100 shards; on a faster one its
+loop is, at about 180. The map takes no more than 1,000 nodes, or 333 such shards. Combining timestamps in two levels is the next step.
