@@ -23,7 +23,7 @@ pub struct Cluster {
     /// The links that lose everything, as sender and receiver.
     pub cuts: Vec<(NodeId, NodeId)>,
     pub events: Vec<(NodeId, Event)>,
-    replies: BTreeMap<u64, Response>,
+    pub replies: BTreeMap<u64, Response>,
     calls: u64,
 }
 

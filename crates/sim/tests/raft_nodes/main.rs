@@ -188,3 +188,21 @@ fn a_deposed_oracle_gives_out_no_timestamp() {
     assert_eq!(ask(&mut cluster, old), None);
     assert!(ask(&mut cluster, asker).unwrap() > newest);
 }
+
+#[test]
+fn a_new_leader_takes_up_waiting_calls_in_order_and_over_many_rounds() {
+    let mut cluster = Cluster::new(12);
+    cluster.kill(1);
+    cluster.wait_for(700, |cluster| cluster.replica(2, SHARD).unwrap().leader == Some(2));
+    assert_eq!(cluster.leader(SHARD), None);
+    let mut calls: Vec<_> = (0..4_000).map(|_| cluster.send(2, SHARD, Request::Activity)).collect();
+    let mut answered = 0;
+    cluster.wait_for(500, |cluster| {
+        calls.push(cluster.send(2, SHARD, Request::Activity));
+        let is_answered = |call: &&u64| matches!(cluster.replies.get(call), Some(Response::Activity(_)));
+        let now = calls.iter().filter(is_answered).count();
+        assert!(now - answered < 400 && calls.iter().take_while(is_answered).count() == now);
+        answered = now;
+        answered > 4_000
+    });
+}

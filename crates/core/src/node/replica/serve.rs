@@ -33,6 +33,9 @@ const OVERLOAD_ANSWERS: usize = 20_000;
 /// The work that may wait for a leader which is not serving.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 
+/// How much of it a new leader takes in one round. All at once could keep it from beating, and depose it.
+const QUEUED_IN_ROUND: usize = 32;
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Phase {
     /// Until the term's first entry, at this index, has been applied.
@@ -66,7 +69,7 @@ pub(super) struct Leading {
     pending: VecDeque<Pending>,
     pending_answers: usize,
     pace: Pace,
-    queued: Vec<Work>,
+    queued: VecDeque<Work>,
     queued_bytes: usize,
 }
 
@@ -82,7 +85,7 @@ impl Leading {
             pending: VecDeque::new(),
             pending_answers: 0,
             pace: Pace::default(),
-            queued: Vec::new(),
+            queued: VecDeque::new(),
             queued_bytes: 0,
         }
     }
@@ -90,6 +93,14 @@ impl Leading {
     pub fn is_drained(&self) -> bool {
         self.pending.is_empty()
     }
+}
+
+fn is_heartbeat(work: &Work) -> bool {
+    matches!(work, Work::Call(_, Request::Heartbeat(_)))
+}
+
+fn queued_size(work: &Work) -> usize {
+    size_of::<Work>() + encoded_size(work)
 }
 
 impl Replica {
@@ -144,14 +155,31 @@ impl Replica {
     /// For a replica that leads.
     pub fn work(&mut self, io: &mut Io, work: Work) {
         let Some(leading) = &mut self.leading else { return self.turn_away(io, work) };
-        if leading.phase != Phase::Serving {
-            leading.queued_bytes += size_of::<Work>() + encoded_size(&work);
-            return if leading.queued_bytes <= MAX_QUEUED_BYTES {
-                leading.queued.push(work)
-            } else {
-                self.turn_away(io, work)
-            };
+        let serving = leading.phase == Phase::Serving;
+        if serving && (leading.queued.is_empty() || is_heartbeat(&work)) {
+            return self.take_up(io, work);
         }
+        let bytes = leading.queued_bytes + queued_size(&work);
+        if bytes > MAX_QUEUED_BYTES {
+            return self.turn_away(io, work);
+        }
+        leading.queued_bytes = bytes;
+        leading.queued.push_back(work);
+        // One for one, so that a serving leader's queue only shrinks.
+        self.take_up_queued(io, 1);
+    }
+
+    fn take_up_queued(&mut self, io: &mut Io, most: usize) {
+        for _ in 0..most {
+            let Some(leading) = self.leading.as_mut().filter(|leading| leading.phase == Phase::Serving) else { return };
+            let Some(work) = leading.queued.pop_front() else { return leading.queued_bytes = 0 };
+            leading.queued_bytes -= queued_size(&work);
+            self.take_up(io, work);
+        }
+        io.wake_at(io.now, self.group);
+    }
+
+    fn take_up(&mut self, io: &mut Io, work: Work) {
         match work {
             Work::Call(from, Request::Heartbeat(beat)) => self.heartbeat(io, from, beat),
             Work::Call(_, Request::Map | Request::Status | Request::Probe | Request::Timestamp) => {}
@@ -202,6 +230,7 @@ impl Replica {
 
     pub(super) fn serve(&mut self, io: &mut Io) {
         self.start_serving(io);
+        self.take_up_queued(io, QUEUED_IN_ROUND);
         if !self.awaits_shift(io) {
             self.flush(io);
         } else if !io.shifts.contains(&self.group) {
@@ -220,8 +249,9 @@ impl Replica {
             return io.wake_at(io.now + MS, self.group);
         }
         leading.phase = Phase::Serving;
-        leading.queued_bytes = 0;
-        let (queued, term) = (std::mem::take(&mut leading.queued), self.raft.term);
+        let (heartbeats, rest): (Vec<_>, _) = std::mem::take(&mut leading.queued).into_iter().partition(is_heartbeat);
+        leading.queued = rest.into();
+        let term = self.raft.term;
         self.clock.serve(io.now, term, state.machine.logged_clock());
         self.with_machine(io, |machine, cx| {
             machine.lead(cx);
@@ -233,9 +263,7 @@ impl Replica {
         }
         self.beat(io);
         self.pass_notes(io);
-        for work in queued {
-            self.work(io, work);
-        }
+        heartbeats.into_iter().for_each(|work| self.take_up(io, work));
     }
 
     /// When the next entry may go.
