@@ -129,8 +129,6 @@ A checkout meets three shards and one coordinator's machine, so its p99 is that 
 prewrite's median was 6 ms at the quickest shards and 16 ms at the slowest, whose Raft rounds took only 2.2 and 3.4 ms. The rest is
 mostly the queue in that machine's tunnel. Which machines are slow changes within minutes.
 
-@@SCALING@@
-
 ## When the network gives way
 
 Sixty shards on only 20 machines, with 400 coordinators on 9, at 30,000 a second (`7436524`). The tunnels of two coordinator machines
