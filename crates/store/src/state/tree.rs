@@ -45,12 +45,8 @@ struct Job {
     inputs: usize,
     merge: Merge,
     residence: Residence,
-}
-
-impl Job {
-    fn is_large(&self) -> bool {
-        self.residence == Residence::Cached
-    }
+    /// It takes more than one step, and waits for the allowance.
+    large: bool,
 }
 
 pub struct Tree {
@@ -208,7 +204,7 @@ impl Tree {
                 self.start_job(index, count)?;
             }
             let urgent = self.runs[index].len() > policy::MAX_RUNS / 2;
-            if let Some(job) = self.jobs[index].pop_if(|job| !job.is_large() || urgent || self.allowance.is_left()) {
+            if let Some(job) = self.jobs[index].pop_if(|job| !job.large || urgent || self.allowance.is_left()) {
                 self.step(index, job, horizon)?;
                 changed = true;
             }
@@ -227,10 +223,11 @@ impl Tree {
 
     fn start_job(&mut self, space: usize, inputs: usize) -> Result<()> {
         let runs = &mut self.runs[space];
-        let small = runs[..inputs].iter().map(Run::bytes).sum::<u64>() <= PINNED_TABLES * self.table_bytes;
+        let bytes: u64 = runs[..inputs].iter().map(Run::bytes).sum();
+        let (small, large) = (bytes <= PINNED_TABLES * self.table_bytes, bytes > self.table_bytes);
         let residence = if small { Residence::Pinned } else { Residence::Cached };
         let merge = Merge::new(runs[..inputs].iter().map(Cursor::stream))?;
-        self.jobs[space].push(Job { below: runs.len() - inputs, inputs, merge, residence });
+        self.jobs[space].push(Job { below: runs.len() - inputs, inputs, merge, residence, large });
         runs.insert(0, Run::default());
         Ok(())
     }
@@ -263,7 +260,7 @@ impl Tree {
                 .add(key, value)?;
             }
         }
-        if job.is_large() {
+        if job.large {
             self.allowance.merged(read);
         }
         let written = writer.map(|writer| writer.finish(&self.caches).map(Arc::new)).transpose()?;
