@@ -79,9 +79,9 @@ mod tests {
             "a pause, made up for"
         );
         assert_eq!(rig.rounds(400, 1, 100), [[Shed::NONE; 300].as_slice(), &[Shed::ALL; 100]].concat(), "a backlog");
-        assert_eq!(rig.rounds(200, 1, 5).pop(), Some(Shed::NONE));
-        assert!(rig.refusals(30, 1, 20) > 15, "then it is kept short");
-        rig.rounds(100, 1, 5);
+        assert_eq!([rig.refusals(60, 1, 5), rig.refusals(140, 1, 5)], [60, 0], "the recent wait falls");
+        assert_eq!([rig.refusals(12, 1, 20), rig.refusals(18, 1, 20)], [0, 18], "then it is kept short");
+        assert_eq!([rig.refusals(18, 1, 5), rig.refusals(82, 1, 5)], [18, 0], "and falls again");
         assert_eq!(rig.refusals(300, 1, 5) + rig.refusals(200, 1, 100), 0, "calm again");
     }
 
