@@ -129,6 +129,27 @@ A checkout meets three shards and one coordinator's machine, so its p99 is that 
 prewrite's median was 6 ms at the quickest shards and 16 ms at the slowest, whose Raft rounds took only 2.2 and 3.4 ms. The rest is
 mostly the queue in that machine's tunnel. Which machines are slow changes within minutes.
 
+## At full size
+
+The figures are in [the performance page](../docs/performance.md#separate-machines). The runs at 6 and 20 shards are of `7436524`, and the
+five-minute runs of `f4a8f27`. The faults, and the other runs at 60 shards, also have the fix of `66f7e70`. Machines were scarce, and came
+in batches. With only 25 for the coordinators, each carried 71,000 packets a second, and 60,000 arrivals gave 24 / 59 and 45,000 gave
+21 / 46.
+
+The first run of faults at 150,000 a second did not recover. From the isolation of a third of the storage to the end, 70 s after it had
+healed, the fleet committed about half, and elected 449 leaders in all. 15.6% were refused, one lease was lost, and two handoffs took 7.3
+and 11.8 s. The audit was clean. The same faults at 20 shards had cost no lease.
+
+In the logs, most new leaders were held up for 200 to 1,700 ms in the very round in which they began to serve, and many were deposed at
+once. A leader took all the calls that had waited for it in that one round, on a replica that had read no rows lately. I also suspected the
+threads that look up 180 peers' names, but the first elections had done that without a pause. Now a leader takes 32 such calls in a round,
+and one more for each that arrives, so the order holds and the queue only shrinks. In the same run again, the logs of 15 machines had four
+pauses, of at most 180 ms.
+
+Recovery is still slow. For 38 s after the third came back there were refusals and elections, some of them from handovers to the returning
+nodes that timed out. That is not diagnosed. And a node drops its first message to a peer while it looks up the name, so with host names a new
+leader's announcement reaches distant nodes only through the meta leader, up to 2 s later.
+
 ## When the network gives way
 
 Sixty shards on only 20 machines, with 400 coordinators on 9, at 30,000 a second (`7436524`). The tunnels of two coordinator machines
