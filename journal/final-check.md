@@ -5,7 +5,7 @@ alone, with a recorder and a checker in Python that share nothing with `leasehol
 this repository.
 
 **On 95aa859 it found no violation.** On earlier commits it found one wrong answer in the shell, which is
-fixed, and one sentence of the manual that promised too much.
+fixed, and one sentence of the manual that promised too much. [A second check](#the-second-check-on-8383166) follows below.
 
 ## Method
 
@@ -91,3 +91,74 @@ The others got a signal, most likely SIGHUP when the recorder's parent exited, w
 - Wrong clocks, TLS, `accept-risk`, `too_old`, overload bounds and the count of heartbeat messages.
 - `lock_if`, `skip_locked`, `lease_lost()` and `run`, which the shell does not offer.
 - Election times, which a client sees only through P4.
+
+## The second check, on 8383166
+
+**It found no wrong answer. One run had late handoffs, of which one is not explained, and two seeds of `chaos`
+failed through a fault of its runner.** It too was made without sight of the code.
+
+### What the method gained
+
+- A proxy of its own on every link between nodes, and in front of some coordinators. It holds or drops bytes, in one
+  direction or both. Nodes are cut from one peer or both, and holders from all nodes or from all but one follower.
+- A driver on the Rust client, which takes its start timestamp late, and has `lock_if`, `skip_locked` and `lease_lost()`.
+- Transfers that read a row and then lock it. In two runs a node fails every second or two, while some clients' calls
+  are held back and arrive after their retries.
+- A gateway that is killed or paused 2.5 to 4.7 s after its application was paused.
+- Nodes with `--cores 8`, under `bench checkout --clients 256` or `sale-night --rate 2000`. On 8383166 their shard
+  workers used 261 s of processor time, and their loops 414 s.
+
+Data was on tmpfs. All shared 14 cores with other work, at a load average of up to 84 on 8383166. Nodes then refused
+7,046 of the recorder's calls as overloaded, and stalled by themselves for up to 1.7 s.
+
+| Commit | Recorded runs | Transactions | Faults | Alarms | `chaos --secs 60` | Its failures |
+|---|---|---|---|---|---|---|
+| 74cb451 | 4 | 83,837 | 65 | 2: the checker's fault | 6 seeds from 990000 | 0 |
+| 99dfd33 | 5 | 111,740 | 95 | None | 18 seeds from 990100 | 0 |
+| **8383166** | 7 | 66,684 | 117 | 9 for P4, in one run | 55 seeds from 990200: 713,635 transactions, 2,665 faults | 2 |
+
+### The promises, on 8383166
+
+| Promise | Count | Result |
+|---|---|---|
+| P1 | 36,799 commits with writes; 21 emptied or old folders | Held |
+| P2 | 598 clients killed in a commit, of which 13 committed; 5 unknown outcomes asked for | Held |
+| P3 | 45,568 transactions, 451,780 rows | Held |
+| No lost update | 54,416 rows. 8,545 transactions read before they locked, 6,360 of them during a fault. | Held |
+| Locks exclude | 51,970 holds | Held |
+| P4 | 1,245 handoffs: 396 from a holder that was cut off, 159 behind a gateway that failed later | 1,236 in time |
+| P5 | 181 long holds, and 164 through one node alone, 153 of them through a known follower | Held |
+| P6 | 866 zombies, 307 of them cut off | None committed |
+| `lease_lost()` is true after a cut of a whole lease | 149 | Held |
+| Replicas recover by themselves | 117, the slowest in 38 s | Held |
+| An old or empty disk proves nothing; a backup is one snapshot; no lock leaks | 5; 7; 7 | Held |
+| Upgrade from ec31f7d, killed with 169 locks held, 419 tables and 36 checkpoints | 69,782 rows | All there, and the locks free |
+| A backup by ec31f7d, restored into 5 shards | 68,482 rows | All there |
+
+Four doctored records joined the eleven: a stale read before a lock, a start timestamp that moves, a holder expired
+behind a follower, and a late handoff behind a gateway. All 15 raised their alarm on a record of 74cb451, and on one of
+two records of 8383166. The two late handoffs raise none in a run of ceaseless faults, where P4 is not judged.
+
+### Findings
+
+1. **Three rivals got a paused holder's rows 2.37, 2.38 and 4.73 s after its lease.** One node was being killed and
+   restarted. A second logged stalls of 2.25 s within 2.7 s, and the third heard no majority. The expiry was logged as
+   those stalls ended, and two rivals were served 0.15 s later. P4 excludes that time, though nobody injected the stall.
+   The third rival waited 2.4 s more, while five leaderships moved and other calls took up to 11 s. Why is not known.
+2. **Six rivals in that run were refused as overloaded** until after the deadline, and then served at once. A refusal is
+   allowed, and the record cannot tell when those rows came free. The checker was left as it was, and counts them.
+3. **The stalls do not seem new.** That run's seed and load were run on 8383166 and 99dfd33 side by side, at a load
+   average of 64. Neither raised an alarm, and their longest stalls were 0.2 and 0.4 s. That does not clear the first
+   run. Some of its stalls ended just as a snapshot was installed, so the loop may wait for a thread of low priority.
+4. **`chaos` can fail with nothing wrong in the store** (seeds 990215 and 990251). It killed a coordinator in its last 0.1 s,
+   and the successor died of the closing SIGTERM before it had written anything. `leasehold check` passes both histories.
+5. **A false alarm** (74cb451). A `begin` succeeded while no shard had a proven majority. The Rust client's `begin` asks
+   nobody, so it now counts only if it gives a timestamp. A `get` in that time now counts too.
+6. **The gateway's page said that locked values are not counted.** A lock past 1 GiB of them is refused. The page is corrected.
+
+### Not judged this time
+
+- P4 and P5 without a majority, under ceaseless faults, or while a holder's only node was at fault: 960 handoffs and 373 holds.
+- Real disks and power loss, wrong clocks, `accept-risk`, `too_old`, `run` and the count of heartbeat messages.
+- Damaged files and more than three nodes, which only `chaos` covered, and adding or removing nodes.
+- The order of waiters, but for two queues: nearly every wait met a fault.
