@@ -268,18 +268,37 @@ is what an application would do. The last row is now `--shape echoing`. The usua
 | 7436524 | small | 100,000 | 0 |
 | f20b4dd | stormy | 50,000 | 0 |
 | f4a8f27 | slow | 40,000, not new | 0 |
-| 27c5cb2 | small | 100,000 | 2, both open |
+| 27c5cb2 | small | 100,000 | 2, both in the router |
 | 27c5cb2 | echoing | 30,000 | 0 |
+| 54a2ee7 | small | 20,000 | 0 |
+| 54a2ee7 | stormy, slow | 2,000 each | 0 |
+| 8383166 | small | 100,000, from 86100000 | 0 |
+| 8383166 | stormy, echoing, slow | 10,000 each, from 86200000, 86300000 and 86400000 | 0 |
+| 8383166 | customer | 4, from 86500000 | 0 |
 
-Neither open one is a wrong answer or a lost lock. In each a call waited 2.1 s, and the check allows 2 s.
+Neither of the two on 27c5cb2 is a wrong answer or a lost lock. In each a call waited 2.1 s, and the check allows 2 s.
 
-| Seed on 27c5cb2 | Cause | Likely fix |
+| Seed on 27c5cb2 | Cause | Fix |
 |---|---|---|
-| 82443761 | The coordinator could not hear the leader, and relayed through a follower that could send to no other node. That answered its probes, so it stayed with it until the cut healed, although the other follower would have done. | Change the relay when a relayed call is overdue. |
+| 82443761 | The coordinator could not hear the leader, and relayed through a follower that could send to no other node. That answered its probes, so it stayed with it until the cut healed, although the other follower would have done. | Change the relay when nothing has been answered through it since a call that is now late. |
 | 82473861 | A deaf node got a request for a timestamp twice, 1.7 s in all. The route that had named it pointed elsewhere by then, so another node was passed over in its place. | Pass over the node that the call went to. |
 
-So one clean batch was luck as much as progress: about one seed in 100,000 still finds a slow call. Two wrong answers turned up
+With the fixes (54a2ee7) each seed's trace is the same up to the router's choice. The first call then goes through the other follower and
+commits in 0.06 s, and the second gets its timestamp in 0.6 s. Each has a unit test that fails without its fix. A doubted relay stays in use
+until another replica names the leader, since it may be the only one. An overdue call is not enough for doubt: a waiter repeats itself every
+second, and would be driven from a good relay.
+
+So the clean batch on 7436524 was luck as much as progress, and the one on 8383166 may be too. Two wrong answers turned up
 after batches of that size had been clean of them, so more may remain.
 
 All 41 planted bugs are caught by a story (43e3ec2). On 7436524 the first 3,000 seeds caught the 23 older ones, and one of the 18 newer.
 The story of a deposed leader had stopped catching its bug, because a stray commit could hold the stale read back. It is now cut off.
+
+On 8383166 a story again catches each of the 41. That run tried only one seed for each. The script had a bug of its own: with `CARGO_TARGET_DIR`
+set, it left its last planted build in that folder, where Cargo took it for up to date. A sound story then failed. It now builds in its scratch copy.
+
+## A second reading of three changed tests
+
+The stories of the deposed leader and of the commit that gives up expect the same output as before, and each fails with its bug put back.
+The test of admission had become looser: the wait is now averaged, and three exact counts had turned into a bound or gone unchecked.
+They are exact again, for the new behaviour. After a backlog, short waits are refused for 60 more rounds of 1 ms, where before they were not at all.
