@@ -1,6 +1,6 @@
 # The race against PostgreSQL
 
-Every run that was made is below. The question was whether Leasehold does twice what the best peer does on the same
+Every run of each series is below, but for the later sale nights, which [shifts.md](shifts.md) and the manual have. The question was whether Leasehold does twice what the best peer does on the same
 cores and disk, and where the sale night's capacity lies.
 
 ## Method
@@ -142,3 +142,28 @@ counted when it ends, so a slow lock shows again a hold later.
 
 `heartbeats --secs 1 --clients 16 --accounts 10000 --shards 12`, one run: opening 150,000 transactions of one lock each
 grew the three nodes' resident memory by 2,858 bytes each in all, or 953 a replica on average. The target is under 2 KiB.
+
+## 4. The race again (8383166, baseline 54c571b)
+
+The method of the second series, after the changes in [shifts.md](shifts.md). Every check passed, with no refusal or lost lease.
+The host took 15, 58 and 103 s from Leasehold's rounds, each of which ended with a sale night, and 3-7 s from the others'.
+
+| Workload | System (clients) | Commits/s | p99 ms | CPU µs |
+|---|---|---|---|---|
+| `checkout` | PostgreSQL (128) | 14,188, 14,393, 14,190 | 15.8, 15.3, 16.2 | 677, 669, 656 |
+| | Leasehold (384) | 36,290, 38,135, 30,648 | 18.0, 16.6, 35.8 | 235, 229, 240 |
+| | Baseline (384) | 16,335, 26,532, 30,236 | 48.8, 36.3, 19.2 | 233, 156, 134 |
+| `checkout`, another machine | PostgreSQL (128) | 14,479, 15,260, 15,330 | 15.8, 14.9, 14.8 | 661, 631, 630 |
+| | Leasehold (256) | 31,268, 33,686, 32,319 | 14.3, 12.9, 13.6 | 261, 247, 257 |
+| `payment` | PostgreSQL (48) | 14,389, 15,030, 15,362 | 12.9, 12.4, 12.1 | 557, 525, 509 |
+| | Leasehold (64) | 14,581, 13,609, 15,849 | 26.0, 31.7, 22.7 | 313, 330, 286 |
+| | Baseline (64) | 9,032, 12,329, 15,549 | 26.3, 22.0, 17.9 | 416, 310, 252 |
+| `hot-row` | PostgreSQL, advisory (256) | 701, 727, 777 | 393, 384, 369 | 1,256, 1,214, 1,166 |
+| | Leasehold (256) | 1,712, 1,593, 1,642 | 161, 178, 174 | 1,731, 1,811, 1,743 |
+| | Baseline (256) | 1,215, 1,196, 1,463 | 227, 227, 191 | 1,226, 1,214, 1,024 |
+
+`on-sale`'s last answer took 714, 781 and 791 ms on PostgreSQL, 149, 149 and 135 on Leasehold, and 150, 154 and 153 on the baseline.
+
+At 384 clients the checkout's p99 was worse than PostgreSQL's, so I ran 256, which meets the target. All the ratios to PostgreSQL are
+lower than in the second series. The ratios to the baseline are about the same, so the machine explains most of that. The checkout's
+CPU is a real loss: half as much again, for workers that poll.

@@ -91,7 +91,24 @@ so all 36 replicas begin a full merge within seconds of each other. That explain
 I expected small pieces to let the log's syncs slip in between. Instead merges fell behind during the load and then ran all
 the time. Wider tiers wrote no less within a minute, and left more runs to read.
 
-ALLOWANCE
+On the quiet machine the bumps were far worse than here. Three alternating runs of 60 s at 30,000 a second (f4a8f27):
+
+| p99, ms | Without the allowance | With it, for merges over 256 MiB |
+|---|---|---|
+| Quiet | 870 (4,357 refused), 98, 97 | 44, 65, 208 |
+
+The bumps that remained came when the second tier and the replaced versions merge, which the allowance did not cover. With it
+covering every merge over 32 MiB (8383166), two pairs of runs here gave 37 and 27 ms against 38 and 37, and a peak of 700 MB/s
+against 780-860. That is thin evidence, and a quiet machine then gave 86-324 ms at only 25,000. I never alternated the two on
+one quiet machine, so the last step is not shown to be a gain.
+
+**What limits it now** is the bytes: three replicas on one disk write about 20 KB for each transaction. The log and the store each
+hold the replaced row as well as the new one, and merges rewrite rows three or four times. Next I would stop merging replaced
+versions, by pruning their tables on time, and keep large values out of the merges.
+
+**What it cost.** At 20,000 a second, alternating with 0.1.0, the p99 was 17, 21 and 53 ms against 32, 25 and 36, for a third more
+CPU. The host also took time from the new build more often, perhaps because its threads poll. Short runs, and runs here, flattered
+the result: until the first quiet runs of 60 s I believed that 30,000 was met.
 
 ## Payments
 
