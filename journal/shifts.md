@@ -5,7 +5,8 @@ The sale night carried 15,000 transactions a second within 50 ms, and at 20,000 
 
 "Here" is a shared 32-core virtual machine, with 18 cores set aside and builds on the rest. Its speed drifted by half within
 the hour. "Quiet" is a fresh machine that runs nothing else, and was usually slower. A figure is one run unless it is a list.
-Every run was audited, and none had a violation or lost a lease. [race.md](race.md) has the final comparisons.
+Every run was audited, and none had a violation or lost a lease. The builds before b10db33 had a rare lost update all the same, and
+those before 66f7e70 an election livelock. [race.md](race.md) has the final comparisons.
 
 ## 1. The loop waited for its helpers
 
