@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use leasehold_local::{Links, Process};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -23,6 +23,9 @@ use crate::history::{Fault, FaultKind, Micros, now};
 
 /// How long a signal or a proxy may take to act after the call has returned.
 const LAG: Micros = 10_000;
+
+/// How long a coordinator may take to start, and to end.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// What all the coordinators of a run have in common.
 pub struct Fleet<'a> {
@@ -66,7 +69,7 @@ impl Fleet<'_> {
         }
         coordinator.process.terminate();
         if !self.stage.is_aborted() {
-            match coordinator.process.wait(Duration::from_secs(60)) {
+            match coordinator.process.wait(PATIENCE) {
                 Some(status) if status.success() => {}
                 Some(status) => self.stage.incident(format!("{} did not end cleanly ({status})", coordinator.name)),
                 None => self.stage.incident(format!("{} ignored SIGTERM", coordinator.name)),
@@ -76,6 +79,7 @@ impl Fleet<'_> {
         Ok(())
     }
 
+    /// Returns once it has ended or has created its file. Until then SIGTERM would kill it.
     fn start(&self, name: String) -> Result<Coordinator> {
         let links = Links::new(&self.doors)?;
         let route = |(node, advertised)| format!("{advertised}={}", links.to(node).address());
@@ -88,7 +92,11 @@ impl Fleet<'_> {
             .env("LEASEHOLD_ROUTES", self.endpoints.iter().enumerate().map(route).collect::<Vec<_>>().join(","))
             .stdin(Stdio::null())
             .stderr(File::create(self.logs.join(format!("{name}.log")))?);
-        let process = Process::spawn(command).context("cannot start a coordinator")?;
+        let mut process = Process::spawn(command).context("cannot start a coordinator")?;
+        let (file, since) = (load::file_of(self.history, &name), Instant::now());
+        while !file.exists() && process.wait(Duration::from_millis(5)).is_none() {
+            ensure!(since.elapsed() < PATIENCE, "{name} did not start");
+        }
         Ok(Coordinator { name, process, links, tail: None })
     }
 
@@ -160,7 +168,7 @@ impl Fleet<'_> {
         let (silent_since, mut rng) = (Instant::now(), load::rng(rng.random(), ()));
         let tail = match &mut victim.tail {
             Some(tail) => tail,
-            none => none.insert(Tail::new(&self.history.join(format!("{}.jsonl", victim.name)))?),
+            none => none.insert(Tail::new(&load::file_of(self.history, &victim.name))?),
         };
         tail.catch_up()?;
         for (txn, open) in &tail.open {

@@ -1,7 +1,7 @@
 //! One coordinator process: it runs the workload, or the audit, and records it.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,15 +38,20 @@ pub fn rng(seed: u64, part: impl Hash) -> SmallRng {
     SmallRng::seed_from_u64(hasher.finish())
 }
 
+/// Where a process writes its part of the history.
+pub fn file_of(history: &Path, name: &str) -> PathBuf {
+    history.join(format!("{name}.jsonl"))
+}
+
 pub fn run(args: &Args, name: &str, dir: &Path, seed: u64) -> Result<()> {
     std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let tails = if args.remote.audit { Tail::all_in(dir)? } else { Vec::new() };
-    let path = dir.join(format!("{name}.jsonl"));
-    let recorder = Arc::new(Recorder::create(&path, args.remote.clock_error.as_micros() as Micros)?);
     // One thread, so that whatever stalls the client also stalls the task that watches for it.
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let mut told_to_stop = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+        // Only now, so that the file shows that a signal will be handled.
+        let recorder = Arc::new(Recorder::create(&file_of(dir, name), args.remote.clock_error.as_micros() as Micros)?);
         let session = tokio::select! {
             session = connect(&args.remote.endpoints, name, &recorder, seed) => Arc::new(session?),
             () = told_to_stop() => return Ok(()),

@@ -90,7 +90,7 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
     [&history, &logs].into_iter().try_for_each(fs::create_dir)?;
     let endpoints = cluster.endpoints();
     let doors = endpoints.iter().map(|node| Proxy::start(node)).collect::<Result<Vec<_>, _>>()?;
-    let recorder = Arc::new(Recorder::create(&history.join(format!("{AUDITOR}.jsonl")), 0)?);
+    let recorder = Arc::new(Recorder::create(&load::file_of(&history, AUDITOR), 0)?);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let auditor = Arc::new(runtime.block_on(load::connect(&endpoints, AUDITOR, &recorder, seed))?);
     let stage = Arc::new(Stage::new(recorder.clone(), Duration::from_secs(args.secs)));
