@@ -26,7 +26,8 @@ use std::collections::{BTreeMap, VecDeque};
 /// Replies are matched to this many of the latest heartbeats.
 const REMEMBERED: usize = 8;
 
-/// A node refuses a frame that holds too many items, so a longer list takes several messages.
+/// A node refuses a frame that holds too many items, so a longer list takes several messages. It counts as
+/// renewed once all of them have been.
 const LISTED_IN_MESSAGE: usize = 50_000;
 
 /// Signs of life are rounded up to this, so that many transactions share one.
@@ -56,7 +57,6 @@ struct Owner {
 
 #[derive(Clone, Copy, Default)]
 struct Beat {
-    id: u64,
     sent_at: Micros,
     /// The leases that it renews count from here at the earliest.
     counts_from: Micros,
@@ -71,7 +71,8 @@ struct Shard {
     due: Option<Micros>,
     /// As of its last heartbeat.
     interval: Micros,
-    unanswered: VecDeque<Beat>,
+    /// Each with the ids of its messages that have brought no renewal.
+    unanswered: VecDeque<(Beat, Vec<u64>)>,
     /// No renewal has come since the last heartbeat was sent.
     silent: bool,
     renewed: Beat,
@@ -134,7 +135,7 @@ impl Heartbeats {
         let told = owner.map_or(*since, |owner| owner.told);
         *owner = Some(Owner { alive_at, told });
         if alive_at > told && now + *interval * 5 / 2 > told + Micros::from(txn.lease_ms) * MS {
-            let rested = shard.unanswered.back().unwrap_or(&shard.renewed).sent_at + *interval / 4;
+            let rested = shard.unanswered.back().map_or(shard.renewed, |(beat, _)| *beat).sent_at + *interval / 4;
             self.beat_by(txn.primary, now.max(rested));
         }
     }
@@ -208,32 +209,41 @@ impl Heartbeats {
                 router.map.replicas(group).to_vec()
             }
         };
-        let id = router.next_id();
+        let mut ids: Vec<_> = beats.iter().map(|_| router.next_id()).collect();
+        // A follower would take a message with a higher id for a repeat, and drop the one before it.
+        ids.reverse();
+        for &node in &nodes {
+            for (&id, beat) in ids.iter().zip(&beats) {
+                let request = Request::Heartbeat(beat.clone());
+                router.stats.heartbeats += 1;
+                router.send(node, Lane::Pulse, Call { id, group, relay: false, request });
+            }
+        }
         shard.silent = true;
         if shard.unanswered.len() == REMEMBERED {
             shard.unanswered.pop_front();
         }
-        shard.unanswered.push_back(Beat {
-            id,
+        let beat = Beat {
             sent_at: now,
             counts_from: now.min(reading.heard_at + interval),
             stale_after: reading.clock + (interval + interval / 2) / MS,
             to_all: nodes.len() > 1,
-        });
-        for (&node, beat) in nodes.iter().flat_map(|node| beats.iter().map(move |beat| (node, beat))) {
-            router.stats.heartbeats += 1;
-            router.send(node, Lane::Pulse, Call { id, group, relay: false, request: Request::Heartbeat(beat.clone()) });
-        }
+        };
+        shard.unanswered.push_back((beat, ids));
     }
 
     /// Takes a `Noted` or a `Renewed`, after the router has seen its reading.
     pub fn reply(&mut self, router: &mut Router, reply: &Reply) {
         let Some(shard) = self.shards.get_mut(reply.group as usize) else { return };
-        let Some(index) = shard.unanswered.iter().position(|beat| beat.id == reply.id) else { return };
-        let beat = shard.unanswered[index];
+        let Some(index) = shard.unanswered.iter().position(|(_, ids)| ids.contains(&reply.id)) else { return };
         let latest = index + 1 == shard.unanswered.len();
+        let (beat, ref mut ids) = shard.unanswered[index];
         let stale = reply.clock > beat.stale_after;
         if matches!(reply.response, Response::Renewed { .. }) {
+            ids.retain(|&id| id != reply.id);
+            if !ids.is_empty() {
+                return;
+            }
             shard.unanswered.drain(..=index);
             shard.silent = false;
             if !stale {

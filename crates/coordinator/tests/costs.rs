@@ -145,3 +145,30 @@ fn a_lease_for_somebody_else_follows_their_signs_of_life() {
     rig.wait(SECOND / 100);
     assert_eq!(rig.unread_heartbeats()[0].capped, [(4_450, vec![1])]);
 }
+
+#[test]
+fn a_heartbeat_in_parts_counts_only_once_every_part_is_answered() {
+    let mut rig = Rig::new();
+    rig.value = Value::new();
+    let txns: Vec<_> = (0..60_000).map(|_| rig.begin()).collect();
+    txns.iter().for_each(|&txn| rig.lock(txn, 0..1).unwrap());
+    let held = |rig: &Rig| {
+        txns.iter().filter(|&&txn| rig.coordinator.status(rig.now, txn).unwrap().lease == Lease::Held).count()
+    };
+    let mut sent = Vec::new();
+    for _ in 0..5 {
+        rig.wait(SECOND);
+        sent.push(rig.unread_heartbeats().len());
+        // The second part is lost, and the first is answered twice.
+        let first = rig.unread.iter().find(|(node, _)| *node == rig.coordinator.map().replicas(0)[0]).unwrap();
+        rig.unread = vec![first.clone(); 2];
+        rig.answer();
+    }
+    assert_eq!(held(&rig), 0);
+    assert_eq!(sent, [2, 6, 6, 6, 6], "the followers are tried too");
+
+    rig.wait(SECOND);
+    assert!(rig.unread[0].1.id > rig.unread[1].1.id, "a follower would take the second part for a repeat");
+    rig.answer();
+    assert_eq!(held(&rig), txns.len());
+}

@@ -38,7 +38,7 @@ struct Note {
 }
 
 /// The same for a note's copies, which come by two ways, and again after each election. The parts of one long
-/// heartbeat differ only in what they list, so it ends with the first of that.
+/// heartbeat may differ only in what they list, so it ends with the first of that.
 type NoteId = (Caller, u64, LeaseTime, Option<u64>);
 
 impl Note {
@@ -47,7 +47,7 @@ impl Note {
         Some((self.from.caller, self.from.id, self.arrived?, listed.next().copied()))
     }
 
-    /// For two that came straight from coordinators. The parts of one long heartbeat share an id.
+    /// For two that came straight from coordinators. Ids do not rise within the parts of one long heartbeat.
     fn replaces(&self, earlier: &Note) -> bool {
         let unsent = self.arrived.is_none() && earlier.arrived.is_none();
         let same = (self.from.caller, self.beat.reading) == (earlier.from.caller, earlier.beat.reading);
