@@ -36,6 +36,8 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// How much of it a new leader takes in one round. All at once could keep it from beating, and depose it.
 const QUEUED_IN_ROUND: usize = 32;
 
+pub(super) type Flush = fn(&mut dyn Machine, &Context) -> Batch;
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Phase {
     /// Until the term's first entry, at this index, has been applied.
@@ -224,7 +226,7 @@ impl Replica {
 
     pub fn leader_changed(&mut self, group: GroupId) {
         if let Some(gathered) = self.gathered() {
-            gathered.inputs.push(Input::LeaderChanged(group));
+            gathered.push(Input::LeaderChanged(group));
         }
     }
 
@@ -271,17 +273,19 @@ impl Replica {
         self.leading.as_ref().filter(|leading| !leading.is_drained()).map_or(0, |leading| leading.pace.next())
     }
 
-    pub(super) fn is_early(&self, io: &Io) -> bool {
-        io.now < self.next_batch_at()
+    /// Only advice leaves while the next entry is still filling.
+    pub(super) fn due_flush(&self, io: &Io) -> Flush {
+        if io.now < self.next_batch_at() {
+            |machine, cx| machine.flush_advice(cx)
+        } else {
+            |machine, cx| machine.flush(cx)
+        }
     }
 
     pub(super) fn flush(&mut self, io: &mut Io) {
         self.recall(io);
-        let early = self.is_early(io);
-        let flush = |machine: &mut dyn Machine, cx: &Context| {
-            Ok(if early { machine.flush_advice(cx) } else { machine.flush(cx) })
-        };
-        if let Some(batch) = self.with_machine(io, flush) {
+        let flush = self.due_flush(io);
+        if let Some(batch) = self.with_machine(io, |machine, cx| Ok(flush(machine, cx))) {
             self.send_batch(io, batch);
         }
     }
@@ -376,7 +380,7 @@ impl Replica {
         if let (Phase::Serving, Ok(state)) = (leading.phase, &mut self.state) {
             state.machine.follow();
         }
-        for input in leading.gathered.inputs {
+        for input in leading.gathered.into_inputs() {
             if let Input::Request(from, request) = input {
                 self.turn_away(io, Work::Call(from, request));
             }

@@ -9,7 +9,7 @@
 //! and whatever needs the state sooner recalls it, so nothing else is logged in between.
 
 use super::Replica;
-use super::serve::Phase;
+use super::serve::{Flush, Phase};
 use super::state::State;
 use crate::machine::{Batch, Context, GroupMessage, Machine, ReplyTo, TICK_MS};
 use crate::node::Node;
@@ -64,13 +64,24 @@ impl Input {
 /// What a machine has not had yet.
 #[derive(Default)]
 pub(super) struct Gathered {
-    pub inputs: Vec<Input>,
+    inputs: Vec<Input>,
+    weight: usize,
     pub tick: bool,
 }
 
 impl Gathered {
+    pub fn push(&mut self, input: Input) {
+        self.weight += input.weight();
+        self.inputs.push(input);
+    }
+
+    pub fn into_inputs(self) -> Vec<Input> {
+        self.inputs
+    }
+
     /// Heartbeats go first and the tick last, so that no lease is judged while its renewal waits here.
     pub fn give(&mut self, machine: &mut dyn Machine, cx: &Context) -> Result<(), StoreError> {
+        self.weight = 0;
         let is_heartbeat = |input: &mut Input| matches!(input, Input::Heartbeat { .. });
         self.inputs.extract_if(.., is_heartbeat).try_for_each(|input| input.give(machine, cx))?;
         self.inputs.drain(..).try_for_each(|input| input.give(machine, cx))?;
@@ -80,8 +91,7 @@ impl Gathered {
 
 pub(super) struct Shift {
     gathered: Gathered,
-    /// The next entry is still filling.
-    early: bool,
+    flush: Flush,
     now: LeaseTime,
     micros: u64,
     next_index: u64,
@@ -94,7 +104,7 @@ impl Shift {
         let Shift { now, micros, next_index, shed, .. } = self;
         let cx = Context { now, micros, next_index, rows: &*state.store, map: &self.map, shed };
         self.gathered.give(&mut *state.machine, &cx)?;
-        Ok(if self.early { state.machine.flush_advice(&cx) } else { state.machine.flush(&cx) })
+        Ok((self.flush)(&mut *state.machine, &cx))
     }
 }
 
@@ -102,8 +112,7 @@ impl Replica {
     /// Whether a shift, under way or due, will apply its entries and flush its machine. A little input is not worth
     /// two hops between threads. The busier the loop, the longer its rounds, and the more often there is enough.
     pub(super) fn awaits_shift(&self, io: &Io) -> bool {
-        let gathered = self.leading.as_ref().map_or(&[][..], |leading| &leading.gathered.inputs);
-        let weight: usize = gathered.iter().map(Input::weight).sum();
+        let weight = self.leading.as_ref().map_or(0, |leading| leading.gathered.weight);
         let enough = io.tuning.shift_inputs.is_some_and(|least| weight >= least) && self.group != META;
         self.is_on_shift() || enough && self.is_serving() && self.has_cached_backlog()
     }
@@ -111,7 +120,7 @@ impl Replica {
     /// Does nothing unless the replica is serving.
     pub(super) fn gather(&mut self, io: &mut Io, input: Input) {
         let Some(gathered) = self.gathered() else { return };
-        gathered.inputs.push(input);
+        gathered.push(input);
         if gathered.inputs.len() >= MAX_GATHERED || io.tuning.shift_inputs.is_none() || self.group == META {
             self.with_machine(io, |_, _| Ok(()));
         }
@@ -126,12 +135,12 @@ impl Replica {
         if self.is_on_shift() || !self.awaits_shift(io) {
             return;
         }
-        let (early, shed) = (self.is_early(io), self.shed(io));
+        let (flush, shed) = (self.due_flush(io), self.shed(io));
         let gathered = self.gathered().expect("it serves");
         let room = Vec::with_capacity(gathered.inputs.len());
-        let gathered = std::mem::replace(gathered, Gathered { inputs: room, tick: false });
+        let gathered = std::mem::replace(gathered, Gathered { inputs: room, ..Gathered::default() });
         let (now, next_index) = (self.clock.now(io.now), self.log_end().index + 1);
-        let shift = Shift { gathered, early, now, micros: io.now, next_index, map: io.map.clone(), shed };
+        let shift = Shift { gathered, flush, now, micros: io.now, next_index, map: io.map.clone(), shed };
         self.lend(io, Some(shift));
     }
 }
