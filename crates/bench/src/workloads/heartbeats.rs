@@ -79,14 +79,30 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
     let rates = |phases: &[Phase]| phases.iter().map(|phase| phase.rate().round()).collect::<Vec<_>>();
     leader.set("rates_without", rates(&without));
     leader.set("rates_with", rates(&with));
-    let (mut rate, mut p99) = (0.0, 0.0);
+    let mut ratios = Vec::new();
     for (during, around) in with.iter().zip(without.windows(2)) {
-        let ratios = during.report(leader, around).await;
-        (rate, p99) = (rate + ratios.0, p99 + ratios.1);
+        ratios.push(during.report(leader, around).await);
     }
-    leader.aim("rate_ratio", rate / f64::from(args.rounds), 0.95..);
-    leader.aim("p99_ratio", p99 / f64::from(args.rounds), ..1.2);
+    let (rates, p99s): (Vec<_>, Vec<_>) = ratios.into_iter().unzip();
+    leader.aim("rate_ratio", mean(&rates), 0.95..);
+    leader.aim("p99_ratio", mean(&p99s), ..1.2);
+    for (name, ratios) in [("rate_ratio", rates), ("p99_ratio", p99s)] {
+        leader.set(&format!("{name}_error"), standard_error(&ratios));
+        leader.set(&format!("{name}s"), ratios.iter().map(|ratio| (ratio * 1e3).round() / 1e3).collect::<Vec<_>>());
+    }
     bystanders.audit().await
+}
+
+fn mean(values: &[f64]) -> f64 {
+    values.iter().sum::<f64>() / values.len() as f64
+}
+
+/// Of the rounds' mean, if there are several. Neighbours share a phase, which gives them a sixth of their variance in
+/// common, and so the mean a third more than that of independent rounds.
+fn standard_error(ratios: &[f64]) -> Option<f64> {
+    let (count, mean) = (ratios.len() as f64, mean(ratios));
+    let variance = ratios.iter().map(|ratio| (ratio - mean).powi(2)).sum::<f64>() / (count - 1.0);
+    (ratios.len() > 1).then(|| (variance * 4.0 / 3.0 / count).sqrt())
 }
 
 /// Measures the heartbeats with nothing else running.
