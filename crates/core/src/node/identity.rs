@@ -62,6 +62,7 @@ impl Node {
             shed: Default::default(),
             shifts: Vec::new(),
             next_chunk_at: 0,
+            next_balance_at: 0,
             snapshot_slots: 0,
         };
         let mut node = Node {

@@ -80,6 +80,8 @@ pub(super) struct Io {
     pub shifts: Vec<GroupId>,
     /// When the throttle lets the next snapshot chunk or old entries go.
     pub next_chunk_at: u64,
+    /// When the node may next hand a group over for the sake of balance.
+    pub next_balance_at: u64,
     /// How many more snapshots the node may begin to send.
     pub snapshot_slots: usize,
 }

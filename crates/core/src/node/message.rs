@@ -212,6 +212,8 @@ pub(super) struct BeatAck {
     pub lost: bool,
     /// It could serve at once.
     pub fit: bool,
+    /// The last entry that it has applied.
+    pub applied: u64,
     /// It has no usable store.
     pub needs_snapshot: bool,
     /// The index of the members that it goes by.

@@ -4,7 +4,7 @@ use leasehold_core::node::{Config, Event, Job, Node, Outputs, PeerMessage, Tunin
 use leasehold_proto::*;
 use leasehold_sim::disk::MemoryDisk;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 pub const SHARD: GroupId = 0;
 
@@ -22,6 +22,9 @@ pub struct Cluster {
     pub in_flight: Vec<PeerMessage>,
     /// The links that lose everything, as sender and receiver.
     pub cuts: Vec<(NodeId, NodeId)>,
+    /// What is sent to this node on the Work lane takes this many milliseconds longer.
+    pub congested: Option<(NodeId, u64)>,
+    delayed: VecDeque<(u64, PeerMessage)>,
     pub events: Vec<(NodeId, Event)>,
     pub replies: BTreeMap<u64, Response>,
     calls: u64,
@@ -30,13 +33,17 @@ pub struct Cluster {
 impl Cluster {
     /// Three nodes with one shard, serving.
     pub fn new(seed: u64) -> Cluster {
+        Cluster::with_shards(seed, 1)
+    }
+
+    pub fn with_shards(seed: u64, shards: u32) -> Cluster {
         let rng = SmallRng::seed_from_u64(seed);
-        let (hosts, in_flight, cuts, events) = Default::default();
+        let (hosts, in_flight, cuts, congested, delayed, events, replies) = Default::default();
         let mut cluster =
-            Cluster { rng, now_ms: 0, hosts, in_flight, cuts, events, replies: BTreeMap::new(), calls: 0 };
+            Cluster { rng, now_ms: 0, hosts, in_flight, cuts, congested, delayed, events, replies, calls: 0 };
         let nodes = (0..3).map(|_| (cluster.add_host(), String::new())).collect();
         let starts = (1..=3).map(|id| cluster.node(id).status().start).collect();
-        let founding = Founding { map: ClusterMap::new(seed + 1, nodes, 1, 3, 600_000).unwrap(), starts };
+        let founding = Founding { map: ClusterMap::new(seed + 1, nodes, shards, 3, 600_000).unwrap(), starts };
         for id in 1..=3 {
             assert_eq!(cluster.command(id, Command::Init(founding.clone())), Some(Response::Done));
         }
@@ -44,8 +51,14 @@ impl Cluster {
         cluster
     }
 
+    /// Starts an empty node, and adds it to the cluster.
+    pub fn add_node(&mut self) {
+        let address = self.add_host();
+        assert_eq!(self.command(3, Command::AddNode { address, zone: String::new() }), Some(Response::Done));
+    }
+
     /// Starts an empty node, and returns its address.
-    pub fn add_host(&mut self) -> String {
+    fn add_host(&mut self) -> String {
         self.hosts.push(Host { node: None, disk: MemoryDisk::new(self.rng.random(), 0), log_stalled: false });
         self.start(self.hosts.len() as NodeId);
         format!("n{}:1", self.hosts.len())
@@ -119,7 +132,14 @@ impl Cluster {
             self.events.extend(outputs.events.drain(..).map(|event| (id, event)));
         }
         outputs.jobs.into_iter().for_each(Job::run);
-        self.in_flight.extend(outputs.peers.into_iter().map(|(_, message)| message));
+        self.in_flight
+            .extend(std::iter::from_fn(|| Some(self.delayed.pop_front_if(|(due, _)| *due <= self.now_ms)?.1)));
+        for (lane, message) in outputs.peers {
+            match self.congested.filter(|&(to, _)| (to, wire::Lane::Work) == (message.to, lane)) {
+                Some((_, delay)) => self.delayed.push_back((self.now_ms + delay, message)),
+                None => self.in_flight.push(message),
+            }
+        }
         for (_, notice) in outputs.notices {
             if let Notice::Reply(reply) = notice {
                 self.replies.insert(reply.id, reply.response);
@@ -136,6 +156,11 @@ impl Cluster {
             self.step();
         }
         self.now_ms - began
+    }
+
+    /// The times that a node has logged a line which starts with `what`.
+    pub fn said(&self, what: &str) -> usize {
+        self.events.iter().filter(|(_, event)| event.to_string().starts_with(what)).count()
     }
 
     pub fn pass(&mut self, ms: u64) {

@@ -55,8 +55,7 @@ fn stir(cluster: &mut Cluster) {
 
 fn run(seed: u64) -> u64 {
     let mut cluster = Cluster::new(seed);
-    let address = cluster.add_host();
-    cluster.command(1, Command::AddNode { address, zone: String::new() });
+    cluster.add_node();
     cluster.command(1, Command::Drain { node: seed % 3 + 1 });
     let (odds, mut delivered, mut old) = ([2, 10, 100][(seed / 3 % 3) as usize], 0, Vec::new());
     for _ in 0..3_000 {

@@ -6,10 +6,7 @@ use leasehold_proto::*;
 #[test]
 fn an_idle_node_learns_the_leaders_with_a_few_messages_however_many_nodes_there_are() {
     let mut cluster = Cluster::new(11);
-    for _ in 0..20 {
-        let address = cluster.add_host();
-        assert_eq!(cluster.command(3, Command::AddNode { address, zone: String::new() }), Some(Response::Done));
-    }
+    (0..20).for_each(|_| cluster.add_node());
     cluster.pass(20_000);
     let map = cluster.node(3).map().unwrap().clone();
     let idle = (1..=23).find(|id| map.groups().all(|group| !map.replicas(group).contains(id))).unwrap();

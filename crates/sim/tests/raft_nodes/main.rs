@@ -1,5 +1,6 @@
 //! What nodes promise each other, apart from any coordinator.
 
+mod balance;
 mod cluster;
 mod garbled;
 mod greetings;
@@ -131,10 +132,7 @@ fn a_late_copy_of_the_founding_does_not_make_a_wiped_node_trusted() {
 #[test]
 fn a_dead_node_is_rebuilt_elsewhere_and_a_drained_one_can_go() {
     let mut cluster = Cluster::new(7);
-    for _ in 0..2 {
-        let address = cluster.add_host();
-        assert_eq!(cluster.command(3, Command::AddNode { address, zone: String::new() }), Some(Response::Done));
-    }
+    (0..2).for_each(|_| cluster.add_node());
     cluster.kill(1);
     cluster.pass(500);
     assert_eq!(cluster.command(3, Command::Drain { node: 2 }), Some(Response::Done));
@@ -155,8 +153,7 @@ fn a_dead_node_is_rebuilt_elsewhere_and_a_drained_one_can_go() {
 #[test]
 fn a_timestamp_takes_one_round_trip_from_any_node() {
     let mut cluster = Cluster::new(8);
-    let address = cluster.add_host();
-    cluster.command(1, Command::AddNode { address, zone: String::new() });
+    cluster.add_node();
     cluster.pass(10_000);
     for id in 1..=4 {
         // The quicker of two, since one may have to log a new bound.

@@ -18,16 +18,12 @@ fn wiped(seed: u64) -> Cluster {
     cluster
 }
 
-fn said(cluster: &Cluster, what: &str) -> usize {
-    cluster.events.iter().filter(|(_, event)| event.to_string().starts_with(what)).count()
-}
-
 fn begun(cluster: &Cluster) -> usize {
-    said(cluster, "shard 0: sending node 3 a snapshot")
+    cluster.said("shard 0: sending node 3 a snapshot")
 }
 
 fn has_caught_up(cluster: &mut Cluster) -> bool {
-    said(cluster, "shard 0: installed a snapshot") > 0
+    cluster.said("shard 0: installed a snapshot") > 0
 }
 
 #[test]

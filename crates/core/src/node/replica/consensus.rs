@@ -66,6 +66,7 @@ impl Replica {
                     round,
                     lost: self.log_end().index < matched,
                     fit: self.is_fit(io),
+                    applied: self.applied().unwrap_or(0),
                     needs_snapshot: !self.has_store(),
                     members: self.members.index,
                 };

@@ -2,6 +2,7 @@
 
 use super::Replica;
 use super::election::TIMEOUT;
+use super::handover::Probation;
 use super::old_entries::CatchUp;
 use super::snapshot_out::Sending;
 use crate::node::io::{Io, MS};
@@ -22,7 +23,7 @@ pub(super) struct Follower {
     /// The last round in which it confirmed this leader.
     pub round: u64,
     pub last_ack: BeatAck,
-    pub fit_since: Option<u64>,
+    pub probation: Probation,
     /// How much log it had acknowledged at its last answer to a beat.
     matched_at_beat: u64,
     pub catch_up: CatchUp,
@@ -79,6 +80,7 @@ impl Replica {
         let (term, last) = (self.raft.term, self.log_end().index);
         let Some(asked) = self.leading.as_ref().map(|leading| leading.round) else { return };
         let (matched, first_cached) = (self.matched(from), self.log().first_cached());
+        let (committed, usual_lag) = (self.committed(), self.handover.usual_lag());
         let Some(follower) = self.follower(from) else { return };
         let was_live = follower.is_live(io.now);
         follower.heard_at = io.now;
@@ -94,7 +96,10 @@ impl Replica {
             Body::Confirmed { round } if round <= asked => follower.round = follower.round.max(round),
             Body::BeatAck(ack) if ack.round <= asked => {
                 (follower.round, follower.last_ack) = (follower.round.max(ack.round), ack);
-                follower.fit_since = ack.fit.then(|| follower.fit_since.filter(|_| was_live).unwrap_or(io.now));
+                if !was_live {
+                    follower.probation = Probation::default();
+                }
+                follower.probation.observe(io.now, ack, committed, usual_lag);
                 let stuck = std::mem::replace(&mut follower.matched_at_beat, matched) == matched;
                 let progress = self.raft.mut_prs().get_mut(from).expect("it is a member");
                 if ack.lost {

@@ -6,20 +6,33 @@
 //! the map prefers another replica. It stops taking work, lets the answers on their way go out, and
 //! asks the successor to stand. The successor may lag, have stalled unnoticed or be unable to win, and
 //! nobody serves meanwhile. So it gets little time.
+//!
+//! A handover for the sake of balance can wait. It goes only to a replica that has kept up for a while, measured in time,
+//! since a few entries can hold seconds of work. A node begins one at a time, and a group tries less often after each that
+//! did not last.
 
 use super::Replica;
 use super::election::TIMEOUT;
 use super::followers::Follower;
 use super::serve::Phase;
 use crate::node::io::{Io, MS};
-use crate::node::message::Body;
+use crate::node::message::{BeatAck, Body};
 use leasehold_proto::NodeId;
 
-/// A preferred replica gets the lead once it has been fit for this long.
+/// A preferred replica gets the lead once it has been fit, and kept up, for this long.
 const PROBATION: u64 = 1_500 * MS;
+
+/// A follower that keeps up applies an entry within this time of its commit, plus the time of two commits.
+const KEEPING_UP: u64 = 100 * MS;
 
 /// The least time between two handovers that are only for the sake of balance.
 const BALANCE_INTERVAL: u64 = 5_000 * MS;
+
+/// That doubles, this often at most, whenever the lead comes back within it.
+const MAX_DOUBLINGS: u32 = 3;
+
+/// The least time between two such handovers of a node's groups.
+const BALANCE_GAP: u64 = 100 * MS;
 
 /// How long a leader that is handing over waits for answers that are on their way.
 const DRAIN: u64 = 100 * MS;
@@ -36,10 +49,36 @@ const QUICK_COMMIT: u64 = 25 * MS;
 /// A follower that has not answered for this long is no successor.
 const RECENT: u64 = 150 * MS;
 
+/// Since when a follower has been fit, and has kept up.
+#[derive(Default)]
+pub(super) struct Probation {
+    since: Option<u64>,
+    /// An entry that it has yet to apply, and when that was seen committed.
+    awaited: (u64, u64),
+}
+
+impl Probation {
+    pub fn observe(&mut self, now: u64, ack: BeatAck, committed: u64, usual_lag: u64) {
+        let keeps_up = ack.applied >= self.awaited.0 || now <= self.awaited.1 + usual_lag;
+        self.since = (ack.fit && keeps_up).then(|| self.since.unwrap_or(now));
+        if ack.applied >= self.awaited.0 {
+            self.awaited = (committed, now);
+        }
+    }
+
+    fn is_over(&self, now: u64) -> bool {
+        self.since.is_some_and(|since| now >= since + PROBATION)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Handover {
     /// It hands over only out of need before this.
     settled_until: u64,
+    /// When its last handover began, until it leads again.
+    began_at: Option<u64>,
+    /// How many in a row have not lasted.
+    failures: u32,
     /// The term that it last asked a successor to stand in.
     pub successors_term: u64,
     /// The last entry that was timed, and since when if it has not committed.
@@ -65,6 +104,17 @@ impl Handover {
         if self.commits.into_iter().flatten().min().is_some_and(|took| took > QUICK_COMMIT) { TIMEOUT } else { quick }
     }
 
+    pub fn usual_lag(&self) -> u64 {
+        KEEPING_UP + 2 * self.commits.into_iter().flatten().max().unwrap_or(0)
+    }
+
+    /// For a replica that leads, and is not handing over.
+    fn judge_last(&mut self, now: u64) {
+        let Some(began_at) = self.began_at.take() else { return };
+        self.settled_until = began_at + (BALANCE_INTERVAL << self.failures);
+        self.failures = if now < began_at + BALANCE_INTERVAL { MAX_DOUBLINGS.min(self.failures + 1) } else { 0 };
+    }
+
     /// How long the successor gets to win, if `term` is its.
     pub fn recall_after(&self, term: u64) -> Option<u64> {
         Some(self.allowance(RECALL)).filter(|&recall| term == self.successors_term && recall < TIMEOUT)
@@ -79,8 +129,11 @@ impl Replica {
             if io.now >= since + self.handover.allowance(HANDOVER) {
                 self.step_down(io, "its successor did not take over");
             }
-        } else if let Some((to, why)) = self.successor(io) {
-            self.handover.settled_until = io.now + BALANCE_INTERVAL;
+            return;
+        }
+        self.handover.judge_last(io.now);
+        if let Some((to, why)) = self.successor(io) {
+            (self.handover.began_at, io.next_balance_at) = (Some(io.now), io.now + BALANCE_GAP);
             self.begin_handover(io, to, why);
         }
     }
@@ -89,21 +142,20 @@ impl Replica {
     fn heirs<'a>(&'a self, io: &'a Io) -> impl Iterator<Item = &'a Follower> {
         let listed = io.map.replicas(self.group).iter().filter(|&&id| !self.is_being_removed(id));
         listed.filter_map(|&id| self.voting_followers().find(|follower| follower.id == id)).filter(|follower| {
-            follower.fit_since.is_some() && io.now < follower.heard_at + RECENT && self.is_close_behind(follower.id)
+            follower.last_ack.fit && io.now < follower.heard_at + RECENT && self.is_close_behind(follower.id)
         })
     }
 
     fn successor(&self, io: &Io) -> Option<(NodeId, &'static str)> {
         let heir = self.heirs(io).next()?;
-        let preferred = io.map.replicas(self.group).first() == Some(&heir.id)
-            && heir.fit_since.is_some_and(|since| io.now >= since + PROBATION);
+        let preferred = io.map.replicas(self.group).first() == Some(&heir.id) && heir.probation.is_over(io.now);
         let why = match () {
             _ if io.leaving => "the node is shutting down",
             _ if !self.has_store() => "its store is damaged",
             _ if self.is_stalled(io) => "its disk has stalled",
             // A successor would have to send a snapshot from its beginning.
             _ if io.now < self.handover.settled_until || self.snapshots_sending() > 0 => return None,
-            _ if preferred => "another replica is preferred",
+            _ if preferred && io.now >= io.next_balance_at => "another replica is preferred",
             _ if self.is_due_to_leave(io) => "the replica is moving",
             _ => return None,
         };

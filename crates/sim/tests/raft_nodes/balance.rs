@@ -1,0 +1,60 @@
+//! When the lead goes back to the replica that the map prefers, which is node 1's.
+
+use crate::cluster::{Cluster, SHARD};
+
+/// Node 1 has just come back, and the others lead.
+fn returned(mut cluster: Cluster) -> Cluster {
+    cluster.kill(1);
+    cluster.pass(1_000);
+    cluster.start(1);
+    cluster
+}
+
+/// Writes a row every 10 ms. Returns for how many milliseconds the shard had no leader.
+fn load(cluster: &mut Cluster, ms: u64) -> usize {
+    let leaderless = |_: &u64| {
+        if cluster.now_ms.is_multiple_of(10) {
+            let write = cluster.writing(&format!("row{}", cluster.now_ms));
+            cluster.send(2, SHARD, write);
+        }
+        cluster.step();
+        cluster.leader(SHARD).is_none()
+    };
+    (0..ms).filter(leaderless).count()
+}
+
+#[test]
+fn a_replica_that_is_few_entries_but_a_long_time_behind_is_left_to_catch_up() {
+    let mut cluster = returned(Cluster::new(20));
+    cluster.congested = Some((1, 400));
+    assert_eq!(load(&mut cluster, 30_000), 0);
+    assert_eq!(cluster.leader(SHARD), Some(2));
+
+    cluster.congested = Some((1, 20));
+    load(&mut cluster, 3_000);
+    assert_eq!(cluster.leader(SHARD), Some(1));
+}
+
+#[test]
+fn a_node_gives_its_groups_back_one_at_a_time() {
+    let mut cluster = returned(Cluster::with_shards(21, 30));
+    let led = |cluster: &Cluster| (0..30).filter(|&shard| cluster.leader(shard) == Some(1)).count();
+    cluster.wait_for(2_000, |cluster| led(cluster) > 0);
+    cluster.pass(50);
+    assert!(led(&cluster) <= 2, "one from each of the others");
+    cluster.wait_for(1_000, |cluster| led(cluster) == 10);
+}
+
+#[test]
+fn a_replica_that_keeps_losing_the_lead_gets_it_less_and_less_often() {
+    let mut cluster = returned(Cluster::new(22));
+    let waits = [(); 6].map(|()| {
+        let waited = cluster.wait_for(60_000, |cluster| cluster.leader(SHARD) == Some(1));
+        let paused = cluster.host(1).node.take();
+        cluster.pass(500);
+        cluster.host(1).node = paused;
+        cluster.wait_for(100, |cluster| cluster.leader(SHARD) == Some(2));
+        waited.div_ceil(1_000)
+    });
+    assert_eq!(waits, [2, 5, 10, 20, 40, 40]);
+}
