@@ -2,9 +2,10 @@
 //!
 //! Invariant: a peer that is down, slow or cut off costs a bounded buffer, and never makes the loop wait.
 //!
-//! Messages may be lost, so what cannot be sent soon is dropped. A dialled connection carries messages one way, and
-//! brings back only a hello, and the map if this node has been removed. One that owes its hello or an acknowledgement
-//! for long is replaced, because after a cut TCP can take minutes to try again by itself.
+//! Messages may be lost, so what cannot be sent soon is dropped. A few wait while a name is looked up. A dialled
+//! connection carries messages one way, and brings back only a hello, and the map if this node has been removed. One
+//! that owes its hello or an acknowledgement for long is replaced, because after a cut TCP can take minutes to try again
+//! by itself.
 
 use crate::frames::Limit;
 use crate::link::{Link, check_hello, hello};
@@ -30,10 +31,12 @@ const REDIAL_MICROS: u64 = 20_000;
 const SLOW_REDIAL_MICROS: u64 = 500_000;
 const SILENCE_MICROS: u64 = 1_000_000;
 const MAX_UNSENT_BYTES: usize = 32 << 20;
+/// The messages that may wait for a name to be looked up.
+const MAX_WAITING: usize = 16;
 
 enum State {
     Down { until: u64 },
-    Resolving(Receiver<io::Result<Vec<SocketAddr>>>),
+    Resolving { answer: Receiver<io::Result<Vec<SocketAddr>>>, hello: Hello, waiting: Vec<PeerMessage> },
     Open { link: Box<Link>, greeted: bool, dialled_at: u64 },
 }
 
@@ -68,17 +71,17 @@ impl Peers {
             None if node.map().is_some_and(|map| map.node(message.to).is_some()) => self.add(message.to, lane),
             None => return,
         };
-        if !matches!(self.peers[at].state, State::Open { .. })
+        if matches!(self.peers[at].state, State::Down { until } if now >= until)
             && let Err(error) = self.dial(at, node, now)
         {
             self.peers[at].fail(now, &error);
         }
-        if let State::Open { link, .. } = &mut self.peers[at].state
-            && link.unsent() < MAX_UNSENT_BYTES
-        {
-            link.push(message);
-            self.mark_dirty(at);
+        match &mut self.peers[at].state {
+            State::Open { link, .. } if link.unsent() < MAX_UNSENT_BYTES => link.push(message),
+            State::Resolving { waiting, .. } if waiting.len() < MAX_WAITING => waiting.push(message.clone()),
+            _ => return,
         }
+        self.mark_dirty(at);
     }
 
     /// The peer has just connected, so it is worth dialling at once.
@@ -98,16 +101,22 @@ impl Peers {
         }
     }
 
+    /// A peer whose name is being looked up stays dirty.
     pub fn flush(&mut self, now: u64) {
-        for at in self.dirty.drain(..) {
+        let mut dirty = std::mem::take(&mut self.dirty);
+        dirty.retain(|&at| {
+            let flushed = self.open_if_resolved(at, now).and_then(|()| match &mut self.peers[at].state {
+                State::Open { link, .. } => link.flush(),
+                _ => Ok(()),
+            });
             let peer = &mut self.peers[at];
-            peer.dirty = false;
-            if let State::Open { link, .. } = &mut peer.state
-                && let Err(error) = link.flush()
-            {
+            if let Err(error) = flushed {
                 peer.fail(now, &error);
             }
-        }
+            peer.dirty = matches!(peer.state, State::Resolving { .. });
+            peer.dirty
+        });
+        self.dirty = dirty;
     }
 
     /// Replaces the connections that have brought no hello.
@@ -136,27 +145,34 @@ impl Peers {
 
     fn dial(&mut self, at: usize, node: &Node, now: u64) -> io::Result<()> {
         let peer = &mut self.peers[at];
-        match &peer.state {
-            State::Down { until } if now >= *until => {}
-            State::Resolving(answer) => match answer.try_recv() {
-                Ok(found) => peer.candidates = found?.into_iter().rev().collect(),
-                Err(_) => return Ok(()),
-            },
-            _ => return Ok(()),
-        }
         let Some(info) = node.map().and_then(|map| map.node(peer.id)) else { return Ok(()) };
-        let address = self.routes.resolve(&info.address);
-        let Some(target) = address.parse().ok().or_else(|| peer.candidates.pop()) else {
-            peer.state = State::Resolving(resolve(address.to_owned())?);
-            return Ok(());
-        };
+        let (address, hello) = (self.routes.resolve(&info.address), hello(node, peer.lane));
+        if let Some(target) = address.parse().ok().or_else(|| peer.candidates.pop()) {
+            return self.open(at, target, hello, &[], now);
+        }
+        peer.state = State::Resolving { answer: resolve(address.to_owned())?, hello, waiting: Vec::new() };
+        Ok(())
+    }
+
+    fn open_if_resolved(&mut self, at: usize, now: u64) -> io::Result<()> {
+        let peer = &mut self.peers[at];
+        let State::Resolving { answer, hello, waiting } = &mut peer.state else { return Ok(()) };
+        let Ok(found) = answer.try_recv() else { return Ok(()) };
+        peer.candidates = found?.into_iter().rev().collect();
+        let target = peer.candidates.pop().ok_or(ErrorKind::AddrNotAvailable)?;
+        let (hello, waiting) = (hello.clone(), std::mem::take(waiting));
+        self.open(at, target, hello, &waiting, now)
+    }
+
+    fn open(&mut self, at: usize, target: SocketAddr, hello: Hello, first: &[PeerMessage], now: u64) -> io::Result<()> {
         let tls = self.tls.as_ref().map(|tls| rustls::ClientConnection::new(tls.client_config(), Tls::server_name()));
         let tls = tls.transpose().map_err(io::Error::other)?.map(Into::into);
         let socket = TcpStream::connect(target)?;
         SockRef::from(&socket).set_tcp_user_timeout(Some(Duration::from_micros(SILENCE_MICROS)))?;
         let mut link = Link::new(socket, tls, &self.registry, Token(FIRST_TOKEN + at))?;
-        link.push(&hello(node, peer.lane));
-        peer.state = State::Open { link: Box::new(link), greeted: false, dialled_at: now };
+        link.push(&hello);
+        first.iter().for_each(|message| link.push(message));
+        self.peers[at].state = State::Open { link: Box::new(link), greeted: false, dialled_at: now };
         Ok(())
     }
 }
@@ -184,7 +200,7 @@ impl Peer {
         let worked = matches!(self.state, State::Open { greeted: true, .. });
         let wrong = error.kind() == ErrorKind::InvalidData;
         let delay = match self.state {
-            State::Resolving(_) => SLOW_REDIAL_MICROS,
+            State::Resolving { .. } => SLOW_REDIAL_MICROS,
             _ if wrong => SLOW_REDIAL_MICROS,
             _ if worked => 0,
             _ => REDIAL_MICROS,
@@ -205,4 +221,44 @@ fn resolve(address: String) -> io::Result<Receiver<io::Result<Vec<SocketAddr>>>>
         let _ = answer.send(address.to_socket_addrs().map(Vec::from_iter));
     })?;
     Ok(receiver)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use leasehold_core::node::{Config, Outputs, Tuning};
+    use leasehold_proto::{Call, ClusterMap, Command, Founding, META, Request, wire};
+    use leasehold_store::{DataFolder, Options};
+    use std::io::Read;
+
+    #[test]
+    fn the_message_that_starts_a_lookup_is_delivered() {
+        let (dir, listener) = (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("localhost:0").unwrap());
+        let options = Options { marks: dir.path().into(), ..Options::default() };
+        let disk = DataFolder::open(&dir.path().join("data"), options, drop).unwrap();
+        let config = Config { address: "own:1".into(), zone: String::new(), seed: 1, tuning: Tuning::default() };
+        let mut node = Node::start(config, Box::new(disk), 0).unwrap();
+        let addresses = ["own:1".into(), format!("localhost:{}", listener.local_addr().unwrap().port())];
+        let map = ClusterMap::new(1, addresses.map(|address| (address, String::new())).into(), 1, 1, 60_000).unwrap();
+        let init = Command::Init(Founding { map, starts: vec![node.status().start, 2] });
+        node.call(0, 1, Call { id: 1, group: META, relay: false, request: Request::Command(init.into()) });
+        let mut outputs = Outputs::default();
+        node.poll(0, &mut outputs);
+        let (lane, message) = &outputs.peers[0];
+        let mut expected = Vec::new();
+        wire::encode(&hello(&node, *lane), &mut expected);
+        wire::encode(message, &mut expected);
+
+        let poll = mio::Poll::new().unwrap();
+        let mut peers = Peers::new(Routes::default(), None, poll.registry().try_clone().unwrap());
+        peers.send(&node, 0, *lane, message);
+        while !peers.dirty.is_empty() {
+            peers.flush(0);
+        }
+        assert!(matches!(peers.peers[0].state, State::Open { .. }));
+        drop(peers);
+        let mut received = Vec::new();
+        listener.accept().unwrap().0.read_to_end(&mut received).unwrap();
+        assert_eq!(received, expected);
+    }
 }
