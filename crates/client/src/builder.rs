@@ -79,13 +79,6 @@ impl ClientBuilder {
         let config = Config { id: rand::random(), timeout: micros(self.timeout), check_lease: self.check_lease };
         Ok(Client::new(Driver::start(config, map, dialer), self))
     }
-
-    /// Sends one request to the node at `address`, which need not be in a cluster yet.
-    pub async fn call_address(&self, address: &str, request: Request) -> Result<Response> {
-        let dialer = Dialer::new(self)?;
-        let answer = timeout(self.timeout, dialer.call(address, META, request)).await;
-        answer.unwrap_or_else(|_| Err(Error::Unavailable(format!("{address}: no answer"))))
-    }
 }
 
 async fn first_map(dialer: &Arc<Dialer>, endpoints: Vec<String>, limit: Duration) -> Result<ClusterMap> {

@@ -4,7 +4,7 @@ use crate::driver::Driver;
 use crate::session::{Session, ask};
 use crate::{ClientBuilder, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions};
 use leasehold_coordinator::{Op, Options};
-use leasehold_proto::{ClusterMap, GroupId, META, NodeId, Reply, Request};
+use leasehold_proto::{ClusterMap, GroupId, META, Reply, Request};
 use std::fmt;
 use std::sync::Arc;
 use tokio::task::JoinSet;
@@ -108,12 +108,7 @@ impl Client {
 
     /// Sends a raw request to a group's leader, wherever that is. It may arrive more than once.
     pub async fn call_leader(&self, group: GroupId, request: Request) -> Result<Reply> {
-        ask!(self.session()?, Op::Raw { node: None, group, request }, Reply).map(|reply| *reply)
-    }
-
-    /// Sends a raw request to one node, and fails at once if the node refuses the connection.
-    pub async fn call_node(&self, node: NodeId, group: GroupId, request: Request) -> Result<Reply> {
-        ask!(self.session()?, Op::Raw { node: Some(node), group, request }, Reply).map(|reply| *reply)
+        ask!(self.session()?, Op::Raw { group, request }, Reply).map(|reply| *reply)
     }
 
     fn session(&self) -> Result<Session> {

@@ -40,7 +40,7 @@ impl Link {
                 }
                 driver.update(|state, now| {
                     state.links.remove(&id);
-                    state.coordinator.disconnected(now, id.0, id.1);
+                    state.coordinator.disconnected(now, id.0);
                 });
             }
         });

@@ -99,8 +99,8 @@ pub enum Op {
     Outcome(Token),
     /// Rolls any transaction back unless it has a verdict: [`Answer::Outcome`], never undecided.
     Settle(Token),
-    /// Any request, to one node or else to the group's leader: [`Answer::Reply`].
-    Raw { node: Option<NodeId>, group: GroupId, request: Request },
+    /// Any request, to the group's leader: [`Answer::Reply`].
+    Raw { group: GroupId, request: Request },
 }
 
 #[derive(Clone, Debug, PartialEq)]

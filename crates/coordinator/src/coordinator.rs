@@ -9,7 +9,6 @@ use crate::router::{Owner, Router, Target};
 use crate::txn::Transaction;
 use crate::world::World;
 use crate::*;
-use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -215,13 +214,9 @@ impl Coordinator {
     }
 
     /// The connection broke, or could not be made.
-    pub fn disconnected(&mut self, now: Micros, node: NodeId, lane: Lane) {
+    pub fn disconnected(&mut self, now: Micros, node: NodeId) {
         self.set_time(now);
-        for handle in self.world.router.disconnected(node, lane) {
-            self.cancel(now, handle);
-            let result = Err(Error::Unavailable(format!("node {node} cannot be reached")));
-            self.world.router.outputs.push_back(Output::Done { handle, result });
-        }
+        self.world.router.suspect(node);
     }
 
     fn advance(&mut self, handle: Handle) {

@@ -52,20 +52,11 @@ impl Ask {
         Ok(Ask::new(Kind::Outcome, world))
     }
 
-    pub fn raw(
-        txn: &mut Transaction,
-        world: &mut World,
-        node: Option<NodeId>,
-        group: GroupId,
-        request: Request,
-    ) -> Result<Ask, Error> {
+    pub fn raw(txn: &mut Transaction, world: &mut World, group: GroupId, request: Request) -> Result<Ask, Error> {
         if !world.router.has_group(group) {
             return Err(Error::Invalid(format!("the cluster has no shard {group}")));
         }
-        if let Some(node) = node.filter(|&node| world.router.map.node(node).is_none()) {
-            return Err(Error::Invalid(format!("the cluster has no node {node}")));
-        }
-        txn.call(world, node.map_or(Target::Leader(group), |node| Target::Node(node, group)), request);
+        txn.call(world, Target::Leader(group), request);
         Ok(Ask::new(Kind::Raw, world))
     }
 

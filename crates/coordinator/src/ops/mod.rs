@@ -119,7 +119,7 @@ impl Running {
             Op::Rollback => Running::Ask(Ask::rollback(txn, world)),
             Op::Outcome(token) => Running::Ask(Ask::outcome(txn, world, token, !token.opened)?),
             Op::Settle(token) => Running::Ask(Ask::outcome(txn, world, token, true)?),
-            Op::Raw { node, group, request } => Running::Ask(Ask::raw(txn, world, node, group, request)?),
+            Op::Raw { group, request } => Running::Ask(Ask::raw(txn, world, group, request)?),
         })
     }
 

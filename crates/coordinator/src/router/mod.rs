@@ -31,7 +31,6 @@ const OWN_ID: u64 = 1;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Target {
     Leader(GroupId),
-    Node(NodeId, GroupId),
     AnyNode,
 }
 
@@ -141,7 +140,6 @@ impl Router {
     fn transmit(&mut self, id: u64, call: &mut OpenCall) {
         let (group, path) = match call.target {
             Target::Leader(group) => (group, self.path(group)),
-            Target::Node(node, group) => (group, Some((node, false))),
             Target::AnyNode => (META, Some((self.pick_any_node(None), false))),
         };
         call.node = path.map(|(node, _)| node);
@@ -176,7 +174,6 @@ impl Router {
         let astray = match call.target {
             Target::Leader(_) => !reached_leader,
             Target::AnyNode => refused,
-            Target::Node(..) => false,
         };
         if astray {
             // The next tick sends it again, unless a leader is named before that.
@@ -201,17 +198,6 @@ impl Router {
             self.answered(from, group);
         }
         if let Owner::Txn(handle) = owner { Some((handle, repeated)) } else { None }
-    }
-
-    /// Returns the calls that were meant for this node alone, with their transactions. They are closed.
-    pub fn disconnected(&mut self, node: NodeId, lane: Lane) -> Vec<Handle> {
-        let direct = |call: &OpenCall| lane == Lane::Work && matches!(call.target, Target::Node(to, _) if to == node);
-        let failed = self.calls.extract_if(.., |_, call| direct(call));
-        let failed =
-            failed.filter_map(|(_, call)| if let Owner::Txn(handle) = call.owner { Some(handle) } else { None });
-        let failed = failed.collect();
-        self.suspect(node);
-        failed
     }
 
     pub fn next_tick(&self) -> Option<Micros> {

@@ -318,11 +318,11 @@ impl Router {
         }
     }
 
-    pub(super) fn suspect(&mut self, node: NodeId) {
+    pub fn suspect(&mut self, node: NodeId) {
         let peer = self.peers.entry(node).or_default();
         (peer.suspect, peer.probed_at) = (true, None);
         for call in self.calls.values_mut() {
-            if call.node == Some(node) && !matches!(call.target, Target::Node(..)) {
+            if call.node == Some(node) {
                 call.node = None;
             }
         }
@@ -341,7 +341,6 @@ impl Router {
             let group = match call.target {
                 Target::Leader(group) => group,
                 Target::AnyNode => META,
-                Target::Node(..) => continue,
             };
             groups.extend((call.target != Target::AnyNode).then_some(group));
             owing.extend(call.node.filter(|_| now - call.sent_at >= QUIET).map(|node| (node, group)));

@@ -79,7 +79,7 @@ impl World {
                 }
                 Message::Closed(connection) if current == Some(connection) => {
                     app.connections.remove(&(node, packet.lane));
-                    coordinator.disconnected(now, node, packet.lane);
+                    coordinator.disconnected(now, node);
                 }
                 _ => {}
             }
