@@ -234,7 +234,8 @@ impl Router {
         self.doubt_relays();
         self.resend(|call| {
             let due = overdue(call);
-            if due && call.node.is_some() {
+            // The second node to be asked has had no part in the delay.
+            if due && call.node.is_some() && (call.repeated || call.target != Target::AnyNode) {
                 call.patience = (call.patience * 2).min(LONGEST_RESEND);
             }
             due
