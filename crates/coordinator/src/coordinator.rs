@@ -100,6 +100,7 @@ impl Coordinator {
         if let Some(entry) = self.entries.get_mut(&handle) {
             let alive_at = self.world.now().saturating_sub(ago);
             entry.txn.vouch(&mut self.world, alive_at);
+            self.advance(handle);
         }
     }
 

@@ -111,11 +111,16 @@ impl Transaction {
         });
     }
 
-    /// Takes a new identity and starts to renew its lease, or asks for the reading that this needs.
+    /// Takes a new identity and starts to renew its lease, or waits for the reading and the sign of life that this needs.
     /// The operation must have no other call open.
     pub fn identify_with_lease(&mut self, world: &mut World, primary: GroupId) -> bool {
         let (now, reading) = (world.now(), world.router.reading(primary));
-        if reading.clock == 0 || now - reading.heard_at > heartbeats::interval(self.options.lease_ms) {
+        let interval = heartbeats::interval(self.options.lease_ms);
+        // The new lease would count from now, and not from its owner's last sign of life.
+        if self.alive_at.is_some_and(|alive_at| now > alive_at + interval * 3 / 2) {
+            return false;
+        }
+        if reading.clock == 0 || now - reading.heard_at > interval {
             if self.calls.is_empty() {
                 self.call(world, Target::Leader(primary), Request::Probe);
             }
