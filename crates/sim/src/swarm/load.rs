@@ -23,9 +23,12 @@ pub(super) struct Worker {
 impl Run {
     pub(super) fn add_app(&mut self) {
         let rng = &mut self.world.rng;
-        let speed = if self.mix.skew { rng.random_range(700 * MS..1_500 * MS) } else { SECOND };
+        // A gateway times its application's silence, so its clock must be right.
+        let gateway = rng.random_ratio(1, 4);
+        let speed = if self.mix.skew && !gateway { rng.random_range(700 * MS..1_500 * MS) } else { SECOND };
         let check_lease = rng.random_ratio(1, 3);
         let app = self.world.add_app(speed, check_lease);
+        self.gateways.extend(gateway.then_some(app));
         for _ in 0..self.mix.workers_per_app {
             self.workers.push(Worker { app, txn: None, steps: VecDeque::new(), running: None, turn: 0 });
             let think = self.world.rng.random_range(0..=self.mix.think);
@@ -86,6 +89,11 @@ impl Run {
         self.cue_worker(index, think);
     }
 
+    pub(super) fn is_current(&self, txn: TxnIndex) -> bool {
+        let worker = &self.workers[self.owners[&txn]];
+        worker.txn == Some(txn) && self.world.is_alive(worker.app)
+    }
+
     fn begin(&mut self, index: usize) {
         if self.calm {
             return;
@@ -95,6 +103,9 @@ impl Run {
         let txn = self.world.begin(worker.app, options);
         (worker.txn, worker.steps) = (Some(txn), steps);
         self.owners.insert(txn, index);
+        if self.gateways.contains(&worker.app) {
+            self.ping(txn);
+        }
         if self.ambush.is_some() {
             let step = pick(&mut self.world.rng, &Step::ALL);
             self.world.stop_at(txn, step);

@@ -1,6 +1,7 @@
 //! One seed's run: a drawn load under drawn faults, then calm, then the checks.
 
 mod finale;
+mod gateway;
 mod load;
 mod mix;
 mod nemesis;
@@ -35,6 +36,10 @@ enum Cue {
         turn: u64,
     },
     Thaw(TxnIndex),
+    /// A gateway asks for a sign of life.
+    Ping(TxnIndex),
+    /// Strikes a gateway whose application is silent already.
+    GatewayFault(usize),
     NodeFault,
     AppFault,
     Noise,
@@ -53,6 +58,8 @@ struct Run {
     parked: Vec<Cue>,
     workers: Vec<load::Worker>,
     owners: FxHashMap<TxnIndex, usize>,
+    /// The coordinators that run their transactions on behalf of a remote application.
+    gateways: BTreeSet<usize>,
     gossip: plan::Gossip,
     /// Those in force.
     faults: Vec<Option<Fault>>,
@@ -75,6 +82,7 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
         parked: Vec::new(),
         workers: Vec::new(),
         owners: FxHashMap::default(),
+        gateways: BTreeSet::new(),
         gossip: plan::Gossip::default(),
         faults: Vec::new(),
         terminating: 0,
@@ -135,12 +143,14 @@ impl Run {
         match cue {
             Cue::Work { worker, turn } => self.work(worker, turn),
             Cue::Thaw(txn) => self.thaw(txn),
+            Cue::Ping(txn) => self.ping(txn),
             Cue::Relieve(fault) => self.relieve(fault),
             Cue::Inspect => self.world.inspect(),
             Cue::Terminate(node, lasting) => self.terminate(node, lasting),
             _ if self.calm => {}
             Cue::NodeFault => self.node_fault(),
             Cue::AppFault => self.app_fault(),
+            Cue::GatewayFault(app) => self.gateway_fault(app),
             Cue::Noise => self.noise(),
             Cue::Operate => self.operate(),
         }

@@ -83,11 +83,11 @@ impl AppFault {
 }
 
 impl Run {
-    fn within(&mut self, most: Micros) -> Micros {
+    pub(super) fn within(&mut self, most: Micros) -> Micros {
         self.world.rng.random_range(0..=most)
     }
 
-    fn strike(&mut self, fault: Fault, lasting: Micros) {
+    pub(super) fn strike(&mut self, fault: Fault, lasting: Micros) {
         self.world.inflict(&fault);
         self.cues.push(self.world.now + lasting, Cue::Relieve(self.faults.len()));
         self.faults.push(Some(fault));
@@ -100,7 +100,7 @@ impl Run {
         }
     }
 
-    fn cut(&mut self, host: Host, others: impl IntoIterator<Item = Host>) -> Fault {
+    pub(super) fn cut(&mut self, host: Host, others: impl IntoIterator<Item = Host>) -> Fault {
         let rng = &mut self.world.rng;
         let (way, cut) = (pick(rng, &[Way::Both, Way::Both, Way::In, Way::Out]), pick(rng, &[Cut::Drop, Cut::Hold]));
         Fault::Cut { host, others: others.into_iter().filter(|&other| other != host).collect(), way, cut }
@@ -247,6 +247,9 @@ impl Run {
         let (group, replicas) = self.group();
         let node = pick(&mut self.world.rng, &replicas);
         let fault = match kind {
+            AppFault::Pause | AppFault::Jump if self.gateways.contains(&app) => {
+                return self.pause_behind_gateway(app, lasting);
+            }
             AppFault::Kill => {
                 self.world.kill_app(app, coin);
                 return self.add_app();

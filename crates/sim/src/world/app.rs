@@ -22,6 +22,8 @@ pub(super) struct App {
     pub txns: FxHashMap<Handle, TxnIndex>,
     /// It has been cut off from all replies, and has not missed one yet.
     pub going_deaf: bool,
+    /// Its coordinator is a gateway, and the application behind that is paused.
+    pub absent: bool,
 }
 
 impl World {
@@ -37,6 +39,7 @@ impl World {
             connections: BTreeMap::new(),
             txns: FxHashMap::default(),
             going_deaf: false,
+            absent: false,
         });
         self.drain(index);
         index
@@ -55,7 +58,7 @@ impl World {
     }
 
     pub fn is_paused(&self, app: usize) -> bool {
-        self.apps[app].process.pauses > 0
+        self.apps[app].process.pauses > 0 || self.apps[app].absent
     }
 
     /// Calls into a living coordinator with its own time, and then acts on its outputs.

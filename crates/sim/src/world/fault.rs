@@ -23,6 +23,8 @@ pub enum Fault {
         host: Host,
         suspend: bool,
     },
+    /// The application behind a gateway stops, while its coordinator runs on.
+    Absent(usize),
     Cut {
         host: Host,
         others: Vec<Host>,
@@ -71,6 +73,7 @@ impl Fault {
             Fault::Crash { .. } => "fault: node killed",
             Fault::Pause { host: Host::Node(_), .. } => "fault: node paused",
             Fault::Pause { .. } => "fault: coordinator paused",
+            Fault::Absent(_) => "fault: application paused behind a gateway",
             Fault::Cut { host: Host::Node(_), .. } => "fault: node cut",
             Fault::Cut { .. } => "fault: coordinator cut",
             Fault::StallLog(_) | Fault::StallStores(_) => "fault: disk stalled",
@@ -94,7 +97,7 @@ impl Fault {
             | Fault::Pause { host: Host::Node(node), .. }
             | Fault::StallLog(node)
             | Fault::StallStores(node) => vec![Trouble::Node(node)],
-            Fault::Pause { host: Host::App(app), .. } => vec![Trouble::Silent(app)],
+            Fault::Pause { host: Host::App(app), .. } | Fault::Absent(app) => vec![Trouble::Silent(app)],
             Fault::Cut { host, ref others, .. } => {
                 let mut troubles: Vec<_> = (others.iter())
                     .filter_map(|&other| match (host, other) {
@@ -127,6 +130,7 @@ impl World {
                 process.paused_at = if process.pauses == 0 { now } else { process.paused_at };
                 process.pauses += 1;
             }
+            Fault::Absent(app) => self.apps[app].absent = true,
             Fault::Cut { way, cut, .. } => {
                 fault.links().into_iter().for_each(|(from, to)| self.net.cut(from, to, cut));
                 match self.silenced_by(fault) {
@@ -163,6 +167,7 @@ impl World {
                 self.read_backlog(host);
                 self.wake_soon(host);
             }
+            Fault::Absent(app) => self.apps[app].absent = false,
             Fault::Cut { .. } => {
                 fault.links().into_iter().for_each(|(from, to)| self.net.heal(from, to));
                 if let Some(app) =

@@ -47,6 +47,13 @@ impl World {
         self.coordinate(app, |coordinator, now| coordinator.submit(now, handle, op));
     }
 
+    /// Has the lease renewed only up to a sign of life that is this old.
+    pub fn vouch(&mut self, txn: TxnIndex, age: Micros) {
+        let Session { app, handle, .. } = self.sessions[txn];
+        self.note(format_args!("c{app} t{txn} was alive {age} us ago"));
+        self.coordinate(app, |coordinator, now| coordinator.vouch(now, handle, age));
+    }
+
     pub fn cancel(&mut self, txn: TxnIndex) {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} cancels"));
