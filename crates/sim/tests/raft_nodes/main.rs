@@ -54,6 +54,24 @@ fn a_closed_connection_hastens_an_election_but_deposes_nobody() {
 }
 
 #[test]
+fn no_turn_is_waited_out_whichever_follower_sees_the_end_first_or_has_the_longer_log() {
+    for (order, behind) in [[2, 3], [3, 2]].into_iter().flat_map(|order| [(order, 2), (order, 3)]) {
+        let mut cluster = Cluster::new(10);
+        cluster.pass(100);
+        cluster.cuts.push((1, behind));
+        assert!(cluster.put(1, "row"));
+        cluster.kill(1);
+        cluster.step();
+        for id in order {
+            let micros = cluster.now_ms * 1_000;
+            cluster.node(id).peer_closed(micros, 1);
+            cluster.pass(3);
+        }
+        cluster.wait_for(20, |cluster| cluster.leader(SHARD).is_some());
+    }
+}
+
+#[test]
 fn a_follower_that_cannot_hear_the_leader_does_not_depose_it() {
     let mut cluster = Cluster::new(1);
     let term = cluster.replica(1, SHARD).unwrap().term;

@@ -61,6 +61,10 @@ pub(super) struct Election {
     voted_at: u64,
     /// The leader has asked it to stand, so it needs no pre-vote.
     invited: bool,
+    /// The last pre-vote that it ignored out of loyalty, and when. The asker may just have been first to see the leader go.
+    ignored: Option<(u64, NodeId, u64, LogEnd)>,
+    /// Its leader has gone, and it waits only for its turn.
+    in_line: bool,
     /// Terms that it has stood in since it last had a leader.
     attempts: u32,
     unfit_until: u64,
@@ -130,9 +134,14 @@ impl Replica {
 
     pub fn leader_resigned(&mut self, io: &mut Io) {
         // A replica that is being removed would win only to step down, so it stands last.
-        self.election.campaign_at = io.now + if self.is_being_removed(io.id) { LAST_TURN } else { self.turn(io) };
+        let removed = self.is_being_removed(io.id);
+        self.election.campaign_at = io.now + if removed { LAST_TURN } else { self.turn(io) };
         self.raft.become_follower(self.raft.term, 0);
         self.notice_changes(io);
+        self.election.in_line = !removed && self.is_fit(io);
+        if let Some((_, from, term, log)) = self.election.ignored.take().filter(|&(at, ..)| io.now < at + RETRY) {
+            self.asked_for_vote(io, from, term, true, log);
+        }
     }
 
     pub(super) fn take_over(&mut self, io: &Io) {
@@ -143,6 +152,9 @@ impl Replica {
         let loyal = self.is_leader()
             || self.leader().is_some_and(|leader| leader != from) && io.now < self.election.leader_heard_at + LOYALTY;
         let voting = ![0, from].contains(&self.raft.vote) && io.now < self.election.voted_at + RETRY;
+        if pre && loyal {
+            self.election.ignored = Some((io.now, from, term, log));
+        }
         if pre && (loyal || voting) || !self.proof.allows(log) {
             return;
         }
@@ -153,6 +165,9 @@ impl Replica {
         } else if !pre && term == self.raft.term && self.leader().is_none() && log < self.log_end() {
             // The candidate may well lose, and this replica could win.
             self.election.campaign_at = self.election.campaign_at.min(io.now + 2 * RETRY);
+        } else if pre && log < self.log_end() && std::mem::take(&mut self.election.in_line) {
+            // The one before it in line cannot win.
+            self.election.campaign_at = io.now;
         } else if pre && log >= self.log_end() && term > self.raft.term {
             // Two who grant each other's pre-votes would split the real ones.
             self.election.campaign_at = self.election.campaign_at.max(io.now + STAGGER);
@@ -224,7 +239,7 @@ impl Replica {
         if (old_term, old_leader) == (term, leader) {
             return;
         }
-        self.election.invited = false;
+        (self.election.invited, self.election.in_line) = (false, false);
         if let Some(leading) = self.leading.take() {
             io.outputs.events.push(Event::SteppedDown { group, term: old_term, why: leading.ends_because });
             self.election.campaign_at = io.now + self.forbearance(io);
