@@ -35,6 +35,8 @@ pub enum Lane {
     Pulse,
     /// Snapshots between nodes.
     Bulk,
+    /// Carries nothing between nodes, but is the first to close when one is killed.
+    Tripwire,
 }
 
 #[derive(Debug, thiserror::Error)]

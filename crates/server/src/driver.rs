@@ -137,7 +137,7 @@ impl Driver {
             if now >= next_sweep {
                 next_sweep = now + SWEEP_MICROS;
                 self.callers.sweep(now);
-                self.peers.sweep(now);
+                self.peers.sweep(node, now);
                 // After a failure to accept, the listener reports nothing new for those that already wait.
                 accepting = true;
             }

@@ -19,4 +19,5 @@ mod peers;
 pub mod security;
 mod stopwatch;
 mod threads;
+mod tripwire;
 mod workers;

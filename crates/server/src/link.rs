@@ -45,6 +45,10 @@ impl Link {
         self.readable
     }
 
+    pub fn socket(&self) -> &TcpStream {
+        &self.outlet.socket
+    }
+
     /// Without TLS nobody can be told apart, so everybody has every role.
     pub fn role(&self) -> Option<Role> {
         self.tls.as_ref().map_or(Some(Role::Node), |tls| Role::of_peer(tls))

@@ -9,6 +9,7 @@
 
 use crate::frames::Limit;
 use crate::link::{Link, check_hello, hello};
+use crate::tripwire::Tripwire;
 use leasehold_core::node::{Node, PeerMessage};
 use leasehold_net::{Routes, Tls, rustls};
 use leasehold_proto::NodeId;
@@ -18,6 +19,7 @@ use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 use socket2::SockRef;
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{Receiver, channel};
@@ -38,6 +40,7 @@ enum State {
     Down { until: u64 },
     Resolving { answer: Receiver<io::Result<Vec<SocketAddr>>>, hello: Hello, waiting: Vec<PeerMessage> },
     Open { link: Box<Link>, greeted: bool, dialled_at: u64 },
+    Set(Tripwire),
 }
 
 struct Peer {
@@ -66,16 +69,7 @@ impl Peers {
     }
 
     pub fn send(&mut self, node: &Node, now: u64, lane: Lane, message: &PeerMessage) {
-        let at = match self.index.get(&(message.to, lane)) {
-            Some(&at) => at,
-            None if node.map().is_some_and(|map| map.node(message.to).is_some()) => self.add(message.to, lane),
-            None => return,
-        };
-        if matches!(self.peers[at].state, State::Down { until } if now >= until)
-            && let Err(error) = self.dial(at, node, now)
-        {
-            self.peers[at].fail(now, &error);
-        }
+        let Some(at) = self.reach(node, now, message.to, lane) else { return };
         match &mut self.peers[at].state {
             State::Open { link, .. } if link.unsent() < MAX_UNSENT_BYTES => link.push(message),
             State::Resolving { waiting, .. } if waiting.len() < MAX_WAITING => waiting.push(message.clone()),
@@ -119,8 +113,15 @@ impl Peers {
         self.dirty = dirty;
     }
 
-    /// Replaces the connections that have brought no hello.
-    pub fn sweep(&mut self, now: u64) {
+    /// Replaces the connections that have brought no hello, and sets the tripwires.
+    pub fn sweep(&mut self, node: &Node, now: u64) {
+        for id in fellows(node) {
+            let Some(at) = self.reach(node, now, id, Lane::Tripwire) else { continue };
+            match self.peers[at].keep_set() {
+                Ok(()) => self.mark_dirty(at),
+                Err(error) => self.peers[at].fail(now, &error),
+            }
+        }
         for peer in &mut self.peers {
             let State::Open { link, greeted, dialled_at } = &mut peer.state else { continue };
             link.shrink();
@@ -128,6 +129,20 @@ impl Peers {
                 peer.fail(now, &ErrorKind::TimedOut.into());
             }
         }
+    }
+
+    /// The place of the peer's connection, which is dialled if that is due.
+    fn reach(&mut self, node: &Node, now: u64, id: NodeId, lane: Lane) -> Option<usize> {
+        let at = match self.index.get(&(id, lane)) {
+            Some(&at) => at,
+            None => self.add(node.map()?.node(id)?.id, lane),
+        };
+        if matches!(self.peers[at].state, State::Down { until } if now >= until)
+            && let Err(error) = self.dial(at, node, now)
+        {
+            self.peers[at].fail(now, &error);
+        }
+        Some(at)
     }
 
     fn add(&mut self, id: NodeId, lane: Lane) -> usize {
@@ -196,6 +211,15 @@ impl Peer {
         Ok(())
     }
 
+    fn keep_set(&mut self) -> io::Result<()> {
+        match &mut self.state {
+            State::Open { link, greeted: true, .. } => self.state = State::Set(Tripwire::set(link.socket())?),
+            State::Set(tripwire) => return tripwire.is_intact().then_some(()).ok_or(ErrorKind::UnexpectedEof.into()),
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn fail(&mut self, now: u64, error: &io::Error) {
         let worked = matches!(self.state, State::Open { greeted: true, .. });
         let wrong = error.kind() == ErrorKind::InvalidData;
@@ -212,6 +236,13 @@ impl Peer {
             tracing::warn!(node = self.id, %error, "cannot reach a peer");
         }
     }
+}
+
+/// The other nodes that have a replica of one of this node's groups.
+fn fellows(node: &Node) -> BTreeSet<NodeId> {
+    let Some((map, (_, own))) = node.map().zip(node.identity()) else { return BTreeSet::new() };
+    let shared = map.groups().map(|group| map.replicas(group)).filter(|replicas| replicas.contains(&own));
+    shared.flatten().copied().filter(|&id| id != own).collect()
 }
 
 /// Looking a name up blocks, so another thread does it.

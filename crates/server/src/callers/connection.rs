@@ -28,6 +28,8 @@ pub enum Class {
     PeerPulse,
     ClientPulse,
     Peer,
+    /// After what the peer sent before it died.
+    Tripwire,
     Client,
     Stranger,
 }
@@ -114,6 +116,7 @@ impl Connection {
             (None, _) => (client, Class::Client),
             (Some(_), _) if role < Role::Node => return Err(invalid("its certificate is not a node's".to_owned())),
             (Some(peer), Lane::Pulse) => (Kind::Peer(peer), Class::PeerPulse),
+            (Some(peer), Lane::Tripwire) => (Kind::Peer(peer), Class::Tripwire),
             (Some(peer), _) => (Kind::Peer(peer), Class::Peer),
         };
         if let Some(farewell) = theirs.node.and_then(|peer| node.farewell(peer)) {

@@ -61,7 +61,7 @@ pub struct Callers {
     connections: FxHashMap<u64, Connection>,
     next_id: u64,
     /// For each class, the connections that may have input.
-    ready: [VecDeque<u64>; 5],
+    ready: [VecDeque<u64>; 6],
     dirty: Vec<u64>,
     buffered: usize,
     /// Clients' turns, and the sum of their waits.
@@ -334,7 +334,7 @@ impl Callers {
         }
         if matches!(connection.kind, Kind::Client { .. }) {
             self.closed.push((id, connection.kind));
-        } else if connection.class == Class::PeerPulse {
+        } else if matches!(connection.class, Class::PeerPulse | Class::Tripwire) {
             let replaced = |other: &Connection| (other.kind, other.class) == (connection.kind, connection.class);
             if !self.connections.values().any(replaced) {
                 self.closed.push((id, connection.kind));
