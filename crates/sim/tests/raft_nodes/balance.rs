@@ -1,6 +1,7 @@
 //! When the lead goes back to the replica that the map prefers, which is node 1's.
 
 use crate::cluster::{Cluster, SHARD};
+use leasehold_proto::{Command, Response};
 
 /// Node 1 has just come back, and the others lead.
 fn returned(mut cluster: Cluster) -> Cluster {
@@ -57,4 +58,9 @@ fn a_replica_that_keeps_losing_the_lead_gets_it_less_and_less_often() {
         waited.div_ceil(1_000)
     });
     assert_eq!(waits, [2, 5, 10, 20, 40, 40]);
+
+    // A move does not wait that long.
+    cluster.add_node();
+    assert_eq!(cluster.command(3, Command::Drain { node: 2 }), Some(Response::Done));
+    cluster.wait_for(10_000, |cluster| !cluster.node(3).map().unwrap().replicas(SHARD).contains(&2));
 }

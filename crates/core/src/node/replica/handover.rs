@@ -28,7 +28,7 @@ const KEEPING_UP: u64 = 100 * MS;
 /// The least time between two handovers that are only for the sake of balance.
 const BALANCE_INTERVAL: u64 = 5_000 * MS;
 
-/// That doubles, this often at most, whenever the lead comes back within it.
+/// For a preferred replica that doubles, this often at most, whenever the lead comes back within it.
 const MAX_DOUBLINGS: u32 = 3;
 
 /// The least time between two such handovers of a node's groups.
@@ -75,6 +75,8 @@ impl Probation {
 pub(super) struct Handover {
     /// It hands over only out of need before this.
     settled_until: u64,
+    /// Nor to a preferred replica before this.
+    wary_until: u64,
     /// When its last handover began, until it leads again.
     began_at: Option<u64>,
     /// How many in a row have not lasted.
@@ -111,7 +113,8 @@ impl Handover {
     /// For a replica that leads, and is not handing over.
     fn judge_last(&mut self, now: u64) {
         let Some(began_at) = self.began_at.take() else { return };
-        self.settled_until = began_at + (BALANCE_INTERVAL << self.failures);
+        (self.settled_until, self.wary_until) =
+            (began_at + BALANCE_INTERVAL, began_at + (BALANCE_INTERVAL << self.failures));
         self.failures = if now < began_at + BALANCE_INTERVAL { MAX_DOUBLINGS.min(self.failures + 1) } else { 0 };
     }
 
@@ -155,7 +158,9 @@ impl Replica {
             _ if self.is_stalled(io) => "its disk has stalled",
             // A successor would have to send a snapshot from its beginning.
             _ if io.now < self.handover.settled_until || self.snapshots_sending() > 0 => return None,
-            _ if preferred && io.now >= io.next_balance_at => "another replica is preferred",
+            _ if preferred && io.now >= io.next_balance_at.max(self.handover.wary_until) => {
+                "another replica is preferred"
+            }
             _ if self.is_due_to_leave(io) => "the replica is moving",
             _ => return None,
         };
