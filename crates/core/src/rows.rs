@@ -12,19 +12,26 @@ use leasehold_proto::Timestamp;
 /// Separate ordered key spaces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum Space {
-    /// The newest version of each row. Point reads, often of absent keys, and short scans.
+    /// A key has a version for each timestamp. Point reads, often of absent keys, and short scans.
     Rows,
-    /// Replaced versions. Rarely read, by a scan for one entry. All of them expire.
-    History,
-    /// Keyed by coordinator and a growing number. Point reads, nearly all absent. All of them expire.
+    /// A key has one version. Keyed by coordinator and a growing number. Point reads, nearly all absent. All expire.
     Verdicts,
 }
 
 impl Space {
-    pub const ALL: [Space; 3] = [Space::Rows, Space::History, Space::Verdicts];
+    pub const ALL: [Space; 2] = [Space::Rows, Space::Verdicts];
+
+    /// Which of its key's versions a value is.
+    pub fn version(self, value: &[u8]) -> Timestamp {
+        header(value).filter(|_| self == Space::Rows).map_or(Timestamp::NONE, |(_, at)| at)
+    }
 }
 
-/// The only kind of change. Entries leave the store by expiring.
+/// Above every version.
+pub const NEWEST: Timestamp = Timestamp(u64::MAX);
+
+/// The only kind of change. A key's versions come in rising order, but for a replay, which begins at an earlier one.
+/// A version may leave the store once it has expired, or once the horizon has passed a newer one.
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Put {
     pub space: Space,
@@ -37,6 +44,9 @@ pub const HEADER_BYTES: usize = 9;
 
 /// The flag of a value that is needed only while the horizon has not passed its timestamp.
 pub const EXPIRES: u8 = 1;
+
+/// The flag of a row that came after another version of its key.
+pub const REPLACES: u8 = 2;
 
 pub fn header(value: &[u8]) -> Option<(u8, Timestamp)> {
     let (&flags, rest) = value.split_first()?;
@@ -55,9 +65,10 @@ pub struct StoreError(pub String);
 
 /// Reads of one replica's store.
 pub trait Rows {
-    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
+    /// The highest version that is not above `at`.
+    fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>, StoreError>;
 
-    /// Shows `visit` the entries of `start..end` in order, until it returns `false`.
+    /// Shows `visit` the newest version of each key of `start..end` in order, until it returns `false`.
     fn scan(
         &self,
         space: Space,

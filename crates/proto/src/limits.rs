@@ -4,8 +4,6 @@ pub const MAX_KEY_BYTES: usize = 4 << 10;
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_LOCKS: usize = 100_000;
 pub const MAX_WRITE_BYTES: usize = 64 << 20;
-/// What one transaction may write on one shard, counting the rows that it replaces or deletes too.
-pub const MAX_STAGED_BYTES: usize = 256 << 20;
 /// A coordinator keeps the values of locked rows: this much for one transaction, and for all of them.
 pub const MAX_LOCKED_BYTES: usize = 256 << 20;
 pub const MAX_CLIENT_LOCKED_BYTES: usize = 1 << 30;

@@ -7,7 +7,7 @@ use crate::limits::MAX_FRAME_BYTES;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub const MAGIC: [u8; 4] = *b"LSHD";
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 const HEADER: usize = size_of::<u32>();
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,9 @@ use std::path::{Path, PathBuf};
 
 /// The format is in a file's name, where no damage to contents can change it.
 const FORMAT_PREFIX: &str = "leasehold-format-";
-const FORMAT: &str = "1";
+const FORMAT: &str = "2";
+/// Each of its stores is rewritten when it is first opened.
+const OLD_FORMAT: &str = "1";
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -18,7 +20,7 @@ pub enum OpenError {
     InUse(PathBuf),
     #[error("{0} is not empty and is not a Leasehold data folder")]
     Foreign(PathBuf),
-    #[error("the data folder {0} has format {1:?}, and this version reads only format {FORMAT}")]
+    #[error("the data folder {0} has format {1:?}, and this version reads only formats {OLD_FORMAT} and {FORMAT}")]
     Format(PathBuf, String),
     #[error("cannot use {0} as a data folder: {1}")]
     Unusable(PathBuf, io::Error),
@@ -50,14 +52,16 @@ impl Folder {
         let entries = file::list(&path)?;
         let names: Vec<_> =
             entries.iter().filter_map(|entry| entry.file_name()).map(|name| name.to_string_lossy()).collect();
+        let named = |format| path.join(format!("{FORMAT_PREFIX}{format}"));
         match names.iter().find_map(|name| name.strip_prefix(FORMAT_PREFIX)) {
             Some(FORMAT) => {}
+            Some(OLD_FORMAT) => {
+                fs::rename(named(OLD_FORMAT), named(FORMAT)).and_then(|()| lock.sync_all()).map_err(unusable)?
+            }
             Some(other) => return Err(OpenError::Format(path, other.into())),
             None if names.iter().any(|name| name != "lost+found") => return Err(OpenError::Foreign(path)),
             None => {
-                File::create(path.join(format!("{FORMAT_PREFIX}{FORMAT}")))
-                    .and_then(|_| lock.sync_all())
-                    .map_err(unusable)?;
+                File::create(named(FORMAT)).and_then(|_| lock.sync_all()).map_err(unusable)?;
                 file::sync_parent(&path)?;
             }
         }

@@ -118,14 +118,14 @@ pub trait Disk: Send {
 /// One replica's rows and checkpoint. Writes and checkpoints take effect in the order given. The node
 /// polls for their progress. Dropping it closes it, and may lose all since the last checkpoint.
 pub trait Store: Rows + Send {
-    /// Queues the writes of the entries up to `index`. Of two puts of one key the later wins.
+    /// Queues the writes of the entries up to `index`. Of two puts of one version the later wins.
     fn write(&mut self, index: u64, puts: Vec<Put>);
 
     /// Queues a batch of a snapshot, for a new store. Reads may miss it until a checkpoint has followed,
     /// which must come before any write. Rows that are not in the order of an export make the store fail.
     fn ingest(&mut self, puts: Vec<Put>);
 
-    /// Begins to read out all rows by space and key, in batches of about `batch_bytes`. They hold every
+    /// Begins to read out all versions by space and key, newest first, in batches of about `batch_bytes`. They hold every
     /// write queued so far, and may hold later ones.
     fn export(&mut self, batch_bytes: usize) -> Box<dyn Export>;
 
@@ -142,7 +142,7 @@ pub trait Store: Rows + Send {
         false
     }
 
-    /// The store may drop what [`crate::rows::expired`] says.
+    /// The store may drop what no read at or above this needs.
     fn set_horizon(&mut self, horizon: Timestamp);
 
     /// The bytes of writes that wait for the disk beyond the usual. The node refuses new work above

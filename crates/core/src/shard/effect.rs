@@ -70,13 +70,13 @@ pub struct Record {
 pub struct Staged {
     pub key: Key,
     pub value: Option<Value>,
-    /// The stored row that this replaces. It travels in the log so that followers need not read it.
+    /// `Some` if the key has a row. The bytes are empty, except in a log or checkpoint from a folder of format 1.
     pub replaces: Option<Bytes>,
 }
 
 impl Staged {
     pub fn bytes(&self) -> usize {
-        self.key.len() + self.value.as_ref().map_or(0, Bytes::len) + self.replaces.as_ref().map_or(0, Bytes::len)
+        self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
     }
 }
 

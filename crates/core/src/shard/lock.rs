@@ -17,9 +17,6 @@ use crate::machine::{Context, Output, ReplyTo};
 use leasehold_proto::limits::{CHUNK_BYTES, MAX_LOCKS, heartbeat_interval_ms};
 use leasehold_proto::*;
 
-/// A locked row up to this size stays in the leader's memory, which saves reading it again to write it.
-const REMEMBERED_ROW_BYTES: usize = 1024;
-
 /// A row that a request is about to get, with its key's position in the request.
 type Taken = (usize, Option<Row>);
 
@@ -144,7 +141,6 @@ impl Leader {
     pub fn row(&self, cx: &Context, key: &[u8]) -> Result<Option<Row>> {
         match self.tip.locks.get(key).filter(|lock| !lock.is_staged()) {
             Some(lock) if lock.version == Timestamp::NONE => Ok(None),
-            Some(super::state::RowLock { stored: Some(stored), .. }) => Row::parse(stored.clone()).map(Some),
             _ => self.view(cx).newest(key),
         }
     }
@@ -230,15 +226,8 @@ impl Leader {
         self.enter(lock.txn, waiting_since.unwrap_or(cx.now));
         let keys = rows.iter().map(|(index, row)| (lock.keys[*index].0.clone(), version(row))).collect();
         self.emit(Effect::Grant { txn, seq: lock.seq, start_ts: granted.start_ts, keys });
-        for (index, row) in rows {
-            let key = &lock.keys[index].0;
-            granted.wanted |= self.lines.taken(key);
-            if let Some(row) = row.filter(|row| row.stored.len() <= REMEMBERED_ROW_BYTES)
-                && let Some(held) = self.tip.locks.get_mut(key)
-            {
-                // A copy, because the store's value may share a whole block.
-                held.stored = Some(Bytes::copy_from_slice(&row.stored));
-            }
+        for (index, _) in rows {
+            granted.wanted |= self.lines.taken(&lock.keys[index].0);
         }
         if granted.wanted {
             self.suspect(txn, cx.now);

@@ -5,15 +5,16 @@
 use super::Result;
 use crate::rows::{Put, Rows, Space};
 use bytes::Bytes;
+use leasehold_proto::Timestamp;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 #[derive(Default)]
 pub struct Overlay {
-    /// Each value with the number of the write that made it.
-    spaces: [BTreeMap<Bytes, (u64, Bytes)>; Space::ALL.len()],
-    /// Oldest first. The last has the number `count`.
-    writes: VecDeque<(Space, Bytes)>,
+    /// The number of each key's last write.
+    spaces: [BTreeMap<Bytes, u64>; Space::ALL.len()],
+    /// Oldest first, each with the number of the one before it to the same key. The last has the number `count`.
+    writes: VecDeque<(Put, Option<u64>)>,
     count: u64,
     /// A log index, and the count of the writes that entries up to it make.
     logged: VecDeque<(u64, u64)>,
@@ -22,8 +23,14 @@ pub struct Overlay {
 impl Overlay {
     pub fn put(&mut self, put: Put) {
         self.count += 1;
-        self.writes.push_back((put.space, put.key.clone()));
-        self.spaces[put.space as usize].insert(put.key, (self.count, put.value));
+        let previous = self.spaces[put.space as usize].insert(put.key.clone(), self.count);
+        self.writes.push_back((put, previous));
+    }
+
+    /// The values of this write and of the earlier ones to its key, newest first.
+    fn back_from(&self, number: Option<u64>) -> impl Iterator<Item = &Bytes> {
+        let write = |number: Option<u64>| self.writes.get(number?.checked_sub(self.retired() + 1)? as usize);
+        std::iter::successors(write(number), move |(_, previous)| write(*previous)).map(|(put, _)| &put.value)
     }
 
     pub fn count(&self) -> u64 {
@@ -43,9 +50,9 @@ impl Overlay {
     /// Forgets what the store now shows.
     pub fn retire(&mut self, rows: &dyn Rows) {
         while let Some((_, count)) = self.logged.pop_front_if(|(index, _)| *index <= rows.visible()) {
-            for (space, key) in self.writes.drain(..(count - self.retired()) as usize) {
+            for (Put { space, key, .. }, _) in self.writes.drain(..(count - self.retired()) as usize) {
                 if let std::collections::btree_map::Entry::Occupied(entry) = self.spaces[space as usize].entry(key)
-                    && entry.get().0 <= count
+                    && *entry.get() <= count
                 {
                     entry.remove();
                 }
@@ -69,10 +76,12 @@ pub fn bounds<'a>(start: &'a [u8], end: Option<&'a [u8]>) -> (Bound<&'a [u8]>, B
 }
 
 impl View<'_> {
-    pub fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        match self.overlay.spaces[space as usize].get(key) {
-            Some((_, value)) => Ok(Some(value.clone())),
-            None => self.rows.get(space, key),
+    /// As [`Rows::get`].
+    pub fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
+        let last = self.overlay.spaces[space as usize].get(key).copied();
+        match self.overlay.back_from(last).find(|value| space.version(value) <= at) {
+            Some(value) => Ok(Some(value.clone())),
+            None => self.rows.get(space, key, at),
         }
     }
 
@@ -84,10 +93,12 @@ impl View<'_> {
         end: Option<&[u8]>,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result {
-        let mut newer = self.overlay.spaces[space as usize].range::<[u8], _>(bounds(start, end)).peekable();
+        let newer = self.overlay.spaces[space as usize].range::<[u8], _>(bounds(start, end));
+        let mut newer =
+            newer.filter_map(|(key, &last)| Some((key, self.overlay.back_from(Some(last)).next()?))).peekable();
         let mut going = true;
         self.rows.scan(space, start, end, &mut |key, stored| {
-            while let Some((newer_key, (_, value))) = newer.next_if(|(newer_key, _)| &newer_key[..] <= key) {
+            while let Some((newer_key, value)) = newer.next_if(|(newer_key, _)| &newer_key[..] <= key) {
                 going = visit(newer_key, value);
                 if !going || newer_key == key {
                     return going;
@@ -97,7 +108,7 @@ impl View<'_> {
             going
         })?;
         if going {
-            newer.all(|(key, (_, value))| visit(key, value));
+            newer.all(|(key, value)| visit(key, value));
         }
         Ok(())
     }

@@ -66,9 +66,6 @@ pub struct RowLock {
     pub seq: u32,
     /// The row's commit timestamp, or `NONE` if nothing is stored.
     pub version: Timestamp,
-    /// In a leader's copy: the stored row, if it is small.
-    #[serde(skip)]
-    pub stored: Option<Bytes>,
 }
 
 impl RowLock {
@@ -157,7 +154,7 @@ impl State {
         self.staged_bytes -= holder.staged_bytes;
         holder.keys.iter().for_each(|key| _ = self.locks.remove(key));
         if let Verdict::Committed(at) = verdict {
-            holder.staged.iter().for_each(|write| versions::commit_puts(write, at, puts));
+            puts.extend(holder.staged.iter().map(|write| versions::commit_put(write, at)));
         }
         Some(holder)
     }
@@ -189,7 +186,7 @@ impl Holder {
     fn take(&mut self, locks: &mut FxHashMap<Key, RowLock>, key: Key, seq: u32, version: Timestamp) {
         let lock = locks.entry(key).or_insert_with_key(|key| {
             self.keys.push(key.clone());
-            RowLock { holder: self.txn.id, seq, version, stored: None }
+            RowLock { holder: self.txn.id, seq, version }
         });
         lock.seq = lock.seq.max(seq);
     }

@@ -9,13 +9,15 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 struct Memory {
-    entries: BTreeMap<(Space, Bytes), Bytes>,
+    /// Each key's versions, oldest first.
+    entries: BTreeMap<(Space, Bytes), Vec<Bytes>>,
     index: u64,
 }
 
 impl Rows for Memory {
-    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(self.entries.get(&(space, Bytes::copy_from_slice(key))).cloned())
+    fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
+        let mut versions = self.entries.get(&(space, Bytes::copy_from_slice(key))).into_iter().flatten();
+        Ok(versions.rfind(|value| space.version(value) <= at).cloned())
     }
 
     fn scan(
@@ -26,7 +28,7 @@ impl Rows for Memory {
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result {
         let inside = |(of, key): &(Space, Bytes)| *of == space && key >= start && end.is_none_or(|end| key < end);
-        self.entries.iter().filter(|(key, _)| inside(key)).all(|((_, key), value)| visit(key, value));
+        self.entries.iter().filter(|(key, _)| inside(key)).all(|((_, key), all)| visit(key, &all[all.len() - 1]));
         Ok(())
     }
 
@@ -86,7 +88,8 @@ impl Rig {
             if let Some(entry) = batch.entry {
                 let mut puts = Vec::new();
                 self.shard.apply(&entry, &mut puts).unwrap();
-                self.rows.entries.extend(puts.into_iter().map(|put| ((put.space, put.key), put.value)));
+                puts.into_iter()
+                    .for_each(|put| self.rows.entries.entry((put.space, put.key)).or_default().push(put.value));
                 self.rows.index += 1;
                 self.entries += 1;
             }

@@ -3,28 +3,23 @@
 //! | Space | Key | Timestamp in the header | Rest of the value |
 //! |---|---|---|---|
 //! | `Rows` | the row's key | when it was committed | the value; a deletion has none, and expires |
-//! | `History` | key length, key, when it was replaced | when it was replaced | the old `Rows` value |
 //! | `Verdicts` | coordinator, number | the verdict's | the reason for a rollback |
 //!
-//! So the newest version costs one point read however often the row has changed, and a row that is
-//! written once has no history at all.
+//! The newest version costs one point read however often the row has changed, and an older one costs a second.
 
 use super::Result;
 use super::effect::Staged;
 use super::overlay::View;
 use crate::format;
-use crate::rows::{self, EXPIRES, HEADER_BYTES, Put, Space};
+use crate::rows::{self, EXPIRES, HEADER_BYTES, NEWEST, Put, REPLACES, Space};
 use leasehold_proto::*;
-
-/// The row replaced another, so an older snapshot may find something in `History`.
-const REPLACED: u8 = 2;
 
 /// A value of the `Rows` space.
 #[derive(Clone)]
 pub struct Row {
     flags: u8,
     pub version: Timestamp,
-    pub stored: Bytes,
+    stored: Bytes,
 }
 
 impl Row {
@@ -46,32 +41,20 @@ fn with_header(flags: u8, at: Timestamp, rest: &[u8]) -> Bytes {
     [&[flags][..], &at.0.to_be_bytes(), rest].concat().into()
 }
 
-fn history_key(key: &[u8], replaced_at: u64) -> Vec<u8> {
-    [&(key.len() as u16).to_be_bytes()[..], key, &replaced_at.to_be_bytes()].concat()
-}
-
 fn verdict_key(txn: TxnId) -> [u8; 16] {
     (u128::from(txn.coordinator) << 64 | u128::from(txn.number)).to_be_bytes()
 }
 
-/// Whether a snapshot at `at` can find a value for this stored row, in it or in its history.
+/// Whether a snapshot at `at` can find a value for this stored row, in it or in an older version.
 pub fn may_show(stored: &[u8], at: Timestamp) -> bool {
     rows::header(stored)
-        .is_some_and(|(flags, version)| if version <= at { flags & EXPIRES == 0 } else { flags & REPLACED != 0 })
+        .is_some_and(|(flags, version)| if version <= at { flags & EXPIRES == 0 } else { flags & REPLACES != 0 })
 }
 
-pub fn commit_puts(write: &Staged, at: Timestamp, puts: &mut Vec<Put>) {
-    let mut flags = if write.value.is_some() { 0 } else { EXPIRES };
-    if let Some(old) = &write.replaces {
-        flags |= REPLACED;
-        // A gap in the history reads as absent, so a replaced deletion needs no entry.
-        if rows::header(old).is_some_and(|(flags, _)| flags & EXPIRES == 0) {
-            let key = history_key(&write.key, at.0).into();
-            puts.push(Put { space: Space::History, key, value: with_header(EXPIRES, at, old) });
-        }
-    }
+pub fn commit_put(write: &Staged, at: Timestamp) -> Put {
+    let flags = if write.value.is_some() { 0 } else { EXPIRES } | if write.replaces.is_some() { REPLACES } else { 0 };
     let value = with_header(flags, at, write.value.as_deref().unwrap_or_default());
-    puts.push(Put { space: Space::Rows, key: write.key.clone(), value });
+    Put { space: Space::Rows, key: write.key.clone(), value }
 }
 
 pub fn verdict_put(txn: TxnId, verdict: Verdict) -> Put {
@@ -99,7 +82,7 @@ pub fn verdict_in(put: &Put) -> Option<(TxnId, Verdict)> {
 
 impl View<'_> {
     pub fn newest(&self, key: &[u8]) -> Result<Option<Row>> {
-        self.get(Space::Rows, key)?.map(Row::parse).transpose()
+        self.get(Space::Rows, key, NEWEST)?.map(Row::parse).transpose()
     }
 
     /// The value that the key had at `at`, given its newest row.
@@ -107,20 +90,13 @@ impl View<'_> {
         if newest.version <= at {
             return Ok(newest.value());
         }
-        if newest.flags & REPLACED == 0 {
+        if newest.flags & REPLACES == 0 {
             return Ok(None);
         }
-        let mut first_replaced = None;
-        let (start, end) = (history_key(key, at.0 + 1), history_key(key, u64::MAX));
-        self.scan(Space::History, &start, Some(&end), &mut |_, entry| {
-            first_replaced = Some(Bytes::copy_from_slice(entry.get(HEADER_BYTES..).unwrap_or_default()));
-            false
-        })?;
-        let old = first_replaced.map(Row::parse).transpose()?;
-        Ok(old.filter(|old| old.version <= at).and_then(|old| old.value()))
+        Ok(self.get(Space::Rows, key, at)?.map(Row::parse).transpose()?.and_then(|old| old.value()))
     }
 
     pub fn verdict(&self, txn: TxnId) -> Result<Option<Verdict>> {
-        self.get(Space::Verdicts, &verdict_key(txn))?.map(|stored| parse_verdict(&stored)).transpose()
+        self.get(Space::Verdicts, &verdict_key(txn), NEWEST)?.map(|stored| parse_verdict(&stored)).transpose()
     }
 }

@@ -13,7 +13,7 @@ use super::leader::Leader;
 use super::lease::Standing;
 use super::validate;
 use crate::machine::{Context, ReplyTo};
-use leasehold_proto::limits::{CHUNK_BYTES, MAX_LOCKS, MAX_STAGED_BYTES};
+use leasehold_proto::limits::{MAX_LOCKS, MAX_WRITE_BYTES};
 use leasehold_proto::*;
 
 impl Leader {
@@ -95,9 +95,9 @@ impl Leader {
         let (mut locks, mut bytes) = holder.map_or((0, 0), |holder| (holder.keys.len(), holder.staged_bytes));
         let mut writes = Vec::with_capacity(mutations.len());
         for Mutation { key, value, held } in mutations {
-            match self.tip.locks.get(&key).filter(|lock| lock.holder == txn) {
+            let version = match self.tip.locks.get(&key).filter(|lock| lock.holder == txn) {
                 Some(lock) if lock.is_staged() => continue,
-                Some(_) => {}
+                Some(lock) => lock.version,
                 None if held => return Ok(Err(Response::LockLost)),
                 None => {
                     if let Some(blocker) = self.blocker(&key, txn) {
@@ -105,20 +105,20 @@ impl Leader {
                         return Ok(Err(Response::Blocked { key }));
                     }
                     locks += 1;
+                    self.row(cx, &key)?.map_or(Timestamp::NONE, |row| row.version)
                 }
-            }
-            let row = self.row(cx, &key)?;
-            if row.as_ref().is_some_and(|row| row.version > start_ts) {
+            };
+            if version > start_ts {
                 return Ok(Err(Response::Conflict { key }));
             }
             // It may have been deleted since the start timestamp, and the deletion collected.
-            if row.is_none() && !held && start_ts < self.tip.horizon {
+            if version == Timestamp::NONE && !held && start_ts < self.tip.horizon {
                 return Ok(Err(Response::TooOld));
             }
-            let write = Staged { key, value, replaces: row.map(|row| row.stored) };
+            let write = Staged { key, value, replaces: (version != Timestamp::NONE).then(Bytes::new) };
             bytes += write.bytes();
             let within = validate::at_most("locks", locks, MAX_LOCKS)
-                .and_then(|()| validate::at_most("bytes written and replaced on one shard", bytes, MAX_STAGED_BYTES));
+                .and_then(|()| validate::at_most("bytes written", bytes, MAX_WRITE_BYTES));
             if let Err(problem) = within {
                 return Ok(Err(Response::Invalid(problem)));
             }
@@ -127,16 +127,9 @@ impl Leader {
         Ok(Ok(writes))
     }
 
-    /// In effects of about a chunk each, since the rows replaced may be far larger than the request.
     fn stage(&mut self, txn: TxnId, min_commit: Timestamp, writes: Vec<Staged>) {
-        let mut rest = writes.into_iter().peekable();
-        while rest.peek().is_some() {
-            let (mut writes, mut bytes) = (Vec::with_capacity(rest.len().min(64)), 0);
-            while let Some(write) = rest.next_if(|_| bytes < CHUNK_BYTES) {
-                bytes += write.bytes();
-                self.lines.taken(&write.key);
-                writes.push(write);
-            }
+        if !writes.is_empty() {
+            writes.iter().for_each(|write| _ = self.lines.taken(&write.key));
             self.emit(Effect::Stage { txn, min_commit, writes });
         }
     }

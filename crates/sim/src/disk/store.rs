@@ -4,20 +4,34 @@
 use super::{Medium, MemoryDisk};
 use crate::time::Micros;
 use leasehold_core::node::disk::{Export, Store, StoreId};
-use leasehold_core::rows::{Put, Rows, Space, StoreError, expired};
+use leasehold_core::rows::{NEWEST, Put, Rows, Space, StoreError, expired};
 use leasehold_proto::{Bytes, Timestamp};
 use rand::{Rng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::task::Poll;
 
+type Versions = BTreeMap<Timestamp, Bytes>;
+
 #[derive(Clone, Default)]
-struct Spaces([BTreeMap<Bytes, Bytes>; Space::ALL.len()]);
+struct Spaces([BTreeMap<Bytes, Versions>; Space::ALL.len()]);
 
 impl Extend<Put> for Spaces {
     fn extend<T: IntoIterator<Item = Put>>(&mut self, puts: T) {
-        puts.into_iter().for_each(|put| drop(self.0[put.space as usize].insert(put.key, put.value)));
+        for Put { space, key, value } in puts {
+            self.0[space as usize].entry(key).or_default().insert(space.version(&value), value);
+        }
     }
+}
+
+fn value_at(versions: &Versions, at: Timestamp) -> Option<Bytes> {
+    versions.range(..=at).next_back().map(|(_, value)| value.clone())
+}
+
+/// Drops all that no read at the horizon needs.
+fn collect(versions: &mut Versions, horizon: Timestamp) {
+    let needed = versions.range(..horizon).next_back().filter(|(_, value)| !expired(value, horizon));
+    *versions = versions.split_off(&needed.map_or(horizon, |(&at, _)| at));
 }
 
 #[derive(Clone, Default)]
@@ -60,8 +74,8 @@ impl Files {
     }
 
     pub(super) fn lasting(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
-        let entries = self.open.rows.0.iter().flatten().filter(|(_, value)| !expired(value, Timestamp(u64::MAX)));
-        entries.map(|(key, value)| (key.clone(), value.clone()))
+        let newest = |(key, versions): (&Bytes, _)| Some((key.clone(), value_at(versions, NEWEST)?));
+        self.open.rows.0.iter().flatten().filter_map(newest).filter(|(_, value)| !expired(value, NEWEST))
     }
 
     pub(super) fn advance(&mut self, now: Micros) {
@@ -100,8 +114,8 @@ impl MemoryStore {
 }
 
 impl Rows for MemoryStore {
-    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.with(|files, _| files.sound().map(|()| files.open.rows.0[space as usize].get(key).cloned()))
+    fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>, StoreError> {
+        self.with(|files, _| files.sound().map(|()| value_at(files.open.rows.0[space as usize].get(key)?, at)))
     }
 
     fn scan(
@@ -117,7 +131,9 @@ impl Rows for MemoryStore {
             let from = last.as_deref().map_or(Bound::Included(start), Bound::Excluded);
             let next = self.with(|files, _| {
                 let mut rest = files.open.rows.0[space as usize].range::<[u8], _>((from, Bound::Unbounded));
-                files.sound().map(|()| rest.next().map(|(key, value)| (key.clone(), value.clone())))
+                files
+                    .sound()
+                    .map(|()| rest.find_map(|(key, versions)| Some((key.clone(), value_at(versions, NEWEST)?))))
             })?;
             match next {
                 Some((key, value)) if end.is_none_or(|end| &key[..] < end) && visit(&key, &value) => last = Some(key),
@@ -167,11 +183,15 @@ impl Store for MemoryStore {
             // Compaction reaches entries in no particular order, and replicas at different times.
             let share = if rng.random() { 1.0 } else { 0.5 };
             for (rows, durable) in files.open.rows.0.iter_mut().zip(&mut files.durable.0) {
-                for (key, value) in rows.extract_if(.., |_, value| expired(value, horizon) && rng.random_bool(share)) {
-                    if durable.get(&key) == Some(&value) {
-                        durable.remove(&key);
+                rows.retain(|key, versions| {
+                    if rng.random_bool(share) {
+                        if let Some(durable) = durable.get_mut(key).filter(|durable| *durable == versions) {
+                            collect(durable, horizon);
+                        }
+                        collect(versions, horizon);
                     }
-                }
+                    !versions.is_empty()
+                });
             }
         });
     }
@@ -203,9 +223,12 @@ impl Export for MemoryExport {
         }
         while let Some((&space, later)) = self.spaces.split_first() {
             let (mut puts, mut bytes) = (Vec::new(), 0);
-            self.store.scan(space, &self.resume, None, &mut |key, value| {
-                puts.push(Put { space, key: Bytes::copy_from_slice(key), value: Bytes::copy_from_slice(value) });
-                bytes += key.len() + value.len();
+            self.store.scan(space, &self.resume, None, &mut |key, _| {
+                let versions = self.store.with(|files, _| files.open.rows.0[space as usize][key].clone());
+                for value in versions.into_values().rev() {
+                    bytes += key.len() + value.len();
+                    puts.push(Put { space, key: Bytes::copy_from_slice(key), value });
+                }
                 bytes < self.batch_bytes
             })?;
             match puts.last().filter(|_| bytes >= self.batch_bytes) {

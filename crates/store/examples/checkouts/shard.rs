@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use leasehold_core::node::disk::Store;
-use leasehold_core::rows::{EXPIRES, Put, Space};
+use leasehold_core::rows::{EXPIRES, NEWEST, Put, REPLACES, Space};
 use rand::prelude::*;
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -67,7 +67,7 @@ impl Shard {
             }
         }
         // A store's first read costs more, as it does once after each election.
-        assert_eq!(store.get(Space::Rows, b"absent").unwrap(), None);
+        assert_eq!(store.get(Space::Rows, b"absent", NEWEST).unwrap(), None);
         Shard { store, versions: vec![0; accounts], sold: vec![0; SHOWS * SEATS / 64] }
     }
 
@@ -77,15 +77,15 @@ impl Shard {
 
     /// What a leader reads to grant the locks.
     pub fn read(&self, checkout: &Checkout) {
-        let key = account_key(checkout.account);
+        let (key, version) = (account_key(checkout.account), self.versions[checkout.account]);
         assert_eq!(
-            self.store.get(Space::Rows, &key).unwrap(),
-            Some(value(0, self.versions[checkout.account], &key, 500))
+            self.store.get(Space::Rows, &key, NEWEST).unwrap(),
+            Some(value(if version > 0 { REPLACES } else { 0 }, version, &key, 500))
         );
         for seat in checkout.seats.clone() {
-            assert_eq!(self.store.get(Space::Rows, &seat_key(seat)).unwrap().is_some(), self.is_sold(seat));
+            assert_eq!(self.store.get(Space::Rows, &seat_key(seat), NEWEST).unwrap().is_some(), self.is_sold(seat));
         }
-        assert_eq!(self.store.get(Space::Verdicts, &checkout.id).unwrap(), None);
+        assert_eq!(self.store.get(Space::Verdicts, &checkout.id, NEWEST).unwrap(), None);
     }
 
     pub fn seat_map(&self, rng: &mut SmallRng) {
@@ -100,11 +100,9 @@ impl Shard {
 
     pub fn commit(&mut self, checkout: Checkout, index: u64, at: u64, updates_only: bool) {
         let account = account_key(checkout.account);
-        let old_key = [&account[..], &at.to_be_bytes()].concat().into();
         let mut puts = vec![
-            Put { space: Space::History, key: old_key, value: value(EXPIRES, at, &account, 509) },
             Put { space: Space::Verdicts, key: checkout.id.to_vec().into(), value: value(EXPIRES, at, b"", 0) },
-            row(account, at, 500),
+            Put { space: Space::Rows, value: value(REPLACES, at, &account, 500), key: account },
         ];
         self.versions[checkout.account] = at;
         if updates_only {

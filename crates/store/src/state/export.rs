@@ -7,8 +7,8 @@
 //! stay on the disk until it has passed them.
 
 use super::keeper::{Keeper, Order};
+use super::part::Part;
 use super::run::{Cursor, Merge};
-use super::table::plain_key;
 use crate::error::Result;
 use crate::os;
 use bytes::BytesMut;
@@ -52,7 +52,7 @@ impl Reader {
     /// Also returns once nobody wants the batches.
     fn read(&self, keeper: &Keeper) -> Result<()> {
         for space in Space::ALL {
-            let mut rows = Merge::new(keeper.runs()[space as usize].iter().map(Cursor::stream))?;
+            let mut rows = keeper.merge(Part::of_range(space, &[], None), Cursor::stream)?;
             while rows.key().is_some() {
                 if self.batches.send(Ok(Some(self.batch(space, &mut rows)?))).is_err() {
                     return Ok(());
@@ -70,10 +70,10 @@ impl Reader {
             buffer.split().freeze()
         };
         while bytes < self.batch_bytes
-            && let Some((key, value)) = rows.advance()?
+            && let Some(entry) = rows.advance()?
         {
-            bytes += key.len() + value.len();
-            puts.push(Put { space, key: copy(plain_key(&key)), value: copy(&value) });
+            bytes += entry.bytes() as usize;
+            puts.push(Put { space, key: copy(entry.key()), value: copy(&entry.value) });
         }
         Ok(puts)
     }

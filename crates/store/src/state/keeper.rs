@@ -5,10 +5,12 @@
 
 use super::allowance::Allowance;
 use super::export::Reader;
+use super::manifest::Runs;
 use super::memtable::{Memtable, Writes};
-use super::run::{Cursor, Merge};
+use super::part::Part;
+use super::run::{Cursor, Merge, Run};
 use super::table::Probe;
-use super::tree::{Runs, Tree};
+use super::tree::Tree;
 use super::workers::Queue;
 use crate::error::{Fault, Result};
 use crate::report::Reporter;
@@ -27,7 +29,7 @@ pub enum Order {
     /// With the checkpoint's log index and contents, if there is one.
     Flush([Arc<Writes>; 3], Option<(u64, Bytes)>),
     Ingest(Receiver<Vec<Put>>),
-    Sweep(Space),
+    Sweep(Part),
     /// Follows a flush, so the tables hold every write that came before it.
     Export(Reader),
     /// Freeing a large index takes a while.
@@ -86,14 +88,19 @@ impl Keeper {
     }
 
     /// Reads the tables alone.
-    pub fn get(&self, space: Space, key: &[u8]) -> Result<Option<Slice>> {
-        let probe = Probe::new(key);
-        self.runs()[space as usize].iter().find_map(|run| run.get(key, &probe).transpose()).transpose()
+    pub fn get(&self, part: Part, key: &[u8], at: Timestamp) -> Result<Option<Slice>> {
+        let probe = Probe::new(key, at);
+        self.runs()[part as usize].iter().find_map(|run| run.get(key, &probe).transpose()).transpose()
     }
 
     /// Reads the tables alone, and may run past `end`.
     pub fn seek(&self, space: Space, start: &[u8], end: Option<&[u8]>) -> Result<Merge> {
-        Merge::new(self.runs()[space as usize].iter().map(|run| Cursor::seek(run, start, end)))
+        self.merge(Part::of_range(space, start, end), |run| Cursor::seek(run, start, end))
+    }
+
+    pub fn merge(&self, parts: &[Part], cursor: impl Fn(&Run) -> Result<Cursor>) -> Result<Merge> {
+        let runs = self.runs();
+        Merge::new(parts.iter().flat_map(|&part| &runs[part as usize]).map(cursor))
     }
 
     pub fn order(self: &Arc<Self>, order: Order) {
@@ -152,7 +159,7 @@ impl Keeper {
                 self.checkpointed.fetch_max(index.unwrap_or(0), SeqCst);
             }
             Some(Order::Ingest(batches)) => tree.begin_ingest(|ingest| ingest.start(self.clone(), batches))?,
-            Some(Order::Sweep(space)) => tree.sweep(space)?,
+            Some(Order::Sweep(part)) => tree.sweep(part)?,
             Some(Order::Export(reader)) => reader.start(self.clone())?,
             Some(Order::Free(_) | Order::Tidy) => {}
             None => return self.tidy(tree),

@@ -4,7 +4,10 @@
 //! when that kind of read comes. So a follower, which never reads, builds none, and a leader keeps
 //! all its keys in order only if a scan crosses tags.
 
+use super::part::{shared_prefix, tagged_prefix};
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
+use leasehold_core::rows::Space;
+use leasehold_proto::Timestamp;
 use lsm_tree::Slice;
 use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
@@ -38,11 +41,11 @@ impl Writes {
         (key, &rest[..slot.value_bytes as usize])
     }
 
-    /// The last value of each key, in key order.
-    pub fn sorted(&self) -> Vec<(&[u8], &[u8])> {
+    /// In key order, and then newest first. Of two writes of one version it has the later.
+    pub fn sorted(&self, space: Space) -> Vec<(&[u8], &[u8])> {
         let mut entries: Vec<_> = self.slots.iter().rev().map(|&slot| self.entry(slot)).collect();
         entries.sort_by_key(|&(key, _)| key);
-        entries.dedup_by_key(|&mut (key, _)| key);
+        entries.dedup_by_key(|&mut (key, value)| (key, space.version(value)));
         entries
     }
 }
@@ -64,18 +67,22 @@ impl<T> Lazy<T> {
 
 type Ordered = BTreeMap<Slice, Slot>;
 
+/// Writes go by their places among the slots.
+#[derive(Default)]
+struct Hashed {
+    /// Each key's hash, and its last write.
+    last: HashTable<(u64, u32)>,
+    /// For each write, the one before it to the same key.
+    previous: Vec<Option<u32>>,
+}
+
 #[derive(Default)]
 pub struct Memtable {
     writes: Arc<Writes>,
     hasher: DefaultHashBuilder,
-    by_hash: Lazy<HashTable<(u64, Slot)>>,
+    by_hash: Lazy<Hashed>,
     by_tag: Lazy<HashMap<Box<[u8]>, Ordered>>,
     by_key: Lazy<Ordered>,
-}
-
-/// The key up to the end of its `{tag}`.
-fn tagged_prefix(key: &[u8]) -> Option<&[u8]> {
-    Some(&key[..=memchr::memchr(b'}', key)?])
 }
 
 impl Memtable {
@@ -108,15 +115,21 @@ impl Memtable {
         self.writes.clone()
     }
 
-    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        let is = |key, hash| move |&(other, slot): &(u64, Slot)| other == hash && self.writes.entry(slot).0 == key;
+    /// The highest version that is not above `at`.
+    pub fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Option<&[u8]> {
+        let entry = |place: u32| self.writes.entry(self.writes.slots[place as usize]);
+        let is = |key, hash| move |&(other, place): &(u64, u32)| other == hash && entry(place).0 == key;
         let index = self.by_hash.updated(&self.writes.slots, |index, slot| {
-            let key = self.writes.entry(slot).0;
+            let (key, place) = (self.writes.entry(slot).0, index.previous.len() as u32);
             let hash = self.hasher.hash_one(key);
-            index.entry(hash, is(key, hash), |&(hash, _)| hash).insert((hash, slot));
+            let (_, last) =
+                index.last.entry(hash, is(key, hash), |&(hash, _)| hash).or_insert((hash, place)).into_mut();
+            index.previous.push(Some(std::mem::replace(last, place)).filter(|&previous| previous != place));
         });
         let hash = self.hasher.hash_one(key);
-        index.find(hash, is(key, hash)).map(|&(_, slot)| self.writes.entry(slot).1)
+        let last = index.last.find(hash, is(key, hash)).map(|&(_, place)| place);
+        let places = std::iter::successors(last, |&place| index.previous[place as usize]);
+        places.map(|place| entry(place).1).find(|value| space.version(value) <= at)
     }
 
     /// Something that has all the keys of `start..end` in order, unless there are none.
@@ -125,7 +138,7 @@ impl Memtable {
         let insert = |index: &mut Ordered, slot| {
             index.insert(Slice::new(writes.entry(slot).0), slot);
         };
-        let index = match tagged_prefix(start).filter(|prefix| end.is_some_and(|end| end.starts_with(prefix))) {
+        let index = match shared_prefix(start, end) {
             Some(prefix) => {
                 let tags = self.by_tag.updated(&writes.slots, |tags, slot| {
                     if let Some(prefix) = tagged_prefix(writes.entry(slot).0) {

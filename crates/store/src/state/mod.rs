@@ -4,13 +4,16 @@ mod allowance;
 mod export;
 mod ingest;
 mod keeper;
+mod manifest;
 mod memtable;
+mod part;
 mod policy;
 mod read_ahead;
 mod run;
 mod store;
 mod table;
 mod tree;
+mod upgrade;
 mod workers;
 
 use crate::error::{At, Result};

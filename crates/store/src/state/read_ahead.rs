@@ -7,9 +7,10 @@
 //! While the rows are in memory, a call passes straight through.
 
 use super::Keepers;
+use super::part::Part;
 use super::workers::{Priority, Workers};
 use crate::os;
-use leasehold_core::rows::Space;
+use leasehold_core::rows::{NEWEST, Space};
 use leasehold_proto::{Call, Commit, Key, Prewrite, Request};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -141,10 +142,10 @@ fn read(keepers: &Keepers, call: &Call) -> crate::error::Result<()> {
             if rows.key().is_none_or(|key| end.is_some_and(|end| key >= end)) {
                 break;
             }
-            rows.advance()?;
+            rows.advance_key()?;
         }
     }
-    keys(&call.request).into_iter().try_for_each(|key| keeper.get(Space::Rows, key).map(drop))
+    keys(&call.request).into_iter().try_for_each(|key| keeper.get(Part::of(Space::Rows, key), key, NEWEST).map(drop))
 }
 
 #[cfg(test)]

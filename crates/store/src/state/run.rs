@@ -1,10 +1,15 @@
-//! A run is a sequence of tables with ascending, disjoint keys. A key space is a list of runs,
-//! newest first, and a key's value is the one in the first run that has it.
+//! A run is a sequence of tables whose entries are in key order, and then newest first. A key's versions may go on in
+//! the next table. A part is a list of runs, newest first, and a read takes the first that has a version for it.
 
-use super::table::{Entries, Probe, Table, plain_key};
+use super::table::{Entries, Entry, Probe, Table};
 use crate::error::{At, Result};
+use leasehold_proto::Timestamp;
 use lsm_tree::Slice;
+use std::cmp::Reverse;
 use std::sync::Arc;
+
+/// A scan steps over this many old versions of a key, and seeks past the rest.
+const STEPS: usize = 16;
 
 #[derive(Clone, Default)]
 pub struct Run {
@@ -24,10 +29,9 @@ impl Run {
     }
 
     pub fn get(&self, key: &[u8], probe: &Probe) -> Result<Option<Slice>> {
-        match self.tables_from(key).first() {
-            Some(table) if table.first_key() <= key && *self.from <= *key => table.get(probe),
-            _ => Ok(None),
-        }
+        let mut tables =
+            self.tables_from(key).iter().take_while(|table| table.first_key() <= key && *self.from <= *key);
+        tables.find_map(|table| table.get(probe).transpose()).transpose()
     }
 }
 
@@ -36,8 +40,9 @@ pub struct Cursor {
     /// The current table is the last. Reversed, so that a finished table is let go of at once.
     tables: Vec<Arc<Table>>,
     entries: Option<Entries>,
-    /// The stored key and the value at this position.
-    head: Option<(Slice, Slice)>,
+    head: Option<Entry>,
+    /// The head is the first that was read from its table.
+    fresh: bool,
     cached: bool,
 }
 
@@ -64,34 +69,47 @@ impl Cursor {
     }
 
     fn before(tables: &[Arc<Table>], cached: bool) -> Cursor {
-        Cursor { tables: tables.iter().rev().cloned().collect(), entries: None, head: None, cached }
+        Cursor { tables: tables.iter().rev().cloned().collect(), entries: None, head: None, fresh: false, cached }
     }
 
     pub fn key(&self) -> Option<&[u8]> {
-        self.head.as_ref().map(|(key, _)| plain_key(key))
+        self.head.as_ref().map(Entry::key)
     }
 
-    pub fn table(&self) -> Option<&Arc<Table>> {
-        self.tables.last()
+    fn place(&self) -> Option<(&[u8], Reverse<Timestamp>)> {
+        self.head.as_ref().map(|head| (head.key(), Reverse(head.version)))
     }
 
     /// Moves on, and returns the entry that was passed.
-    pub fn advance(&mut self) -> Result<Option<(Slice, Slice)>> {
+    pub fn advance(&mut self) -> Result<Option<Entry>> {
         while let Some(table) = self.tables.last() {
+            self.fresh = self.entries.is_none();
             let entries = match &mut self.entries {
                 Some(entries) => entries,
                 none => none.insert(if self.cached { table.seek(&[]) } else { table.stream()? }),
             };
             if let Some(entry) = entries.next() {
-                let entry = entry.reading(table.path())?;
-                return Ok(self.head.replace((entry.key.user_key, entry.value)));
+                return Ok(self.head.replace(entry.reading(table.path())?.into()));
             }
             self.leave_table();
         }
         Ok(self.head.take())
     }
 
-    pub fn skip_table(&mut self) -> Result<()> {
+    /// Moves past the remaining versions of `key`.
+    fn pass(&mut self, key: &[u8]) -> Result<()> {
+        for _ in 0..STEPS {
+            if self.key() != Some(key) {
+                return Ok(());
+            }
+            self.advance()?;
+        }
+        while self.tables.pop_if(|table| table.last_key() <= key).is_some() {}
+        self.entries = self.tables.last().map(|table| table.seek(&[key, &[0]].concat()));
+        self.advance().map(drop)
+    }
+
+    fn skip_table(&mut self) -> Result<()> {
         self.leave_table();
         self.advance().map(drop)
     }
@@ -102,9 +120,9 @@ impl Cursor {
     }
 }
 
-/// The newest value of each key in several runs, in key order.
+/// The entries of several runs, in key order and then newest first.
 pub struct Merge {
-    /// Each with its age. Sorted by key and then age, and none is at its end.
+    /// Each with its age. Sorted by place and then age, and none is at its end.
     cursors: Vec<(usize, Box<Cursor>)>,
 }
 
@@ -123,22 +141,31 @@ impl Merge {
         self.cursors.first()?.1.key()
     }
 
-    /// Returns the stored key and the value at [`Merge::key`], and moves on.
-    pub fn advance(&mut self) -> Result<Option<(Slice, Slice)>> {
+    /// Returns the next version, and moves on.
+    pub fn advance(&mut self) -> Result<Option<Entry>> {
         let Some(entry) = self.advance_first()? else { return Ok(None) };
-        while self.key() == Some(plain_key(&entry.0)) {
+        let place = Some((entry.key(), Reverse(entry.version)));
+        while self.cursors.first().is_some_and(|(_, cursor)| cursor.place() == place) {
             self.advance_first()?;
         }
         Ok(Some(entry))
     }
 
-    /// The table that the next entries come from, if they are all of it.
+    /// Returns the next version, and moves on to the next key.
+    pub fn advance_key(&mut self) -> Result<Option<Entry>> {
+        let Some(entry) = self.advance_first()? else { return Ok(None) };
+        while self.key() == Some(entry.key()) {
+            self.cursors[0].1.pass(entry.key())?;
+            self.settle_first();
+        }
+        Ok(Some(entry))
+    }
+
+    /// The table that the next entries come from, if they are all of it. Only for cursors that stream.
     pub fn whole_table(&self) -> Option<&Arc<Table>> {
         let first = &self.cursors.first()?.1;
         let rival = self.cursors.get(1).and_then(|(_, cursor)| cursor.key());
-        first
-            .table()
-            .filter(|table| first.key() == Some(table.first_key()) && rival.is_none_or(|key| table.last_key() < key))
+        first.tables.last().filter(|table| first.fresh && rival.is_none_or(|key| table.last_key() < key))
     }
 
     /// Moves past [`Merge::whole_table`].
@@ -148,7 +175,7 @@ impl Merge {
         Ok(())
     }
 
-    fn advance_first(&mut self) -> Result<Option<(Slice, Slice)>> {
+    fn advance_first(&mut self) -> Result<Option<Entry>> {
         let Some((_, cursor)) = self.cursors.first_mut() else { return Ok(None) };
         let entry = cursor.advance()?;
         self.settle_first();
@@ -157,13 +184,13 @@ impl Merge {
 
     fn settle_first(&mut self) {
         let (age, cursor) = &self.cursors[0];
-        let Some(key) = cursor.key() else {
+        let Some(place) = cursor.place() else {
             self.cursors.remove(0);
             return;
         };
         let ahead =
-            self.cursors[1..].iter().take_while(|(other_age, other)| (other.key(), other_age) < (Some(key), age));
-        let place = ahead.count();
-        self.cursors[..=place].rotate_left(1);
+            self.cursors[1..].iter().take_while(|(other_age, other)| (other.place(), other_age) < (Some(place), age));
+        let ahead = ahead.count();
+        self.cursors[..=ahead].rotate_left(1);
     }
 }

@@ -5,7 +5,7 @@
 
 use super::keeper::{Keeper, Order};
 use super::memtable::Memtable;
-use super::table::plain_key;
+use super::part::Part;
 use super::{export, ingest};
 use crate::error::Result;
 use bytes::Bytes;
@@ -26,7 +26,7 @@ pub type MemtableLimit = Arc<AtomicUsize>;
 
 pub struct TableStore {
     keeper: Arc<Keeper>,
-    /// For each space, newest first. The first takes the writes, and the others are being flushed.
+    /// For each part, newest first. The first takes the writes, and the others are being flushed.
     memtables: [RefCell<VecDeque<Memtable>>; 3],
     limit: MemtableLimit,
     active_bytes: usize,
@@ -35,8 +35,8 @@ pub struct TableStore {
     flushes: u64,
     visible: u64,
     horizon: Timestamp,
-    /// The expired rows that scans have stepped over since the last sweep.
-    waste: Cell<u64>,
+    /// The expired rows that scans have stepped over since each part's last sweep.
+    waste: [Cell<u64>; 3],
     /// From a snapshot's first batch until the next flush. The backlog bounds what it holds.
     ingest: Option<Sender<Vec<Put>>>,
 }
@@ -52,7 +52,7 @@ impl TableStore {
             flushes: 0,
             visible: 0,
             horizon: Timestamp::NONE,
-            waste: Cell::new(0),
+            waste: Default::default(),
             ingest: None,
         }
     }
@@ -78,25 +78,27 @@ impl TableStore {
     }
 
     /// Sweeps once scans have wasted about as much work as the sweep would take.
-    fn sweep_if_wasteful(&mut self) {
-        if self.waste.get() < MIN_WASTE {
+    fn sweep_if_wasteful(&mut self, part: Part) {
+        let waste = &self.waste[part as usize];
+        if waste.get() < MIN_WASTE {
             return;
         }
         let runs = self.keeper.runs();
-        let tables = runs[Space::Rows as usize].iter().flat_map(|run| &run.tables);
-        if self.waste.get() * 4 > tables.map(|table| table.summary.entries).sum() {
-            self.waste.set(0);
+        let tables = runs[part as usize].iter().flat_map(|run| &run.tables);
+        if waste.get() * 4 > tables.map(|table| table.summary.entries).sum() {
+            waste.set(0);
             self.flush(None);
-            self.keeper.order(Order::Sweep(Space::Rows));
+            self.keeper.order(Order::Sweep(part));
         }
     }
 
-    fn try_get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        if let Some(value) = self.memtables[space as usize].borrow().iter().find_map(|memtable| memtable.get(key)) {
+    fn try_get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
+        let part = Part::of(space, key);
+        if let Some(value) = self.memtables[part as usize].borrow().iter().find_map(|it| it.get(space, key, at)) {
             return Ok(Some(Bytes::copy_from_slice(value)));
         }
         // A copy, so that a value that is kept does not keep its whole block.
-        Ok(self.keeper.get(space, key)?.map(|value| Bytes::copy_from_slice(&value)))
+        Ok(self.keeper.get(part, key, at)?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     fn try_scan(
@@ -106,8 +108,10 @@ impl TableStore {
         end: Option<&[u8]>,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
-        let memtables = self.memtables[space as usize].borrow();
-        let ordered: Vec<_> = memtables.iter().filter_map(|memtable| memtable.ordered(start, end)).collect();
+        let parts = Part::of_range(space, start, end).iter();
+        let memtables: Vec<_> = parts.map(|&part| self.memtables[part as usize].borrow()).collect();
+        let ordered: Vec<_> =
+            memtables.iter().flat_map(|it| it.iter()).filter_map(|memtable| memtable.ordered(start, end)).collect();
         let mut fresh: Vec<_> = ordered.iter().map(|writes| writes.from(start).peekable()).collect();
         let mut stored = self.keeper.seek(space, start, end)?;
         loop {
@@ -120,29 +124,29 @@ impl TableStore {
                         entries.next_if(|&(other, _)| other == key);
                     }
                     if stored.key() == Some(key) {
-                        stored.advance()?;
+                        stored.advance_key()?;
                     }
                     (key, value)
                 }
                 None => {
-                    let Some(entry) = stored.advance()? else { return Ok(()) };
+                    let Some(entry) = stored.advance_key()? else { return Ok(()) };
                     from_table = entry;
-                    (plain_key(&from_table.0), &*from_table.1)
+                    (from_table.key(), &*from_table.value)
                 }
             };
             if end.is_some_and(|end| key >= end) || !visit(key, value) {
                 return Ok(());
             }
             if space == Space::Rows && expired(value, self.horizon) {
-                self.waste.set(self.waste.get() + 1);
+                self.waste[Part::of(space, key) as usize].update(|waste| waste + 1);
             }
         }
     }
 }
 
 impl Rows for TableStore {
-    fn get(&self, space: Space, key: &[u8]) -> std::result::Result<Option<Bytes>, StoreError> {
-        self.keeper.reporter.check(self.try_get(space, key))
+    fn get(&self, space: Space, key: &[u8], at: Timestamp) -> std::result::Result<Option<Bytes>, StoreError> {
+        self.keeper.reporter.check(self.try_get(space, key, at))
     }
 
     fn scan(
@@ -165,7 +169,8 @@ impl Store for TableStore {
         self.free_flushed();
         let limit = self.limit.load(Relaxed);
         for put in &puts {
-            self.active_bytes += self.memtables[put.space as usize].get_mut()[0].put(&put.key, &put.value);
+            let part = Part::of(put.space, &put.key);
+            self.active_bytes += self.memtables[part as usize].get_mut()[0].put(&put.key, &put.value);
             if self.active_bytes >= limit {
                 self.flush(None);
             }
@@ -205,7 +210,7 @@ impl Store for TableStore {
 
     fn set_horizon(&mut self, horizon: Timestamp) {
         self.free_flushed();
-        self.sweep_if_wasteful();
+        Part::ALL.into_iter().for_each(|part| self.sweep_if_wasteful(part));
         self.keeper.resume_merging();
         if horizon <= self.horizon {
             return;

@@ -5,11 +5,11 @@
 
 use crate::error::{At, Result, damaged};
 use crate::os;
-use leasehold_core::rows::{EXPIRES, header};
+use leasehold_core::rows::{EXPIRES, NEWEST, REPLACES, header};
 use leasehold_proto::Timestamp;
 use lsm_tree::config::BloomConstructionPolicy;
 use lsm_tree::table::{Writer, filter::standard_bloom};
-use lsm_tree::{Cache, Checksum, DescriptorTable, GlobalTableId, InternalValue, SeqNo, Slice, ValueType};
+use lsm_tree::{Cache, Checksum, DescriptorTable, GlobalTableId, InternalValue, Slice, ValueType};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -31,12 +31,44 @@ pub struct Caches {
 pub struct Summary {
     pub number: u64,
     pub bytes: u64,
-    footer_sum: u64,
+    pub footer_sum: u64,
     pub entries: u64,
-    /// How many entries will expire, and the timestamps of the first and last to do so.
+    /// How many entries will expire.
     pub expiring: u64,
+    /// How many replace a version that may still be stored, here or in an older run, and their size.
+    pub replacing: u64,
+    pub replacing_bytes: u64,
+    /// The timestamps of the first and the last of both kinds. Each frees something when the horizon passes it.
     pub first_expiry: Timestamp,
     pub last_expiry: Timestamp,
+}
+
+/// One version of a key.
+pub struct Entry {
+    /// As [`stored_key`] makes it.
+    stored_key: Slice,
+    pub version: Timestamp,
+    pub value: Slice,
+}
+
+impl Entry {
+    pub fn new(key: &[u8], version: Timestamp, value: &[u8]) -> Entry {
+        Entry { stored_key: stored_key(key), version, value: Slice::new(value) }
+    }
+
+    pub fn key(&self) -> &[u8] {
+        plain_key(&self.stored_key)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        (self.stored_key.len() + self.value.len()) as u64
+    }
+}
+
+impl From<InternalValue> for Entry {
+    fn from(entry: InternalValue) -> Entry {
+        Entry { stored_key: entry.key.user_key, version: Timestamp(entry.key.seqno), value: entry.value }
+    }
 }
 
 pub struct Table {
@@ -54,11 +86,11 @@ impl Drop for Table {
 }
 
 /// The library refuses an empty key, so every key is stored behind one byte.
-pub fn stored_key(key: &[u8]) -> Slice {
+fn stored_key(key: &[u8]) -> Slice {
     Slice::new(&[&[0], key].concat())
 }
 
-pub fn plain_key(stored: &[u8]) -> &[u8] {
+fn plain_key(stored: &[u8]) -> &[u8] {
     &stored[1..]
 }
 
@@ -66,12 +98,14 @@ pub fn plain_key(stored: &[u8]) -> &[u8] {
 pub struct Probe {
     stored: Slice,
     hash: u64,
+    /// The library finds the highest version below this.
+    below: u64,
 }
 
 impl Probe {
-    pub fn new(key: &[u8]) -> Probe {
+    pub fn new(key: &[u8], at: Timestamp) -> Probe {
         let stored = stored_key(key);
-        Probe { hash: standard_bloom::Builder::get_hash(&stored), stored }
+        Probe { hash: standard_bloom::Builder::get_hash(&stored), stored, below: at.0.saturating_add(1) }
     }
 }
 
@@ -116,7 +150,7 @@ impl Table {
     }
 
     pub fn get(&self, probe: &Probe) -> Result<Option<Slice>> {
-        Ok(self.inner.get(&probe.stored, SeqNo::MAX, probe.hash).reading(self.path())?.map(|entry| entry.value))
+        Ok(self.inner.get(&probe.stored, probe.below, probe.hash).reading(self.path())?.map(|entry| entry.value))
     }
 
     /// Reads through the block cache.
@@ -152,6 +186,8 @@ pub struct TableWriter {
     file: File,
     summary: Summary,
     written_back: u64,
+    /// What the entries below this replaced has gone.
+    pub settled: Timestamp,
 }
 
 impl TableWriter {
@@ -162,17 +198,26 @@ impl TableWriter {
             Residence::Pinned => writer.use_bloom_policy(BloomConstructionPolicy::BitsPerKey(12.0)),
             Residence::Cached => writer.use_partitioned_filter().use_partitioned_index(),
         };
-        let summary = Summary { number, first_expiry: Timestamp(u64::MAX), ..Summary::default() };
-        Ok(TableWriter { writer, file: File::open(&path).writing(&path)?, path, summary, written_back: 0 })
+        let summary = Summary { number, first_expiry: NEWEST, ..Summary::default() };
+        let file = File::open(&path).writing(&path)?;
+        Ok(TableWriter { writer, file, path, summary, written_back: 0, settled: Timestamp::NONE })
     }
 
-    /// Keys must come in order, once each.
-    pub fn add(&mut self, stored_key: Slice, value: Slice) -> Result<()> {
+    pub fn bytes(&self) -> u64 {
+        self.summary.bytes
+    }
+
+    /// Entries must come in key order and then newest first, once each.
+    pub fn add(&mut self, entry: Entry) -> Result<()> {
         let summary = &mut self.summary;
         summary.entries += 1;
-        summary.bytes += (stored_key.len() + value.len()) as u64;
-        if let Some((_, at)) = header(&value).filter(|(flags, _)| flags & EXPIRES != 0) {
-            summary.expiring += 1;
+        summary.bytes += entry.bytes();
+        let (flags, at) = header(&entry.value).unwrap_or_default();
+        let (expires, replaces) = (flags & EXPIRES != 0, flags & REPLACES != 0 && at >= self.settled);
+        summary.expiring += u64::from(expires);
+        summary.replacing += u64::from(replaces);
+        summary.replacing_bytes += u64::from(replaces) * entry.bytes();
+        if expires || replaces {
             summary.first_expiry = summary.first_expiry.min(at);
             summary.last_expiry = summary.last_expiry.max(at);
         }
@@ -180,7 +225,8 @@ impl TableWriter {
             self.written_back = summary.bytes;
             os::write_back(&self.file).writing(&self.path)?;
         }
-        self.writer.write(InternalValue::from_components(stored_key, value, 0, ValueType::Value)).writing(&self.path)
+        let entry = InternalValue::from_components(entry.stored_key, entry.value, entry.version.0, ValueType::Value);
+        self.writer.write(entry).writing(&self.path)
     }
 
     /// Makes the table durable. It must have an entry.

@@ -9,33 +9,23 @@
 
 use super::allowance::Allowance;
 use super::ingest::{Ingest, Ingesting};
+use super::manifest::{self, Manifest, Runs};
 use super::memtable::Writes;
-use super::policy;
+use super::part::Part;
 use super::run::{Cursor, Merge, Run};
-use super::table::{self, Caches, Residence, Summary, Table, TableWriter, stored_key};
+use super::table::{self, Caches, Entry, Residence, Table, TableWriter};
+use super::{policy, upgrade};
 use crate::error::{At, Result};
 use crate::file;
 use bytes::Bytes;
-use leasehold_core::rows::{Space, expired};
+use leasehold_core::rows::{NEWEST, expired};
 use leasehold_proto::Timestamp;
-use lsm_tree::Slice;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Runs of up to this many tables' worth keep their filters and indexes in memory.
 const PINNED_TABLES: u64 = 8;
-
-/// The runs of each [`Space`].
-pub type Runs = [Vec<Run>; 3];
-
-#[derive(Default, Serialize, Deserialize)]
-struct Manifest {
-    next_number: u64,
-    checkpoint: Option<u64>,
-    spaces: [Vec<(Vec<u8>, Vec<Summary>)>; 3],
-}
 
 /// A merge under way. Runs are counted from the oldest, because new ones arrive meanwhile.
 struct Job {
@@ -47,6 +37,8 @@ struct Job {
     residence: Residence,
     /// It takes more than one step, and waits for the allowance.
     large: bool,
+    /// The last key that had a version below the horizon. Nobody needs its older ones.
+    covered: Option<Vec<u8>>,
 }
 
 pub struct Tree {
@@ -57,7 +49,7 @@ pub struct Tree {
     next_number: u64,
     checkpoint: Option<u64>,
     runs: Runs,
-    /// In each space, a later job works on newer runs than an earlier one, and ends first.
+    /// In each part, a later job works on newer runs than an earlier one, and ends first.
     jobs: [Vec<Job>; 3],
     /// The tables in the durable manifest.
     named: Vec<Arc<Table>>,
@@ -91,20 +83,15 @@ impl Tree {
 
     /// Reads the folder, and returns its checkpoint.
     pub fn load(&mut self) -> Result<Option<Bytes>> {
-        let manifest: Manifest = file::read(&self.folder.join("manifest"))?;
+        upgrade::upgrade(self.ingest())?;
+        let manifest: Manifest = file::read(&manifest::path(&self.folder))?;
         let checkpoint =
             manifest.checkpoint.map(|number| file::read(&checkpoint_path(&self.folder, number))).transpose()?;
-        let mut runs = Runs::default();
-        for (runs, listed) in runs.iter_mut().zip(manifest.spaces) {
-            for (from, summaries) in listed {
-                let tables = summaries.into_iter().map(|summary| Table::open(&self.folder, summary, &self.caches));
-                runs.push(Run { from, tables: tables.map(|table| table.map(Arc::new)).collect::<Result<_>>()? });
-            }
-        }
-        (self.next_number, self.checkpoint, self.runs) = (manifest.next_number, manifest.checkpoint, runs);
+        (self.next_number, self.checkpoint) = (manifest.next_number, manifest.checkpoint);
+        self.runs = manifest.open_tables(&self.folder, &self.caches)?;
         self.named = self.tables().cloned().collect();
         // The last process may have died before the manifest's name was durable, and the log is trimmed by it.
-        file::sync_parent(&self.folder.join("manifest"))?;
+        file::sync_parent(&manifest::path(&self.folder))?;
         self.remove_litter()?;
         Ok(checkpoint)
     }
@@ -112,7 +99,7 @@ impl Tree {
     /// Whether [`Tree::create`] has ever finished here.
     pub fn exists(&self) -> Result<bool> {
         let begun = self.folder.try_exists().reading(&self.folder)?;
-        Ok(begun && file::list(&self.folder)?.iter().any(|path| !path.ends_with("manifest.new")))
+        Ok(begun && file::list(&self.folder)?.iter().any(|path| path.extension() != Some("new".as_ref())))
     }
 
     pub fn create(&mut self) -> Result<()> {
@@ -132,24 +119,22 @@ impl Tree {
         self.runs.iter().any(|runs| runs.len() > policy::MAX_RUNS)
     }
 
-    /// When another table's expiring entries will all have expired.
+    /// When the horizon will have passed all that another table waits for.
     pub fn next_expiry(&self, horizon: Timestamp) -> Timestamp {
-        let expiring = self.tables().map(|table| &table.summary).filter(|table| table.expiring > 0);
-        expiring.map(|table| table.last_expiry).filter(|&at| at >= horizon).min().unwrap_or(Timestamp(u64::MAX))
+        let expiring = self.tables().map(|table| &table.summary).filter(|table| table.expiring + table.replacing > 0);
+        expiring.map(|table| table.last_expiry).filter(|&at| at >= horizon).min().unwrap_or(NEWEST)
     }
 
     /// For a tree that has just been created.
     pub fn begin_ingest(&mut self, start: impl FnOnce(Ingest) -> Result<Ingesting>) -> Result<()> {
-        let ingest = Ingest { folder: self.folder.clone(), caches: self.caches.clone(), table_bytes: self.table_bytes };
-        self.ingesting = Some(start(ingest)?);
+        self.ingesting = Some(start(self.ingest())?);
         Ok(())
     }
 
     /// Waits for the last batch to be written.
     pub fn end_ingest(&mut self) -> Result<()> {
         if let Some(thread) = self.ingesting.take() {
-            self.runs = thread.join().expect("a thread that panics ends the node")?;
-            self.next_number = self.tables().count() as u64;
+            (self.runs, self.next_number) = thread.join().expect("a thread that panics ends the node")?;
         }
         Ok(())
     }
@@ -157,18 +142,19 @@ impl Tree {
     /// Makes the writes durable, and with them the checkpoint if there is one.
     pub fn flush(&mut self, writes: &[Arc<Writes>; 3], checkpoint: Option<Bytes>) -> Result<()> {
         self.end_ingest()?;
-        for (space, writes) in writes.iter().enumerate() {
-            let entries = writes.sorted();
+        for (part, writes) in Part::ALL.into_iter().zip(writes) {
+            let entries = writes.sorted(part.space());
             if entries.is_empty() {
                 continue;
             }
             let mut writer = self.create_table(Residence::Pinned)?;
             for (key, value) in entries {
-                writer.add(stored_key(key), Slice::new(value))?;
+                writer.add(Entry::new(key, part.space().version(value), value))?;
             }
             let tables = vec![Arc::new(writer.finish(&self.caches)?)];
-            self.runs[space].insert(0, Run { from: Vec::new(), tables });
-            self.allowance.flushed(self.runs[space][0].bytes());
+            let run = Run { from: Vec::new(), tables };
+            self.allowance.flushed(run.bytes());
+            self.runs[part as usize].insert(0, run);
         }
         let Some(checkpoint) = checkpoint else { return self.save() };
         let number = self.take_number();
@@ -178,29 +164,31 @@ impl Tree {
         replaced.map_or(Ok(()), |path| std::fs::remove_file(&path).writing(&path))
     }
 
-    /// Starts merging all the runs of a space, unless it is being merged already.
-    pub fn sweep(&mut self, space: Space) -> Result<()> {
-        match self.runs[space as usize].len() {
-            count if count > 0 && self.jobs[space as usize].is_empty() => self.start_job(space as usize, count),
+    /// Starts merging all the runs of a part, unless it is being merged already.
+    pub fn sweep(&mut self, part: Part) -> Result<()> {
+        match self.runs[part as usize].len() {
+            count if count > 0 && self.jobs[part as usize].is_empty() => self.start_job(part as usize, count),
             _ => Ok(()),
         }
     }
 
-    /// Does one bounded piece of tidying in each space. Returns whether there was any to do.
+    /// Does one bounded piece of tidying in each part. Returns whether there was any to do.
     pub fn tidy(&mut self, horizon: Timestamp) -> Result<bool> {
         let mut changed = false;
-        for space in Space::ALL {
-            let index = space as usize;
+        for part in Part::ALL {
+            let index = part as usize;
             if self.jobs[index].is_empty() {
-                changed |= drop_expired(&mut self.runs[index], horizon);
-                if policy::much_expired(&self.runs[index], horizon) {
-                    self.sweep(space)?;
+                while self.runs[index].pop_if(|oldest| policy::all_expired(oldest, horizon)).is_some() {
+                    changed = true;
+                }
+                if policy::much_garbage(&self.runs[index], horizon) {
+                    self.sweep(part)?;
                 }
             }
             let runs = &self.runs[index];
             let taken = self.jobs[index].last().map_or(0, |job| job.below + job.inputs + 1);
             let sizes: Vec<u64> = runs[..runs.len() - taken].iter().map(Run::bytes).collect();
-            if let Some(count) = policy::by_size(space, &sizes, taken == 0) {
+            if let Some(count) = policy::by_size(part, &sizes) {
                 self.start_job(index, count)?;
             }
             let urgent = self.runs[index].len() > policy::MAX_RUNS / 2;
@@ -221,26 +209,27 @@ impl Tree {
         !self.retired.is_empty()
     }
 
-    fn start_job(&mut self, space: usize, inputs: usize) -> Result<()> {
-        let runs = &mut self.runs[space];
+    fn start_job(&mut self, part: usize, inputs: usize) -> Result<()> {
+        let runs = &mut self.runs[part];
         let bytes: u64 = runs[..inputs].iter().map(Run::bytes).sum();
         let (small, large) = (bytes <= PINNED_TABLES * self.table_bytes, bytes > self.table_bytes);
         let residence = if small { Residence::Pinned } else { Residence::Cached };
         let merge = Merge::new(runs[..inputs].iter().map(Cursor::stream))?;
-        self.jobs[space].push(Job { below: runs.len() - inputs, inputs, merge, residence, large });
+        self.jobs[part].push(Job { below: runs.len() - inputs, inputs, merge, residence, large, covered: None });
         runs.insert(0, Run::default());
         Ok(())
     }
 
-    fn step(&mut self, space: usize, mut job: Job, horizon: Timestamp) -> Result<()> {
+    fn step(&mut self, part: usize, mut job: Job, horizon: Timestamp) -> Result<()> {
         // An expired entry may go only if no older run is left for it to uncover.
-        let horizon = if job.below == 0 { horizon } else { Timestamp::NONE };
+        let settled = if job.below == 0 { horizon } else { Timestamp::NONE };
         let mut writer = None;
         let mut kept = Vec::new();
         let mut read = 0;
         while read < self.table_bytes {
             let keeps = |table: &&Arc<Table>| {
-                table.summary.bytes >= self.table_bytes / 2 && table.summary.first_expiry >= horizon
+                let needed = table.summary.first_expiry >= settled && job.covered.as_deref() != Some(table.first_key());
+                needed && table.summary.bytes >= self.table_bytes / 2
             };
             if let Some(table) = job.merge.whole_table().filter(keeps) {
                 kept.push(table.clone());
@@ -250,14 +239,21 @@ impl Tree {
             if !kept.is_empty() {
                 break;
             }
-            let Some((key, value)) = job.merge.advance()? else { break };
-            read += (key.len() + value.len()) as u64;
-            if !expired(&value, horizon) {
-                match &mut writer {
+            let Some(entry) = job.merge.advance()? else { break };
+            read += entry.bytes();
+            if job.covered.as_deref() == Some(entry.key()) {
+                continue;
+            }
+            if entry.version < horizon {
+                entry.key().clone_into(job.covered.get_or_insert_default());
+            }
+            if !expired(&entry.value, settled) {
+                let writer = match &mut writer {
                     Some(writer) => writer,
                     none => none.insert(self.create_table(job.residence)?),
-                }
-                .add(key, value)?;
+                };
+                writer.settled = settled;
+                writer.add(entry)?;
             }
         }
         if job.large {
@@ -265,7 +261,7 @@ impl Tree {
         }
         let written = writer.map(|writer| writer.finish(&self.caches).map(Arc::new)).transpose()?;
 
-        let runs = &mut self.runs[space];
+        let runs = &mut self.runs[part];
         let output = runs.len() - job.below - job.inputs - 1;
         let inputs = output + 1..=output + job.inputs;
         runs[output].tables.extend(written.into_iter().chain(kept));
@@ -273,7 +269,7 @@ impl Tree {
             for run in runs[inputs].iter_mut().filter(|run| *run.from < *key) {
                 *run = Run { from: key.to_vec(), tables: run.tables_from(key).to_vec() };
             }
-            self.jobs[space].push(job);
+            self.jobs[part].push(job);
         } else {
             runs.drain(inputs);
             if runs[output].tables.is_empty() {
@@ -287,6 +283,10 @@ impl Tree {
         self.runs.iter().flatten().flat_map(|run| &run.tables)
     }
 
+    fn ingest(&self) -> Ingest {
+        Ingest { folder: self.folder.clone(), caches: self.caches.clone(), table_bytes: self.table_bytes }
+    }
+
     fn take_number(&mut self) -> u64 {
         self.next_number += 1;
         self.next_number
@@ -298,11 +298,8 @@ impl Tree {
     }
 
     fn save(&mut self) -> Result<()> {
-        let list = |run: &Run| (run.from.clone(), run.tables.iter().map(|table| table.summary.clone()).collect());
-        let spaces =
-            self.runs.each_ref().map(|runs| runs.iter().filter(|run| !run.tables.is_empty()).map(list).collect());
-        let manifest = Manifest { next_number: self.next_number, checkpoint: self.checkpoint, spaces };
-        file::write(&self.folder.join("manifest"), &manifest)?;
+        let manifest = Manifest::new(self.next_number, self.checkpoint, &self.runs);
+        file::write(&manifest::path(&self.folder), &manifest)?;
 
         let numbers: BTreeSet<u64> = self.tables().map(|table| table.summary.number).collect();
         let named = self.tables().cloned().collect();
@@ -319,21 +316,8 @@ impl Tree {
         let tables =
             self.named.iter().chain(&self.retired).map(|table| table::path(&self.folder, table.summary.number));
         let checkpoint = self.checkpoint.map(|number| checkpoint_path(&self.folder, number));
-        let wanted: BTreeSet<PathBuf> = tables.chain(checkpoint).chain([self.folder.join("manifest")]).collect();
+        let wanted: BTreeSet<PathBuf> = tables.chain(checkpoint).chain([manifest::path(&self.folder)]).collect();
         let litter = file::list(&self.folder)?.into_iter().filter(|path| !wanted.contains(path));
         litter.into_iter().try_for_each(|path| std::fs::remove_file(&path).writing(&path))
     }
-}
-
-/// Drops the oldest tables that have nothing but expired entries. Returns whether there were any.
-fn drop_expired(runs: &mut Vec<Run>, horizon: Timestamp) -> bool {
-    let mut dropped = false;
-    while let Some(oldest) = runs.last_mut() {
-        dropped |= oldest.tables.extract_if(.., |table| policy::all_expired(&table.summary, horizon)).count() > 0;
-        if !oldest.tables.is_empty() {
-            break;
-        }
-        runs.pop();
-    }
-    dropped
 }

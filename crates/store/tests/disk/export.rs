@@ -82,15 +82,15 @@ fn a_damaged_table_ends_an_export_with_an_error() {
 fn rows_out_of_order_fail_the_copy_and_not_the_node() {
     let put = |space, key: &[u8]| Put { space, key: key.to_vec().into(), value: value(false, 1, b"") };
     for second in [
-        put(Space::History, b"a"),
-        put(Space::History, b"b"),
+        put(Space::Verdicts, b"a"),
+        put(Space::Verdicts, b"b"),
         put(Space::Rows, b"c"),
-        put(Space::History, &[b'c'; 1 << 16]),
+        put(Space::Verdicts, &[b'c'; 1 << 16]),
     ] {
         let root = tempfile::tempdir().unwrap();
         let mut node = Node::open(root.path());
         let mut copy = node.disk.open(COPY).unwrap().store;
-        copy.ingest(vec![put(Space::History, b"b")]);
+        copy.ingest(vec![put(Space::Verdicts, b"b")]);
         copy.ingest(vec![second]);
         copy.checkpoint(1, Vec::new());
         eventually("the copy has failed", || copy.checkpointed().is_err());

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use leasehold_core::node::disk::{Change, Disk, LogWrite, Position, Recovered, Store, StoreId};
-use leasehold_core::rows::{EXPIRES, Space, StoreError};
+use leasehold_core::rows::{EXPIRES, REPLACES, Space, StoreError};
 use leasehold_store::{DataFolder, Event, OpenError, Options};
 use rand::prelude::*;
 use std::path::{Path, PathBuf};
@@ -85,7 +85,7 @@ pub fn noise(rng: &mut SmallRng, bytes: usize) -> Bytes {
 }
 
 pub fn value(expires: bool, at: u64, rest: &[u8]) -> Bytes {
-    [&[if expires { EXPIRES } else { 0 }][..], &at.to_be_bytes(), rest].concat().into()
+    [&[if expires { EXPIRES } else { REPLACES }][..], &at.to_be_bytes(), rest].concat().into()
 }
 
 pub fn scan(

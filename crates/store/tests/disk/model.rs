@@ -3,17 +3,19 @@
 use crate::harness::*;
 use bytes::Bytes;
 use leasehold_core::node::disk::{Change, Disk, Entry, Store};
-use leasehold_core::rows::{Put, Space, StoreError, expired};
+use leasehold_core::rows::{NEWEST, Put, Space, StoreError, expired};
 use leasehold_proto::{GroupId, Timestamp};
 use leasehold_store::DataFolder;
 use rand::prelude::*;
 use std::collections::BTreeMap;
 
-/// Some keys repeat, some have tags, some only ascend, and one is empty.
+/// Some keys repeat, some have tags, some only ascend, one is empty, and two have more versions than fit in a table.
 pub fn draw_key(rng: &mut SmallRng, index: u64) -> Bytes {
     match rng.random_range(0..100) {
         0 => Bytes::new(),
-        1..50 => format!("order/{:08}", index * 10 + rng.random_range(0..10)).into(),
+        1..10 => "seat/{0}/1".into(),
+        10..20 => "seat/1".into(),
+        20..50 => format!("order/{:08}", index * 10 + rng.random_range(0..10)).into(),
         50..60 => format!("seat/{}", rng.random_range(0..100)).into(),
         _ => format!("seat/{{{}}}/{}", rng.random_range(0..2), rng.random_range(0..250)).into(),
     }
@@ -23,7 +25,7 @@ pub fn draw_key(rng: &mut SmallRng, index: u64) -> Bytes {
 pub fn entry(seed: u64, index: u64) -> Vec<Put> {
     let mut rng = SmallRng::seed_from_u64(seed << 32 | index);
     let put = |_| {
-        let space = *[Space::Rows, Space::Rows, Space::History, Space::Verdicts].choose(&mut rng).unwrap();
+        let space = *[Space::Rows, Space::Rows, Space::Rows, Space::Verdicts].choose(&mut rng).unwrap();
         let key = draw_key(&mut rng, index);
         let expires = space != Space::Rows || key.starts_with(b"seat") && rng.random_ratio(1, 3);
         let bytes = if rng.random_ratio(1, 2000) { 70_000 } else { rng.random_range(0..200) };
@@ -34,7 +36,7 @@ pub fn entry(seed: u64, index: u64) -> Vec<Put> {
 
 #[derive(Default)]
 pub struct StoreModel {
-    spaces: [BTreeMap<Bytes, Bytes>; 3],
+    spaces: [BTreeMap<Bytes, BTreeMap<Timestamp, Bytes>>; 2],
     pub horizon: Timestamp,
 }
 
@@ -47,7 +49,10 @@ impl StoreModel {
 
     pub fn apply(&mut self, puts: Vec<Put>) {
         for put in puts {
-            self.spaces[put.space as usize].insert(put.key, put.value);
+            self.spaces[put.space as usize]
+                .entry(put.key)
+                .or_default()
+                .insert(put.space.version(&put.value), put.value);
         }
     }
 
@@ -56,10 +61,17 @@ impl StoreModel {
         let Ok(found) = scan(store, space, start, end) else { return false };
         let mut found = found.into_iter().peekable();
         let wanted = self.spaces[space as usize].range(Bytes::copy_from_slice(start)..);
-        for (key, value) in wanted.take_while(|(key, _)| end.is_none_or(|end| ***key < *end)) {
-            let Ok(got) = store.get(space, key) else { return false };
-            for seen in [got, found.next_if(|(other, _)| other == key).map(|(_, value)| value)] {
-                assert!(seen.map_or(expired(value, self.horizon), |seen| seen == value), "{space:?} {key:?} is wrong");
+        for (key, versions) in wanted.take_while(|(key, _)| end.is_none_or(|end| ***key < *end)) {
+            let check = |seen: Option<Bytes>, at| {
+                let value = versions.range(..=at).next_back().map(|(_, value)| value);
+                let may_be_gone = seen.is_none() && value.is_some_and(|value| expired(value, self.horizon));
+                assert!(seen.as_ref() == value || may_be_gone, "{space:?} {key:?} is wrong at {at:?}");
+            };
+            check(found.next_if(|(other, _)| other == key).map(|(_, value)| value), NEWEST);
+            let edges = versions.keys().flat_map(|&at| [Timestamp(at.0.saturating_sub(1)), at]);
+            for at in edges.filter(|&at| at > self.horizon).chain([self.horizon, NEWEST]) {
+                let Ok(got) = store.get(space, key, at) else { return false };
+                check(got, at);
             }
         }
         assert_eq!(found.next(), None);

@@ -1,7 +1,7 @@
 use crate::harness::*;
 use crate::model::*;
 use leasehold_core::node::disk::{Disk, Store, StoreId};
-use leasehold_core::rows::{Put, Space};
+use leasehold_core::rows::{NEWEST, Put, Space};
 use leasehold_proto::Timestamp;
 use rand::prelude::*;
 
@@ -35,7 +35,7 @@ fn reads_match_a_model_through_merges_expiry_and_restarts() {
                 if rng.random_ratio(1, 10) {
                     let (start, end) = (draw_key(&mut rng, last / 2), draw_key(&mut rng, last));
                     assert!(model.check_range(&*store, *Space::ALL.choose(&mut rng).unwrap(), &start, Some(&end)));
-                    assert_eq!(store.get(Space::Rows, &[&start[..], b"?"].concat()).unwrap(), None);
+                    assert_eq!(store.get(Space::Rows, &[&start[..], b"?"].concat(), NEWEST).unwrap(), None);
                 }
             }
             assert!(model.check_all(&*store));
@@ -51,8 +51,8 @@ fn a_scan_can_stop_early_and_read_from_inside() {
     store.write(1, (1..10).flat_map(|index| entry(0, index)).collect());
     let mut visited = 0;
     let mut visit = |key: &[u8], value: &[u8]| {
-        assert_eq!(store.get(Space::Rows, key).unwrap().unwrap(), value);
-        scan(&*store, Space::History, key, None).unwrap();
+        assert_eq!(store.get(Space::Rows, key, NEWEST).unwrap().unwrap(), value);
+        scan(&*store, Space::Verdicts, key, None).unwrap();
         visited += 1;
         visited < 5
     };
@@ -69,9 +69,8 @@ fn disk_use_levels_off_under_steady_updates_and_empties_as_history_expires() {
     let stores = root.path().join("data/stores");
     for index in 1..=6_000u64 {
         let (key, body) = (format!("account/{}", rng.random_range(0..rows)), noise(&mut rng, 200));
-        let old = Put { space: Space::History, key: format!("{key}/{index}").into(), value: value(true, index, &body) };
         let new = Put { space: Space::Rows, key: key.into(), value: value(false, index, &body) };
-        write_patiently(&mut *store, index, vec![old, new]);
+        write_patiently(&mut *store, index, vec![new]);
         store.set_horizon(Timestamp(index.saturating_sub(window)));
         if index % 1_000 == 0 {
             eventually("the garbage has gone", || bytes_in(&stores) < 3 * (rows + window) * row_bytes);
@@ -79,7 +78,7 @@ fn disk_use_levels_off_under_steady_updates_and_empties_as_history_expires() {
     }
     checkpoint(&mut *store, 6_000);
     store.set_horizon(Timestamp(7_000));
-    eventually("the history has gone", || scan(&*store, Space::History, b"", None).unwrap().is_empty());
+    eventually("the history has gone", || bytes_in(&stores) < 2 * rows * row_bytes);
     assert_eq!(scan(&*store, Space::Rows, b"", None).unwrap().len() as u64, rows);
 }
 
@@ -88,7 +87,7 @@ fn a_scan_over_deleted_rows_recovers_even_when_they_are_few() {
     let root = tempfile::tempdir().unwrap();
     let mut node = Node::open(root.path());
     let mut store = node.disk.open(STORE).unwrap().store;
-    let put = |key: String, deleted| Put { space: Space::Rows, key: key.into(), value: value(deleted, 1, b"") };
+    let put = |key: String, gone| Put { space: Space::Rows, key: key.into(), value: value(gone, gone.into(), b"") };
     store.write(1, (0..5_000).map(|row| put(format!("kept/{row}"), false)).collect());
     store.write(2, (0..200).map(|row| put(format!("queue/{row}"), false)).collect());
     checkpoint(&mut *store, 2);

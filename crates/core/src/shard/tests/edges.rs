@@ -49,7 +49,7 @@ fn a_collected_deletion_does_not_hide_a_conflict() {
     let horizon = rig.timestamp();
     rig.with(|shard, cx| shard.message(cx, GroupMessage::Horizon(horizon))).unwrap();
     rig.advance(10);
-    rig.rows.entries.retain(|_, value| !crate::rows::expired(value, horizon));
+    rig.rows.entries.retain(|_, all| !crate::rows::expired(&all[all.len() - 1], horizon));
 
     let writes = vec![Mutation { key: SEAT, value: Some("lost update".into()), held: false }];
     rig.send(1, Request::Commit(Commit { txn: late, start_ts, min_commit: Timestamp::NONE, writes, one_shot: false }));

@@ -1,0 +1,48 @@
+//! How a store divides its entries. Each part has memtables and runs of its own.
+//!
+//! A scan seeks in every run, while a point read skips most by their filters. Scans are mostly inside one `{tag}`. So
+//! rows with a tag are kept in few runs, and the others are merged less often.
+
+use leasehold_core::rows::Space;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Part {
+    Plain,
+    Tagged,
+    Verdicts,
+}
+
+/// The key up to the end of its `{tag}`.
+pub fn tagged_prefix(key: &[u8]) -> Option<&[u8]> {
+    Some(&key[..=memchr::memchr(b'}', key)?])
+}
+
+/// The [`tagged_prefix`] of all the keys of `start..end`, if they share one.
+pub fn shared_prefix<'a>(start: &'a [u8], end: Option<&[u8]>) -> Option<&'a [u8]> {
+    tagged_prefix(start).filter(|prefix| end.is_some_and(|end| end.starts_with(prefix)))
+}
+
+impl Part {
+    pub const ALL: [Part; 3] = [Part::Plain, Part::Tagged, Part::Verdicts];
+
+    pub fn of(space: Space, key: &[u8]) -> Part {
+        match space {
+            Space::Rows if tagged_prefix(key).is_some() => Part::Tagged,
+            Space::Rows => Part::Plain,
+            Space::Verdicts => Part::Verdicts,
+        }
+    }
+
+    /// Those that can have keys of `start..end`.
+    pub fn of_range(space: Space, start: &[u8], end: Option<&[u8]>) -> &'static [Part] {
+        match space {
+            Space::Rows if shared_prefix(start, end).is_some() => &[Part::Tagged],
+            Space::Rows => &[Part::Plain, Part::Tagged],
+            Space::Verdicts => &[Part::Verdicts],
+        }
+    }
+
+    pub fn space(self) -> Space {
+        if self == Part::Verdicts { Space::Verdicts } else { Space::Rows }
+    }
+}

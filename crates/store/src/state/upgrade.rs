@@ -1,0 +1,83 @@
+//! Rewrites a store of format 1, which kept the newest versions, the replaced ones and the verdicts apart.
+//!
+//! Invariant: the old files stay as they are until a new manifest is durable, so a crash only repeats the work.
+
+use super::ingest::Ingest;
+use super::manifest::{self, Manifest};
+use super::run::{Cursor, Merge, Run};
+use super::table::{Entry, Summary};
+use crate::error::{At, Result};
+use crate::file;
+use leasehold_core::rows::{EXPIRES, HEADER_BYTES, REPLACES, Space, header};
+use leasehold_proto::Timestamp;
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+struct Line {
+    number: u64,
+    bytes: u64,
+    footer_sum: u64,
+    _counts_and_expiry: [u64; 4],
+}
+
+impl From<Line> for Summary {
+    fn from(Line { number, bytes, footer_sum, .. }: Line) -> Summary {
+        Summary { number, bytes, footer_sum, ..Summary::default() }
+    }
+}
+
+/// Does nothing to a store of the current format.
+pub fn upgrade(ingest: Ingest) -> Result<()> {
+    let (folder, caches) = (ingest.folder.clone(), ingest.caches.clone());
+    let (old_path, new_path) = (folder.join("manifest"), manifest::path(&folder));
+    if new_path.try_exists().reading(&new_path)? || !old_path.try_exists().reading(&old_path)? {
+        return Ok(());
+    }
+    let old: Manifest<Line> = file::read(&old_path)?;
+    let checkpoint = old.checkpoint;
+    // A crash may have left files that the manifest does not know of.
+    let numbers = file::list(&folder)?.into_iter().filter_map(|path| path.file_stem()?.to_str()?.parse().ok());
+    let mut ingest = ingest.fill(numbers.fold(old.next_number, u64::max));
+    let [rows, history, verdicts] = old.open_tables(&folder, &caches)?;
+    for (space, runs) in [(Space::Rows, rows), (Space::Verdicts, verdicts)] {
+        let mut entries = Merge::new(runs.iter().map(Cursor::stream))?;
+        while let Some(newest) = entries.advance()? {
+            ingest.add(space, newest.key(), &newest.value)?;
+            if space == Space::Rows {
+                older(&history, &newest)?.iter().try_for_each(|value| ingest.add(space, newest.key(), value))?;
+            }
+        }
+    }
+    let (runs, number) = ingest.finish()?;
+    file::write(&new_path, &Manifest::new(number, checkpoint, &runs))
+}
+
+/// The versions that came before a row, newest first.
+///
+/// A replaced version's key is the row's length, the row's key and when it was replaced. Its value is a header with that
+/// timestamp, and then the version. Replaced deletions were left out.
+fn older(history: &[Run], newest: &Entry) -> Result<Vec<Vec<u8>>> {
+    let Some((_, mut next)) = header(&newest.value).filter(|(flags, _)| flags & REPLACES != 0) else {
+        return Ok(Vec::new());
+    };
+    let key = |at: u64| [&(newest.key().len() as u16).to_be_bytes()[..], newest.key(), &at.to_be_bytes()].concat();
+    let (start, end) = (key(0), key(next.0 + 1));
+    let mut entries = Merge::new(history.iter().map(|run| Cursor::seek(run, &start, Some(&end))))?;
+    let mut replaced = Vec::new();
+    while let Some(entry) = entries.advance()?.filter(|entry| *entry.key() < *end) {
+        replaced.extend(header(&entry.value).map(|(_, at)| (at, entry.value[HEADER_BYTES..].to_vec())));
+    }
+    let mut versions = Vec::new();
+    for (at, value) in replaced.into_iter().rev() {
+        if at < next {
+            versions.push(deletion(at));
+        }
+        next = Space::Rows.version(&value);
+        versions.push(value);
+    }
+    Ok(versions)
+}
+
+fn deletion(at: Timestamp) -> Vec<u8> {
+    [&[EXPIRES | REPLACES][..], &at.0.to_be_bytes()].concat()
+}
