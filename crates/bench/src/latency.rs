@@ -28,6 +28,14 @@ impl Latencies {
         self.0.len()
     }
 
+    /// Pairs of an upper bound in ms and a count, in steps of 5% from 1 ms.
+    pub fn buckets(&self) -> Vec<(f64, u64)> {
+        let buckets = self.0.iter_log(1_000, 1.05).filter(|bucket| bucket.count_since_last_iteration() > 0);
+        buckets
+            .map(|bucket| (in_ms(bucket.value_iterated_to() as Micros), bucket.count_since_last_iteration()))
+            .collect()
+    }
+
     /// `None` if nothing was recorded.
     pub fn ms(&self, quantile: f64) -> Option<f64> {
         (!self.0.is_empty()).then(|| in_ms((self.0.value_at_quantile(quantile) as Micros).min(REFUSAL)))

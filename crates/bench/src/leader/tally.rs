@@ -132,6 +132,7 @@ impl Tally {
                 "refused": refused,
                 "p50_ms": store_time.ms(0.5),
                 "p99_ms": store_time.ms(0.99),
+                "histogram_ms": store_time.buckets(),
                 "begun_p99_ms": begun.ms(0.99),
                 "payment_p99_ms": payments.ms(0.99),
                 "refusal_p50_ms": refusals.ms(0.5),
