@@ -70,13 +70,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let metrics =
         args.metrics.map(|address| args.security.for_listener(address).map(|tls| (address, tls))).transpose()?;
 
-    let _log = logging::start();
     let listener = listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
     let bound = listener.local_addr()?;
     let address = args.advertise.clone().unwrap_or_else(|| bound.to_string());
     let memory_bytes = (args.memory_mib << 20) as usize;
     // The other half of the descriptors is for the store's files.
     let connections = (rlimit::increase_nofile_limit(u64::MAX)? / 2).min(MAX_CONNECTIONS) as usize;
+    grow_descriptor_table(&listener, 2 * connections);
+    let _log = logging::start();
     let bounds = Bounds { connections, buffer_bytes: (memory_bytes / 4).max(128 << 20) };
     let threads = Threads::for_cores(args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get());
     let mut driver = Driver::new(mio::net::TcpListener::from_std(listener), tls, Routes::from_env()?, bounds, threads)?;
@@ -135,6 +136,12 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(4096)?;
     socket.set_nonblocking(true)?;
     Ok(socket.into())
+}
+
+/// Linux doubles the table when it is full, which takes about 30 ms once a process has threads. That would stop the
+/// loop just as clients connect to a new leader.
+fn grow_descriptor_table(any: &TcpListener, descriptors: usize) {
+    let _ = rustix::io::fcntl_dupfd_cloexec(any, descriptors as i32 - 1);
 }
 
 /// A folder that another node wrote must not answer in this one's place.
