@@ -4,7 +4,7 @@ use crate::contention::Contention;
 use crate::heartbeats::Heartbeats;
 use crate::router::Router;
 use crate::{Config, Micros};
-use leasehold_proto::GroupId;
+use leasehold_proto::{GroupId, TxnId};
 
 pub(crate) struct World {
     pub config: Config,
@@ -19,6 +19,11 @@ pub(crate) struct World {
 impl World {
     pub fn now(&self) -> Micros {
         self.router.now
+    }
+
+    pub fn next_txn(&mut self) -> TxnId {
+        self.last_number += 1;
+        TxnId { coordinator: self.config.id, number: self.last_number }
     }
 
     pub fn shard_of(&self, key: &[u8]) -> GroupId {

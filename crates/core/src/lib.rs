@@ -7,4 +7,5 @@ pub mod meta;
 pub mod node;
 pub mod rows;
 pub mod shard;
-pub mod shed;
+
+pub use leasehold_proto::shed;

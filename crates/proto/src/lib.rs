@@ -9,7 +9,9 @@ mod ids;
 mod inspect;
 pub mod limits;
 mod map;
+pub mod shed;
 mod txn;
+pub mod valve;
 pub mod wire;
 
 pub use admin::*;

@@ -3,19 +3,17 @@
 //! Invariant: a burst or a hiccup is served in full, and a backlog that lasts is not allowed to grow.
 //!
 //! The measure is how long clients' calls wait for the loop. Being busy is not enough, since a busy loop may be keeping
-//! up. Once they have waited long in every round for [`BURST_MICROS`], the node refuses a share of new work that grows
-//! with their recent wait, which keeps the loop busy and the queue short. A calm spell restores the allowance.
+//! up. Once they have waited long in every round for [`BURST_MICROS`], the node refuses the share of new work that keeps
+//! the loop busy and the queue short. A calm spell restores the allowance.
 
-use leasehold_core::shed::Shed;
+use leasehold_proto::shed::Shed;
+use leasehold_proto::valve::{Aim, Valve};
 
 const LONG_WAIT_MICROS: u64 = 30_000;
 const BURST_MICROS: u64 = 300_000;
-/// The recent waits at which it begins to refuse, and at which it refuses all.
-const NONE_AT_MICROS: u64 = 10_000;
-const ALL_AT_MICROS: u64 = 22_000;
+const AIM: Aim = Aim { busy: 15_000, swamped: 1_500, span: 100_000, pace: 250_000, calm: 2_000_000, start: 0.7 };
 /// About how far back a wait is recent. Nodes refuse the same transactions only while their shares are steady.
 const RECENT_MICROS: u64 = 30_000;
-const CALM_MICROS: u64 = 300_000;
 /// A round that took longer was held up, by a pause or by one large request, which says nothing about the load.
 const ROUND_MICROS: u64 = 10_000;
 
@@ -25,7 +23,7 @@ pub struct Admission {
     behind: u64,
     recent_wait: u64,
     last_round: u64,
-    strict_until: u64,
+    valve: Valve,
 }
 
 impl Admission {
@@ -34,15 +32,12 @@ impl Admission {
         self.behind = if waited > LONG_WAIT_MICROS { self.behind + took.min(ROUND_MICROS) } else { 0 };
         let weight = (now - std::mem::replace(&mut self.last_round, now)).min(RECENT_MICROS);
         self.recent_wait =
-            (self.recent_wait * (RECENT_MICROS - weight) + waited.min(ALL_AT_MICROS * 2) * weight) / RECENT_MICROS;
-        if self.behind <= BURST_MICROS && now >= self.strict_until {
-            return Shed::NONE;
+            (self.recent_wait * (RECENT_MICROS - weight) + waited.min(2 * AIM.span) * weight) / RECENT_MICROS;
+        if self.behind > BURST_MICROS {
+            self.valve.make_strict(&AIM, now);
         }
-        let over = self.recent_wait.clamp(NONE_AT_MICROS, ALL_AT_MICROS) - NONE_AT_MICROS;
-        if over > 0 {
-            self.strict_until = now + CALM_MICROS;
-        }
-        Shed((over * u64::from(Shed::ALL.0) / (ALL_AT_MICROS - NONE_AT_MICROS)) as u8)
+        self.valve.adjust(&AIM, now, self.recent_wait);
+        self.valve.shed()
     }
 }
 
@@ -50,22 +45,33 @@ impl Admission {
 mod tests {
     use super::*;
 
-    /// An admission and its clock.
+    /// An admission, its clock, and the microseconds of work that wait.
     #[derive(Default)]
-    struct Rig(Admission, u64);
+    struct Rig {
+        admission: Admission,
+        now: u64,
+        backlog: f64,
+    }
 
     impl Rig {
-        /// What is refused after each round.
-        fn rounds(&mut self, count: usize, took_ms: u64, waited_ms: u64) -> Vec<Shed> {
-            let round = |_| {
-                self.1 += took_ms * 1_000;
-                self.0.after_round(self.1, took_ms * 1_000, waited_ms * 1_000)
-            };
-            (0..count).map(round).collect()
+        fn round(&mut self, took: u64, waited: u64) -> Shed {
+            self.now += took;
+            self.admission.after_round(self.now, took, waited)
         }
 
         fn refusals(&mut self, count: usize, took_ms: u64, waited_ms: u64) -> usize {
-            self.rounds(count, took_ms, waited_ms).into_iter().filter(|&shed| shed > Shed::NONE).count()
+            (0..count).filter(|_| self.round(took_ms * 1_000, waited_ms * 1_000) > Shed::NONE).count()
+        }
+
+        /// Offers a multiple of the capacity for some seconds. Gives the loop's busy share and the longest wait in ms.
+        fn offer(&mut self, load: f64, secs: u32) -> (f64, f64) {
+            let (mut worked, mut longest) = (0.0, 0.0);
+            for _ in 0..secs * 1_000 {
+                self.backlog += 1_000.0 * load * (1.0 - self.round(1_000, self.backlog as u64).share());
+                let work = self.backlog.min(1_000.0);
+                (self.backlog, worked, longest) = (self.backlog - work, worked + work, self.backlog.max(longest));
+            }
+            (worked / f64::from(secs) / 1e6, longest / 1e3)
         }
     }
 
@@ -78,19 +84,24 @@ mod tests {
             0,
             "a pause, made up for"
         );
-        assert_eq!(rig.rounds(400, 1, 100), [[Shed::NONE; 300].as_slice(), &[Shed::ALL; 100]].concat(), "a backlog");
-        assert_eq!([rig.refusals(60, 1, 5), rig.refusals(140, 1, 5)], [60, 0], "the recent wait falls");
-        assert_eq!([rig.refusals(12, 1, 20), rig.refusals(18, 1, 20)], [0, 18], "then it is kept short");
-        assert_eq!([rig.refusals(18, 1, 5), rig.refusals(82, 1, 5)], [18, 0], "and falls again");
-        assert_eq!(rig.refusals(300, 1, 5) + rig.refusals(200, 1, 100), 0, "calm again");
+        assert_eq!([rig.refusals(300, 1, 200), rig.refusals(100, 1, 200)], [0, 100], "a backlog");
+        assert_eq!(rig.round(1_000, 200_000), Shed::ALL);
+        rig.refusals(500, 1, 0);
+        assert_eq!(rig.refusals(500, 1, 12), 0, "busy again, but keeping up");
+        assert!(rig.refusals(100, 1, 25) > 0, "for a while the queue is kept short");
+        rig.refusals(3_000, 1, 5);
+        assert_eq!(rig.refusals(200, 1, 100), 0, "calm again");
     }
 
     #[test]
-    fn the_share_follows_the_wait_and_not_single_rounds() {
-        let mut rig = Rig::default();
-        rig.rounds(400, 1, 100);
-        let shares = [13, 16, 19].map(|waited_ms| rig.rounds(300, 1, waited_ms)[299].0);
-        assert!(shares.iter().zip([64, 128, 191]).all(|(share, about)| share.abs_diff(about) < 3), "{shares:?}");
-        assert!(rig.rounds(1, 1, 0)[0].0 > 170);
+    fn at_any_overload_the_loop_stays_busy_and_the_queue_short() {
+        for load in [1.2, 2.0, 4.0, 20.0] {
+            let mut rig = Rig::default();
+            rig.offer(load, 15);
+            let (busy, longest) = rig.offer(load, 10);
+            assert!(busy > 0.9 && longest < 30.0, "at {load}: {busy} busy, {longest} ms");
+            rig.offer(0.8, 2);
+            assert!((rig.offer(0.8, 1).0 - 0.8).abs() < 1e-6, "it still refuses after {load}");
+        }
     }
 }

@@ -5,6 +5,7 @@
 //! that is not advanced.
 
 mod acquire;
+mod admit;
 mod ask;
 mod commit;
 mod in_order;
@@ -104,6 +105,7 @@ impl Running {
             }
             txn.check_usable()?;
         }
+        admit::check(&op, txn, world)?;
         Ok(match op {
             Op::Stamp => Running::Ask(Ask::stamp(txn, world)),
             Op::Get(keys) => Running::Read(Read::new(txn, world, keys)?),

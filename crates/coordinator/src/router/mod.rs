@@ -4,12 +4,15 @@
 //! new term or a new path, and otherwise now and then. Calls go out again in the order they were made,
 //! so waiters rejoin a new leader's queues in their old order.
 
+mod delay;
+mod gate;
 mod paths;
 mod riders;
 #[cfg(test)]
 mod tests;
 
 use crate::{Handle, MS, Micros, Output, Stats};
+use gate::Gate;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 pub(crate) use paths::Reading;
@@ -50,6 +53,8 @@ struct OpenCall {
     term: u64,
     /// Zero until it is first sent.
     sent_at: Micros,
+    /// When it was made. `None` once it has had an answer, or if its time says nothing about queues.
+    owed_since: Option<Micros>,
     repeated: bool,
     patience: Micros,
 }
@@ -67,6 +72,7 @@ pub(crate) struct Router {
     routes: Vec<Route>,
     peers: FxHashMap<NodeId, Peer>,
     riders: Riders,
+    gate: Gate,
     /// Moves on when the node that takes [`Target::AnyNode`] calls does not answer.
     any_node: usize,
     /// The nodes that it has moved on from. They come last, until all have had their turn.
@@ -84,13 +90,15 @@ impl Router {
         Router {
             routes: map.groups().map(|group| Route::new(map.replicas(group)[0])).collect(),
             any_node: (seed % map.shards.len() as u64) as usize,
+            gate: Gate::new(map.shards.len()),
             map,
             now,
             outputs: VecDeque::new(),
             stats: Stats::default(),
             frozen: FxHashSet::default(),
             calls: BTreeMap::new(),
-            last_id: OWN_ID,
+            // Or every coordinator's first read would draw the same lot.
+            last_id: OWN_ID + seed % 64,
             peers: FxHashMap::default(),
             riders: Riders::default(),
             passed_over: FxHashSet::default(),
@@ -106,10 +114,17 @@ impl Router {
         self.last_id
     }
 
+    /// The lot that the next call draws, if it is a read.
+    pub fn next_lot(&self) -> shed::Lot {
+        shed::Lot::of_read(self.last_id + 1)
+    }
+
     pub fn open(&mut self, owner: Owner, target: Target, request: Request) -> u64 {
         let id = self.next_id();
         let patience = first_patience(&request);
-        let mut call = OpenCall { owner, target, request, node: None, term: 0, sent_at: 0, repeated: false, patience };
+        let owed_since = gate::is_timed(target, &request).then_some(self.now);
+        let mut call =
+            OpenCall { owner, target, request, node: None, term: 0, sent_at: 0, owed_since, repeated: false, patience };
         self.transmit(id, &mut call);
         self.calls.insert(id, call);
         self.keep_ticking();
@@ -169,6 +184,7 @@ impl Router {
             return None;
         }
         let reached_leader = self.observe(from, reply);
+        let leader = self.route(reply.group).leader;
         let call = self.calls.get_mut(&reply.id)?;
         let refused = matches!(reply.response, Response::NotLeader { .. });
         let astray = match call.target {
@@ -186,6 +202,7 @@ impl Router {
             return None;
         }
         let (owner, target, repeated) = (call.owner, call.target, call.repeated);
+        self.gate.answered(self.now, call, reply, leader);
         if let Response::Prewritten { .. } = reply.response {
             self.riders.prewritten(self.now - call.sent_at);
         }
@@ -216,18 +233,19 @@ impl Router {
             // This process was stalled, and replies may be waiting to be read.
             self.peers.values_mut().for_each(|peer| peer.probed_at = None);
         } else {
+            self.watch_delays();
             self.resend_overdue();
         }
         self.watch_nodes();
         self.send_overdue_riders();
-        if !(self.calls.is_empty() && self.riders.is_empty()) {
+        if !(self.calls.is_empty() && self.riders.is_empty()) || self.gate.is_strict() {
             self.keep_ticking();
         }
     }
 
     fn resend_overdue(&mut self) {
-        let now = self.now;
-        let overdue = |call: &OpenCall| call.node.is_none() || now - call.sent_at >= call.patience;
+        let (now, lag) = (self.now, self.gate.lag);
+        let overdue = |call: &OpenCall| call.node.is_none() || now - call.sent_at >= call.patience + lag;
         if let Some(call) = self.calls.values().find(|call| call.target == Target::AnyNode && overdue(call)) {
             self.change_any_node(call.node);
         }

@@ -153,12 +153,12 @@ impl Router {
 
     /// Asks every replica who leads, unless they have just been asked.
     pub fn search(&mut self, group: GroupId) {
-        let now = self.now;
+        let (now, lag) = (self.now, self.gate.lag);
         let route = self.route(group);
         let long = route.lost.is_some_and(|since| now - since > LONG_SEARCH);
         let relaying = route.lost.is_none() && route.via != route.leader;
         let slowed = SEARCH_PACE << route.unanswered.saturating_sub(1).min(MAX_SLOWDOWNS);
-        if now - route.asked_at < if long || relaying { slowed.max(LONG_SEARCH_PACE) } else { slowed } {
+        if now - route.asked_at < lag + if long || relaying { slowed.max(LONG_SEARCH_PACE) } else { slowed } {
             return;
         }
         (route.asked_at, route.unanswered) = (now, route.unanswered.saturating_add(1));
@@ -348,7 +348,7 @@ impl Router {
         for (node, group) in owing {
             let peer = self.peers.entry(node).or_default();
             match peer.probed_at {
-                Some(at) if now - at >= PROBE_PATIENCE => self.suspect(node),
+                Some(at) if now - at >= PROBE_PATIENCE + self.gate.lag => self.suspect(node),
                 None if now - peer.heard_at >= QUIET => {
                     peer.probed_at = Some(now);
                     self.probe(node, group);

@@ -94,8 +94,7 @@ impl Transaction {
 
     /// Takes a new identity without a lease, for a commit that needs no record.
     pub fn identify(&mut self, world: &mut World, primary: GroupId) {
-        world.last_number += 1;
-        let id = TxnId { coordinator: world.config.id, number: world.last_number };
+        let id = self.admitted_as.take().unwrap_or_else(|| world.next_txn());
         self.identity = Some(Identity {
             txn: Txn { id, primary, lease_ms: self.options.lease_ms },
             reading: world.router.reading(primary).clock,

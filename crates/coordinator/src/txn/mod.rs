@@ -30,6 +30,8 @@ pub(crate) struct Transaction {
     pub stamped_at: Micros,
     pub pinned: bool,
     pub identity: Option<Identity>,
+    /// The number under which it passed the gate, for its first identity.
+    pub admitted_as: Option<TxnId>,
     /// The committed value of each locked row.
     pub held: FxHashMap<Key, Option<Value>>,
     /// The size of those values, and of those that a running lock call has got.
@@ -61,6 +63,7 @@ impl Transaction {
             pinned: options.pinned,
             options,
             identity: None,
+            admitted_as: None,
             held: FxHashMap::default(),
             locked_bytes: 0,
             writes: BTreeMap::new(),

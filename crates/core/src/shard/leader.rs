@@ -17,6 +17,7 @@ use super::watch::Watches;
 use super::{inspect, validate};
 use crate::machine::*;
 use crate::rows::Put;
+use leasehold_proto::shed::Lot;
 use leasehold_proto::*;
 
 /// Past any of these a shard opens no more transactions.
@@ -101,7 +102,7 @@ impl Leader {
 
     /// For a transaction that is new here.
     pub fn turns_away(&self, cx: &Context, txn: TxnId) -> bool {
-        cx.shed.refuses(txn) || self.is_full()
+        cx.shed.refuses(Lot::of(txn)) || self.is_full()
     }
 
     pub fn is_full(&self) -> bool {

@@ -17,6 +17,7 @@ use super::versions::Row;
 use crate::machine::{Context, GroupMessage, Output, ReplyTo, Route};
 use crate::rows::Space;
 use leasehold_proto::limits::CHUNK_BYTES;
+use leasehold_proto::shed::Lot;
 use leasehold_proto::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,7 +72,9 @@ impl Leader {
         if *at == Timestamp::NONE {
             match fresh {
                 Some(fresh) => *at = fresh,
-                None if cx.shed.refuses_call(from) || self.is_full() => return self.refuse_as_overloaded(from),
+                None if cx.shed.refuses(Lot::of_read(from.id)) || self.is_full() => {
+                    return self.refuse_as_overloaded(from);
+                }
                 None => return self.wait_for_stamp(from, request),
             }
         }

@@ -1,0 +1,42 @@
+//! Refuses a transaction's first operation at the gate.
+//!
+//! Invariant: only a transaction that has nothing in the store is refused here, and nothing is sent for it.
+
+use crate::txn::{Phase, Transaction};
+use crate::world::World;
+use crate::*;
+use leasehold_proto::shed::Lot;
+use leasehold_proto::*;
+
+pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result<(), Error> {
+    let (router, map) = (&world.router, &world.router.map);
+    if router.admits_all() || txn.phase != Phase::Fresh || txn.start_ts != Timestamp::NONE {
+        return Ok(());
+    }
+    let at = |key: &Key| router.shed(map.shard_of(key));
+    let shed = match op {
+        Op::Get(keys) => keys.iter().filter(|key| txn.known(key).is_none()).map(at).max(),
+        Op::Scan { start, end, .. } | Op::Page { start, end, .. } => match map.shard_of_range(start, end.as_deref()) {
+            Some(shard) => Some(router.shed(shard)),
+            None => (0..map.shards.len() as GroupId).map(|shard| router.shed(shard)).max(),
+        },
+        Op::Lock { keys, .. } => keys.iter().map(|(key, _)| at(key)).max(),
+        Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).max(),
+        Op::Token | Op::Commit { .. } => txn.writes.keys().map(at).max(),
+        Op::Stamp | Op::Rollback | Op::Outcome(_) | Op::Settle(_) | Op::Raw { .. } => None,
+    };
+    let Some(shed) = shed else { return Ok(()) };
+    let lot = match op {
+        Op::Get(_) | Op::Scan { .. } | Op::Page { .. } => world.router.next_lot(),
+        _ => Lot::of(*txn.admitted_as.insert(world.next_txn())),
+    };
+    if !shed.refuses(lot) {
+        return Ok(());
+    }
+    // The next try draws another lot.
+    (txn.admitted_as, _) = (None, world.router.next_id());
+    if let Op::Commit { .. } = op {
+        txn.phase = Phase::Ending;
+    }
+    Err(Error::Overloaded)
+}
