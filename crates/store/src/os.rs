@@ -6,12 +6,13 @@ use std::fs::File;
 use std::io;
 use std::thread::{Builder, JoinHandle};
 
-/// Lets the event loop and the log go first whenever they want this thread's core.
+/// Gives this thread half the share of a core that the event loop and the log get. No less, since they wait for it whenever
+/// it loses its core while it holds a lock, and the allocator and the kernel have locks that all threads share.
 pub fn lower_thread_priority() {
     // SAFETY: takes no pointer. On Linux it affects the calling thread alone, and raising the value cannot fail.
     #[cfg(target_os = "linux")]
     unsafe {
-        libc::nice(10)
+        libc::nice(3)
     };
 }
 

@@ -21,6 +21,8 @@ impl Queue {
         let mut state = self.state.lock().unwrap();
         if !state.1 {
             state.0.push_back(task);
+            // The thread that wakes may take this one's core.
+            drop(state);
             self.changed.notify_one();
         }
     }
