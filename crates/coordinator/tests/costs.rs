@@ -172,3 +172,19 @@ fn a_heartbeat_in_parts_counts_only_once_every_part_is_answered() {
     rig.answer();
     assert_eq!(held(&rig), txns.len());
 }
+
+#[test]
+fn no_lease_is_opened_for_somebody_who_has_fallen_silent() {
+    let mut rig = Rig::new();
+    let txn = rig.begin();
+    rig.coordinator.vouch(0, txn, 0);
+    rig.wait(2 * SECOND);
+    rig.coordinator.submit(rig.now, txn, Op::Lock { keys: vec![("seat".into(), Expect::Any)], wait: 0 });
+    rig.wait(SECOND);
+    assert!(rig.unread.is_empty());
+
+    rig.coordinator.vouch(rig.now, txn, 0);
+    rig.collect();
+    (0..3).for_each(|_| rig.answer());
+    assert!(matches!(rig.done, Some(Ok(_))));
+}
