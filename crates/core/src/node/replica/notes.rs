@@ -37,17 +37,15 @@ struct Note {
     elsewhere: bool,
 }
 
-/// The same for a note's copies, which come by two ways, and again after each election. The parts of one long
-/// heartbeat may differ only in what they list, so it ends with the first of that.
-type NoteId = (Caller, u64, LeaseTime, Option<u64>);
+/// The same for a note's copies, which come by two ways, and again after each election.
+type NoteId = (Caller, u64, LeaseTime);
 
 impl Note {
     fn id(&self) -> Option<NoteId> {
-        let mut listed = self.beat.numbers.iter().chain(self.beat.capped.iter().flat_map(|(_, numbers)| numbers));
-        Some((self.from.caller, self.from.id, self.arrived?, listed.next().copied()))
+        Some((self.from.caller, self.from.id, self.arrived?))
     }
 
-    /// For two that came straight from coordinators. Ids do not rise within the parts of one long heartbeat.
+    /// For two that came straight from coordinators. The parts of one long heartbeat have falling ids.
     fn replaces(&self, earlier: &Note) -> bool {
         let unsent = self.arrived.is_none() && earlier.arrived.is_none();
         let same = (self.from.caller, self.beat.reading) == (earlier.from.caller, earlier.beat.reading);
@@ -164,8 +162,8 @@ mod tests {
         let mut notes = Notes::default();
         let parts =
             [(vec![1, 2], vec![]), (vec![3], vec![]), (vec![], vec![(7, vec![4])]), (vec![], vec![(7, vec![5])])];
-        for (numbers, capped) in parts.iter().chain(&parts).cloned() {
-            let from = ReplyTo { caller: Caller { node: 1, connection: 1 }, id: 1 };
+        for (id, (numbers, capped)) in [4, 3, 2, 1].into_iter().zip(parts.clone()).cycle().take(8) {
+            let from = ReplyTo { caller: Caller { node: 1, connection: 1 }, id };
             let beat = Heartbeat { coordinator: 1, reading: 7, numbers, capped };
             notes.add(Note { from, beat, noted_at: 0, arrived: Some(8), elsewhere: true });
         }
