@@ -7,12 +7,12 @@
 //! lock, and looks at its queue again after letting go, so the loop never waits for a courier.
 
 use crate::buffer::Buffer;
+use crate::crew::Crew;
 use mio::net::TcpStream;
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Write};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 /// The loop writes to this many sockets itself rather than wake a courier.
 const FEW: usize = 2;
@@ -91,35 +91,14 @@ impl Outlet {
     }
 }
 
-#[derive(Default)]
-struct Line {
-    outlets: VecDeque<Arc<Outlet>>,
-    awake: usize,
-    /// Couriers that have been told to wake, and count as awake.
-    called: usize,
-}
-
-#[derive(Default)]
-struct Depot {
-    line: Mutex<Line>,
-    call: Condvar,
-    has_work: AtomicBool,
-}
-
 pub struct Couriers {
-    depot: Arc<Depot>,
-    threads: usize,
+    crew: Crew<Arc<Outlet>>,
     gathered: Vec<Arc<Outlet>>,
 }
 
 impl Couriers {
     pub fn start(threads: usize, spin: Duration) -> io::Result<Couriers> {
-        let depot = Arc::new(Depot::default());
-        for _ in 0..threads {
-            let depot = depot.clone();
-            std::thread::Builder::new().name("courier".to_owned()).spawn(move || depot.work(spin))?;
-        }
-        Ok(Couriers { depot, threads, gathered: Vec::new() })
+        Ok(Couriers { crew: Crew::start("courier", threads, ROUND, spin, deliver)?, gathered: Vec::new() })
     }
 
     pub fn add(&mut self, outlet: &Arc<Outlet>) {
@@ -133,44 +112,15 @@ impl Couriers {
         if self.gathered.is_empty() {
             return;
         }
-        let mut line = lock(&self.depot.line);
-        if line.awake == 0 && (self.gathered.len() <= FEW || self.threads == 0) {
-            drop(line);
-            return self.gathered.drain(..).for_each(|outlet| deliver(&outlet));
-        }
-        line.outlets.extend(self.gathered.drain(..));
-        self.depot.has_work.store(true, SeqCst);
-        if line.awake < self.threads && line.outlets.len() > line.awake * ROUND {
-            (line.awake, line.called) = (line.awake + 1, line.called + 1);
-            drop(line);
-            self.depot.call.notify_one();
+        if !self.crew.has_threads() || self.gathered.len() <= FEW && self.crew.is_asleep() {
+            self.gathered.drain(..).for_each(deliver);
+        } else {
+            self.crew.give(self.gathered.drain(..));
         }
     }
 }
 
-impl Depot {
-    fn work(&self, spin: Duration) {
-        let mut line = lock(&self.line);
-        loop {
-            line = self.call.wait_while(line, |line| line.called == 0).expect("nothing panics under this lock");
-            line.called -= 1;
-            while let Some(outlet) = line.outlets.pop_front() {
-                self.has_work.store(!line.outlets.is_empty(), SeqCst);
-                let alone = line.awake == 1;
-                drop(line);
-                deliver(&outlet);
-                let idle = Instant::now();
-                while alone && !self.has_work.load(SeqCst) && idle.elapsed() < spin {
-                    std::thread::yield_now();
-                }
-                line = lock(&self.line);
-            }
-            line.awake -= 1;
-        }
-    }
-}
-
-fn deliver(outlet: &Outlet) {
+fn deliver(outlet: Arc<Outlet>) {
     outlet.in_line.store(false, SeqCst);
     // The loop learns of a broken connection from the poll.
     let _ = outlet.send();

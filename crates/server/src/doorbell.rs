@@ -8,7 +8,6 @@
 use mio::{Events, Poll, Token, Waker};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 pub struct Doorbell {
@@ -63,18 +62,17 @@ impl Spin {
         Spin { longest, short: 0 }
     }
 
-    /// `None` once the sender has gone.
-    pub fn receive<T>(&mut self, channel: &Receiver<T>) -> Option<T> {
+    pub fn wait<T>(&mut self, poll: impl Fn() -> Option<T>, sleep: impl FnOnce() -> T) -> T {
         let start = Instant::now();
         let next = loop {
-            match channel.try_recv() {
-                Ok(next) => break next,
-                Err(_) if start.elapsed() < self.window() => std::thread::yield_now(),
-                Err(_) => break channel.recv().ok()?,
+            match poll() {
+                Some(next) => break next,
+                None if start.elapsed() < self.window() => std::thread::yield_now(),
+                None => break sleep(),
             }
         };
         self.waited(start.elapsed());
-        Some(next)
+        next
     }
 
     fn window(&self) -> Duration {

@@ -82,7 +82,7 @@ impl Driver {
         signal_hook::flag::register(SIGINT, stop.clone())?;
         let couriers = Couriers::start(threads.couriers, threads.spin / 2)?;
         Ok(Driver {
-            workers: Workers::start(threads.shards, threads.spin, &doorbell)?,
+            workers: Workers::start(threads, doorbell.clone())?,
             callers: Callers::new(listener, poll.registry().try_clone()?, tls.clone(), bounds, clock, couriers),
             spin: Spin::new(threads.spin),
             busy_micros: 0,

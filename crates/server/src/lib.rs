@@ -8,6 +8,7 @@ mod buffer;
 mod callers;
 pub mod command;
 mod couriers;
+mod crew;
 mod doorbell;
 mod driver;
 mod frames;
