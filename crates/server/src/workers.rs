@@ -32,6 +32,6 @@ impl Workers {
     }
 
     pub fn run(&self, job: Job) {
-        if job.leader_of.is_some() { &self.leaders } else { &self.followers }.give([job]);
+        if job.for_shift { &self.leaders } else { &self.followers }.give([job]);
     }
 }

@@ -179,7 +179,7 @@ impl World {
         self.send_outputs(id, outputs);
         self.start_sync(id);
         self.check_mended(id);
-        if !stalled && self.server(id).jobs.iter().any(|job| job.leader_of.is_some()) {
+        if !stalled && self.server(id).jobs.iter().any(|job| job.for_shift) {
             self.wake_soon(Host::Node(id));
         }
         // A round takes some time, so that a node that never rests cannot stop the clock.

@@ -79,7 +79,7 @@ impl Filling {
             Some(writer) => writer,
             none => {
                 self.number += 1;
-                none.insert(TableWriter::create(&self.into.folder, self.number, Residence::Cached)?)
+                none.insert(TableWriter::create(&self.into.folder, self.number, Residence::Cached, true)?)
             }
         };
         writer.add(Entry::new(key, version, value))?;

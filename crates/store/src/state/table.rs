@@ -186,12 +186,13 @@ pub struct TableWriter {
     file: File,
     summary: Summary,
     written_back: u64,
-    /// What the entries below this replaced has gone.
-    pub settled: Timestamp,
+    /// The table is for the oldest run, so a replaced version is right behind its successor, or has gone.
+    oldest: bool,
+    last: Option<(Slice, Timestamp)>,
 }
 
 impl TableWriter {
-    pub fn create(folder: &Path, number: u64, residence: Residence) -> Result<TableWriter> {
+    pub fn create(folder: &Path, number: u64, residence: Residence, oldest: bool) -> Result<TableWriter> {
         let path = path(folder, number);
         let writer = Writer::new(path.clone(), number, 0).writing(&path)?;
         let writer = match residence {
@@ -200,7 +201,7 @@ impl TableWriter {
         };
         let summary = Summary { number, first_expiry: NEWEST, ..Summary::default() };
         let file = File::open(&path).writing(&path)?;
-        Ok(TableWriter { writer, file, path, summary, written_back: 0, settled: Timestamp::NONE })
+        Ok(TableWriter { writer, file, path, summary, written_back: 0, oldest, last: None })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -213,11 +214,16 @@ impl TableWriter {
         summary.entries += 1;
         summary.bytes += entry.bytes();
         let (flags, at) = header(&entry.value).unwrap_or_default();
-        let (expires, replaces) = (flags & EXPIRES != 0, flags & REPLACES != 0 && at >= self.settled);
-        summary.expiring += u64::from(expires);
-        summary.replacing += u64::from(replaces);
-        summary.replacing_bytes += u64::from(replaces) * entry.bytes();
-        if expires || replaces {
+        let expiry = (flags & EXPIRES != 0).then_some(at);
+        let last = self.last.replace((entry.stored_key.clone(), at));
+        let replacement = match self.oldest {
+            true => last.filter(|(key, _)| *key == entry.stored_key).map(|(_, at)| at),
+            false => (flags & REPLACES != 0).then_some(at),
+        };
+        summary.expiring += u64::from(expiry.is_some());
+        summary.replacing += u64::from(replacement.is_some());
+        summary.replacing_bytes += replacement.map_or(0, |_| entry.bytes());
+        for at in expiry.into_iter().chain(replacement) {
             summary.first_expiry = summary.first_expiry.min(at);
             summary.last_expiry = summary.last_expiry.max(at);
         }

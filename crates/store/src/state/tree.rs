@@ -147,7 +147,7 @@ impl Tree {
             if entries.is_empty() {
                 continue;
             }
-            let mut writer = self.create_table(Residence::Pinned)?;
+            let mut writer = self.create_table(Residence::Pinned, false)?;
             for (key, value) in entries {
                 writer.add(Entry::new(key, part.space().version(value), value))?;
             }
@@ -250,9 +250,8 @@ impl Tree {
             if !expired(&entry.value, settled) {
                 let writer = match &mut writer {
                     Some(writer) => writer,
-                    none => none.insert(self.create_table(job.residence)?),
+                    none => none.insert(self.create_table(job.residence, job.below == 0)?),
                 };
-                writer.settled = settled;
                 writer.add(entry)?;
             }
         }
@@ -292,9 +291,9 @@ impl Tree {
         self.next_number
     }
 
-    fn create_table(&mut self, residence: Residence) -> Result<TableWriter> {
+    fn create_table(&mut self, residence: Residence, oldest: bool) -> Result<TableWriter> {
         let number = self.take_number();
-        TableWriter::create(&self.folder, number, residence)
+        TableWriter::create(&self.folder, number, residence, oldest)
     }
 
     fn save(&mut self) -> Result<()> {

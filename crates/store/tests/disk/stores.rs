@@ -115,3 +115,24 @@ fn a_destroyed_store_leaves_nothing_and_spares_its_successor() {
     drop((new, node));
     assert_eq!(Node::open(root.path()).recovered.stores, [successor]);
 }
+
+#[test]
+fn a_row_with_more_versions_than_fit_in_a_table_stays_deleted() {
+    for versions in [150, 400, 1_000] {
+        let root = tempfile::tempdir().unwrap();
+        let mut node = Node::open(root.path());
+        let mut store = node.disk.open(STORE).unwrap().store;
+        let put = |gone, at| Put { space: Space::Rows, key: "hot".into(), value: value(gone, at, &[0; 300]) };
+        (1..=versions).for_each(|at| write_patiently(&mut *store, at, vec![put(at == versions, at)]));
+        checkpoint(&mut *store, versions);
+        for at in [1, versions / 2, versions] {
+            assert_eq!(store.get(Space::Rows, b"hot", Timestamp(at)).unwrap(), Some(put(at == versions, at).value));
+        }
+        store.set_horizon(Timestamp(versions + 1));
+        eventually("every version has gone", || {
+            let newest = store.get(Space::Rows, b"hot", NEWEST).unwrap();
+            assert!(newest.is_none_or(|newest| newest == put(true, versions).value));
+            bytes_in(&root.path().join("data/stores")) < 1_000
+        });
+    }
+}

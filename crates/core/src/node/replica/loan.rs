@@ -51,7 +51,7 @@ fn lock(task: &Mutex<Task>) -> MutexGuard<'_, Task> {
 pub struct Job {
     task: Arc<Mutex<Task>>,
     /// Clients wait for a leader's job, so the driver runs it at once, and polls the node when it is done.
-    pub leader_of: Option<GroupId>,
+    pub for_shift: bool,
 }
 
 impl Job {
@@ -62,7 +62,7 @@ impl Job {
 
 impl fmt::Debug for Job {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Job").field("leader_of", &self.leader_of).finish_non_exhaustive()
+        f.debug_struct("Job").field("for_shift", &self.for_shift).finish_non_exhaustive()
     }
 }
 
@@ -163,7 +163,7 @@ impl Replica {
         let (stalled, applied, checkpointed) = (state.is_stalled(io.now), state.applied, state.checkpointed);
         let loan = Loan { task: task.clone(), for_shift, since: io.now, stalled, applied, checkpointed };
         lock(&task).state = std::mem::replace(&mut self.state, Err(Absent::Lent(loan))).ok();
-        io.outputs.jobs.push(Job { task, leader_of: for_shift.then_some(self.group) });
+        io.outputs.jobs.push(Job { task, for_shift });
     }
 
     /// Takes the state back if its job is done, or if its shift has lasted too long.
