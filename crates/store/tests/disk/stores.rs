@@ -136,3 +136,20 @@ fn a_row_with_more_versions_than_fit_in_a_table_stays_deleted() {
         });
     }
 }
+
+#[test]
+fn a_table_is_not_reused_if_its_first_row_has_been_deleted() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let mut store = node.disk.open(STORE).unwrap().store;
+    let new = |row| Put { space: Space::Rows, key: format!("row/{row:02}").into(), value: vec![0; 1_000].into() };
+    store.write(1, (0..15).map(new).collect());
+    checkpoint(&mut *store, 1);
+    let gone = |key: String| Put { space: Space::Rows, key: key.into(), value: value(true, 2, b"") };
+    store.write(2, (0..50).map(|row| format!("other/{row}")).chain(["row/00".into()]).map(gone).collect());
+    checkpoint(&mut *store, 2);
+    store.set_horizon(Timestamp(3));
+    eventually("the deletions have gone", || store.get(Space::Rows, b"other/0", NEWEST).unwrap().is_none());
+    assert_eq!(store.get(Space::Rows, b"row/00", NEWEST).unwrap(), None);
+    assert_eq!(scan(&*store, Space::Rows, b"", None).unwrap().len(), 14);
+}
