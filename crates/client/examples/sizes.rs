@@ -75,6 +75,24 @@ async fn one_transaction(db: &Client, what: &str, keys: &[String], bytes: usize)
     Ok(())
 }
 
+/// Reads 1,000 rows whose old versions are all still kept.
+async fn rewritten(db: &Client, prefix: &str, times: usize) -> Result<(), Error> {
+    load(db, prefix, 1000).await?;
+    let first = db.snapshot().await?;
+    for _ in 1..times {
+        load(db, prefix, 1000).await?;
+    }
+    for (age, snapshot) in [("newest", db.snapshot().await?), ("first", first)] {
+        let what = |how| format!("{times} versions: {how} the {age}");
+        for how in ["scan", "rescan"] {
+            assert_eq!(timed(&what(how), 1000, snapshot.scan(Range::prefix(prefix), usize::MAX)).await?.len(), 1000);
+        }
+        let values = timed(&what("get"), 1000, snapshot.batch_get(keys(prefix, 0..1000))).await?;
+        assert!(values.iter().all(Option::is_some));
+    }
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Error> {
     let db = Client::connect([std::env::args().nth(1).unwrap_or("127.0.0.1:7400".into())]).await?;
@@ -85,6 +103,7 @@ async fn main() -> Result<(), Error> {
         one_transaction(&db, "keys on all shards", &keys(&format!("{run}/spread/"), 0..locks), 20).await?;
         one_transaction(&db, "keys on one shard", &keys(&format!("{run}/{{tag}}/"), 0..locks), 20).await?;
         one_transaction(&db, "1 MiB values", &keys(&format!("{run}/large/"), 0..megabytes), 1 << 20).await?;
+        rewritten(&db, &format!("{run}/{{busy}}/"), rows / 1000).await?;
         println!();
     }
     db.close().await;
