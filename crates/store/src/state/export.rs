@@ -7,8 +7,7 @@
 //! stay on the disk until it has passed them.
 
 use super::keeper::{Keeper, Order};
-use super::part::Part;
-use super::run::{Cursor, Merge};
+use super::run::Merge;
 use crate::error::Result;
 use crate::os;
 use bytes::BytesMut;
@@ -52,7 +51,7 @@ impl Reader {
     /// Also returns once nobody wants the batches.
     fn read(&self, keeper: &Keeper) -> Result<()> {
         for space in Space::ALL {
-            let mut rows = keeper.merge(Part::of_range(space, &[], None), Cursor::stream)?;
+            let mut rows = keeper.stream(space)?;
             while rows.key().is_some() {
                 if self.batches.send(Ok(Some(self.batch(space, &mut rows)?))).is_err() {
                     return Ok(());

@@ -5,10 +5,11 @@
 
 use super::allowance::Allowance;
 use super::export::Reader;
+use super::ingest;
 use super::manifest::Runs;
 use super::memtable::{Memtable, Writes};
 use super::part::Part;
-use super::run::{Cursor, Merge, Run};
+use super::run::{Merge, Run};
 use super::table::Probe;
 use super::tree::Tree;
 use super::workers::Queue;
@@ -95,12 +96,16 @@ impl Keeper {
 
     /// Reads the tables alone, and may run past `end`.
     pub fn seek(&self, space: Space, start: &[u8], end: Option<&[u8]>) -> Result<Merge> {
-        self.merge(Part::of_range(space, start, end), |run| Cursor::seek(run, start, end))
+        let runs = self.runs();
+        let runs = Part::of_range(space, start, end).iter().flat_map(|&part| &runs[part as usize]);
+        Merge::new(runs.map(|run| run.seek(start, end)))
     }
 
-    pub fn merge(&self, parts: &[Part], cursor: impl Fn(&Run) -> Result<Cursor>) -> Result<Merge> {
+    /// All that the tables have.
+    pub fn stream(&self, space: Space) -> Result<Merge> {
         let runs = self.runs();
-        Merge::new(parts.iter().flat_map(|&part| &runs[part as usize]).map(cursor))
+        let runs = Part::of_range(space, &[], None).iter().flat_map(|&part| &runs[part as usize]);
+        Merge::new(runs.flat_map(Run::stream))
     }
 
     pub fn order(self: &Arc<Self>, order: Order) {
@@ -158,7 +163,7 @@ impl Keeper {
                 self.flushed.fetch_add(1, SeqCst);
                 self.checkpointed.fetch_max(index.unwrap_or(0), SeqCst);
             }
-            Some(Order::Ingest(batches)) => tree.begin_ingest(|ingest| ingest.start(self.clone(), batches))?,
+            Some(Order::Ingest(batches)) => tree.begin_ingest(|site| ingest::start(site, self.clone(), batches))?,
             Some(Order::Sweep(part)) => tree.sweep(part)?,
             Some(Order::Export(reader)) => reader.start(self.clone())?,
             Some(Order::Free(_) | Order::Tidy) => {}

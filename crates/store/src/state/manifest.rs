@@ -1,7 +1,8 @@
 //! The file that says which tables and which checkpoint make up a store.
 
 use super::run::Run;
-use super::table::{Caches, Summary, Table};
+use super::table::{Summary, Table};
+use super::writer::Site;
 use crate::error::Result;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -11,10 +12,17 @@ use std::sync::Arc;
 pub type Runs = [Vec<Run>; 3];
 
 #[derive(Serialize, Deserialize)]
-pub struct Manifest<Line = Summary> {
-    pub next_number: u64,
+pub struct Manifest<Listed = ListedRun> {
+    pub last_number: u64,
     pub checkpoint: Option<u64>,
-    parts: [Vec<(Vec<u8>, Vec<Line>)>; 3],
+    parts: [Vec<Listed>; 3],
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListedRun {
+    pub from: Vec<u8>,
+    pub newest: Vec<Summary>,
+    pub older: Vec<Summary>,
 }
 
 pub fn path(folder: &Path) -> PathBuf {
@@ -22,20 +30,24 @@ pub fn path(folder: &Path) -> PathBuf {
 }
 
 impl Manifest {
-    pub fn new(next_number: u64, checkpoint: Option<u64>, runs: &Runs) -> Manifest {
-        let list = |run: &Run| (run.from.clone(), run.tables.iter().map(|table| table.summary.clone()).collect());
-        let parts = runs.each_ref().map(|runs| runs.iter().filter(|run| !run.tables.is_empty()).map(list).collect());
-        Manifest { next_number, checkpoint, parts }
+    pub fn new(last_number: u64, checkpoint: Option<u64>, runs: &Runs) -> Manifest {
+        let lines = |tables: &[Arc<Table>]| tables.iter().map(|table| table.summary.clone()).collect();
+        let list =
+            |run: &Run| ListedRun { from: run.from.clone(), newest: lines(&run.newest), older: lines(&run.older) };
+        let parts = runs.each_ref().map(|runs| runs.iter().filter(|run| run.bytes() > 0).map(list).collect());
+        Manifest { last_number, checkpoint, parts }
     }
 }
 
-impl<Line: Into<Summary>> Manifest<Line> {
-    pub fn open_tables(self, folder: &Path, caches: &Caches) -> Result<Runs> {
+impl<Listed: Into<ListedRun>> Manifest<Listed> {
+    pub fn open_tables(self, site: &Site) -> Result<Runs> {
+        let open = |lines: Vec<Summary>| -> Result<_> {
+            lines.into_iter().map(|line| Table::open(&site.folder, line, &site.caches).map(Arc::new)).collect()
+        };
         let mut runs = Runs::default();
         for (runs, listed) in runs.iter_mut().zip(self.parts) {
-            for (from, lines) in listed {
-                let tables = lines.into_iter().map(|line| Table::open(folder, line.into(), caches).map(Arc::new));
-                runs.push(Run { from, tables: tables.collect::<Result<_>>()? });
+            for ListedRun { from, newest, older } in listed.into_iter().map(Into::into) {
+                runs.push(Run { from, newest: open(newest)?, older: open(older)? });
             }
         }
         Ok(runs)

@@ -15,6 +15,7 @@ mod table;
 mod tree;
 mod upgrade;
 mod workers;
+mod writer;
 
 use crate::error::{At, Result};
 use crate::report::Reporter;
@@ -30,6 +31,7 @@ use std::sync::{Arc, Mutex, Weak};
 use store::{MemtableLimit, TableStore};
 use table::Caches;
 use tree::Tree;
+use writer::Site;
 
 pub use read_ahead::{ReadAhead, count_disk_reads};
 pub(crate) use workers::{Priority, Workers};
@@ -89,8 +91,9 @@ impl Stores {
         if let Some(earlier) = earlier {
             earlier.wait_until_still();
         }
-        let mut tree =
-            Tree::new(self.path(id), self.caches.clone(), self.allowance.clone(), self.options.table_bytes as u64);
+        let site =
+            Site { folder: self.path(id), caches: self.caches.clone(), table_bytes: self.options.table_bytes as u64 };
+        let mut tree = Tree::new(site, self.allowance.clone());
         let (checkpoint, order) = if tree.exists()? { (tree.load()?, Order::Tidy) } else { (None, Order::Create) };
         let keeper = Arc::new(Keeper::new(tree, self.workers.queue.clone(), self.reporter.clone()));
         keeper.order(order);

@@ -25,14 +25,14 @@ pub fn by_size(part: Part, sizes: &[u64]) -> Option<usize> {
     choice.or((sizes.len() > MAX_RUNS).then_some(MAX_RUNS / 2))
 }
 
-pub fn all_expired(run: &Run, horizon: Timestamp) -> bool {
-    run.tables.iter().map(|table| &table.summary).all(|it| it.expiring == it.entries && it.last_expiry < horizon)
+pub fn all_expired(table: &Summary, horizon: Timestamp) -> bool {
+    table.expiring == table.entries && table.last_expiry < horizon
 }
 
 /// Whether merging every run would free a third of the entries, or of the bytes. It takes a version to be as large as
 /// the one that replaced it.
 pub fn much_garbage(runs: &[Run], horizon: Timestamp) -> bool {
-    let tables = || runs.iter().flat_map(|run| &run.tables).map(|table| &table.summary);
+    let tables = || runs.iter().flat_map(|run| &run.newest).map(|table| &table.summary);
     let is_much = |freed: fn(&Summary) -> u64, all: fn(&Summary) -> u64| {
         tables().filter(|table| table.last_expiry < horizon).map(freed).sum::<u64>() * 3 > tables().map(all).sum()
     };

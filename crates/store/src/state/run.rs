@@ -1,75 +1,84 @@
-//! A run is a sequence of tables whose entries are in key order, and then newest first. A key's versions may go on in
-//! the next table. A part is a list of runs, newest first, and a read takes the first that has a version for it.
+//! A run has two sequences of tables in key order: one with its newest version of each key, and one with the others,
+//! newest first. So a scan never steps over old versions, and those can go without a merge. A part is a list of runs,
+//! newest first, and a read takes the first that has a version for it.
 
-use super::table::{Entries, Entry, Probe, Table};
+use super::table::{Entries, Entry, Lineage, Probe, Table};
 use crate::error::{At, Result};
 use leasehold_proto::Timestamp;
 use lsm_tree::Slice;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-/// A scan steps over this many old versions of a key, and seeks past the rest.
-const STEPS: usize = 16;
-
 #[derive(Clone, Default)]
 pub struct Run {
     /// Lower keys have been merged into a newer run, and no longer count as part of this one.
     pub from: Vec<u8>,
-    pub tables: Vec<Arc<Table>>,
+    pub newest: Vec<Arc<Table>>,
+    pub older: Vec<Arc<Table>>,
+}
+
+/// The tables that have keys from `key` on.
+fn tables_from<'a>(tables: &'a [Arc<Table>], key: &[u8]) -> &'a [Arc<Table>] {
+    &tables[tables.partition_point(|table| table.last_key() < key)..]
 }
 
 impl Run {
-    pub fn bytes(&self) -> u64 {
-        self.tables.iter().map(|table| table.summary.bytes).sum()
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.newest.iter().chain(&self.older)
     }
 
-    /// The tables that have keys from `key` on.
-    pub fn tables_from(&self, key: &[u8]) -> &[Arc<Table>] {
-        &self.tables[self.tables.partition_point(|table| table.last_key() < key)..]
+    pub fn bytes(&self) -> u64 {
+        self.tables().map(|table| table.summary.bytes).sum()
+    }
+
+    pub fn rest_from(&self, key: &[u8]) -> Run {
+        let [newest, older] = [&self.newest, &self.older].map(|tables| tables_from(tables, key).to_vec());
+        Run { from: key.max(&self.from).to_vec(), newest, older }
     }
 
     pub fn get(&self, key: &[u8], probe: &Probe) -> Result<Option<Slice>> {
-        let mut tables =
-            self.tables_from(key).iter().take_while(|table| table.first_key() <= key && *self.from <= *key);
+        let older = if probe.wants_newest() { &[][..] } else { &self.older };
+        let holding = |tables| tables_from(tables, key).iter().take_while(|table| table.first_key() <= key);
+        let mut tables = holding(&self.newest).chain(holding(older)).filter(|_| *self.from <= *key);
         tables.find_map(|table| table.get(probe).transpose()).transpose()
     }
-}
 
-/// A position in a run.
-pub struct Cursor {
-    /// The current table is the last. Reversed, so that a finished table is let go of at once.
-    tables: Vec<Arc<Table>>,
-    entries: Option<Entries>,
-    head: Option<Entry>,
-    /// The head is the first that was read from its table.
-    fresh: bool,
-    cached: bool,
-}
+    /// For reading all of it once.
+    pub fn stream(&self) -> [Result<Cursor>; 2] {
+        [&self.newest, &self.older].map(|tables| {
+            let mut cursor = Cursor::before(tables, false);
+            cursor.advance()?;
+            while cursor.key().is_some_and(|key| *key < *self.from) {
+                cursor.advance()?;
+            }
+            Ok(cursor)
+        })
+    }
 
-impl Cursor {
-    /// For a scan of `start..end`, which the cursor may run past.
-    pub fn seek(run: &Run, start: &[u8], end: Option<&[u8]>) -> Result<Cursor> {
-        let start = start.max(&run.from);
-        let tables = run.tables_from(start);
+    /// For a scan of the newest versions in `start..end`, which the cursor may run past.
+    pub fn seek(&self, start: &[u8], end: Option<&[u8]>) -> Result<Cursor> {
+        let start = start.max(&self.from);
+        let tables = tables_from(&self.newest, start);
         let wanted = tables.partition_point(|table| end.is_none_or(|end| table.first_key() < end));
         let mut cursor = Cursor::before(&tables[..wanted], true);
         cursor.entries = cursor.tables.last().map(|table| table.seek(start));
         cursor.advance()?;
         Ok(cursor)
     }
+}
 
-    /// For reading the whole run once.
-    pub fn stream(run: &Run) -> Result<Cursor> {
-        let mut cursor = Cursor::before(&run.tables, false);
-        cursor.advance()?;
-        while cursor.key().is_some_and(|key| *key < *run.from) {
-            cursor.advance()?;
-        }
-        Ok(cursor)
-    }
+/// A position in a sequence of tables.
+pub struct Cursor {
+    /// The current table is the last. Reversed, so that a finished table is let go of at once.
+    tables: Vec<Arc<Table>>,
+    entries: Option<Entries>,
+    head: Option<Entry>,
+    cached: bool,
+}
 
+impl Cursor {
     fn before(tables: &[Arc<Table>], cached: bool) -> Cursor {
-        Cursor { tables: tables.iter().rev().cloned().collect(), entries: None, head: None, fresh: false, cached }
+        Cursor { tables: tables.iter().rev().cloned().collect(), entries: None, head: None, cached }
     }
 
     pub fn key(&self) -> Option<&[u8]> {
@@ -83,7 +92,6 @@ impl Cursor {
     /// Moves on, and returns the entry that was passed.
     pub fn advance(&mut self) -> Result<Option<Entry>> {
         while let Some(table) = self.tables.last() {
-            self.fresh = self.entries.is_none();
             let entries = match &mut self.entries {
                 Some(entries) => entries,
                 none => none.insert(if self.cached { table.seek(&[]) } else { table.stream()? }),
@@ -94,19 +102,6 @@ impl Cursor {
             self.leave_table();
         }
         Ok(self.head.take())
-    }
-
-    /// Moves past the remaining versions of `key`.
-    fn pass(&mut self, key: &[u8]) -> Result<()> {
-        for _ in 0..STEPS {
-            if self.key() != Some(key) {
-                return Ok(());
-            }
-            self.advance()?;
-        }
-        while self.tables.pop_if(|table| table.last_key() <= key).is_some() {}
-        self.entries = self.tables.last().map(|table| table.seek(&[key, &[0]].concat()));
-        self.advance().map(drop)
     }
 
     fn skip_table(&mut self) -> Result<()> {
@@ -124,12 +119,13 @@ impl Cursor {
 pub struct Merge {
     /// Each with its age. Sorted by place and then age, and none is at its end.
     cursors: Vec<(usize, Box<Cursor>)>,
+    lineage: Lineage,
 }
 
 impl Merge {
     /// Takes the newest run first.
     pub fn new(cursors: impl Iterator<Item = Result<Cursor>>) -> Result<Merge> {
-        let mut merge = Merge { cursors: Vec::new() };
+        let mut merge = Merge { cursors: Vec::new(), lineage: Lineage::default() };
         for (age, cursor) in cursors.enumerate() {
             merge.cursors.insert(0, (age, Box::new(cursor?)));
             merge.settle_first();
@@ -148,24 +144,25 @@ impl Merge {
         while self.cursors.first().is_some_and(|(_, cursor)| cursor.place() == place) {
             self.advance_first()?;
         }
-        Ok(Some(entry))
+        Ok(Some(self.lineage.follow(entry)))
     }
 
     /// Returns the next version, and moves on to the next key.
     pub fn advance_key(&mut self) -> Result<Option<Entry>> {
         let Some(entry) = self.advance_first()? else { return Ok(None) };
         while self.key() == Some(entry.key()) {
-            self.cursors[0].1.pass(entry.key())?;
-            self.settle_first();
+            self.advance_first()?;
         }
         Ok(Some(entry))
     }
 
-    /// The table that the next entries come from, if they are all of it. Only for cursors that stream.
+    /// The table that the next entries come from, if they are all of it and each is the newest of its key.
     pub fn whole_table(&self) -> Option<&Arc<Table>> {
         let first = &self.cursors.first()?.1;
         let rival = self.cursors.get(1).and_then(|(_, cursor)| cursor.key());
-        first.tables.last().filter(|table| first.fresh && rival.is_none_or(|key| table.last_key() < key))
+        let is_new = first.key() != self.lineage.last().map(|(key, _)| key);
+        let table = first.tables.last().filter(|table| is_new && first.key() == Some(table.first_key()));
+        table.filter(|table| rival.is_none_or(|key| table.last_key() < key))
     }
 
     /// Moves past [`Merge::whole_table`].

@@ -84,7 +84,7 @@ impl TableStore {
             return;
         }
         let runs = self.keeper.runs();
-        let tables = runs[part as usize].iter().flat_map(|run| &run.tables);
+        let tables = runs[part as usize].iter().flat_map(|run| &run.newest);
         if waste.get() * 4 > tables.map(|table| table.summary.entries).sum() {
             waste.set(0);
             self.flush(None);

@@ -5,7 +5,7 @@
 
 use crate::error::{At, Result, damaged};
 use crate::os;
-use leasehold_core::rows::{EXPIRES, NEWEST, REPLACES, header};
+use leasehold_core::rows::NEWEST;
 use leasehold_proto::Timestamp;
 use lsm_tree::config::BloomConstructionPolicy;
 use lsm_tree::table::{Writer, filter::standard_bloom};
@@ -35,7 +35,7 @@ pub struct Summary {
     pub entries: u64,
     /// How many entries will expire.
     pub expiring: u64,
-    /// How many replace a version that may still be stored, here or in an older run, and their size.
+    /// How many replace a version that may still be in an older run, and their size.
     pub replacing: u64,
     pub replacing_bytes: u64,
     /// The timestamps of the first and the last of both kinds. Each frees something when the horizon passes it.
@@ -49,11 +49,13 @@ pub struct Entry {
     stored_key: Slice,
     pub version: Timestamp,
     pub value: Slice,
+    /// The next version up, if it has come from the same source. [`Lineage`] fills this in.
+    pub replaced: Option<Timestamp>,
 }
 
 impl Entry {
     pub fn new(key: &[u8], version: Timestamp, value: &[u8]) -> Entry {
-        Entry { stored_key: stored_key(key), version, value: Slice::new(value) }
+        Entry { stored_key: stored_key(key), version, value: Slice::new(value), replaced: None }
     }
 
     pub fn key(&self) -> &[u8] {
@@ -67,7 +69,27 @@ impl Entry {
 
 impl From<InternalValue> for Entry {
     fn from(entry: InternalValue) -> Entry {
-        Entry { stored_key: entry.key.user_key, version: Timestamp(entry.key.seqno), value: entry.value }
+        Entry {
+            stored_key: entry.key.user_key,
+            version: Timestamp(entry.key.seqno),
+            value: entry.value,
+            replaced: None,
+        }
+    }
+}
+
+/// Follows entries that come in key order, and then newest first.
+#[derive(Default)]
+pub struct Lineage(Option<(Slice, Timestamp)>);
+
+impl Lineage {
+    pub fn last(&self) -> Option<(&[u8], Timestamp)> {
+        self.0.as_ref().map(|(key, version)| (plain_key(key), *version))
+    }
+
+    pub fn follow(&mut self, entry: Entry) -> Entry {
+        let last = self.0.replace((entry.stored_key.clone(), entry.version));
+        Entry { replaced: last.filter(|(key, _)| *key == entry.stored_key).map(|(_, version)| version), ..entry }
     }
 }
 
@@ -106,6 +128,10 @@ impl Probe {
     pub fn new(key: &[u8], at: Timestamp) -> Probe {
         let stored = stored_key(key);
         Probe { hash: standard_bloom::Builder::get_hash(&stored), stored, below: at.0.saturating_add(1) }
+    }
+
+    pub fn wants_newest(&self) -> bool {
+        self.below == NEWEST.0
     }
 }
 
@@ -186,13 +212,10 @@ pub struct TableWriter {
     file: File,
     summary: Summary,
     written_back: u64,
-    /// The table is for the oldest run, so a replaced version is right behind its successor, or has gone.
-    oldest: bool,
-    last: Option<(Slice, Timestamp)>,
 }
 
 impl TableWriter {
-    pub fn create(folder: &Path, number: u64, residence: Residence, oldest: bool) -> Result<TableWriter> {
+    pub fn create(folder: &Path, number: u64, residence: Residence) -> Result<TableWriter> {
         let path = path(folder, number);
         let writer = Writer::new(path.clone(), number, 0).writing(&path)?;
         let writer = match residence {
@@ -201,25 +224,18 @@ impl TableWriter {
         };
         let summary = Summary { number, first_expiry: NEWEST, ..Summary::default() };
         let file = File::open(&path).writing(&path)?;
-        Ok(TableWriter { writer, file, path, summary, written_back: 0, oldest, last: None })
+        Ok(TableWriter { writer, file, path, summary, written_back: 0 })
     }
 
     pub fn bytes(&self) -> u64 {
         self.summary.bytes
     }
 
-    /// Entries must come in key order and then newest first, once each.
-    pub fn add(&mut self, entry: Entry) -> Result<()> {
+    /// With when the entry expires, and when it frees a version in an older run.
+    pub fn add(&mut self, entry: Entry, expiry: Option<Timestamp>, replacement: Option<Timestamp>) -> Result<()> {
         let summary = &mut self.summary;
         summary.entries += 1;
         summary.bytes += entry.bytes();
-        let (flags, at) = header(&entry.value).unwrap_or_default();
-        let expiry = (flags & EXPIRES != 0).then_some(at);
-        let last = self.last.replace((entry.stored_key.clone(), at));
-        let replacement = match self.oldest {
-            true => last.filter(|(key, _)| *key == entry.stored_key).map(|(_, at)| at),
-            false => (flags & REPLACES != 0).then_some(at),
-        };
         summary.expiring += u64::from(expiry.is_some());
         summary.replacing += u64::from(replacement.is_some());
         summary.replacing_bytes += replacement.map_or(0, |_| entry.bytes());

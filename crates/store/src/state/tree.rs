@@ -8,12 +8,13 @@
 //! smaller merges go in between, and leaves a valid list of runs wherever it is interrupted.
 
 use super::allowance::Allowance;
-use super::ingest::{Ingest, Ingesting};
+use super::ingest::Ingesting;
 use super::manifest::{self, Manifest, Runs};
 use super::memtable::Writes;
 use super::part::Part;
-use super::run::{Cursor, Merge, Run};
-use super::table::{self, Caches, Entry, Residence, Table, TableWriter};
+use super::run::{Merge, Run};
+use super::table::{self, Entry, Lineage, Residence, Table};
+use super::writer::{RunWriter, Site};
 use super::{policy, upgrade};
 use crate::error::{At, Result};
 use crate::file;
@@ -37,16 +38,12 @@ struct Job {
     residence: Residence,
     /// It takes more than one step, and waits for the allowance.
     large: bool,
-    /// The last key that had a version below the horizon. Nobody needs its older ones.
-    covered: Option<Vec<u8>>,
 }
 
 pub struct Tree {
-    folder: PathBuf,
-    caches: Arc<Caches>,
+    site: Site,
     pub allowance: Arc<Allowance>,
-    table_bytes: u64,
-    next_number: u64,
+    last_number: u64,
     checkpoint: Option<u64>,
     runs: Runs,
     /// In each part, a later job works on newer runs than an earlier one, and ends first.
@@ -64,46 +61,34 @@ fn checkpoint_path(folder: &Path, number: u64) -> PathBuf {
 
 impl Tree {
     /// An empty tree. [`Tree::load`] or [`Tree::create`] must come next.
-    pub fn new(folder: PathBuf, caches: Arc<Caches>, allowance: Arc<Allowance>, table_bytes: u64) -> Tree {
+    pub fn new(site: Site, allowance: Arc<Allowance>) -> Tree {
         let (runs, jobs, named, retired) = Default::default();
-        Tree {
-            folder,
-            caches,
-            allowance,
-            table_bytes,
-            next_number: 0,
-            checkpoint: None,
-            runs,
-            jobs,
-            named,
-            retired,
-            ingesting: None,
-        }
+        Tree { site, allowance, last_number: 0, checkpoint: None, runs, jobs, named, retired, ingesting: None }
     }
 
     /// Reads the folder, and returns its checkpoint.
     pub fn load(&mut self) -> Result<Option<Bytes>> {
-        upgrade::upgrade(self.ingest())?;
-        let manifest: Manifest = file::read(&manifest::path(&self.folder))?;
+        upgrade::upgrade(&self.site)?;
+        let manifest: Manifest = file::read(&manifest::path(&self.site.folder))?;
         let checkpoint =
-            manifest.checkpoint.map(|number| file::read(&checkpoint_path(&self.folder, number))).transpose()?;
-        (self.next_number, self.checkpoint) = (manifest.next_number, manifest.checkpoint);
-        self.runs = manifest.open_tables(&self.folder, &self.caches)?;
+            manifest.checkpoint.map(|number| file::read(&checkpoint_path(&self.site.folder, number))).transpose()?;
+        (self.last_number, self.checkpoint) = (manifest.last_number, manifest.checkpoint);
+        self.runs = manifest.open_tables(&self.site)?;
         self.named = self.tables().cloned().collect();
         // The last process may have died before the manifest's name was durable, and the log is trimmed by it.
-        file::sync_parent(&manifest::path(&self.folder))?;
+        file::sync_parent(&manifest::path(&self.site.folder))?;
         self.remove_litter()?;
         Ok(checkpoint)
     }
 
     /// Whether [`Tree::create`] has ever finished here.
     pub fn exists(&self) -> Result<bool> {
-        let begun = self.folder.try_exists().reading(&self.folder)?;
-        Ok(begun && file::list(&self.folder)?.iter().any(|path| path.extension() != Some("new".as_ref())))
+        let begun = self.site.folder.try_exists().reading(&self.site.folder)?;
+        Ok(begun && file::list(&self.site.folder)?.iter().any(|path| path.extension() != Some("new".as_ref())))
     }
 
     pub fn create(&mut self) -> Result<()> {
-        file::create_folder(&self.folder)?;
+        file::create_folder(&self.site.folder)?;
         self.save()
     }
 
@@ -126,15 +111,15 @@ impl Tree {
     }
 
     /// For a tree that has just been created.
-    pub fn begin_ingest(&mut self, start: impl FnOnce(Ingest) -> Result<Ingesting>) -> Result<()> {
-        self.ingesting = Some(start(self.ingest())?);
+    pub fn begin_ingest(&mut self, start: impl FnOnce(Site) -> Result<Ingesting>) -> Result<()> {
+        self.ingesting = Some(start(self.site.clone())?);
         Ok(())
     }
 
     /// Waits for the last batch to be written.
     pub fn end_ingest(&mut self) -> Result<()> {
         if let Some(thread) = self.ingesting.take() {
-            (self.runs, self.next_number) = thread.join().expect("a thread that panics ends the node")?;
+            (self.runs, self.last_number) = thread.join().expect("a thread that panics ends the node")?;
         }
         Ok(())
     }
@@ -143,23 +128,23 @@ impl Tree {
     pub fn flush(&mut self, writes: &[Arc<Writes>; 3], checkpoint: Option<Bytes>) -> Result<()> {
         self.end_ingest()?;
         for (part, writes) in Part::ALL.into_iter().zip(writes) {
-            let entries = writes.sorted(part.space());
-            if entries.is_empty() {
-                continue;
+            let (mut writer, mut run) = (RunWriter::new(&self.site, Residence::Pinned, false), Run::default());
+            let mut lineage = Lineage::default();
+            for (key, value) in writes.sorted(part.space()) {
+                writer
+                    .add(lineage.follow(Entry::new(key, part.space().version(value), value)), &mut self.last_number)?;
             }
-            let mut writer = self.create_table(Residence::Pinned, false)?;
-            for (key, value) in entries {
-                writer.add(Entry::new(key, part.space().version(value), value))?;
+            writer.end_tables(&mut run)?;
+            if run.bytes() > 0 {
+                self.allowance.flushed(run.bytes());
+                self.runs[part as usize].insert(0, run);
             }
-            let tables = vec![Arc::new(writer.finish(&self.caches)?)];
-            let run = Run { from: Vec::new(), tables };
-            self.allowance.flushed(run.bytes());
-            self.runs[part as usize].insert(0, run);
         }
         let Some(checkpoint) = checkpoint else { return self.save() };
-        let number = self.take_number();
-        file::write(&checkpoint_path(&self.folder, number), &checkpoint)?;
-        let replaced = self.checkpoint.replace(number).map(|number| checkpoint_path(&self.folder, number));
+        self.last_number += 1;
+        let number = self.last_number;
+        file::write(&checkpoint_path(&self.site.folder, number), &checkpoint)?;
+        let replaced = self.checkpoint.replace(number).map(|number| checkpoint_path(&self.site.folder, number));
         self.save()?;
         replaced.map_or(Ok(()), |path| std::fs::remove_file(&path).writing(&path))
     }
@@ -178,9 +163,7 @@ impl Tree {
         for part in Part::ALL {
             let index = part as usize;
             if self.jobs[index].is_empty() {
-                while self.runs[index].pop_if(|oldest| policy::all_expired(oldest, horizon)).is_some() {
-                    changed = true;
-                }
+                changed |= drop_expired(&mut self.runs[index], horizon);
                 if policy::much_garbage(&self.runs[index], horizon) {
                     self.sweep(part)?;
                 }
@@ -212,10 +195,10 @@ impl Tree {
     fn start_job(&mut self, part: usize, inputs: usize) -> Result<()> {
         let runs = &mut self.runs[part];
         let bytes: u64 = runs[..inputs].iter().map(Run::bytes).sum();
-        let (small, large) = (bytes <= PINNED_TABLES * self.table_bytes, bytes > self.table_bytes);
+        let (small, large) = (bytes <= PINNED_TABLES * self.site.table_bytes, bytes > self.site.table_bytes);
         let residence = if small { Residence::Pinned } else { Residence::Cached };
-        let merge = Merge::new(runs[..inputs].iter().map(Cursor::stream))?;
-        self.jobs[part].push(Job { below: runs.len() - inputs, inputs, merge, residence, large, covered: None });
+        let merge = Merge::new(runs[..inputs].iter().flat_map(Run::stream))?;
+        self.jobs[part].push(Job { below: runs.len() - inputs, inputs, merge, residence, large });
         runs.insert(0, Run::default());
         Ok(())
     }
@@ -223,13 +206,12 @@ impl Tree {
     fn step(&mut self, part: usize, mut job: Job, horizon: Timestamp) -> Result<()> {
         // An expired entry may go only if no older run is left for it to uncover.
         let settled = if job.below == 0 { horizon } else { Timestamp::NONE };
-        let mut writer = None;
+        let mut writer = RunWriter::new(&self.site, job.residence, job.below == 0);
         let mut kept = Vec::new();
         let mut read = 0;
-        while read < self.table_bytes {
+        while read < self.site.table_bytes {
             let keeps = |table: &&Arc<Table>| {
-                let needed = table.summary.first_expiry >= settled && job.covered.as_deref() != Some(table.first_key());
-                needed && table.summary.bytes >= self.table_bytes / 2
+                table.summary.bytes >= self.site.table_bytes / 2 && table.summary.first_expiry >= settled
             };
             if let Some(table) = job.merge.whole_table().filter(keeps) {
                 kept.push(table.clone());
@@ -241,37 +223,25 @@ impl Tree {
             }
             let Some(entry) = job.merge.advance()? else { break };
             read += entry.bytes();
-            if job.covered.as_deref() == Some(entry.key()) {
-                continue;
-            }
-            if entry.version < horizon {
-                entry.key().clone_into(job.covered.get_or_insert_default());
-            }
-            if !expired(&entry.value, settled) {
-                let writer = match &mut writer {
-                    Some(writer) => writer,
-                    none => none.insert(self.create_table(job.residence, job.below == 0)?),
-                };
-                writer.add(entry)?;
+            if entry.replaced.is_none_or(|at| at >= horizon) && !expired(&entry.value, settled) {
+                writer.add(entry, &mut self.last_number)?;
             }
         }
         if job.large {
             self.allowance.merged(read);
         }
-        let written = writer.map(|writer| writer.finish(&self.caches).map(Arc::new)).transpose()?;
 
         let runs = &mut self.runs[part];
         let output = runs.len() - job.below - job.inputs - 1;
         let inputs = output + 1..=output + job.inputs;
-        runs[output].tables.extend(written.into_iter().chain(kept));
+        writer.end_tables(&mut runs[output])?;
+        runs[output].newest.extend(kept);
         if let Some(key) = job.merge.key() {
-            for run in runs[inputs].iter_mut().filter(|run| *run.from < *key) {
-                *run = Run { from: key.to_vec(), tables: run.tables_from(key).to_vec() };
-            }
+            runs[inputs].iter_mut().for_each(|run| *run = run.rest_from(key));
             self.jobs[part].push(job);
         } else {
             runs.drain(inputs);
-            if runs[output].tables.is_empty() {
+            if runs[output].bytes() == 0 {
                 runs.remove(output);
             }
         }
@@ -279,26 +249,12 @@ impl Tree {
     }
 
     fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.runs.iter().flatten().flat_map(|run| &run.tables)
-    }
-
-    fn ingest(&self) -> Ingest {
-        Ingest { folder: self.folder.clone(), caches: self.caches.clone(), table_bytes: self.table_bytes }
-    }
-
-    fn take_number(&mut self) -> u64 {
-        self.next_number += 1;
-        self.next_number
-    }
-
-    fn create_table(&mut self, residence: Residence, oldest: bool) -> Result<TableWriter> {
-        let number = self.take_number();
-        TableWriter::create(&self.folder, number, residence, oldest)
+        self.runs.iter().flatten().flat_map(Run::tables)
     }
 
     fn save(&mut self) -> Result<()> {
-        let manifest = Manifest::new(self.next_number, self.checkpoint, &self.runs);
-        file::write(&manifest::path(&self.folder), &manifest)?;
+        let manifest = Manifest::new(self.last_number, self.checkpoint, &self.runs);
+        file::write(&manifest::path(&self.site.folder), &manifest)?;
 
         let numbers: BTreeSet<u64> = self.tables().map(|table| table.summary.number).collect();
         let named = self.tables().cloned().collect();
@@ -313,10 +269,21 @@ impl Tree {
 
     fn remove_litter(&self) -> Result<()> {
         let tables =
-            self.named.iter().chain(&self.retired).map(|table| table::path(&self.folder, table.summary.number));
-        let checkpoint = self.checkpoint.map(|number| checkpoint_path(&self.folder, number));
-        let wanted: BTreeSet<PathBuf> = tables.chain(checkpoint).chain([manifest::path(&self.folder)]).collect();
-        let litter = file::list(&self.folder)?.into_iter().filter(|path| !wanted.contains(path));
+            self.named.iter().chain(&self.retired).map(|table| table::path(&self.site.folder, table.summary.number));
+        let checkpoint = self.checkpoint.map(|number| checkpoint_path(&self.site.folder, number));
+        let wanted: BTreeSet<PathBuf> = tables.chain(checkpoint).chain([manifest::path(&self.site.folder)]).collect();
+        let litter = file::list(&self.site.folder)?.into_iter().filter(|path| !wanted.contains(path));
         litter.into_iter().try_for_each(|path| std::fs::remove_file(&path).writing(&path))
     }
+}
+
+/// Drops the tables of old versions that have expired whole, and then the oldest runs that have. Returns whether
+/// there were any.
+fn drop_expired(runs: &mut Vec<Run>, horizon: Timestamp) -> bool {
+    let is_over = |table: &Arc<Table>| policy::all_expired(&table.summary, horizon);
+    let mut dropped = runs.iter_mut().flat_map(|run| run.older.extract_if(.., |table| is_over(table))).count() > 0;
+    while runs.pop_if(|oldest| oldest.tables().all(is_over)).is_some() {
+        dropped = true;
+    }
+    dropped
 }

@@ -2,45 +2,44 @@
 //!
 //! Invariant: the old files stay as they are until a new manifest is durable, so a crash only repeats the work.
 
-use super::ingest::Ingest;
-use super::manifest::{self, Manifest};
-use super::run::{Cursor, Merge, Run};
+use super::ingest::Filling;
+use super::manifest::{self, ListedRun, Manifest};
+use super::run::{Merge, Run};
 use super::table::{Entry, Summary};
+use super::writer::Site;
 use crate::error::{At, Result};
 use crate::file;
 use leasehold_core::rows::{EXPIRES, HEADER_BYTES, REPLACES, Space, header};
 use leasehold_proto::Timestamp;
 use serde::Deserialize;
 
+/// Each table has its number, size and footer's checksum, and then four figures for choosing merges.
 #[derive(Deserialize)]
-struct Line {
-    number: u64,
-    bytes: u64,
-    footer_sum: u64,
-    _counts_and_expiry: [u64; 4],
-}
+struct OldRun(Vec<u8>, Vec<[u64; 7]>);
 
-impl From<Line> for Summary {
-    fn from(Line { number, bytes, footer_sum, .. }: Line) -> Summary {
-        Summary { number, bytes, footer_sum, ..Summary::default() }
+impl From<OldRun> for ListedRun {
+    fn from(OldRun(from, lines): OldRun) -> ListedRun {
+        let line =
+            |[number, bytes, footer_sum, ..]: [u64; 7]| Summary { number, bytes, footer_sum, ..Summary::default() };
+        ListedRun { from, newest: lines.into_iter().map(line).collect(), older: Vec::new() }
     }
 }
 
 /// Does nothing to a store of the current format.
-pub fn upgrade(ingest: Ingest) -> Result<()> {
-    let (folder, caches) = (ingest.folder.clone(), ingest.caches.clone());
-    let (old_path, new_path) = (folder.join("manifest"), manifest::path(&folder));
+pub fn upgrade(site: &Site) -> Result<()> {
+    let folder = &site.folder;
+    let (old_path, new_path) = (folder.join("manifest"), manifest::path(folder));
     if new_path.try_exists().reading(&new_path)? || !old_path.try_exists().reading(&old_path)? {
         return Ok(());
     }
-    let old: Manifest<Line> = file::read(&old_path)?;
+    let old: Manifest<OldRun> = file::read(&old_path)?;
     let checkpoint = old.checkpoint;
     // A crash may have left files that the manifest does not know of.
-    let numbers = file::list(&folder)?.into_iter().filter_map(|path| path.file_stem()?.to_str()?.parse().ok());
-    let mut ingest = ingest.fill(numbers.fold(old.next_number, u64::max));
-    let [rows, history, verdicts] = old.open_tables(&folder, &caches)?;
+    let numbers = file::list(folder)?.into_iter().filter_map(|path| path.file_stem()?.to_str()?.parse().ok());
+    let mut ingest = Filling::new(site, numbers.fold(old.last_number, u64::max));
+    let [rows, history, verdicts] = old.open_tables(site)?;
     for (space, runs) in [(Space::Rows, rows), (Space::Verdicts, verdicts)] {
-        let mut entries = Merge::new(runs.iter().map(Cursor::stream))?;
+        let mut entries = Merge::new(runs.iter().flat_map(Run::stream))?;
         while let Some(newest) = entries.advance()? {
             ingest.add(space, newest.key(), &newest.value)?;
             if space == Space::Rows {
@@ -62,7 +61,7 @@ fn older(history: &[Run], newest: &Entry) -> Result<Vec<Vec<u8>>> {
     };
     let key = |at: u64| [&(newest.key().len() as u16).to_be_bytes()[..], newest.key(), &at.to_be_bytes()].concat();
     let (start, end) = (key(0), key(next.0 + 1));
-    let mut entries = Merge::new(history.iter().map(|run| Cursor::seek(run, &start, Some(&end))))?;
+    let mut entries = Merge::new(history.iter().map(|run| run.seek(&start, Some(&end))))?;
     let mut replaced = Vec::new();
     while let Some(entry) = entries.advance()?.filter(|entry| *entry.key() < *end) {
         replaced.extend(header(&entry.value).map(|(_, at)| (at, entry.value[HEADER_BYTES..].to_vec())));

@@ -118,11 +118,11 @@ fn a_destroyed_store_leaves_nothing_and_spares_its_successor() {
 
 #[test]
 fn a_row_with_more_versions_than_fit_in_a_table_stays_deleted() {
-    for versions in [150, 400, 1_000] {
+    for (versions, bytes) in [(150, 300), (1_000, 300), (9, 30_000), (20, 30_000)] {
         let root = tempfile::tempdir().unwrap();
         let mut node = Node::open(root.path());
         let mut store = node.disk.open(STORE).unwrap().store;
-        let put = |gone, at| Put { space: Space::Rows, key: "hot".into(), value: value(gone, at, &[0; 300]) };
+        let put = |gone, at| Put { space: Space::Rows, key: "hot".into(), value: value(gone, at, &vec![0; bytes]) };
         (1..=versions).for_each(|at| write_patiently(&mut *store, at, vec![put(at == versions, at)]));
         checkpoint(&mut *store, versions);
         for at in [1, versions / 2, versions] {
