@@ -150,8 +150,10 @@ two records of 8383166. The two late handoffs raise none in a run of ceaseless f
 3. **The stalls do not seem new.** That run's seed and load were run on 8383166 and 99dfd33 side by side, at a load
    average of 64. Neither raised an alarm, and their longest stalls were 0.2 and 0.4 s. That does not clear the first
    run. Some of its stalls ended just as a snapshot was installed, so the loop may wait for a thread of low priority.
+   [It did](busy-cores.md).
 4. **`chaos` can fail with nothing wrong in the store** (seeds 990215 and 990251). It killed a coordinator in its last 0.1 s,
    and the successor died of the closing SIGTERM before it had written anything. `leasehold check` passes both histories.
+   The runner now waits until a new coordinator handles signals.
 5. **A false alarm** (74cb451). A `begin` succeeded while no shard had a proven majority. The Rust client's `begin` asks
    nobody, so it now counts only if it gives a timestamp. A `get` in that time now counts too.
 6. **The gateway's page said that locked values are not counted.** A lock past 1 GiB of them is refused. The page is corrected.

@@ -147,8 +147,8 @@ and one more for each that arrives, so the order holds and the queue only shrink
 pauses, of at most 180 ms.
 
 Recovery is still slow. For 38 s after the third came back there were refusals and elections, some of them from handovers to the returning
-nodes that timed out. That is not diagnosed. And a node drops its first message to a peer while it looks up the name, so with host names a new
-leader's announcement reaches distant nodes only through the meta leader, up to 2 s later.
+nodes that timed out. [Their cause was found later](handing-back.md). And a node dropped its first message to a peer while it looked up the name, so with host
+names a new leader's announcement reached distant nodes only through the meta leader, up to 2 s later. That message now waits.
 
 ## When the network gives way
 
