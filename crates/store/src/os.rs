@@ -12,12 +12,7 @@ pub fn lower_thread_priority() {
     // SAFETY: takes no pointer. On Linux it affects the calling thread alone, and raising the value cannot fail.
     #[cfg(target_os = "linux")]
     unsafe {
-        match std::env::var("TRIAL_PRIORITY").as_deref() {
-            Ok("none") => 0,
-            Ok("batch") => libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()),
-            Ok("nice3") => libc::nice(3),
-            _ => libc::nice(10),
-        }
+        libc::nice(3)
     };
 }
 
