@@ -84,6 +84,36 @@ second. The four undisturbed runs of both builds average 0.96, with single round
 about a twentieth, which is the target itself, and these runs cannot say on which side it lies. A profile of a saturated loop, before the sweep was
 changed, agrees: about 4% for the heartbeats and the sweep, and 3% for the payments' own misses. The split of the lock table is what I would try next.
 
+### A measurement that can tell
+
+I came back meaning to move the heartbeats off the loops. First I profiled the three nodes on a quiet machine, for 9 s with the open
+transactions and 9 s without (62f02df). The loops were saturated in both.
+
+| Samples on the loops | Without | With |
+|---|---|---|
+| All | 39,624 | 39,322 |
+| `Deadlines::visit` | 0 | 163 |
+| The rest of the heartbeats' own functions, and the sweep | 15 | 133 |
+| `Driver::run`, which reads and decodes calls | 472 | 565 |
+| Clearing new pages | 11 | 64 |
+| `memmove` | 2,158 | 2,301 |
+
+That is under 2% of a loop. Another 365 samples of `Deadlines::visit` were on the workers. Three guesses were wrong:
+
+- **That each of the 24,000 messages costs a `recv` and a `send`.** They have shared packets since 4eef241, and the system calls' share did not move.
+- **That 0.25 cores are taken from the payments.** That is measured on idle nodes, and I take most of it to be their polling for 200 µs after each packet.
+- **That checkpoints of 150,000 transactions, or the payments' own cache misses, are the rest.** Neither is in the profile: the lock tables'
+  functions had as many samples with as without.
+
+So I changed nothing in the heartbeats' path. What was missing was a measurement: single rounds scatter by 6%, so the mean of three is
+uncertain by 4%, which is about the whole allowance. The workload now reports each round and the standard error. I kept the phases
+at 5 s, since each has 2.5 s of warm-up and shorter ones would save little time.
+
+| Eight rounds, quiet | Payments' rate in each | Mean | p99 |
+|---|---|---|---|
+| b13f8ea | 1.01, 0.93, 1.08, 1.01, 0.94, 1.02, 1.01, 0.98 | 0.996 ± 0.019 | 1.02 ± 0.03 |
+| b13f8ea | 0.94, 1.01, 0.96, 1.05, 1.19, 1.02, 0.95, 0.99 | 1.011 ± 0.033 | 0.99 ± 0.07 |
+
 ## Slow heartbeats bred more heartbeats
 
 On a machine at a load of 60-80, one `heartbeats` run stood still for 50 s and lost 113,730 leases. I first blamed the
