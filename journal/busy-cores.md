@@ -26,7 +26,7 @@ was no such work, and only one of the three locks is ours. No change to our code
 
 ## The choice
 
-Four priorities for the store's threads (`76c0c05`, which has the script), side by side on a machine with nothing else. Four runs
+Four priorities for the store's threads (`9e5a8b7` has the switch and the script), side by side on a machine with nothing else. Four runs
 each, and the settings changed cores between runs. The host took cores away during the first.
 
 | Priority | `starved`: longest stall, ms | Snapshots installed, of 52 | Latest handoff after the lease, s |

@@ -189,3 +189,10 @@ fn the_node_that_gave_no_timestamp_is_passed_over_even_if_its_route_has_changed(
     router.hint(1, META, 2, Some(1));
     assert_eq!(asked_for(&mut router, 600, &Request::Timestamp, 1), [1, 2]);
 }
+
+#[test]
+fn a_third_node_is_asked_for_a_timestamp_as_soon_as_the_second() {
+    let mut router = router(0);
+    router.open(Owner::Txn(Handle(1)), Target::AnyNode, Request::Timestamp);
+    assert_eq!(asked_for(&mut router, 1_100, &Request::Timestamp, 1), [1, 2, 3]);
+}
