@@ -32,28 +32,34 @@ pub struct Index {
     chunks: BTreeMap<GroupId, BTreeMap<u64, Chunk>>,
     live: LiveBytes,
     /// Chunks that have been trimmed but still count as live. Going through them would delay a sync.
-    trimmed: Vec<BTreeMap<u64, Chunk>>,
+    trimmed: Vec<(GroupId, BTreeMap<u64, Chunk>)>,
 }
 
-/// For each segment that has any.
+/// For each segment and group that has any: about how many bytes, and the lowest index that was ever there.
 #[derive(Default)]
-struct LiveBytes(BTreeMap<u64, u64>);
+struct LiveBytes(BTreeMap<(u64, GroupId), (u64, u64)>);
 
 impl LiveBytes {
-    fn add(&mut self, chunk: &Chunk) {
-        *self.0.entry(chunk.segment).or_default() += u64::from(chunk.bytes) + CHUNK_OVERHEAD;
+    fn add(&mut self, group: GroupId, first: u64, chunk: &Chunk) {
+        let (bytes, lowest) = self.0.entry((chunk.segment, group)).or_insert((0, first));
+        (*bytes, *lowest) = (*bytes + u64::from(chunk.bytes) + CHUNK_OVERHEAD, first.min(*lowest));
     }
 
-    fn remove(&mut self, chunk: &Chunk) {
-        self.subtract(chunk.segment, u64::from(chunk.bytes) + CHUNK_OVERHEAD);
+    fn remove(&mut self, group: GroupId, chunk: &Chunk) {
+        self.subtract((chunk.segment, group), u64::from(chunk.bytes) + CHUNK_OVERHEAD);
     }
 
-    fn subtract(&mut self, segment: u64, bytes: u64) {
-        let live = self.0.get_mut(&segment).expect("every chunk is counted");
+    fn subtract(&mut self, place: (u64, GroupId), bytes: u64) {
+        let (live, _) = self.0.get_mut(&place).expect("every chunk is counted");
         *live -= bytes;
         if *live == 0 {
-            self.0.remove(&segment);
+            self.0.remove(&place);
         }
+    }
+
+    fn of(&self, segment: u64) -> impl Iterator<Item = (GroupId, u64, u64)> {
+        let groups = self.0.range((segment, 0)..=(segment, GroupId::MAX));
+        groups.map(|(&(_, group), &(bytes, lowest))| (group, bytes, lowest))
     }
 }
 
@@ -61,9 +67,11 @@ impl LiveBytes {
 pub fn release_trimmed(index: &Mutex<Index>) {
     let trimmed = std::mem::take(&mut index.lock().unwrap().trimmed);
     let mut released = LiveBytes::default();
-    trimmed.into_iter().flat_map(BTreeMap::into_values).for_each(|chunk| released.add(&chunk));
+    for (group, chunks) in trimmed {
+        chunks.into_iter().for_each(|(first, chunk)| released.add(group, first, &chunk));
+    }
     let mut index = index.lock().unwrap();
-    released.0.into_iter().for_each(|(segment, bytes)| index.live.subtract(segment, bytes));
+    released.0.into_iter().for_each(|(place, (bytes, _))| index.live.subtract(place, bytes));
 }
 
 impl Index {
@@ -80,7 +88,7 @@ impl Index {
             Item::Trim(group, below) => self.trim(group, below),
             Item::Remove(group) => {
                 self.replicas.remove(&group);
-                self.trimmed.extend(self.chunks.remove(&group));
+                self.trimmed.extend(self.chunks.remove_entry(&group));
             }
         }
     }
@@ -89,9 +97,9 @@ impl Index {
         let bytes = entries.encoded.len();
         let (offset, sum) = ((end - bytes) as u32, xxh3_64(entries.encoded));
         let chunk = Chunk { last: entries.last, segment, offset, bytes: bytes as u32, sum };
-        self.live.add(&chunk);
+        self.live.add(entries.group, entries.first, &chunk);
         if let Some(replaced) = self.chunks.entry(entries.group).or_default().insert(entries.first, chunk) {
-            self.live.remove(&replaced);
+            self.live.remove(entries.group, &replaced);
         }
     }
 
@@ -101,7 +109,7 @@ impl Index {
             if *newest.key() < from {
                 newest.get_mut().last = from - 1;
             } else {
-                self.live.remove(&newest.remove());
+                self.live.remove(group, &newest.remove());
             }
         }
     }
@@ -113,7 +121,7 @@ impl Index {
         if let Some(straddling) = trimmed.last_entry().filter(|chunk| chunk.get().last >= below) {
             chunks.insert(below, straddling.remove());
         }
-        self.trimmed.push(trimmed);
+        self.trimmed.push((group, trimmed));
     }
 
     /// The chunks that hold the entries `low..high`, each with its first index.
@@ -139,10 +147,16 @@ impl Index {
 
     /// The oldest segment with entries that are needed, and about how many bytes of them.
     pub fn oldest(&self) -> Option<(u64, u64)> {
-        self.live.0.first_key_value().map(|(&segment, &bytes)| (segment, bytes))
+        let (&(segment, _), _) = self.live.0.first_key_value()?;
+        Some((segment, self.live.of(segment).map(|(_, bytes, _)| bytes).sum()))
+    }
+
+    /// The groups that need a segment. None has an entry there below the index that comes with it.
+    pub fn groups_in(&self, segment: u64) -> Vec<(GroupId, u64)> {
+        self.live.of(segment).map(|(group, _, lowest)| (group, lowest)).collect()
     }
 
     pub fn live_bytes(&self) -> u64 {
-        self.live.0.values().sum()
+        self.live.0.values().map(|(bytes, _)| bytes).sum()
     }
 }

@@ -5,12 +5,12 @@
 //!
 //! A quiet group's few entries would keep old segments for ever, so they are copied forward.
 
-use super::record::Item;
-use super::segment::{self, Contents, Segment};
+use super::segment::{self, Segment};
 use super::writer::{Message, Move};
-use super::{Shared, index};
+use super::{Shared, index, read_chunk};
 use crate::error::{At, Result};
 use crate::file;
+use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
@@ -19,8 +19,14 @@ use std::time::Duration;
 /// Segments that are ready before the writer wants them.
 const SPARES: u64 = 3;
 
+/// The log may be this many segments longer than three times what is needed of it.
+const SLACK: u64 = 16;
+
 /// Unneeded segments that are kept for reuse, since trimming frees them in bursts.
 const KEPT: u64 = 128;
+
+/// The index is locked for this many chunks at a time.
+const CHUNKS_AT_ONCE: usize = 256;
 
 /// Copying is spread out, in pieces of this size with a pause after each.
 const MOVE_BYTES: usize = 64 << 10;
@@ -72,31 +78,37 @@ impl Janitor {
         self.files.next()
     }
 
-    /// The oldest needed segment, if little of it is needed, or little of the whole log.
+    /// The oldest needed segment, if very little of it is needed, or little of the whole log. A busy group that holds
+    /// it back is about to take a checkpoint.
     fn worth_moving(&self) -> Option<u64> {
         let index = self.shared.index.lock().unwrap();
         let (oldest, live) = index.oldest()?;
         let (behind, bytes) = (self.shared.newest.load(SeqCst) - oldest, self.segment_bytes as u64);
-        (behind > SPARES && (live < bytes / 8 || index.live_bytes() * 2 < behind * bytes)).then_some(oldest)
+        let wasteful = index.live_bytes() * 3 < behind.saturating_sub(SLACK) * bytes;
+        (behind > SPARES && live < bytes / 256 || wasteful).then_some(oldest)
     }
 
     fn move_entries(&self, segment: u64) -> Result<()> {
-        let (mut moves, mut bytes) = (Vec::new(), 0);
-        Contents::read(&self.shared.folder, segment)?.records(|record, _| {
-            for (item, end) in record.items {
-                let (Item::Append(entries) | Item::Moved(entries)) = item else { continue };
-                let Some(live) = self.shared.index.lock().unwrap().live_part(entries, segment, end) else { continue };
-                let (indexes, encoded) = (live.first..live.last + 1, live.encoded.to_vec());
-                bytes += encoded.len();
-                moves.push(Move { group: live.group, indexes, encoded, segment, end });
-                if bytes >= MOVE_BYTES {
-                    bytes = 0;
-                    let _ = self.writer.send(Message::Move(std::mem::take(&mut moves)));
-                    std::thread::sleep(MOVE_PAUSE);
+        let path = segment::path(&self.shared.folder, segment);
+        let (file, index) = (File::open(&path).reading(&path)?, || self.shared.index.lock().unwrap());
+        let (groups, mut moves, mut bytes) = (index().groups_in(segment), Vec::new(), 0);
+        for (group, mut next) in groups {
+            loop {
+                let chunks: Vec<_> = index().chunks(group, next, u64::MAX).take(CHUNKS_AT_ONCE).collect();
+                let Some((_, last)) = chunks.last() else { break };
+                next = last.last + 1;
+                for (first, chunk) in chunks.into_iter().filter(|(_, chunk)| chunk.segment == segment) {
+                    let (encoded, end) = (read_chunk(&file, &path, &chunk)?, (chunk.offset + chunk.bytes) as usize);
+                    bytes += encoded.len();
+                    moves.push(Move { group, indexes: first..chunk.last + 1, encoded, segment, end });
+                    if bytes >= MOVE_BYTES {
+                        bytes = 0;
+                        let _ = self.writer.send(Message::Move(std::mem::take(&mut moves)));
+                        std::thread::sleep(MOVE_PAUSE);
+                    }
                 }
             }
-            Ok(())
-        })?;
+        }
         let _ = self.writer.send(Message::Move(moves));
         Ok(())
     }

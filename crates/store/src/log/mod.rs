@@ -142,8 +142,9 @@ impl Shared {
             let file = File::open(&path).reading(&path)?;
             for (first, chunk) in in_segment {
                 let wanted = low.max(*first)..high.min(chunk.last + 1);
-                for entry in read_chunk(&file, &path, chunk)?.into_iter().filter(|entry| wanted.contains(&entry.index))
-                {
+                let entries: Vec<Entry> =
+                    postcard::from_bytes(&read_chunk(&file, &path, chunk)?).map_err(|error| damaged(&path, error))?;
+                for entry in entries.into_iter().filter(|entry| wanted.contains(&entry.index)) {
                     if entry.index != low + found.len() as u64 {
                         return Err(self.missing(group, low + found.len() as u64));
                     }
@@ -173,13 +174,13 @@ impl Drop for Log {
     }
 }
 
-fn read_chunk(file: &File, path: &Path, chunk: &Chunk) -> Result<Vec<Entry>> {
+fn read_chunk(file: &File, path: &Path, chunk: &Chunk) -> Result<Vec<u8>> {
     let mut encoded = vec![0; chunk.bytes as usize];
     file.read_exact_at(&mut encoded, chunk.offset.into()).reading(path)?;
     if xxhash_rust::xxh3::xxh3_64(&encoded) != chunk.sum {
         return Err(damaged(path, format_args!("the entries at byte {} fail their checksum", chunk.offset)));
     }
-    postcard::from_bytes(&encoded).map_err(|error| damaged(path, error))
+    Ok(encoded)
 }
 
 /// Keeps only the latest damaged log.

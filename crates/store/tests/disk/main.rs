@@ -7,4 +7,3 @@ mod harness;
 mod log;
 mod model;
 mod stores;
-mod upgrade;

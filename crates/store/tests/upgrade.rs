@@ -1,6 +1,12 @@
 //! A folder of format 1, which `old_data/write` made, keeps every version.
+//!
+//! It is a program of its own, because a child process holds other tests' folder locks until it has started.
 
-use crate::harness::*;
+#[allow(dead_code)]
+#[path = "disk/harness.rs"]
+mod harness;
+
+use harness::*;
 use leasehold_core::node::disk::{Disk, StoreId};
 use leasehold_core::rows::{HEADER_BYTES, NEWEST, Space};
 use leasehold_proto::Timestamp;
