@@ -103,13 +103,51 @@ covering every merge over 32 MiB (8383166), two pairs of runs here gave 37 and 2
 against 780-860. That is thin evidence, and a quiet machine then gave 86-324 ms at only 25,000. I never alternated the two on
 one quiet machine, so the last step is not shown to be a gain.
 
-**What limits it now** is the bytes: three replicas on one disk write about 20 KB for each transaction. The log and the store each
-hold the replaced row as well as the new one, and merges rewrite rows three or four times. Next I would stop merging replaced
-versions, by pruning their tables on time, and keep large values out of the merges.
+**What limited it then** was the bytes: three replicas on one disk wrote about 20 KB for each transaction. The log and the store each
+held the replaced row as well as the new one, and merges rewrote rows three or four times. [versions.md](versions.md) halves that.
 
 **What it cost.** At 20,000 a second, alternating with 0.1.0, the p99 was 17, 21 and 53 ms against 32, 25 and 36, for a third more
 CPU. The host also took time from the new build more often, perhaps because its threads poll. Short runs, and runs here, flattered
 the result: until the first quiet runs of 60 s I believed that 30,000 was met.
+
+## 4. Where the rest goes
+
+With the bytes halved I put a histogram on every stage, in a build that was never merged. One quiet run of 22 s at 30,000 a
+second that had no bump, in microseconds:
+
+| Stage | p50 | p99 | p99.9 |
+|---|---|---|---|
+| A round of the loop | 158 | 549 | 1,097 |
+| A shift: waiting, working, coming back | 69, 79, 79 | 274, 478, 362 | 2,195, 1,097, 832 |
+| A write and its sync | 362 | 1,663 | 4,390 |
+| A timestamp | 478 | 1,261 | 2,896 |
+| An entry, until it commits | 1,448 | 3,822 | 8,780 |
+| A commit, from its arrival to its answer | 1,911 | 7,643 | 13,308 |
+
+No stage is long. A checkout is three such rounds, each of about nine hops between threads, and the tail of each is the disk's.
+Ten such runs on that machine, one for each setting:
+
+| Setting | Checkout p50 / p99 ms | Syncs' p99.9, ms |
+|---|---|---|
+| Four fixed workers | 16.0 / 398 | 40 |
+| and `O_DIRECT` for the log | 10.0 / 67 | 10 |
+| and write-back in 128 KiB | 12.4 / 43 | 9 |
+| and batches never spaced | 10.1 / 61 | 9 |
+| and **no moving of log entries** | 9.0 / 22 | 4 |
+| A pool that wakes a worker past 0, 1 or 2 waiting shifts for each | 10.2 / 48, 12.7 / 65, 18.3 / 106 | 7, 13, 20 |
+| The pool at 1, shifts from 8 requests | 12.5 / 90 | 13 |
+| The pool at 2, shifts from 2, `O_DIRECT` and **no moving** | 9.9 / 24 | 6 |
+
+Eight runs had a spell of several seconds in which syncs were slow, and the two that moved no log entries had none. That could be
+chance, and I found no mechanism that would stop a disk for 40 ms. But the moving was waste anyway. The oldest segment always
+belongs to the replica that is next to take a checkpoint, so nearly every segment was read whole, and a twelfth of it written
+again just before it would have been freed. Now entries move only for a quiet group or a log that is two thirds dead, and only
+they are read (7ca2f94). That thread went from 16% of a core to 2%.
+
+The pool came from the closed-loop checkout, where waking four workers took an eighth of the loop's time. Here one fixed worker did
+42,000-43,000 a second against 31,000-35,000 with four, but it could not carry a sale night of 30,000 (15 / 68 ms against 12 / 31). So
+workers now share one line and are woken as it grows, as couriers already were, and both use the same code (ee713ee). On the quiet
+machine that gained less than I expected: 33,300-34,600 in five runs, against 30,700-34,200.
 
 ## Payments
 
@@ -126,3 +164,12 @@ here takes 90 µs alone and 170 µs beside two others, of a round of 630 µs. I 
 
 So even a free sync gains only 30%. The rest of a round is five passes through loops that are always busy, and the profile
 is flat: `send` 24%, `recv` 13%, the shards' logic 15%, decoding 5%, applying 6%. PostgreSQL needs one round where we need two.
+
+That gives a ceiling. With 2.7% of payments on one row, twice PostgreSQL's rate needs that row to pass on every 1.2 ms. That is two
+rounds of an *idle* cluster, with the row never free. I looked for a way to one round, and each breaks a promise:
+
+| Idea | Why not |
+|---|---|
+| Prewrite in memory only, with the values in the primary's commit | It is safe for rows that are locked already. The ledger row is not, so a new leader would not know to wait for it. |
+| Commit once all prewrites are durable, as parallel commits do | The primary's record would no longer decide alone (P2). |
+| Grant the row before the commit that frees it is durable | The next buyer could act on a value that is then rolled back (P3). |
