@@ -25,7 +25,8 @@ pub struct Aim {
     pub start: f64,
 }
 
-const LEAST_ADMITTED: f64 = 0.002;
+/// A smaller share would take too long to grow back.
+const LEAST_ADMITTED: f64 = 0.02;
 
 #[derive(Default)]
 pub struct Valve(Option<Strict>);

@@ -11,7 +11,7 @@ use leasehold_proto::valve::{Aim, Valve};
 
 const LONG_WAIT_MICROS: u64 = 30_000;
 const BURST_MICROS: u64 = 300_000;
-const AIM: Aim = Aim { busy: 15_000, swamped: 1_500, span: 100_000, pace: 250_000, calm: 2_000_000, start: 0.7 };
+const AIM: Aim = Aim { busy: 15_000, swamped: 6_000, span: 100_000, pace: 250_000, calm: 2_000_000, start: 0.5 };
 /// About how far back a wait is recent. Nodes refuse the same transactions only while their shares are steady.
 const RECENT_MICROS: u64 = 30_000;
 /// A round that took longer was held up, by a pause or by one large request, which says nothing about the load.
