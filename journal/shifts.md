@@ -104,7 +104,7 @@ against 780-860. That is thin evidence, and a quiet machine then gave 86-324 ms 
 one quiet machine, so the last step is not shown to be a gain.
 
 **What limited it then** was the bytes: three replicas on one disk wrote about 20 KB for each transaction. The log and the store each
-held the replaced row as well as the new one, and merges rewrote rows three or four times. [versions.md](versions.md) halves that.
+held the replaced row as well as the new one, and merges rewrote rows three or four times. [versions.md](versions.md) cuts that.
 
 **What it cost.** At 20,000 a second, alternating with 0.1.0, the p99 was 17, 21 and 53 ms against 32, 25 and 36, for a third more
 CPU. The host also took time from the new build more often, perhaps because its threads poll. Short runs, and runs here, flattered
@@ -112,7 +112,7 @@ the result: until the first quiet runs of 60 s I believed that 30,000 was met.
 
 ## 4. Where the rest goes
 
-With the bytes halved I put a histogram on every stage, in a build that was never merged. One quiet run of 22 s at 30,000 a
+With the bytes cut I put a histogram on every stage, in a build that was never merged. One quiet run of 22 s at 30,000 a
 second that had no bump, in microseconds:
 
 | Stage | p50 | p99 | p99.9 |

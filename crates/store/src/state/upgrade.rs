@@ -12,6 +12,7 @@ use crate::file;
 use leasehold_core::rows::{EXPIRES, HEADER_BYTES, REPLACES, Space, header};
 use leasehold_proto::Timestamp;
 use serde::Deserialize;
+use std::path::PathBuf;
 
 /// Each table has its number, size and footer's checksum, and then four figures for choosing merges.
 #[derive(Deserialize)]
@@ -34,9 +35,15 @@ pub fn upgrade(site: &Site) -> Result<()> {
     }
     let old: Manifest<OldRun> = file::read(&old_path)?;
     let checkpoint = old.checkpoint;
-    // A crash may have left files that the manifest does not know of.
-    let numbers = file::list(folder)?.into_iter().filter_map(|path| path.file_stem()?.to_str()?.parse().ok());
-    let mut ingest = Filling::new(site, numbers.fold(old.last_number, u64::max));
+    tracing::info!("rewriting {} in disk format 2", folder.display());
+    // An attempt that was interrupted has left tables with higher numbers.
+    let is_litter =
+        |path: &PathBuf| path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()) > Some(old.last_number);
+    file::list(folder)?
+        .into_iter()
+        .filter(is_litter)
+        .try_for_each(|path| std::fs::remove_file(&path).writing(&path))?;
+    let mut ingest = Filling::new(site, old.last_number);
     let [rows, history, verdicts] = old.open_tables(site)?;
     for (space, runs) in [(Space::Rows, rows), (Space::Verdicts, verdicts)] {
         let mut entries = Merge::new(runs.iter().flat_map(Run::stream))?;
