@@ -48,7 +48,9 @@ fn stormy_and_echoing_seeds_keep_every_promise() {
 fn slow_clusters_give_right_answers_and_recover() {
     run_all(
         Shape::Slow,
-        (0..15).chain([81400177, 81401446, 81401807, 81403616, 81403918, 81456070, 82305184, 82317188, 82331140]),
+        (0..15).chain([
+            81400177, 81401446, 81401807, 81403616, 81403918, 81456070, 82305184, 82317188, 82331140, 87347159,
+        ]),
     );
 }
 

@@ -35,6 +35,9 @@ const RETRY: u64 = 50 * MS;
 /// A candidate's patience doubles this often, for voters with slow disks.
 const MAX_DOUBLINGS: u32 = 5;
 
+/// One that its leader has asked to stand begins with this many.
+const INVITED_DOUBLINGS: u32 = 2;
+
 /// A replica without a store stands after this long without a leader. Its log may be the only one new
 /// enough to win. It then copies that log to the others, and hands over.
 const LAST_RESORT: u64 = 600 * MS;
@@ -225,7 +228,10 @@ impl Replica {
         if self.may_lead(io) && synced {
             self.election.campaign_at = io.now + RETRY + io.rng.random_range(0..RETRY);
             self.raft.campaign(if self.election.invited { CAMPAIGN_ELECTION } else { CAMPAIGN_PRE_ELECTION });
-            self.election.invited = false;
+            if std::mem::take(&mut self.election.invited) {
+                // It has no rival, and asking again would throw away the votes that slow disks are still syncing.
+                self.election.attempts = self.election.attempts.max(INVITED_DOUBLINGS);
+            }
         } else if self.leader().is_some() && io.now >= self.election.leader_heard_at + TIMEOUT {
             self.raft.become_follower(self.raft.term, 0);
         }
