@@ -76,6 +76,21 @@ expired rows that they step over, and ask for a full merge once that waste is co
 for this found a bug: flushed memtables were released only by writes, so on an idle
 replica scans kept seeing the deletions.
 
+## A disk that cannot keep up with the reads
+
+Six machines were restarted with cold caches on disks capped at 400 operations a second, and committed nothing for 17 s. Reading
+ahead held 256 calls and passed the rest to the loop, which is the worst thing to do when the disk is the reason. It now holds 32 MiB
+of them. I tried that with three nodes under 2,000 a second, their page cache dropped every second, and 400 reads or 15 MB a second
+among them for 12 s. One run each:
+
+| Held at most | Stalls of a loop | Leaders deposed | Leases lost | Commits meanwhile |
+|---|---|---|---|---|
+| 256 calls | 30 | 15 | 2 | Next to none |
+| 32 MiB | 10 | 9 | 0 | Next to none |
+
+So it helps, but is no cure. The loop still reads now and then, and one read behind that queue is enough for an election. A cure
+needs a shard that can set a request aside at a miss, and I did not build that.
+
 ## A bug that the crash tests missed
 
 A review found that a restart trusted a manifest whose rename had never been synced. The node would trim its

@@ -18,9 +18,13 @@ use std::sync::{Arc, Weak, mpsc};
 
 const THREADS: usize = 16;
 
-/// Past these a call is not held, and the loop reads for itself.
-const MAX_CALLS: usize = 256;
+/// Past these a call is not held, and the loop reads for itself. A disk that cannot keep up would stop the loop then, so
+/// there is room for a queue long enough to make coordinators refuse new transactions.
+const MAX_HELD_BYTES: usize = 32 << 20;
 const MAX_CALL_BYTES: usize = 64 << 10;
+
+/// About what a call takes in memory beyond its length on the wire.
+const CALL_OVERHEAD: usize = 1 << 10;
 
 /// How much of a scan is read ahead.
 const MAX_SCAN_ROWS: u32 = 256;
@@ -47,15 +51,15 @@ fn bytes_read() -> u64 {
 
 struct Shared {
     keepers: Keepers,
-    done: mpsc::Sender<(u64, Call)>,
+    done: mpsc::Sender<(u64, Call, usize)>,
     wake: Box<dyn Fn() + Send + Sync>,
 }
 
 /// Belongs to the event loop's thread.
 pub struct ReadAhead {
     shared: Arc<Shared>,
-    done: mpsc::Receiver<(u64, Call)>,
-    held: usize,
+    done: mpsc::Receiver<(u64, Call, usize)>,
+    held_bytes: usize,
     next_period: u64,
     bytes_read: u64,
     cold_until: u64,
@@ -68,7 +72,7 @@ impl ReadAhead {
         Ok(ReadAhead {
             shared: Arc::new(Shared { keepers, done: sender, wake: Box::new(wake) }),
             done,
-            held: 0,
+            held_bytes: 0,
             next_period: 0,
             bytes_read: bytes_read(),
             cold_until: 0,
@@ -85,27 +89,28 @@ impl ReadAhead {
             }
             self.next_period = micros + PERIOD_MICROS;
         }
-        if micros >= self.cold_until || self.held >= MAX_CALLS || !worth_holding(&call) {
-            return Some(call);
-        }
-        self.hold(connection, call);
+        let has_room = micros < self.cold_until && self.held_bytes < MAX_HELD_BYTES;
+        let Some(bytes) = has_room.then(|| size_if_worth_holding(&call)).flatten() else { return Some(call) };
+        self.hold(connection, call, bytes + CALL_OVERHEAD);
         None
     }
 
     /// A call that was kept, with its connection.
     pub fn next_ready(&mut self) -> Option<(u64, Call)> {
-        (self.held > 0).then(|| self.done.try_recv().ok())?.inspect(|_| self.held -= 1)
+        let (connection, call, bytes) = (self.held_bytes > 0).then(|| self.done.try_recv().ok())??;
+        self.held_bytes -= bytes;
+        Some((connection, call))
     }
 
-    fn hold(&mut self, connection: u64, call: Call) {
-        self.held += 1;
+    fn hold(&mut self, connection: u64, call: Call, bytes: usize) {
+        self.held_bytes += bytes;
         let (shared, mut call) = (self.shared.clone(), Some(call));
         self.workers.queue.push(Box::new(move || {
             let call = call.take().expect("the task runs once");
             // The loop meets any fault again, and deals with it.
             let _ = read(&shared.keepers, &call);
             count_disk_reads();
-            let _ = shared.done.send((connection, call));
+            let _ = shared.done.send((connection, call, bytes));
             (shared.wake)();
             false
         }));
@@ -124,9 +129,9 @@ fn keys(request: &Request) -> Vec<&Key> {
     }
 }
 
-fn worth_holding(call: &Call) -> bool {
-    (matches!(call.request, Request::Scan(_)) || !keys(&call.request).is_empty())
-        && postcard::experimental::serialized_size(call).is_ok_and(|bytes| bytes <= MAX_CALL_BYTES)
+fn size_if_worth_holding(call: &Call) -> Option<usize> {
+    let reads = matches!(call.request, Request::Scan(_)) || !keys(&call.request).is_empty();
+    postcard::experimental::serialized_size(call).ok().filter(|&bytes| reads && bytes <= MAX_CALL_BYTES)
 }
 
 fn read(keepers: &Keepers, call: &Call) -> crate::error::Result<()> {
@@ -167,12 +172,13 @@ mod tests {
         BYTES_READ.fetch_add(COLD_BYTES, Relaxed);
         assert!(ahead.admit(PERIOD_MICROS, 1, get(0, MAX_CALL_BYTES)).is_some());
         assert!(ahead.admit(PERIOD_MICROS, 1, Call { request: Request::Probe, ..get(0, 0) }).is_some());
-        let passed = (0..1_000).filter_map(|id| ahead.admit(PERIOD_MICROS, id, get(id, 10))).count();
-        assert_eq!(passed, 1_000 - MAX_CALLS);
+        let held = (0..1_000).take_while(|&id| ahead.admit(PERIOD_MICROS, id, get(id, 63 << 10)).is_none()).count();
+        assert_eq!(held, MAX_HELD_BYTES / (64 << 10));
 
-        let mut back: Vec<_> = woken.iter().take(MAX_CALLS).map(|()| ahead.next_ready().unwrap()).collect();
+        let mut back: Vec<_> = woken.iter().take(held).map(|()| ahead.next_ready().unwrap()).collect();
         back.sort_by_key(|&(connection, _)| connection);
-        assert!(back.into_iter().eq((0..MAX_CALLS as u64).map(|id| (id, get(id, 10)))));
+        assert!(back.into_iter().eq((0..held as u64).map(|id| (id, get(id, 63 << 10)))));
+        assert_eq!(ahead.held_bytes, 0);
         assert!(ahead.admit(PERIOD_MICROS + LINGER_MICROS, 1, get(0, 10)).is_some());
     }
 }
