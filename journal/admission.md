@@ -88,6 +88,89 @@ cores during the burst, and even the first flush before it shows as 40 ms. With 
 one run) the burst completed 21,000 a second and the store was back after 6 s, for 170 MiB more on each node. That only puts
 the work off, and a busy neighbour could then starve the flushes for good, so I left the priority as it is.
 
+## Fourth try: coordinators refuse by themselves (95cab77, 4a5c604)
+
+A refusal still cost a node a read, a decoding, a turn in a shard and a write, and there were three for each admission. Ways to
+spare it those:
+
+| Design | Why, or why not |
+|---|---|
+| Replies carry the node's share | Exact, but a new wire format, and a coordinator that refuses all hears nothing |
+| Each coordinator keeps a window of calls | With 400 coordinators and 60 nodes the right window is less than one call |
+| A coordinator infers the share from refusals | Chosen. Lots are ordered, so one refusal shows that all lower lots would be refused |
+
+What it has learnt fades in a second, so a few are always sent to find out. With a shard that refuses 75%, under 5% of the
+refusals still come from the shard (`tests/gate.rs`). That also answers the third try's doubt: it takes about eight refusals a
+second to keep a coordinator informed.
+
+The node's controller had to change too. The old share was linear in the wait, so at a fifth admitted a change of 2.4 ms doubled
+it. That is why "the same share" had behaved like "all or none". The new one works on the admitted share in proportion to itself.
+
+### How short a queue to aim at
+
+I hoped that a short enough queue would make admitted locks quick, and so bring back the p99 counted by end. One run each, on
+tmpfs, two clusters at a time. "By end" is seconds 5 to 10 after the burst, and the usual p99 was 8-25 ms.
+
+| 80,000 arrivals, the store of 81059a0, a first draft of the controller | Completed each second | p99 by end, ms |
+|---|---|---|
+| The third try | 14,036 | 66-121 |
+| Aim 3 ms, with coordinators that learn nothing | 16,654 | 41-55 |
+| Aim 8 ms | 21,864 | 69-83 |
+| Aim 3 ms | 15,675 | 58-88 |
+| Aim 1 ms, four settings of the other constants | 17,143-19,000 | 28-77 |
+| Aim 0.4 ms | 14,676 | 31-59 |
+
+The peak was 19,700-20,000, at 26,000 arrivals. A second sweep at 100,000, on a machine whose processors waited for their host
+for 27-71 s in each run, also tried counting the round's own length as waiting:
+
+| Aim | Completed each second | p99 by end, ms |
+|---|---|---|
+| 1.5 ms (95cab77), starting from 70% and from 30% | 13,925, 18,491 | 32-79, 37-49 |
+| 3 ms | 18,244 | 39-51 |
+| 4 ms with the round | 18,603 | 22-39 |
+| 2 ms with the round | 14,347 | 15-27 |
+| 1.2 ms with the round | 9,919 | 16-32 |
+
+Whether the coordinators' part pays is not shown by the two rows at 3 ms: single runs differ by more than that, as merges fall in
+or out of the burst. The p99 by end can be had, for half to two thirds of the peak. Even with no queue before the loop, a lock crosses five
+rounds of nodes that are all busy, and flushes take a whole core for a second or two at a time. And a short aim is fragile: each
+such flush, or a stolen processor, closes the valve. I chose the rate, and an aim of 6 ms.
+
+On cores that other work shared (a load of 30 on 14), at 100,000 arrivals: the third try (5f44bec) completed 3,338 a second and its refusals took
+up to 10 s. 4a5c604 completed 5,012 and 7,813, and its refusals' p99 was under 0.5 s at the start and mostly under 0.1 s later.
+
+## A saturated network (95cab77)
+
+`scripts/saturate` limits real links between network namespaces. At 2.5 to 4 times their capacity the old build did not just get
+slow. Calls were sent again after 0.5 s, a node that took 150 ms to answer a probe was suspected, all its calls were sent again
+through a relay, and every replica was probed 5 to 25 times a second. It was still stuck when the run ended, 10 s after the burst.
+
+Only the coordinator sees every queue, including the one between leader and follower, so it times its calls' first answers.
+The kernel's round trip of each socket would leave the disk out, but misses that queue, and anything behind a proxy. What failed:
+
+- **The quickest answer of each tick as the measure**, as in CoDel. Some calls pass the queue, probably reads of an idle shard.
+  With the oldest call at 3 s it read 13 ms, opened, and calls timed out. The mean over answered and waiting calls is steady.
+- **Waiting for 250 ms and then 250 more.** Locks are small and commits follow 1.2 s later, so by then 8 s of work was admitted.
+- **Refusing alone.** With 400 coordinators, each with too few calls to notice soon, one run fell to 22 commits a second and stayed
+  there, with 44 elections, at a machine load of 80. Each sent about 250 probes a second. Copies, probes and searches now wait for twice the measured
+  delay, and one congested node lowers the bar for the others. The same run then kept 3,873 a second, at a load of 14.
+- **Letting the last estimate decay at half speed.** After a queue of 4 s it refused everything for 7 s more. The model in
+  `tests/gate.rs` found that.
+- **Counting calls as the crowd.** In seed 72000021 of the customer's shape a coordinator of four workers, whose scans ask 60 shards,
+  refused after the faults around it had ended. It now counts transactions. The simulator's coordinators have at most four, so
+  no seed reaches this code now: the model and the namespaces are its only tests.
+
+| Commits a second in the burst; leases lost; leaders deposed | 5f44bec | 4a5c604 |
+|---|---|---|
+| `nodes 40 200 13000` | 719, 17, 46; 0, 1, 5; 0, 83, 42 | 3,417, 3,411, 3,390; none; none |
+| `clients 20 200 8000` | 494, 483, 452; none; none | 1,762, 1,779, 1,755; none; none |
+
+Each old run was beside one of 95cab77, which gave 2,414, 2,777 and 3,228, and 1,775-1,793. All shared their cores with other work.
+
+Left: the first half second admits everything, so at ten times the capacity those transactions take up to 8 s. With 400 coordinators
+at 16,000 arrivals only 1,703 a second completed, against 3,873 at 10,000, and I did not find out why. A coordinator's share takes 3-4 s
+to grow back, since it must be slower than the holds. Scaling it by the offered rate would end that at once, and is not built.
+
 ## A bound that the length of a frame does not give
 
 Two things let a small request take a great deal of memory:

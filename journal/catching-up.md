@@ -163,3 +163,32 @@ runs falls where the first snapshots have been installed and their leaderships g
 
 In the second round of runs the machine's CPUs waited 20 s for their host, against 2-3 s. The kill itself now costs more than the
 race's 66 ms. My guess is that a process without huge pages takes longer to die, and that its sockets close only then.
+
+## The single seconds (5f44bec)
+
+I logged every round over 3 ms, every sync over 4 ms and every payment over 12 ms, and laid them beside the nodes' events. Two
+runs of `scripts/catch-up -- --rate 5000 --cold-gb 0.5 --no-cuts --hot-buyers 0 --secs 34` before and two after, on two machines with nothing
+else. The store's writing changed between them too, which is why the usual p99 fell.
+
+| Build | Usual p99 | Whole catch-up | Each second |
+|---|---|---|---|
+| 81059a0 | 8.6 | 11.5 | 15 9 10 9 13 10 26 35 16 12 9 7 7 8 |
+| | 11.5 | 12.6 | 10 19 18 13 12 11 15 16 18 12 10 8 8 8 |
+| With the table grown | 6.1 | 10.4 | 16 8 6 8 15 14 11 9 8 10 9 8 8 9 |
+| | 6.4 | 8.6 | 12 9 8 6 10 9 8 7 8 9 8 6 7 10 |
+
+There were three causes.
+
+- **The first leadership to go back** stopped the rebuilt node's loop for 38 and 30 ms, and no later one did. I had taken it for cold
+  caches. It is when the coordinators connect, and Linux waits for an RCU grace period each time a process with threads outgrows its
+  table of descriptors. The node now grows the table before it has threads, and neither later run had a slow round there.
+- **The elections** at the return delay 28-50 of that second's 1,250 payments, by up to 33 ms. Each is three syncs in a row: the
+  candidate's vote, the voter's, and the first entry.
+- **Snapshots end and begin four at a time**, since the two senders have two slots each and equal shards. The receiver's last
+  syncs and the senders' flushes then make all three logs' syncs take 4-7 ms. On separate disks only the senders' part would remain.
+
+I did not remove the elections. A handover is an election too, so handing over to itself saves a leader only the pre-vote, which needs no
+disk. Sending the request for votes before the candidate's own is durable would save one sync of three, but lets a leader beat in a term that
+a crash could make it forget. Catching up as a silent learner in the old term, and raising the term only with the handover back, would remove
+most, but changes what proves a replica safe, for about 10 ms once. Spreading them over the waves should hide them under the cluster's p99 and
+do nothing for the shard's.
