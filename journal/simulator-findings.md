@@ -302,3 +302,28 @@ set, it left its last planted build in that folder, where Cargo took it for up t
 The stories of the deposed leader and of the commit that gives up expect the same output as before, and each fails with its bug put back.
 The test of admission had become looser: the wait is now averaged, and three exact counts had turned into a bound or gone unchecked.
 They are exact again, for the new behaviour. After a backlog, short waits are refused for 60 more rounds of 1 ms, where before they were not at all.
+
+## With gateways
+
+A quarter of the coordinators now run their transactions on behalf of an application, which can fall silent (7dacd72). Unlike the real
+gateway they keep no deadline of their own, so only the shard can hold P4 and P6. That changed every seed's run.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 87013545 | A waiter's lease ran out while its application was silent. A first lock call starts over then, and it took a whole new lease. The real gateway's deadline hid that. | No lease is opened without a recent sign of life. |
+| 87010459 | A request for a timestamp went to a removed node and then to a mute one, and waited twice as long for the second: 2.06 s in all. | The wait doubles only from the third node. |
+| 680 | [A move waited](handing-back.md) for a handover's back-off. | It no longer does. |
+| 87347159, `slow` | A successor asked for votes again while the first were being synced, and lost. A move ended 0.9 s too late. | An invited candidate waits 0.4 s. In 1,500 slow seeds, calls that failed as unavailable went from 1,594 to 1,445. |
+| 87704452 | A coordinator forgets a shard's refusals within 1 s of its own clock, which was slow. It refused 1.05 s after the overload, and the check allows 1 s. | None. |
+
+| Commit | Small | Stormy, echoing, slow: each | Customer | From | Failed |
+|---|---|---|---|---|---|
+| 582f7e9 | 40,000 | 8,000 | 6 | 87100000 | 0 |
+| b853a2a | 15,000 | 15,000 | | 87200000 | 0 |
+| f074357 | 30,000 | 8,000 | | 87300000 | 87347159 |
+| The same, with its fix | 20,000 | 7,000 | | 87500000 | 0 |
+| b57b759 | 25,000 | 8,000 | 6 | 87600000 | 0 |
+| be323ce | 30,000 | 8,000 | | 87700000 | 87704452 |
+
+Two stories needed a handover to a replica that had lagged for half a second, which no longer begins. One then stopped catching its planted
+bug. In both the lag now starts just before the handover, with the same limits.
