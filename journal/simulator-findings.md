@@ -314,7 +314,7 @@ gateway they keep no deadline of their own, so only the shard can hold P4 and P6
 | 87010459 | A request for a timestamp went to a removed node and then to a mute one, and waited twice as long for the second: 2.06 s in all. | The wait doubles only from the third node. |
 | 680 | [A move waited](handing-back.md) for a handover's back-off. | It no longer does. |
 | 87347159, `slow` | A successor asked for votes again while the first were being synced, and lost. A move ended 0.9 s too late. | An invited candidate waits 0.4 s. In 1,500 slow seeds, calls that failed as unavailable went from 1,594 to 1,445. |
-| 87704452 | A coordinator forgets a shard's refusals within 1 s of its own clock, which was slow. It refused 1.05 s after the overload, and the check allows 1 s. | None. |
+| 87704452 | A coordinator forgets a shard's refusals within 1 s of its own clock, which was slow. It refused 1.05 s after the overload, and the check allows 1 s. | It forgets within 0.6 s. |
 
 | Commit | Small | Stormy, echoing, slow: each | Customer | From | Failed |
 |---|---|---|---|---|---|

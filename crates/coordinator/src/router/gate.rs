@@ -13,8 +13,8 @@ use leasehold_proto::shed::{Lot, Shed};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 
-/// How long a share of all takes to fade to none.
-const FADE: Micros = 1_000 * MS;
+/// How long a share of all takes to fade to none. Refusals must end within a second even if this clock is slow.
+const FADE: Micros = 600 * MS;
 /// One refusal adds no more than this to the share, so that a stray one costs little.
 const STEP: f64 = 0.125;
 /// A coordinator in which fewer transactions than this wait for an answer is not what makes them slow.
