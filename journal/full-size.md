@@ -56,6 +56,32 @@ A restart replays up to `--checkpoint-kib` of log for each replica. A node with 
 scanned it in 0.7 s, but served only after 7.1 s, on a badly overloaded machine. With many replicas on a node,
 replay and not the size of the data decides the restart time.
 
+## 33 GB that are all read, with merges
+
+`scripts/full-shard --secs 1260 --history 5m` on 7ca2f94: 60 million accounts, all read at random, with the tables evicted every
+second. One run, on 10 cores of a machine at a load of 20-57 whose disk others used too.
+
+| | |
+|---|---|
+| Loading; the audit | 588 s; 145 s |
+| Checkout p50, p99, p99.9 | 4.1, 31.9, 58.6 ms |
+| Refused, leases lost, violations | 0 |
+| Peak resident size | 1,197 MiB |
+| Start to first read, after a SIGKILL | 1.3 s |
+
+| Seconds | Loaded tables rewritten | Written, MB/s | Worst second's p99 in each 30 s |
+|---|---|---|---|
+| 0-330 | 8.3 GB | 29-51 | 16-96 ms, median 56 |
+| 330-1,260 | None | 12-41 | 12-172 ms, median 24 |
+
+So the target holds over the run, and single seconds pass it, more often while a large merge runs. The worst came without one, and
+may be the machine's.
+
+The run was meant to show a merge of everything, and did not. The script writes 40% of the accounts twice, so that one falls due when
+the history window has passed. I had expected the load to take 310 s. It took longer than the window, so by my reckoning the merge began
+before the night had touched the other tables, and kept those whole. At 3 GB, with a window longer than the load, it rewrote every table. The
+script now defaults to 10 minutes. At the 30 MB/s that merges are allowed, all 33 GB would take about 18 minutes.
+
 ## Levelling off
 
 `examples/checkouts --replicas 4 --rate 10000 --updates-only --history-secs 20 --memory-mb 256 --secs 420`
