@@ -157,8 +157,46 @@ could not keep up, and dropped 480,000 packets. Five shards lost their majority 
 of them on the worse of the two machines, and one handoff took 8.6 s while its shard had no leader. The audit found every row right.
 At 15,000 a second the same cluster was well.
 
-Nothing was refused for overload. A node measures how long calls wait for its loop, and these waited in the network, where slow answers
-bring probes and new connections on top. A coordinator that held back new transactions when its calls grow slow would be the cure.
+That build refused nothing for overload. A node measures how long calls wait for its loop, and these waited in the network, where slow answers
+bring probes and new connections on top. Coordinators [now hold back](admission.md#a-saturated-network-95cab77) when their calls grow slow.
+This run has not been repeated with that.
+
+## Twenty shards again
+
+After the change of disk format, handing back, thread priorities, tripwires, thread pools and refusals by coordinators: `f074357` against
+`81059a0`, each on its own folders of the same machines. [The figures](../docs/performance.md#twenty-shards) are over twice the earlier
+ones for both builds, so they say nothing against `7436524`. The order was new, old, old, new. A coordinators' machine that I sampled lost 15% of
+its time to its host. I did not repeat the pair at 40,000 a second, where the new build's p99 was the worse.
+
+Six of the 20 storage machines were isolated for 15 s, the most that leaves every shard a majority:
+
+| Build | Run | Refused from the isolation on | Last refusal after the return | Lead handed back after |
+|---|---|---|---|---|
+| `f074357` | Six faults | 44,568 | 8 s | 3-5 s |
+| `81059a0` | Six faults | 0 | | 1-3 s |
+| `f074357` | The isolation alone | 0 | | 3-4 s |
+| `f074357` | The same, and a tenth of the coordinators cut | 21,605 | 9 s | 3-5 s |
+
+Each shard's lead went back once, and no handover timed out. But neither did one with the old build, so this size cannot show that the 38 s
+are cured. The old build's only refusals were 8,056, some 4 s after the machine that had lost power was started again. The new one refused 224 around that fault.
+
+The new build can refuse where the old one was only slow, with a p99 of up to 850 ms for 4 s. In the first second refusals took 90-190 ms, so nodes
+made most of them. After that they took 1 ms, so coordinators did. I do not know whether those followed a node's share or their own
+measure of delay. Both runs that refused had a tenth of the coordinators behind the benchmark's proxies, and the one that did not had not.
+
+### A connection that takes calls and gives no answers
+
+In the third run a handoff took 13.5 s. Its holder had been cut off for 13 s, so I first thought that only its return had freed the row. But the
+leases of its other transactions had run out on time. In the fourth I cut 15 coordinators as the isolation ended, and three handoffs took 12.4-12.5 s, one of
+them from a killed holder. All four ended 28-29 s after the isolation began, which is TCP's seventh retransmission.
+
+`ss` showed no connection between nodes in backoff, but two to the waiters' client, each with 8 bytes unacknowledged since the isolation began
+and a few hundred unsent. A leader that steps down tells all its clients. An idle client has nothing unacknowledged, so its own timeout never fires, and
+it keeps the connection. After the cut its calls arrive and are acknowledged, while the answers wait behind the node's retransmission timer.
+Only dialled sockets had a timeout.
+
+Three nodes in network namespaces show it too: 5 s after a silent cut of 15 s, an idle shell's next locks took 7.4 s with either build.
+The simulator and `chaos` cannot, since neither loses TCP's packets.
 
 ## Power loss
 
@@ -168,6 +206,25 @@ and on all seven. Then a disk at 30 operations a second, 5% packet loss, and wal
 
 The record of 53,265 transactions had no violation, and all 68,420 acknowledged writes were read back. The sale night's audit passed.
 It lost 3,705 leases, as it must when all replicas restart. That record had no dead coordinator, so it judged neither P4 nor P6.
+
+### With disk format 2
+
+Six machines of 2 cores with one node each, and `--checkpoint-kib 512`. Beside three steady recording clients, a fourth was started again and again, and in
+turn killed or paused for 14 s. After 28 of the 57 reboots of the first two runs, a store held the files of a checkpoint under way.
+
+| Build | History | Power cuts: one, two, all machines | Also | Writes read back | P4, P6 cases | Rows in the sale's audit |
+|---|---|---|---|---|---|---|
+| `871a91c` | 30 s | 3, 5, 4 | | 159,812 | 34, 39 | 2.5 million |
+| `871a91c` | 30 s | 2, 0, 3 | Slow disks, 5% loss, clocks | 146,431 | 43, 33 | 1.5 million |
+| `7ca2f94`, upgraded | 10 min | 1, 2, 3 | | 53,148 | 11, 14 | 1.3 million |
+
+There was no violation. One disk at 30 operations a second cost no refusal, and nor did the clocks. With all disks at 400 operations and 15 MiB a second, the cluster
+served as long as its caches were warm. After a power cut it committed nothing in the 17 s until the next: loops were held up for up to 1.4 s, probably by reading
+rows, and leaders kept changing. The sale night counted one late handoff in that run.
+
+Three clusters written by `81059a0` were upgraded to `7ca2f94`, with six power cuts of all machines during the first starts. Five fell in the first store's
+rewriting or before it, and one between stores. A scan of the sale's rows had the same digest before and after each time. For the largest, recording clients had been running when the old build
+lost power, and their record was clean too. Each interrupted attempt left its tables behind, so a folder grew from 624 to 960 MB. `c93c037` frees them.
 
 ## A thousand machines, on paper
 
