@@ -198,6 +198,18 @@ Only dialled sockets had a timeout.
 Three nodes in network namespaces show it too: 5 s after a silent cut of 15 s, an idle shell's next locks took 7.4 s with either build.
 The simulator and `chaos` cannot, since neither loses TCP's packets.
 
+Nodes now put the same 2 s limit on the connections that clients have dialled. The client's next call is then answered by a reset, and it dials again.
+The other cure would have been for a coordinator to replace a connection that owes answers while probes on the other get through. But a busy
+node looks the same, and would be met with new connections. An idle shell's slowest transaction after a silent cut of one node, one run each:
+
+| Cut, and the pause after it | 4 s, 0.1 s | 8 s, 1 s | 15 s, 5 s |
+|---|---|---|---|
+| Before | 0.81 s | 2.29 s | 6.89 s |
+| After | 0.05 s | 0.05 s | 0.05 s |
+
+My first two tries showed no fault at all, because they began with a short cut. That made the client open its connection for probes, which the long cut then
+stopped too, so the client suspected the node and went through a follower. The harm needs one connection stuck and the other new.
+
 ## Power loss
 
 6 shards on 6 machines and the meta group on a seventh, under a sale night of 4,000 a second and three recording clients, with a

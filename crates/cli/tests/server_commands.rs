@@ -3,18 +3,13 @@
 mod server_support;
 
 use leasehold::Client;
-use leasehold_local::{Cluster, NodeEntry, Options, Process, free_ports};
+use leasehold_local::{Cluster, NodeEntry, Options, Process};
 use server_support::*;
-use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
-
-fn free_address() -> String {
-    format!("127.0.0.1:{}", free_ports(1).unwrap()[0])
-}
 
 #[test]
 fn a_node_says_why_it_cannot_start() {
@@ -103,12 +98,7 @@ fn metrics_and_the_log_show_a_commit_and_an_expiry() {
     let (dir, address) = (tempfile::tempdir().unwrap(), free_address());
     let node_args = vec!["--metrics".to_owned(), address.clone()];
     let cluster = Cluster::start(Options { node_args, shards: 1, ..options(dir.path(), 1) }).unwrap();
-    let get = |path: &str| {
-        let (mut stream, mut page) = (TcpStream::connect(&address).unwrap(), String::new());
-        write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
-        stream.read_to_string(&mut page).unwrap();
-        page
-    };
+    let get = |path| http_get(&address, path);
     write_and_read(&cluster, "card", b"a secret value");
 
     let (runtime, links) = (tokio::runtime::Runtime::new().unwrap(), cluster.links().unwrap());

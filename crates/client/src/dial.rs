@@ -3,16 +3,12 @@
 use crate::socket::Socket;
 use crate::{ClientBuilder, Error, Result};
 use leasehold_net::{Routes, TLS_VARIABLE, Tls};
-use leasehold_proto::wire::{self, Hello, Lane};
+use leasehold_proto::wire::{self, Hello, Lane, STALL};
 use leasehold_proto::{Call, GroupId, Notice, Request, Response};
 use std::io;
-use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
-
-/// A dial or a write that makes no progress for this long gives way to a new connection.
-pub(crate) const STALL: Duration = Duration::from_secs(2);
 
 const READ_BYTES: usize = 16 << 10;
 
@@ -38,7 +34,6 @@ impl Dialer {
     pub async fn dial(&self, address: &str, cluster: u64, lane: Lane) -> io::Result<Box<dyn Stream>> {
         let socket = TcpStream::connect(self.routes.resolve(address)).await?;
         socket.set_nodelay(true)?;
-        // After a long cut a new connection is back sooner than TCP's next retransmission.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL))?;
         let socket = Socket::new(socket);

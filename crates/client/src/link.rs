@@ -3,9 +3,9 @@
 //! Invariant: calls leave in the order in which the coordinator sent them, or the coordinator hears
 //! that the connection broke. All that was queued since the last write goes out in the next one.
 
-use crate::dial::{Frames, STALL};
+use crate::dial::Frames;
 use crate::driver::Driver;
-use leasehold_proto::wire::{self, Lane};
+use leasehold_proto::wire::{self, Lane, STALL};
 use leasehold_proto::{Call, NodeId};
 use std::future::poll_fn;
 use std::io;

@@ -5,9 +5,13 @@
 use crate::NodeId;
 use crate::limits::MAX_FRAME_BYTES;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::time::Duration;
 
 pub const MAGIC: [u8; 4] = *b"LSHD";
 pub const VERSION: u16 = 3;
+/// Either side gives up a client's connection on which what it sent has made no progress for this long. After a cut, a
+/// new connection is back sooner than TCP's next retransmission, which can be as far off as the cut was long.
+pub const STALL: Duration = Duration::from_secs(2);
 const HEADER: usize = size_of::<u32>();
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

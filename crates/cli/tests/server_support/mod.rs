@@ -2,7 +2,7 @@
 #![allow(dead_code, reason = "each test file uses some of it")]
 
 use leasehold::Client;
-use leasehold_local::{Cluster, Options};
+use leasehold_local::{Cluster, Options, free_ports};
 use leasehold_proto::wire::{self, Hello, Lane};
 use serde::Serialize;
 use std::io::{Read, Write};
@@ -35,6 +35,17 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "waited in vain until {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+pub fn free_address() -> String {
+    format!("127.0.0.1:{}", free_ports(1).unwrap()[0])
+}
+
+pub fn http_get(address: &str, path: &str) -> String {
+    let (mut stream, mut page) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+    stream.read_to_string(&mut page).unwrap();
+    page
 }
 
 pub fn frame(message: &impl Serialize) -> Vec<u8> {

@@ -8,9 +8,10 @@ use crate::link::{Link, check_hello, hello};
 use crate::stopwatch::Stopwatch;
 use leasehold_core::node::Node;
 use leasehold_net::Role;
-use leasehold_proto::wire::{Hello, Lane};
+use leasehold_proto::wire::{Hello, Lane, STALL};
 use leasehold_proto::{Call, NodeId, Notice, Reply, Response};
 use leasehold_store::ReadAhead;
+use socket2::SockRef;
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
@@ -119,6 +120,9 @@ impl Connection {
             (Some(peer), Lane::Tripwire) => (Kind::Peer(peer), Class::Tripwire),
             (Some(peer), _) => (Kind::Peer(peer), Class::Peer),
         };
+        if self.kind == client {
+            SockRef::from(self.link.socket()).set_tcp_user_timeout(Some(STALL))?;
+        }
         if let Some(farewell) = theirs.node.and_then(|peer| node.farewell(peer)) {
             self.link.push(&farewell);
         }
