@@ -6,6 +6,7 @@
 mod harness;
 #[path = "../disk/model.rs"]
 mod model;
+mod old_data;
 mod system;
 
 use harness::*;
