@@ -5,8 +5,8 @@ use leasehold_proto::*;
 
 type Checked = Result<(), String>;
 
-/// A request's keys go into one log entry, which must fit in a frame with all that it follows.
-const MAX_KEYS_BYTES: usize = 4 * CHUNK_BYTES;
+/// A request's keys and values go into one log entry, which must fit in a frame with all that it follows.
+const MAX_LOGGED_BYTES: usize = 4 * CHUNK_BYTES;
 
 pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
     let key = |key: &Key| {
@@ -17,10 +17,14 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
     let writes = |start_ts: Timestamp, writes: &[Mutation]| {
         require(start_ts != Timestamp::NONE, "a write needs a start timestamp")?;
         at_most("writes", writes.len(), MAX_LOCKS)?;
-        writes.iter().try_for_each(|write| {
+        let mut bytes = 0;
+        for write in writes {
             key(&write.key)?;
-            at_most("bytes in a value", write.value.as_ref().map_or(0, Value::len), MAX_VALUE_BYTES)
-        })
+            let value_bytes = write.value.as_ref().map_or(0, Value::len);
+            at_most("bytes in a value", value_bytes, MAX_VALUE_BYTES)?;
+            bytes += write.key.len() + value_bytes;
+        }
+        at_most("bytes written in one request", bytes, MAX_LOGGED_BYTES)
     };
     if let Some(txn) = txn_of(request) {
         require((txn.primary as usize) < map.shards.len(), "the primary is not a shard")?;
@@ -80,7 +84,7 @@ pub fn at_most(what: &str, count: usize, limit: usize) -> Checked {
 }
 
 fn all_keys<'a>(keys: impl Iterator<Item = &'a Key>) -> Checked {
-    at_most("bytes of keys in one request", keys.map(Key::len).sum(), MAX_KEYS_BYTES)
+    at_most("bytes of keys in one request", keys.map(Key::len).sum(), MAX_LOGGED_BYTES)
 }
 
 fn sequence(seq: u32) -> Checked {

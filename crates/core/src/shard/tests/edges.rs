@@ -89,6 +89,21 @@ fn a_lock_request_that_fills_a_frame_makes_no_entry_too_large_to_replicate() {
 }
 
 #[test]
+fn nor_does_a_prewrite() {
+    let mut rig = Rig::new();
+    let value = Some(Value::from(vec![0; MAX_VALUE_BYTES - 100]));
+    let write = |number: usize| Mutation { key: number.to_string().into(), value: value.clone(), held: false };
+    for (number, rows) in [(1, 0..1), (2, 1..1 + MAX_FRAME_BYTES / MAX_VALUE_BYTES)] {
+        let (start_ts, writes) = (rig.timestamp(), rows.map(write).collect());
+        rig.send(number, Request::Prewrite(Prewrite { txn: txn(number, 1), start_ts, writes }));
+    }
+    let batch = rig.with(|shard, cx| shard.flush(cx));
+    let bytes = batch.entry.unwrap().len();
+    assert!(bytes < MAX_FRAME_BYTES, "{bytes} bytes");
+    assert!(matches!(replies(&batch.advice)[..], [(2, Response::Invalid(_))]));
+}
+
+#[test]
 fn watches_and_verdicts_of_a_storm_come_in_messages_that_a_peer_accepts() {
     const STORM: u64 = 200_000;
     let mut rig = Rig::new();
