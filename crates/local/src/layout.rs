@@ -3,11 +3,16 @@
 use crate::Options;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use std::net::TcpListener;
+use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::path::Path;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use tokio::net::TcpSocket;
 
 const FILE: &str = "layout.json";
 const FORMAT: u32 = 1;
+const PORTS: Range<u16> = 10_000..30_000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Layout {
@@ -59,15 +64,41 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     Ok(std::fs::rename(draft, path)?)
 }
 
-/// Consecutive loopback ports that are free now.
+/// Consecutive loopback ports that are free now, and that no recent call has returned.
 ///
 /// They lie below the range that the system gives to outgoing connections, so none is taken while its node is down.
 pub fn free_ports(count: usize) -> Result<Vec<u16>> {
+    static NEXT: LazyLock<AtomicUsize> = LazyLock::new(|| rand::random_range(0..PORTS.len()).into());
     for _ in 0..100 {
-        let ports: Vec<u16> = (rand::random_range(10_000..30_000)..32_768).take(count).collect();
-        if ports.len() == count && ports.iter().all(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok()) {
+        let ports: Vec<u16> = PORTS.skip(NEXT.fetch_add(count, Relaxed) % PORTS.len()).take(count).collect();
+        if ports.len() == count && ports.iter().all(|&port| bind(port).is_ok()) {
             return Ok(ports);
         }
     }
     bail!("found no {count} free ports")
+}
+
+/// It does not listen, since a child that another thread is starting would keep the port from its node.
+fn bind(port: u16) -> std::io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn clusters_that_start_together_get_different_ports() {
+        let ports: BTreeSet<u16> = (0..500).flat_map(|_| free_ports(3).unwrap()).collect();
+        assert_eq!(ports.len(), 1_500);
+    }
+
+    #[test]
+    fn a_port_with_a_listener_is_not_free() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        assert!(bind(listener.local_addr().unwrap().port()).is_err());
+    }
 }
