@@ -135,7 +135,7 @@ fn size_if_worth_holding(call: &Call) -> Option<usize> {
 }
 
 fn read(keepers: &Keepers, call: &Call) -> crate::error::Result<()> {
-    // Of two stores for one group, the newer is a snapshot that is still arriving.
+    // A group has two stores only around a snapshot's arrival, when its calls are served elsewhere.
     let stores = keepers.lock().unwrap();
     let keeper = stores.iter().filter(|(id, _)| id.group == call.group).find_map(|(_, keeper)| Weak::upgrade(keeper));
     drop(stores);

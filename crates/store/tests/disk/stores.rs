@@ -3,6 +3,7 @@ use crate::model::*;
 use leasehold_core::node::disk::{Disk, Store, StoreId};
 use leasehold_core::rows::{NEWEST, Put, Space};
 use leasehold_proto::Timestamp;
+use leasehold_store::{DataFolder, Options};
 use rand::prelude::*;
 
 fn write_patiently(store: &mut dyn Store, index: u64, puts: Vec<Put>) {
@@ -135,6 +136,25 @@ fn a_row_with_more_versions_than_fit_in_a_table_stays_deleted() {
             bytes_in(&root.path().join("data/stores")) < 1_000
         });
     }
+}
+
+#[test]
+fn every_version_is_found_in_a_table_whose_index_and_filter_have_many_partitions() {
+    let root = tempfile::tempdir().unwrap();
+    let options = Options { marks: root.path().into(), ..Options::default() };
+    let mut disk = DataFolder::open(&root.path().join("data"), options, drop).unwrap();
+    let mut store = disk.open(STORE).unwrap().store;
+    let put = |at: u64| {
+        let key = if at.is_multiple_of(2) { "5000/hot".into() } else { (at % 20_000).to_string() };
+        Put { space: Space::Rows, key: key.into(), value: value(false, at, &[0; 100]) }
+    };
+    store.write(1, (1..60_000).map(put).collect());
+    checkpoint(&mut *store, 1);
+    for at in 1..60_000 {
+        let Put { space, key, value } = put(at);
+        assert_eq!(store.get(space, &key, Timestamp(at)).unwrap(), Some(value));
+    }
+    assert_eq!(store.get(Space::Rows, b"5000/hot", Timestamp(1)).unwrap(), None);
 }
 
 #[test]
