@@ -7,5 +7,3 @@ pub mod meta;
 pub mod node;
 pub mod rows;
 pub mod shard;
-
-pub use leasehold_proto::shed;

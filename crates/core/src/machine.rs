@@ -8,7 +8,7 @@
 //! leader's state, and callers ask again.
 
 use crate::rows::{Put, Rows, StoreError};
-use crate::shed::Shed;
+use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 

@@ -6,7 +6,7 @@ use super::message::{Part, PeerMessage, Work};
 use super::oracle::{Asker, Oracle};
 use super::{Disk, Event, Outputs, Tuning};
 use crate::machine::{Caller, ReplyTo};
-use crate::shed::Shed;
+use leasehold_proto::shed::Shed;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rand::rngs::SmallRng;

@@ -26,9 +26,9 @@ pub use output::{Event, Outputs};
 pub use replica::Job;
 
 use crate::machine::{ReplyTo, TICK_MS};
-use crate::shed::Shed;
 use disk::StoreId;
 use io::{Io, MS};
+use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use replica::Replica;
 use std::collections::{BTreeMap, BTreeSet};

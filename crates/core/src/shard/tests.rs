@@ -4,7 +4,7 @@ mod edges;
 
 use super::*;
 use crate::rows::{Rows, Space};
-use crate::shed::Shed;
+use leasehold_proto::shed::Shed;
 use std::collections::BTreeMap;
 
 #[derive(Default)]

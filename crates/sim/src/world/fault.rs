@@ -6,7 +6,7 @@ use crate::disk::Folder;
 use crate::net::{Cut, Host, Noise};
 use crate::time::Micros;
 use crate::trouble::{RECOVERY, Spell, Trouble};
-use leasehold_core::shed::Shed;
+use leasehold_proto::shed::Shed;
 use leasehold_proto::{NodeId, wire::Lane};
 
 /// Lasts from [`World::inflict`] to [`World::relieve`].

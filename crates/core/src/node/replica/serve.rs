@@ -20,7 +20,7 @@ use crate::node::message::{Body, Leadership, Part, Work};
 use crate::node::oracle::{Asker, Waiter};
 use crate::node::record::Trust;
 use crate::rows::StoreError;
-use crate::shed::Shed;
+use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use std::collections::VecDeque;
 

@@ -15,7 +15,7 @@ use crate::machine::{Batch, Context, GroupMessage, Machine, ReplyTo, TICK_MS};
 use crate::node::Node;
 use crate::node::io::{Io, MS};
 use crate::rows::StoreError;
-use crate::shed::Shed;
+use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use std::sync::Arc;
 
