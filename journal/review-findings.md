@@ -35,3 +35,31 @@ These come from reading alone.
 - A raw request can still lift a mark by up to 60 s. Coordinators are trusted; only tokens come from applications.
 - Marks are kept for each user. A node that is run by one user, then another, and then by the first from an old copy of
   its folder, within one boot, would take that copy for current.
+
+## A later reading: disk format 2, the crews and the tripwires
+
+A model that had written none of it read the changes from 81059a0 to dc63dbc.
+
+| Found | How | Now |
+|---|---|---|
+| A prewrite or commit that fills a frame made a log entry of 17.8 MB, which no peer accepts. Splitting staged writes had gone with the copies of replaced rows, and had also been their only bound. The library never sends one. | Asking what else each removed line had done | At most 4 MiB of writes in a request |
+| Two local clusters that started together could choose the same ports. A probe's listener could also live on in a child that another thread was starting. | Looking for why `a_machine_is_replaced` had failed once. Its message was lost, so this is only a likely cause. | A process hands out ports in turn, and its probe does not listen. |
+
+Nothing was found in the store, by reading or by these:
+
+| Check | Result |
+|---|---|
+| A throwaway model test: tables of 512 bytes to 4 MiB, hot keys, deletions, restarts during replays, and copies that replace their source | 616 seeds right. It caught both of two planted faults in collection. |
+| Three nodes of 81059a0 took 513,000 writes and were killed. The new build read each key at each commit timestamp and one below. | 1,025,800 right |
+| The same with a history of 25 s, so that part had expired | 486,802 right, and 488,592 refused as too old |
+| The upgrade fails at each write and each sync, with and without a power cut (kept as a test) | Nothing lost |
+
+Left as it is, from reading alone:
+
+- A full merge takes a replaced version to be as large as its successor. Deleting a few large rows among many small ones
+  therefore starts none, and their space waits for a merge by size.
+- The upgrade holds all the versions of one key in memory.
+- The gateway reads no echoes while it holds a pipelined request, or once the application has closed its side. If the
+  transaction then has to wait one and a half intervals for its first lease, it waits on until it fails as silent.
+- A tripwire's socket has the peers' one-second TCP timeout, so one lost keepalive may close it. A follower then forgets
+  its leader until the next beat.
