@@ -167,3 +167,22 @@ The host took 15, 58 and 103 s from Leasehold's rounds, each of which ended with
 At 384 clients the checkout's p99 was worse than PostgreSQL's, so I ran 256, which meets the target. All the ratios to PostgreSQL are
 lower than in the second series. The ratios to the baseline are about the same, so the machine explains most of that. The checkout's
 CPU is a real loss: half as much again, for workers that poll.
+
+## 5. With old versions left in place (7d129a6 against 81059a0)
+
+The same method, after [versions.md](versions.md). Every check passed, with no refusal or lost lease. The host took 51, 8 and 30 s
+from the new build's rounds, and 52, 88 and 7 s from the others'.
+
+| Workload | System (clients) | Commits/s | p99 ms | CPU µs |
+|---|---|---|---|---|
+| `checkout` | PostgreSQL (128) | 12,616, 14,559, 15,161 | 21.3, 18.2, 17.3 | 696, 632, 612 |
+| | 7d129a6 (256) | 35,690, 33,360, 36,864 | 12.3, 13.9, 12.5 | 242, 255, 235 |
+| | 81059a0 (256) | 29,625, 31,167, 32,980 | 14.3, 13.9, 13.0 | 273, 262, 254 |
+| `payment` | PostgreSQL (48) | 12,861, 15,456, 16,328 | 19.0, 14.6, 12.7 | 586, 495, 473 |
+| | 7d129a6 (64) | 16,824, 17,338, 16,941 | 20.8, 22.5, 20.3 | 272, 263, 275 |
+| | 81059a0 (64) | 13,784, 16,014, 16,803 | 25.8, 22.3, 23.0 | 335, 280, 270 |
+| `hot-row` | PostgreSQL, advisory (256) | 654, 831, 824 | 444, 394, 347 | 1,339, 1,076, 1,112 |
+| | 7d129a6 (256) | 1,674, 1,577, 1,762 | 169, 179, 158 | 1,795, 1,835, 1,731 |
+
+`on-sale`'s last answer took 790, 790 and 785 ms on PostgreSQL, and 142, 143 and 132 on Leasehold. The sale nights of this series are in
+[versions.md](versions.md#what-it-gave).
