@@ -28,6 +28,8 @@ impl Tripwire {
     pub fn set(socket: &impl AsFd) -> io::Result<Tripwire> {
         let shared = SockRef::from(socket).try_clone()?;
         shared.set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE).with_interval(PROBE))?;
+        // Or one lost probe would pass for this node's death.
+        shared.set_tcp_user_timeout(None)?;
         shared.set_nonblocking(false)?;
         let (number, (tell, thread)) = (shared.as_raw_fd(), channel());
         std::thread::Builder::new().name("tripwire".to_owned()).stack_size(STACK_BYTES).spawn(move || {
