@@ -47,3 +47,9 @@ prewrites. The client now acts only on a verdict that a heartbeat brought back. 
 be used inside `tokio::spawn` ("implementation of `Send` is not general enough"), which is where a web
 server would use it. It now lends an owned `Attempt`, which gives the transaction back when dropped. The
 price is that the closure cannot change what it captures without a cell.
+
+## When every node is suspect
+
+With cuts that lose packets, the independent check found that an idle client's next timestamp took 1-4 s in 47 of 2,104 cases. Earlier cuts had reset its connections, so it
+suspected the two good nodes, and soon the silent one too. With nobody to trust it took the next *route* in turn, and up to twelve of those led to the silent node, at
+0.3 s each. It now takes the next node that has not had its turn. The simulator's coordinators are never idle for long enough to show this.

@@ -115,9 +115,10 @@ impl Router {
         let choices = self.routes.len() + self.map.nodes.len();
         let at = |index| self.choice(index);
         let turns = (0..choices).map(|turn| (self.any_node + turn) % choices);
-        let mut trusted = turns.filter(|&index| !self.is_suspect(at(index)) && Some(at(index)) != avoid);
-        let trusted = trusted.clone().find(|&index| !self.passed_over.contains(&at(index))).or_else(|| trusted.next());
-        self.any_node = trusted.unwrap_or((self.any_node + usize::from(avoid.is_some())) % choices);
+        let others = turns.filter(|&index| Some(at(index)) != avoid);
+        let doubts = |&index: &usize| (self.is_suspect(at(index)), self.passed_over.contains(&at(index)));
+        let best = others.clone().find(|index| doubts(index) == (false, false)).or_else(|| others.min_by_key(doubts));
+        self.any_node = best.unwrap_or(self.any_node % choices);
         self.choice(self.any_node)
     }
 

@@ -119,6 +119,16 @@ fn asked_for(router: &mut Router, millis: u64, request: &Request, epoch: u64) ->
 }
 
 #[test]
+fn suspects_are_asked_in_turn_however_many_shards_one_of_them_led() {
+    let nodes = (1..=3).map(|node| (format!("n{node}:1"), String::new())).collect();
+    let mut router = Router::new(Arc::new(ClusterMap::new(1, nodes, 12, 3, 60_000).unwrap()), 0, 10_000 * MS);
+    (0..12).for_each(|shard| router.hint(2, shard, 1, Some(2)));
+    (1..=3).for_each(|node| router.suspect(node));
+    router.open(Owner::Txn(Handle(1)), Target::AnyNode, Request::Timestamp);
+    assert!(asked_for(&mut router, 700, &Request::Timestamp, 1).contains(&1));
+}
+
+#[test]
 fn a_node_that_gives_no_timestamp_is_not_asked_again_before_the_others() {
     let nodes = (1..=4).map(|node| (format!("n{node}:1"), String::new())).collect();
     let mut router = Router::new(Arc::new(ClusterMap::new(1, nodes, 2, 3, 60_000).unwrap()), 0, 10_000 * MS);
