@@ -7,7 +7,7 @@
 //! was scanned while writes went on.
 
 use bytes::Bytes;
-use leasehold_proto::Timestamp;
+use leasehold_proto::{Timestamp, TxnId};
 
 /// Separate ordered key spaces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
@@ -25,6 +25,10 @@ impl Space {
     pub fn version(self, value: &[u8]) -> Timestamp {
         header(value).filter(|_| self == Space::Rows).map_or(Timestamp::NONE, |(_, at)| at)
     }
+}
+
+pub fn verdict_key(txn: TxnId) -> [u8; 16] {
+    (u128::from(txn.coordinator) << 64 | u128::from(txn.number)).to_be_bytes()
 }
 
 /// Above every version.

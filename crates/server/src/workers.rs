@@ -23,7 +23,6 @@ impl Workers {
         let shift = move |job: Job| {
             job.run();
             doorbell.ring();
-            leasehold_store::count_disk_reads();
         };
         Ok(Workers {
             followers: Crew::start("apply", 1, 0, Duration::ZERO, Job::run)?,

@@ -21,7 +21,7 @@ mod state;
 pub use error::Fault;
 pub use folder::OpenError;
 pub use report::Event;
-pub use state::{ReadAhead, count_disk_reads};
+pub use state::{Held, ReadAhead};
 
 use leasehold_core::node::disk::{Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
 use leasehold_core::rows::StoreError;

@@ -47,6 +47,10 @@ impl Node {
         self.reply(from, group, response);
     }
 
+    pub fn leads(&self, group: GroupId) -> bool {
+        self.leader_of(group) == Some(self.io.id)
+    }
+
     fn detour(&self, group: GroupId) -> Option<Detour> {
         self.replicas.get(&group)?.detour(&self.io)
     }

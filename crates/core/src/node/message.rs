@@ -30,10 +30,14 @@ pub struct PeerMessage {
 impl PeerMessage {
     /// The clients' requests that it carries.
     pub fn relayed(&self) -> impl Iterator<Item = (GroupId, &Request)> {
-        self.parts.iter().filter_map(|part| match part {
-            Part::ForLeader { group, work: Work::Call(_, request), .. } => Some((*group, request)),
-            _ => None,
-        })
+        self.parts.iter().filter_map(Part::relayed)
+    }
+
+    /// Moves each of those that is `chosen` into a message of its own.
+    pub fn split_off(&mut self, chosen: impl Fn(GroupId, &Request) -> bool) -> Vec<PeerMessage> {
+        let is_chosen = |part: &mut Part| part.relayed().is_some_and(|(group, request)| chosen(group, request));
+        let parts: Vec<_> = self.parts.extract_if(.., is_chosen).collect();
+        parts.into_iter().map(|part| PeerMessage { parts: vec![part], ..*self }).collect()
     }
 }
 
@@ -249,6 +253,13 @@ pub(super) enum ChunkAck {
 }
 
 impl Part {
+    fn relayed(&self) -> Option<(GroupId, &Request)> {
+        match self {
+            Part::ForLeader { group, work: Work::Call(_, request), .. } => Some((*group, request)),
+            _ => None,
+        }
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Part::Replica { body, .. } => match body {
@@ -262,5 +273,21 @@ impl Part {
             Part::AskTerm { .. } | Part::Term { .. } => Lane::Work,
             Part::ForLeader { .. } | Part::Notice { .. } | Part::NoticeFor { .. } | Part::Closed { .. } => Lane::Work,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::machine::Caller;
+
+    #[test]
+    fn only_the_chosen_calls_leave_a_message() {
+        let from = ReplyTo { caller: Caller { node: 2, connection: 16 }, id: 9 };
+        let call = |group| Part::ForLeader { group, hops: 0, work: Work::Call(from, Request::Activity) };
+        let message = |parts| PeerMessage { cluster: 7, from: 2, to: 1, epoch: 3, challenge: 4, echo: 5, parts };
+        let mut mixed = message(vec![call(0), Part::AskTerm { id: 1 }, call(1), call(2)]);
+        assert_eq!(mixed.split_off(|group, _| group != 1), [message(vec![call(0)]), message(vec![call(2)])]);
+        assert_eq!(mixed, message(vec![Part::AskTerm { id: 1 }, call(1)]));
     }
 }

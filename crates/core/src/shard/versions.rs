@@ -11,7 +11,7 @@ use super::Result;
 use super::effect::Staged;
 use super::overlay::View;
 use crate::format;
-use crate::rows::{self, EXPIRES, HEADER_BYTES, NEWEST, Put, REPLACES, Space};
+use crate::rows::{self, EXPIRES, HEADER_BYTES, NEWEST, Put, REPLACES, Space, verdict_key};
 use leasehold_proto::*;
 
 /// A value of the `Rows` space.
@@ -39,10 +39,6 @@ fn header(stored: &[u8]) -> Result<(u8, Timestamp)> {
 
 fn with_header(flags: u8, at: Timestamp, rest: &[u8]) -> Bytes {
     [&[flags][..], &at.0.to_be_bytes(), rest].concat().into()
-}
-
-fn verdict_key(txn: TxnId) -> [u8; 16] {
-    (u128::from(txn.coordinator) << 64 | u128::from(txn.number)).to_be_bytes()
 }
 
 /// Whether a snapshot at `at` can find a value for this stored row, in it or in an older version.

@@ -89,7 +89,8 @@ impl Connection {
                 self.greet(&theirs, node)?;
             }
             Kind::Peer(_) => {
-                let Some(message) = self.link.take(Limit::PEER)? else { return Ok(false) };
+                let Some(mut message) = self.link.take(Limit::PEER)? else { return Ok(false) };
+                ahead.admit_relayed(now, &mut message, |group| node.leads(group));
                 node.peer(now, message);
             }
             Kind::Client { operator } => match self.link.take::<Call>(Limit::CALL)? {
@@ -97,7 +98,8 @@ impl Connection {
                 Some(call) if call.request.needs_operator() && !operator => self.forbid(&call),
                 Some(call) => {
                     stopwatch.start(id, &call, now);
-                    if let Some(call) = ahead.admit(now, id, call) {
+                    let due = if node.leads(call.group) { ahead.admit(now, id, call) } else { Some(call) };
+                    if let Some(call) = due {
                         node.call(now, id, call);
                     }
                 }

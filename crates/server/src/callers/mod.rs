@@ -18,7 +18,7 @@ use connection::{Class, Connection, Kind};
 use leasehold_core::node::Node;
 use leasehold_net::{Tls, rustls};
 use leasehold_proto::{NodeId, Notice, Reply, Response};
-use leasehold_store::ReadAhead;
+use leasehold_store::{Held, ReadAhead};
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Registry, Token};
@@ -164,9 +164,11 @@ impl Callers {
                 _ => node.closed(self.clock.now(), id),
             }
         }
-        while let Some((id, call)) = ahead.next_ready() {
-            if self.connections.contains_key(&id) {
-                node.call(self.clock.now(), id, call);
+        while let Some(held) = ahead.next_ready() {
+            match held {
+                Held::Call(id, call) if self.connections.contains_key(&id) => node.call(self.clock.now(), id, call),
+                Held::Call(..) => {}
+                Held::Relayed(message) => node.peer(self.clock.now(), message),
             }
         }
         for class in 0..self.ready.len() {

@@ -1,6 +1,7 @@
 //! The replicas' state stores: log-structured merge trees with no journal of their own.
 
 mod allowance;
+mod disk_waits;
 mod export;
 mod ingest;
 mod keeper;
@@ -33,7 +34,7 @@ use table::Caches;
 use tree::Tree;
 use writer::Site;
 
-pub use read_ahead::{ReadAhead, count_disk_reads};
+pub use read_ahead::{Held, ReadAhead};
 pub(crate) use workers::{Priority, Workers};
 
 /// Of the stores that have been opened and not destroyed.

@@ -6,14 +6,12 @@
 //! them away. Many calls thus wait for the disk at once, and the loop then finds their blocks cached.
 //! While the rows are in memory, a call passes straight through.
 
-use super::Keepers;
 use super::part::Part;
 use super::workers::{Priority, Workers};
-use crate::os;
-use leasehold_core::rows::{NEWEST, Space};
-use leasehold_proto::{Call, Commit, Key, Prewrite, Request};
-use std::cell::Cell;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use super::{Keepers, disk_waits};
+use leasehold_core::node::PeerMessage;
+use leasehold_core::rows::{NEWEST, Space, verdict_key};
+use leasehold_proto::{Call, Commit, GroupId, Key, Lock, Prewrite, Request, TxnId};
 use std::sync::{Arc, Weak, mpsc};
 
 const THREADS: usize = 16;
@@ -29,40 +27,67 @@ const CALL_OVERHEAD: usize = 1 << 10;
 /// How much of a scan is read ahead.
 const MAX_SCAN_ROWS: u32 = 256;
 
-/// Reading this much from the disk in one period turns reading ahead on, until a while after the last such period.
-const COLD_BYTES: u64 = 128 << 10;
+/// Waiting this long for the disk in one period turns reading ahead on, until a while after the last such period.
+const COLD_MICROS: u64 = 2_000;
 const PERIOD_MICROS: u64 = 100_000;
 const LINGER_MICROS: u64 = 1_000_000;
 
-/// From the disk, by the threads that serve calls. Merges and copies do not count.
-static BYTES_READ: AtomicU64 = AtomicU64::new(0);
-
-/// For any thread that looks rows up for calls, after it has done so.
-pub fn count_disk_reads() {
-    thread_local!(static COUNTED: Cell<u64> = const { Cell::new(0) });
-    let total = os::bytes_read_by_thread();
-    BYTES_READ.fetch_add(total - COUNTED.replace(total), Relaxed);
+/// Whether rows are coming from the disk.
+#[derive(Default)]
+struct Weather {
+    next_period: u64,
+    waited: u64,
+    /// A held call has come back in this period.
+    returned: bool,
+    cold_until: u64,
 }
 
-fn bytes_read() -> u64 {
-    count_disk_reads();
-    BYTES_READ.load(Relaxed)
+impl Weather {
+    fn is_cold(&mut self, now: u64, waited: u64, holding: bool) -> bool {
+        if now >= self.next_period {
+            // A wait counts only once it has ended, so a disk that has stopped shows none.
+            let stopped = !std::mem::take(&mut self.returned) && holding;
+            if waited >= std::mem::replace(&mut self.waited, waited) + COLD_MICROS || stopped {
+                self.cold_until = now + LINGER_MICROS;
+            }
+            self.next_period = now + PERIOD_MICROS;
+        }
+        now < self.cold_until
+    }
+}
+
+pub enum Held {
+    /// With its connection.
+    Call(u64, Call),
+    /// Nothing but one call that a peer has relayed.
+    Relayed(PeerMessage),
+}
+
+impl Held {
+    fn request(&self) -> (GroupId, &Request) {
+        match self {
+            Held::Call(_, call) => (call.group, &call.request),
+            Held::Relayed(message) => message.relayed().next().expect("it was split off for its call"),
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        wire_bytes(self.request().1) + CALL_OVERHEAD
+    }
 }
 
 struct Shared {
     keepers: Keepers,
-    done: mpsc::Sender<(u64, Call, usize)>,
+    done: mpsc::Sender<Held>,
     wake: Box<dyn Fn() + Send + Sync>,
 }
 
 /// Belongs to the event loop's thread.
 pub struct ReadAhead {
     shared: Arc<Shared>,
-    done: mpsc::Receiver<(u64, Call, usize)>,
+    done: mpsc::Receiver<Held>,
     held_bytes: usize,
-    next_period: u64,
-    bytes_read: u64,
-    cold_until: u64,
+    weather: Weather,
     workers: Workers,
 }
 
@@ -73,44 +98,49 @@ impl ReadAhead {
             shared: Arc::new(Shared { keepers, done: sender, wake: Box::new(wake) }),
             done,
             held_bytes: 0,
-            next_period: 0,
-            bytes_read: bytes_read(),
-            cold_until: 0,
+            weather: Weather::default(),
             workers: Workers::start("read-ahead", THREADS, Priority::Normal)?,
         })
     }
 
     /// Returns the call, or keeps it for [`ReadAhead::next_ready`]. `micros` is a monotonic clock.
     pub fn admit(&mut self, micros: u64, connection: u64, call: Call) -> Option<Call> {
-        if micros >= self.next_period {
-            let total = bytes_read();
-            if total >= std::mem::replace(&mut self.bytes_read, total) + COLD_BYTES {
-                self.cold_until = micros + LINGER_MICROS;
-            }
-            self.next_period = micros + PERIOD_MICROS;
+        if !(self.takes_more(micros) && is_worth_holding(&call.request)) {
+            return Some(call);
         }
-        let has_room = micros < self.cold_until && self.held_bytes < MAX_HELD_BYTES;
-        let Some(bytes) = has_room.then(|| size_if_worth_holding(&call)).flatten() else { return Some(call) };
-        self.hold(connection, call, bytes + CALL_OVERHEAD);
+        self.hold(Held::Call(connection, call));
         None
     }
 
-    /// A call that was kept, with its connection.
-    pub fn next_ready(&mut self) -> Option<(u64, Call)> {
-        let (connection, call, bytes) = (self.held_bytes > 0).then(|| self.done.try_recv().ok())??;
-        self.held_bytes -= bytes;
-        Some((connection, call))
+    /// The same for the calls in a peer's message whose groups this node `leads`.
+    pub fn admit_relayed(&mut self, micros: u64, message: &mut PeerMessage, leads: impl Fn(GroupId) -> bool) {
+        if self.takes_more(micros) {
+            let calls = message.split_off(|group, request| leads(group) && is_worth_holding(request));
+            calls.into_iter().for_each(|call| self.hold(Held::Relayed(call)));
+        }
     }
 
-    fn hold(&mut self, connection: u64, call: Call, bytes: usize) {
-        self.held_bytes += bytes;
-        let (shared, mut call) = (self.shared.clone(), Some(call));
+    pub fn next_ready(&mut self) -> Option<Held> {
+        let held = (self.held_bytes > 0).then(|| self.done.try_recv().ok())??;
+        self.held_bytes -= held.bytes();
+        self.weather.returned = true;
+        Some(held)
+    }
+
+    fn takes_more(&mut self, micros: u64) -> bool {
+        self.weather.is_cold(micros, disk_waits::total_micros(), self.held_bytes > 0)
+            && self.held_bytes < MAX_HELD_BYTES
+    }
+
+    fn hold(&mut self, held: Held) {
+        self.held_bytes += held.bytes();
+        let (shared, mut held) = (self.shared.clone(), Some(held));
         self.workers.queue.push(Box::new(move || {
-            let call = call.take().expect("the task runs once");
+            let held = held.take().expect("the task runs once");
+            let (group, request) = held.request();
             // The loop meets any fault again, and deals with it.
-            let _ = read(&shared.keepers, &call);
-            count_disk_reads();
-            let _ = shared.done.send((connection, call, bytes));
+            let _ = disk_waits::timed(|| read(&shared.keepers, group, request));
+            let _ = shared.done.send(held);
             (shared.wake)();
             false
         }));
@@ -129,18 +159,34 @@ fn keys(request: &Request) -> Vec<&Key> {
     }
 }
 
-fn size_if_worth_holding(call: &Call) -> Option<usize> {
-    let reads = matches!(call.request, Request::Scan(_)) || !keys(&call.request).is_empty();
-    postcard::experimental::serialized_size(call).ok().filter(|&bytes| reads && bytes <= MAX_CALL_BYTES)
+/// The transaction whose verdict the request looks up, because it has no record yet.
+fn newcomer(request: &Request) -> Option<TxnId> {
+    match request {
+        Request::Lock(Lock { txn, open: Some(_), .. }) | Request::Commit(Commit { txn, one_shot: true, .. }) => {
+            Some(txn.id)
+        }
+        _ => None,
+    }
 }
 
-fn read(keepers: &Keepers, call: &Call) -> crate::error::Result<()> {
+fn wire_bytes(request: &Request) -> usize {
+    postcard::experimental::serialized_size(request).expect("it has come over the wire")
+}
+
+fn is_worth_holding(request: &Request) -> bool {
+    (matches!(request, Request::Scan(_)) || !keys(request).is_empty()) && wire_bytes(request) <= MAX_CALL_BYTES
+}
+
+fn read(keepers: &Keepers, group: GroupId, request: &Request) -> crate::error::Result<()> {
     // A group has two stores only around a snapshot's arrival, when its calls are served elsewhere.
     let stores = keepers.lock().unwrap();
-    let keeper = stores.iter().filter(|(id, _)| id.group == call.group).find_map(|(_, keeper)| Weak::upgrade(keeper));
+    let keeper = stores.iter().filter(|(id, _)| id.group == group).find_map(|(_, keeper)| Weak::upgrade(keeper));
     drop(stores);
     let Some(keeper) = keeper else { return Ok(()) };
-    if let Request::Scan(scan) = &call.request {
+    if let Some(txn) = newcomer(request) {
+        keeper.get(Part::Verdicts, &verdict_key(txn), NEWEST)?;
+    }
+    if let Request::Scan(scan) = request {
         let end = scan.end.as_deref();
         let mut rows = keeper.seek(Space::Rows, &scan.start, end)?;
         for _ in 0..scan.limit.min(MAX_SCAN_ROWS) {
@@ -150,7 +196,7 @@ fn read(keepers: &Keepers, call: &Call) -> crate::error::Result<()> {
             rows.advance_key()?;
         }
     }
-    keys(&call.request).into_iter().try_for_each(|key| keeper.get(Part::of(Space::Rows, key), key, NEWEST).map(drop))
+    keys(request).into_iter().try_for_each(|key| keeper.get(Part::of(Space::Rows, key), key, NEWEST).map(drop))
 }
 
 #[cfg(test)]
@@ -164,18 +210,34 @@ mod tests {
     }
 
     #[test]
+    fn it_is_cold_while_the_disk_is_waited_for_however_little_it_gives() {
+        let mut weather = Weather::default();
+        assert!(!weather.is_cold(0, COLD_MICROS - 1, false));
+        let waited = 2 * COLD_MICROS;
+        assert!(weather.is_cold(LINGER_MICROS, waited, false));
+        assert!(weather.is_cold(3 * LINGER_MICROS, waited, true), "no call has come back");
+        weather.returned = true;
+        assert!(!weather.is_cold(5 * LINGER_MICROS, waited, true));
+    }
+
+    #[test]
     fn calls_are_held_only_while_the_disk_is_read_and_all_come_back() {
         let (wake, woken) = mpsc::channel();
         let mut ahead = ReadAhead::start(Keepers::default(), move || wake.send(()).unwrap()).unwrap();
+        ahead.weather.next_period = u64::MAX;
         assert!(ahead.admit(0, 1, get(0, 10)).is_some());
 
-        BYTES_READ.fetch_add(COLD_BYTES, Relaxed);
+        ahead.weather.cold_until = LINGER_MICROS;
         assert!(ahead.admit(PERIOD_MICROS, 1, get(0, MAX_CALL_BYTES)).is_some());
         assert!(ahead.admit(PERIOD_MICROS, 1, Call { request: Request::Probe, ..get(0, 0) }).is_some());
         let held = (0..1_000).take_while(|&id| ahead.admit(PERIOD_MICROS, id, get(id, 63 << 10)).is_none()).count();
         assert_eq!(held, MAX_HELD_BYTES / (64 << 10));
 
-        let mut back: Vec<_> = woken.iter().take(held).map(|()| ahead.next_ready().unwrap()).collect();
+        let back = woken.iter().take(held).map(|()| match ahead.next_ready() {
+            Some(Held::Call(connection, call)) => (connection, call),
+            _ => panic!("a call is missing"),
+        });
+        let mut back: Vec<_> = back.collect();
         back.sort_by_key(|&(connection, _)| connection);
         assert!(back.into_iter().eq((0..held as u64).map(|id| (id, get(id, 63 << 10)))));
         assert_eq!(ahead.held_bytes, 0);

@@ -6,7 +6,7 @@
 use super::keeper::{Keeper, Order};
 use super::memtable::Memtable;
 use super::part::Part;
-use super::{export, ingest};
+use super::{disk_waits, export, ingest};
 use crate::error::Result;
 use bytes::Bytes;
 use leasehold_core::node::disk::{Export, Store};
@@ -146,7 +146,7 @@ impl TableStore {
 
 impl Rows for TableStore {
     fn get(&self, space: Space, key: &[u8], at: Timestamp) -> std::result::Result<Option<Bytes>, StoreError> {
-        self.keeper.reporter.check(self.try_get(space, key, at))
+        self.keeper.reporter.check(disk_waits::timed(|| self.try_get(space, key, at)))
     }
 
     fn scan(
@@ -156,7 +156,7 @@ impl Rows for TableStore {
         end: Option<&[u8]>,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> std::result::Result<(), StoreError> {
-        self.keeper.reporter.check(self.try_scan(space, start, end, visit))
+        self.keeper.reporter.check(disk_waits::timed(|| self.try_scan(space, start, end, visit)))
     }
 
     fn visible(&self) -> u64 {

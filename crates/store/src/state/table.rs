@@ -3,6 +3,7 @@
 //! Invariant: no byte of a table is used unchecked. Every block has a checksum. The footer, which
 //! the library parses before it checks, is first checked against the manifest.
 
+use super::part::Part;
 use crate::error::{At, Result, damaged};
 use crate::os;
 use leasehold_core::rows::NEWEST;
@@ -215,11 +216,18 @@ pub struct TableWriter {
 }
 
 impl TableWriter {
-    pub fn create(folder: &Path, number: u64, residence: Residence) -> Result<TableWriter> {
+    pub fn create(folder: &Path, number: u64, part: Part, residence: Residence) -> Result<TableWriter> {
         let path = path(folder, number);
+        let bits = match (part, residence) {
+            // Heartbeats and watches look for absent verdicts too, and nobody reads ahead for those.
+            (Part::Verdicts, _) => 20.0,
+            (_, Residence::Pinned) => 12.0,
+            (_, Residence::Cached) => 10.0,
+        };
         let writer = Writer::new(path.clone(), number, 0).writing(&path)?;
+        let writer = writer.use_bloom_policy(BloomConstructionPolicy::BitsPerKey(bits));
         let writer = match residence {
-            Residence::Pinned => writer.use_bloom_policy(BloomConstructionPolicy::BitsPerKey(12.0)),
+            Residence::Pinned => writer,
             Residence::Cached => writer.use_partitioned_filter().use_partitioned_index(),
         };
         let summary = Summary { number, first_expiry: NEWEST, ..Summary::default() };

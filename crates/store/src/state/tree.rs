@@ -128,7 +128,7 @@ impl Tree {
     pub fn flush(&mut self, writes: &[Arc<Writes>; 3], checkpoint: Option<Bytes>) -> Result<()> {
         self.end_ingest()?;
         for (part, writes) in Part::ALL.into_iter().zip(writes) {
-            let (mut writer, mut run) = (RunWriter::new(&self.site, Residence::Pinned, false), Run::default());
+            let (mut writer, mut run) = (RunWriter::new(&self.site, part, Residence::Pinned, false), Run::default());
             let mut lineage = Lineage::default();
             for (key, value) in writes.sorted(part.space()) {
                 writer
@@ -206,7 +206,7 @@ impl Tree {
     fn step(&mut self, part: usize, mut job: Job, horizon: Timestamp) -> Result<()> {
         // An expired entry may go only if no older run is left for it to uncover.
         let settled = if job.below == 0 { horizon } else { Timestamp::NONE };
-        let mut writer = RunWriter::new(&self.site, job.residence, job.below == 0);
+        let mut writer = RunWriter::new(&self.site, Part::ALL[part], job.residence, job.below == 0);
         let mut kept = Vec::new();
         let mut read = 0;
         while read < self.site.table_bytes {

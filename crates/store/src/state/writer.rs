@@ -1,5 +1,6 @@
 //! Writes entries into the tables of a run.
 
+use super::part::Part;
 use super::run::Run;
 use super::table::{Caches, Entry, Residence, TableWriter};
 use crate::error::Result;
@@ -17,6 +18,7 @@ pub struct Site {
 
 pub struct RunWriter {
     site: Site,
+    part: Part,
     residence: Residence,
     /// No older run has a version for these to replace.
     oldest: bool,
@@ -25,8 +27,8 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    pub fn new(site: &Site, residence: Residence, oldest: bool) -> RunWriter {
-        RunWriter { site: site.clone(), residence, oldest, newest: None, older: None }
+    pub fn new(site: &Site, part: Part, residence: Residence, oldest: bool) -> RunWriter {
+        RunWriter { site: site.clone(), part, residence, oldest, newest: None, older: None }
     }
 
     pub fn is_full(&self) -> bool {
@@ -47,7 +49,7 @@ impl RunWriter {
             Some(writer) => writer,
             none => {
                 *number += 1;
-                none.insert(TableWriter::create(&self.site.folder, *number, residence)?)
+                none.insert(TableWriter::create(&self.site.folder, *number, self.part, residence)?)
             }
         };
         writer.add(entry, expires, replaces)
