@@ -327,3 +327,11 @@ gateway they keep no deadline of their own, so only the shard can hold P4 and P6
 
 Two stories needed a handover to a replica that had lagged for half a second, which no longer begins. One then stopped catching its planted
 bug. In both the lag now starts just before the handover, with the same limits.
+
+## A zombie that was the simulator's
+
+Of 36,000 seeds on 655c3f7, 97007743 reported a commit after 10 s of silence on a 2 s lease. All three replicas had been paused, and two of them restarted, so the third
+had the only lease clock. It woke with a reading of 10 s before. That node had been *suspended* for the last 41 ms of its pause, and the simulator then took the whole pause
+off its clock, while its timeline recorded a clock that had run. So the fault that was made was not the one that was judged: P6 needs a clock that runs.
+
+A clock now stands still exactly while a suspension is in force. The check and the seed are unchanged. The same transaction is judged, and expires.

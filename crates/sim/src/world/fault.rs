@@ -125,9 +125,10 @@ impl World {
         fault.troubles().into_iter().for_each(|trouble| self.timeline.begin(trouble, now));
         match *fault {
             Fault::Crash { node, power, damage } => self.crash(node, power, damage),
-            Fault::Pause { host, .. } => {
+            Fault::Pause { host, suspend } => {
                 let process = self.process(host);
-                process.paused_at = if process.pauses == 0 { now } else { process.paused_at };
+                process.suspended_at = if process.suspensions == 0 { now } else { process.suspended_at };
+                process.suspensions += u32::from(suspend);
                 process.pauses += 1;
             }
             Fault::Absent(app) => self.apps[app].absent = true,
@@ -161,8 +162,9 @@ impl World {
             Fault::Pause { host, suspend } => {
                 let process = self.process(host);
                 process.pauses -= 1;
-                if process.pauses == 0 && suspend {
-                    process.clock.stand_still(process.paused_at, now);
+                process.suspensions -= u32::from(suspend);
+                if suspend && process.suspensions == 0 {
+                    process.clock.stand_still(process.suspended_at, now);
                 }
                 self.read_backlog(host);
                 self.wake_soon(host);

@@ -108,12 +108,14 @@ struct Process {
     wake_at: Micros,
     /// How many pauses are in force.
     pauses: u32,
-    paused_at: Micros,
+    /// How many of them stop its clock, and since when one has.
+    suspensions: u32,
+    suspended_at: Micros,
 }
 
 impl Process {
     fn new(clock: Clock) -> Process {
-        Process { clock, inbox: Vec::new(), wake_at: NEVER, pauses: 0, paused_at: 0 }
+        Process { clock, inbox: Vec::new(), wake_at: NEVER, pauses: 0, suspensions: 0, suspended_at: 0 }
     }
 }
 
