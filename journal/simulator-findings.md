@@ -335,3 +335,6 @@ had the only lease clock. It woke with a reading of 10 s before. That node had b
 off its clock, while its timeline recorded a clock that had run. So the fault that was made was not the one that was judged: P6 needs a clock that runs.
 
 A clock now stands still exactly while a suspension is in force. The check and the seed are unchanged. The same transaction is judged, and expires.
+
+A second reading agreed, after replaying both: the woken clock differs by exactly the 10.123 s of plain pause, no check is laxer, and long stops are still drawn
+(of 633 suspensions of nodes in 1,500 seeds, 96 lasted over 2 s and 8 over 10 s).
