@@ -14,6 +14,9 @@ class Proxy:
         self.address = f"127.0.0.1:{self._sockets[0].getsockname()[1]}"
         self.requests, self.replies = threading.Event(), threading.Event()
         """Traffic passes while these are set."""
+        self._unstuck: list[threading.Event] = []
+        self.ended = 0
+        """How many connections their clients have closed."""
         self.heal()
         threading.Thread(target=self._accept, daemon=True).start()
 
@@ -26,6 +29,13 @@ class Proxy:
     def heal(self) -> None:
         self.requests.set()
         self.replies.set()
+        for one in self._unstuck:
+            one.set()
+
+    def stick(self) -> None:
+        """Holds the connections that exist and lets new ones pass, as TCP's backoff does after a cut."""
+        for one in self._unstuck:
+            one.clear()
 
     def close(self) -> None:
         for one in self._sockets:
@@ -40,13 +50,18 @@ class Proxy:
                 near, _ = self._sockets[0].accept()
                 far = socket.create_connection(self._target)
                 self._sockets += [near, far]
-                for arguments in [(near, far, self.requests), (far, near, self.replies)]:
+                self._unstuck.append(unstuck := threading.Event())
+                unstuck.set()
+                for arguments in [(near, far, self.requests, unstuck), (far, near, self.replies, unstuck)]:
                     threading.Thread(target=self._pump, args=arguments, daemon=True).start()
 
-    @staticmethod
-    def _pump(source: socket.socket, sink: socket.socket, passing: threading.Event) -> None:
+    def _pump(
+        self, source: socket.socket, sink: socket.socket, passing: threading.Event, unstuck: threading.Event
+    ) -> None:
         with contextlib.suppress(OSError):
-            while (data := source.recv(65536)) and passing.wait():
+            while (data := source.recv(65536)) and passing.wait() and unstuck.wait():
                 sink.sendall(data)
             passing.wait()
             sink.shutdown(socket.SHUT_WR)
+        if passing is self.requests:
+            self.ended += 1

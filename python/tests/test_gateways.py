@@ -1,5 +1,6 @@
 """Gateways that die, stop or ask for certificates, and what else they serve."""
 
+import gc
 import signal
 import socket
 import subprocess
@@ -62,6 +63,50 @@ def test_a_commit_stuck_in_a_paused_gateway_is_settled_for_good(cluster: Cluster
         paused.process.terminate()
         paused.process.wait()
         assert (db.get(key), db.outcome(token)) == (None, leasehold.Outcome.ROLLED_BACK)
+
+
+def test_new_transactions_leave_a_silent_connection_and_open_ones_finish_on_it(cluster: Cluster, key: str) -> None:
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=60, timeout=2) as db:
+        with db.transaction() as old:
+            old.lock([key])
+            proxy.stick()
+            with pytest.raises(leasehold.Unavailable, match="silent"):
+                db.get(key)
+            assert db.get(key) is None
+            proxy.heal()
+            old.put(key, "kept")
+        # gRPC keeps a closed channel's socket until its calls have been collected.
+        del old
+        eventually(lambda: (gc.collect(), proxy.ended)[1] == 1)
+        assert db.get(key) == b"kept"
+
+
+def test_outcomes_are_asked_on_a_new_connection_after_silence(cluster: Cluster, key: str) -> None:
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=60, timeout=2) as db:
+        txn = db.transaction()
+        txn.lock([key])
+        proxy.stick()
+        with pytest.raises(leasehold.Unavailable):
+            db.outcome(txn.token())
+        assert db.outcome(txn.token()) is leasehold.Outcome.UNDECIDED
+        proxy.stick()
+        with pytest.raises(leasehold.Unavailable):
+            db.outcome(txn.token())
+        with pytest.raises(leasehold.RolledBack):
+            txn.commit()
+
+
+def test_closing_the_client_ends_transactions_on_a_replaced_connection(cluster: Cluster, key: str) -> None:
+    with Proxy(cluster.gateway) as proxy:
+        with leasehold.Client(proxy.address, lease=60, timeout=2) as db:
+            txn = db.transaction()
+            txn.lock([key])
+            proxy.stick()
+            with pytest.raises(leasehold.Unavailable):
+                db.get(key)
+            proxy.heal()
+            assert cluster.locks(key)
+        eventually(lambda: not cluster.locks(key))
 
 
 def test_sigterm_lets_open_transactions_finish_and_new_ones_move(cluster: Cluster, spawn: Spawn, key: str) -> None:

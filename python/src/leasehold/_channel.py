@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import os
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import TypeAlias
 
@@ -18,8 +18,13 @@ from leasehold.v1 import gateway_pb2 as pb
 
 _Transact: TypeAlias = "grpc.aio.StreamStreamMultiCallable[pb.Request, pb.Response]"
 
-# A gateway that comes back is used again within a second, not gRPC's two minutes.
-_OPTIONS = [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 1000)]
+_OPTIONS = [
+    # A gateway that comes back is used again within a second, not gRPC's two minutes.
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    # Or a new channel would share the connection of the one that it replaces.
+    ("grpc.use_local_subchannel_pool", 1),
+]
 _SLICE_SECONDS = 0.25
 # Pings come at least every second.
 _LEAST_PATIENCE = 2.0
@@ -27,7 +32,7 @@ _LEAST_PATIENCE = 2.0
 
 class Channel:
     def __init__(self, address: str, secure: grpc.ChannelCredentials | None) -> None:
-        self._address = address
+        self._address, self._secure = address, secure
         self._channel = channel = (
             grpc.aio.secure_channel(address, secure, _OPTIONS)
             if secure
@@ -40,21 +45,39 @@ class Channel:
             "/leasehold.v1.Gateway/GetOutcome", pb.GetOutcomeRequest.SerializeToString, pb.Outcome.FromString
         )
         self._streams: set[Stream] = set()
+        self._questions: set[grpc.aio.Call] = set()
         self._closed = False
+        self._silent = False
+
+    def successor(self) -> "Channel | None":
+        """A new connection, if this one has been silent. After a cut, TCP may wait as long again before it resends."""
+        return Channel(self._address, self._secure) if self._silent and not self._closed else None
 
     def open(self) -> "Stream":
         self._check_open()
-        stream = Stream(self._address, self._transact)
+        stream = Stream(self._address, self._transact, self._fell_silent)
         self._streams.add(stream)
         stream.reader.add_done_callback(lambda _: self._streams.discard(stream))
         return stream
 
     async def get_outcome(self, request: pb.GetOutcomeRequest, seconds: float) -> pb.Outcome:
         self._check_open()
+        call = self._get_outcome(request, timeout=seconds)
+        self._questions.add(call)
         try:
-            return await self._get_outcome(request, timeout=seconds)
+            return await call
         except grpc.aio.AioRpcError as error:
+            if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
+                self._fell_silent()
             raise _from_status(self._address, error) from None
+        finally:
+            self._questions.discard(call)
+
+    async def close_when_idle(self) -> None:
+        """Waits for the calls that are open. No more may be started."""
+        ends = [*(stream.reader for stream in self._streams), *(call.code() for call in self._questions)]
+        await asyncio.gather(*ends, return_exceptions=True)
+        await self.close()
 
     async def close(self) -> None:
         self._closed = True
@@ -63,13 +86,17 @@ class Channel:
         await asyncio.gather(*(stream.reader for stream in self._streams), return_exceptions=True)
         await self._channel.close(None)
 
+    def _fell_silent(self) -> None:
+        self._silent = True
+
     def _check_open(self) -> None:
         if self._closed:
             raise errors.Invalid("the client is closed")
 
 
 class Stream:
-    def __init__(self, address: str, transact: _Transact) -> None:
+    def __init__(self, address: str, transact: _Transact, on_silence: Callable[[], None]) -> None:
+        self._on_silence = on_silence
         self._outbox: asyncio.Queue[pb.Request | None] = asyncio.Queue()
         self._inbox: asyncio.Queue[pb.Response | errors.Error] = asyncio.Queue()
         self._call = transact(self._requests())
@@ -95,6 +122,7 @@ class Stream:
             if isinstance(received, errors.Error):
                 raise received
             return received
+        self._on_silence()
         raise errors.Unavailable("the gateway has fallen silent")
 
     def cancel(self) -> None:

@@ -12,7 +12,7 @@ from leasehold.v1 import gateway_pb2 as pb
 
 
 class Gateways:
-    """Uses one gateway until it fails, and then the next."""
+    """Uses one gateway until it fails, and then the next. A silent connection takes no new work."""
 
     def __init__(
         self, addresses: str | Iterable[str] | None, tls: str | os.PathLike[str] | None, timeout: float
@@ -27,12 +27,22 @@ class Gateways:
         tls = tls or os.environ.get("LEASEHOLD_TLS")
         secure = credentials(tls) if tls else None
         self.channels = [Channel(address, secure) for address in listed]
-        self.current = self.channels[0]
         self.timeout = timeout
+        self._turn = 0
+        self._replaced: dict[asyncio.Task[None], Channel] = {}
+
+    @property
+    def current(self) -> Channel:
+        return self.channels[self._turn]
 
     def failed(self, channel: Channel) -> None:
         if channel is self.current:
-            self.current = self.channels[(self.channels.index(channel) + 1) % len(self.channels)]
+            self._turn = (self._turn + 1) % len(self.channels)
+        if channel in self.channels and (successor := channel.successor()):
+            self.channels[self.channels.index(channel)] = successor
+            closing = asyncio.create_task(channel.close_when_idle())
+            self._replaced[closing] = channel
+            closing.add_done_callback(self._replaced.pop)
 
     async def outcome(self, token: str, *, settle: bool) -> Outcome:
         """Asks each gateway in turn until the timeout."""
@@ -55,3 +65,6 @@ class Gateways:
     async def close(self) -> None:
         for channel in self.channels:
             await channel.close()
+        for closing, channel in list(self._replaced.items()):
+            await channel.close()
+            await closing
