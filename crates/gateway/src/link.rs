@@ -12,11 +12,17 @@
 use crate::api::response::Kind;
 use crate::api::{Ping, Request, Response};
 use leasehold::limits::heartbeat_interval_ms;
+use prost::Message;
+use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use tokio_stream::{Stream, StreamExt};
 use tonic::Status;
+
+/// Requests that are sent ahead are read up to these limits, for the echoes behind them.
+const HELD_REQUESTS: usize = 64;
+const HELD_BYTES: usize = 1 << 20;
 
 pub type Outbox = mpsc::Sender<Result<Response, Status>>;
 
@@ -32,8 +38,8 @@ pub struct Link<S, V> {
     /// `None` once the application has sent its last request.
     inbox: Option<S>,
     outbox: Outbox,
-    /// Read, and not yet handed on. Nothing more is read meanwhile.
-    held: Option<Request>,
+    /// Read, and not yet handed on.
+    held: VecDeque<Request>,
     start: Instant,
     lease: Duration,
     interval: Duration,
@@ -48,14 +54,14 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
         let (start, lease) = (Instant::now(), Duration::from_millis(lease_ms.into()));
         let interval = Duration::from_millis(heartbeat_interval_ms(lease_ms));
         let (next_ping, deadline) = (start + interval, start + lease);
-        Link { inbox: Some(inbox), outbox, held: Some(first), start, lease, interval, next_ping, deadline, vouch }
+        Link { inbox: Some(inbox), outbox, held: [first].into(), start, lease, interval, next_ping, deadline, vouch }
     }
 
     /// The next request that has a call or writes. Pings sent meanwhile carry `lease_in_doubt()`.
     pub async fn next(&mut self, lease_in_doubt: impl Fn() -> bool) -> Result<Request, Gone> {
         loop {
             self.check()?;
-            if let Some(request) = self.held.take() {
+            if let Some(request) = self.held.pop_front() {
                 return Ok(request);
             }
             if self.inbox.is_none() {
@@ -84,7 +90,9 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
     /// Waits for one thing to happen. Cancelling it loses nothing.
     async fn step(&mut self, lease_in_doubt: impl Fn() -> bool) -> Result<(), Gone> {
         let ping_due = Instant::now() >= self.next_ping;
-        let inbox = self.inbox.as_mut().filter(|_| self.held.is_none());
+        let has_room =
+            self.held.len() < HELD_REQUESTS && self.held.iter().map(Message::encoded_len).sum::<usize>() < HELD_BYTES;
+        let inbox = self.inbox.as_mut().filter(|_| has_room);
         tokio::select! {
             biased;
             room = self.outbox.reserve(), if ping_due => {
@@ -108,7 +116,9 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
                         self.deadline = self.deadline.max(self.start + alive + self.lease);
                         (self.vouch)(now - alive);
                     }
-                    self.held = Some(request).filter(|request| request.call.is_some() || !request.writes.is_empty());
+                    if request.call.is_some() || !request.writes.is_empty() {
+                        self.held.push_back(request);
+                    }
                 }
             },
             () = self.outbox.closed() => return Err(Gone::Closed),
@@ -159,6 +169,18 @@ mod tests {
     async fn the_lease_runs_from_the_last_echo() {
         assert_eq!(survives(0, Duration::ZERO).await.as_secs(), 5);
         assert_eq!(survives(10, Duration::ZERO).await.as_secs(), 15);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reading_ahead_is_bounded() {
+        for (bytes, held) in [(1, HELD_REQUESTS), (HELD_BYTES / 2, 2)] {
+            let write = crate::api::Write { key: vec![0; bytes].into(), value: None };
+            let request = Request { writes: vec![write], ..Request::default() };
+            let (inbox, (outbox, _responses)) = (tokio_stream::iter(vec![Ok(request.clone()); 100]), mpsc::channel(1));
+            let mut link = Link::new(request, inbox, outbox, 5_000, drop);
+            link.during(sleep(Duration::from_secs(1))).await.unwrap();
+            assert_eq!(link.held.len(), held);
+        }
     }
 
     #[tokio::test(start_paused = true)]
