@@ -51,6 +51,68 @@ the lower of that and what it would have taken anyway, so the gateway's clock ca
 The price is that the shard's deadline now lags the gateway's by up to one heartbeat. An application that comes back late in
 its lease could miss the next turn, so such an echo brings the heartbeat forward. `test_leases.py` has both cases.
 
+## Cuts that lose packets
+
+A proxy that holds traffic still acknowledges it, so no test had met TCP's backoff on this link. The figures here are from
+Linux 7.3, with a Python application, a router and a gateway in three network namespaces, and a blackhole route as the cut.
+
+### New transactions on a stuck connection
+
+The Python client kept its connection after a call had failed on it as silent. It now replaces it, and closes the old one when
+its calls have ended. Each channel needs its own subchannel pool, or gRPC hands the new one the same socket. gRPC also keeps a
+closed channel's socket until the call objects are gone, so it lasts as long as the application refers to those transactions.
+
+One call failed during the cut, and the next began at its end. Each cell has three runs for each kind of cut: both ways, inbound and outbound.
+
+| Cut | Before | After |
+|---|---|---|
+| 14 s | All 9 failed after 10.3 s | All 9 within 0.01 s |
+| 17 s | 1 failed, and 8 took 9.5–10.3 s | All 9 within 0.01 s |
+
+### Leases lost to a shorter cut
+
+The connection cannot be given up early, since its transactions would end with it. `TCP_RTO_MAX_MS` caps the backoff instead.
+The kernel's `ip-sysctl.rst` warns that `tcp_retries2` may then need a change. My plan was a fixed cap of a second, with a user
+timeout of ten minutes to make up for that. Plain sockets showed that this is not enough. How long one outlived a cut:
+
+| Cap | User timeout | Packets lost | The peer's window was closed | The sender's route was gone |
+|---|---|---|---|---|
+| None | None | Over 680 s | Over 680 s | Over 680 s |
+| 1 s | None | 15.5 s | | |
+| 1 s | 600 s | 601 s | **15.5 s** | **15.5 s** |
+| 2.5 s | 600 s | | | 34 s |
+| 7.5 s | 600 s | | | 90 s |
+| 75 s | 600 s | | 600 s | 602 s |
+
+In the last two columns TCP sends probes, and counts them against `tcp_retries2` whatever the user timeout. A fixed cap would
+have cost a 60 s lease at a cut of 16 s. So the cap is an eighth of the connection's longest lease, which gives the last three
+rows for leases of 20, 60 and 600 s.
+
+How many holders could still commit, with the cut starting at three points between two pings:
+
+| Lease, cut | Both ways or outbound: before | After | Inbound only: before | After | With the application's sysctls |
+|---|---|---|---|---|---|
+| 5 s, 2.5 s | 12 of 12 | 6 of 6 | 6 of 6 | 3 of 3 | 3 of 3 |
+| 5 s, 3.5 s | 12 of 12 | 6 of 6 | 4 of 6 | 2 of 3 | 3 of 3 |
+| 13 s, 7.5 s | 4 of 12 | 6 of 6 | 2 of 6 | **0 of 3** | 3 of 3 |
+| 13 s, 10 s | 0 of 12 | 6 of 6 | 0 of 6 | **0 of 3** | 3 of 3 |
+| 20 s, 14 s | 10 of 12 | 6 of 6 | 3 of 6 | 2 of 3 | 3 of 3 |
+| 20 s, 16 s | 0 of 12 | 6 of 6 | 0 of 6 | **0 of 3** | 3 of 3 |
+| 60 s, 45 s | 6 of 6 | 6 of 6 | 3 of 3 | 3 of 3 | |
+
+A 60 s lease also survived 40 s without the gateway's route, 3 times of 3. An inbound cut loses the echo, which then waits for the
+application's own timer. `grpcio` does not give access to its socket, so that stays a documented limit.
+
+## Requests that are sent ahead
+
+The gateway used to read nothing while it held one request, so a commit that was sent behind a lock call hid the echoes. A first
+lease needs a sign of life from the last one and a half intervals. With the node paused for 2 s, a transaction with a 5 s lease
+therefore waited on, and failed as expired at 5 s. The gateway now reads up to 64 requests or 1 MiB ahead, and it commits.
+
+An application that has closed its side fails in the same way, and still does. It can give no sign of life. Vouching for it would
+bring back the second lease if the gateway then died, and the shard takes no first lease that starts in the past. Keeping the
+stream open is now a stated duty. `cli_gateway.rs` has both cases.
+
 ## Saving round trips
 
 A checkout takes two round trips to the gateway, as it takes two calls natively. Options ride on the first call, writes

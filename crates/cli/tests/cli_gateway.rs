@@ -5,7 +5,9 @@ mod cli_support;
 use cli_support::{Site, Talk};
 use leasehold_gateway::api::gateway_client::GatewayClient;
 use leasehold_gateway::api::{self, Empty, Request, Response, outcome::State, request::Call, response::Kind};
+use std::time::Duration;
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Streaming;
 use tonic::transport::Channel;
@@ -19,18 +21,26 @@ struct App {
 impl App {
     /// Asks for the seat, with a 2 s lease.
     async fn lock(gateway: &mut GatewayClient<Channel>) -> App {
+        App::lock_for(gateway, 2_000).await
+    }
+
+    async fn lock_for(gateway: &mut GatewayClient<Channel>, lease_ms: u32) -> App {
         let (requests, stream) = mpsc::channel(8);
         let lock = api::Lock { keys: vec![api::LockKey { key: "seat".into(), expect: None }], ..Default::default() };
-        let options = Some(api::Options { lease_ms: 2_000, ..Default::default() });
+        let options = Some(api::Options { lease_ms, ..Default::default() });
         requests.send(Request { options, call: Some(Call::Lock(lock)), ..Default::default() }).await.unwrap();
         let responses = gateway.transact(ReceiverStream::new(stream)).await.unwrap().into_inner();
         App { requests, responses, token: String::new() }
     }
 
     async fn commit(&mut self, buyer: &'static str) -> Kind {
+        self.send_commit(buyer).await;
+        self.answer().await
+    }
+
+    async fn send_commit(&mut self, buyer: &'static str) {
         let writes = vec![api::Write { key: "seat".into(), value: Some(buyer.into()) }];
         _ = self.requests.send(Request { writes, call: Some(Call::Commit(Empty {})), ..Default::default() }).await;
-        self.answer().await
     }
 
     /// Echoes pings only while it waits here.
@@ -63,6 +73,78 @@ async fn a_silent_application_loses_the_seat_to_one_that_answers() {
     assert_eq!(site.ok(&["outcome", &bob.token]), "committed\n");
     let outcome = gateway.get_outcome(api::GetOutcomeRequest { token: ann.token, settle: false }).await;
     assert_eq!(outcome.unwrap().into_inner().state(), State::RolledBack);
+}
+
+#[tokio::test]
+async fn an_application_that_sends_ahead_outlasts_a_wait_for_its_first_lease() {
+    let mut site = Site::start(1, 2);
+    let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));
+    let mut gateway = GatewayClient::connect(format!("http://{}", process.listening_on())).await.unwrap();
+
+    site.cluster.pause(0);
+    let mut ann = App::lock_for(&mut gateway, 5_000).await;
+    ann.send_commit("ann").await;
+    timeout(Duration::from_secs(2), ann.answer()).await.unwrap_err();
+    site.cluster.resume(0);
+    let answer = ann.answer().await;
+    assert!(matches!(answer, Kind::Rows(_)), "{answer:?}");
+    assert!(matches!(ann.answer().await, Kind::Committed(_)));
+}
+
+/// It can give no more signs of life, so it gets no lease that would count from later.
+#[tokio::test]
+async fn an_application_that_closes_its_side_commits_only_if_nothing_holds_it_up() {
+    let mut site = Site::start(1, 2);
+    let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));
+    let mut gateway = GatewayClient::connect(format!("http://{}", process.listening_on())).await.unwrap();
+    let mut buy = async |buyer| {
+        let mut app = App::lock_for(&mut gateway, 5_000).await;
+        app.send_commit(buyer).await;
+        App { requests: mpsc::channel(1).0, ..app }
+    };
+
+    let mut ann = buy("ann").await;
+    assert!(matches!(ann.answer().await, Kind::Rows(_)));
+    assert!(matches!(ann.answer().await, Kind::Committed(_)));
+
+    site.cluster.pause(0);
+    // The gateway's reading of the lease clock is then too old for a new lease.
+    tokio::time::sleep(Duration::from_millis(1_100)).await;
+    let mut bob = buy("bob").await;
+    timeout(Duration::from_secs(2), bob.answer()).await.unwrap_err();
+    site.cluster.resume(0);
+    assert!(matches!(bob.answer().await, Kind::Ended(error) if error.kind == "expired"));
+    assert_eq!(site.ok(&["get", "seat"]), "ann\n");
+}
+
+/// TCP's own backoff would resend the first ping after 7.6 s, and then not before 14 s.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_lease_outlasts_a_shorter_cut_that_loses_packets() {
+    use socket2::{SockFilter, SockRef};
+    use tokio::net::{TcpListener, TcpStream};
+    /// A socket filter that keeps no packet.
+    const DEAF: SockFilter = SockFilter::new(0x06, 0, 0, 0);
+
+    if !std::path::Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists() {
+        return eprintln!("skipped: this kernel cannot cap TCP's backoff");
+    }
+    let site = Site::start(1, 2);
+    let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));
+    let mut far = TcpStream::connect(process.listening_on()).await.unwrap();
+    let socket = SockRef::from(&far).try_clone().unwrap();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = format!("http://{}", relay.local_addr().unwrap());
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut relay.accept().await?.0, &mut far).await });
+    let mut gateway = GatewayClient::connect(address).await.unwrap();
+
+    let mut ann = App::lock_for(&mut gateway, 13_000).await;
+    assert!(matches!(ann.answer().await, Kind::Rows(_)));
+    socket.attach_filter(&[DEAF]).unwrap();
+    tokio::time::sleep(Duration::from_secs(9)).await;
+    socket.detach_filter().unwrap();
+    timeout(Duration::from_secs(6), ann.answer()).await.expect_err("the transaction has ended");
+    assert!(matches!(ann.commit("ann").await, Kind::Committed(_)));
 }
 
 #[cfg(target_os = "linux")]

@@ -4,6 +4,7 @@
 
 mod calls;
 pub mod command;
+mod connection;
 mod link;
 mod metrics;
 mod service;

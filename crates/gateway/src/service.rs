@@ -3,6 +3,7 @@
 use crate::api::gateway_server::{Gateway, GatewayServer};
 use crate::api::outcome::State;
 use crate::api::{self, GetOutcomeRequest, Request, Response};
+use crate::connection::LongestLease;
 use crate::metrics::Metrics;
 use crate::transact::transact;
 use leasehold::limits::MAX_FRAME_BYTES;
@@ -40,10 +41,10 @@ impl Gateway for Service {
             return Err(Status::resource_exhausted(format!("the gateway has {MAX_OPEN} transactions open")));
         }
         let (outbox, responses) = mpsc::channel(2);
-        let service = self.clone();
+        let (service, longest) = (self.clone(), LongestLease::of(&request));
         service.metrics.open.inc();
         tokio::spawn(async move {
-            transact(&service, request.into_inner(), outbox).await;
+            transact(&service, &longest, request.into_inner(), outbox).await;
             service.metrics.open.dec();
         });
         Ok(tonic::Response::new(ReceiverStream::new(responses)))

@@ -9,6 +9,7 @@
 use crate::api::response::Kind;
 use crate::api::{self, Empty, Request, Response, request::Call};
 use crate::calls;
+use crate::connection::LongestLease;
 use crate::link::{Gone, Link, Outbox};
 use crate::service::Service;
 use leasehold::limits::{DEFAULT_LEASE_MS, MAX_WRITE_BYTES};
@@ -22,9 +23,9 @@ use tonic::Streaming;
 /// For a stream's first message to arrive, and for room to send its last.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-pub async fn transact(service: &Service, mut inbox: Streaming<Request>, outbox: Outbox) {
+pub async fn transact(service: &Service, longest: &LongestLease, mut inbox: Streaming<Request>, outbox: Outbox) {
     let last = match timeout(PATIENCE, inbox.message()).await {
-        Ok(Ok(Some(first))) => Ok(run(service, first, inbox, &outbox).await),
+        Ok(Ok(Some(first))) => Ok(run(service, longest, first, inbox, &outbox).await),
         Ok(Err(status)) => Err(status),
         Ok(Ok(None)) | Err(_) => Ok(None),
     };
@@ -34,7 +35,13 @@ pub async fn transact(service: &Service, mut inbox: Streaming<Request>, outbox: 
 }
 
 /// Returns the stream's last message, if anyone is there to read it.
-async fn run(service: &Service, mut first: Request, inbox: Streaming<Request>, outbox: &Outbox) -> Option<Response> {
+async fn run(
+    service: &Service,
+    longest: &LongestLease,
+    mut first: Request,
+    inbox: Streaming<Request>,
+    outbox: &Outbox,
+) -> Option<Response> {
     let Service { db, metrics, write_room } = service;
     let ended = |error: Error| Some(Kind::Ended(metrics.failure(error.into())).into());
     let api::Options { name, lease_ms, pinned } = first.options.take().unwrap_or_default();
@@ -44,6 +51,7 @@ async fn run(service: &Service, mut first: Request, inbox: Streaming<Request>, o
         Ok(txn) => txn,
         Err(error) => return ended(error),
     };
+    longest.raise_to(lease_ms);
 
     let gone = |why: Gone| {
         if why == Gone::Closed {

@@ -1,11 +1,13 @@
 //! One thread with its own runtime, client and share of the connections, so that a call crosses no thread.
 
 use crate::api::DESCRIPTORS;
+use crate::connection::Connection;
 use crate::metrics::Metrics;
 use crate::service::Service;
 use anyhow::Result;
 use leasehold::{Client, ClientBuilder};
 use std::convert::Infallible;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -16,7 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
-use tonic::transport::server::{Connected, Server};
+use tonic::transport::server::Server;
 
 const HANDSHAKE: Duration = Duration::from_secs(10);
 const STREAMS_PER_CONNECTION: u32 = 20_000;
@@ -91,7 +93,7 @@ impl Worker {
 /// Serves the connections that are sent to the result.
 fn serve<T>(runtime: &Handle, routes: Routes, mut stopping: watch::Receiver<()>) -> mpsc::Sender<T>
 where
-    T: AsyncRead + AsyncWrite + Connected + Unpin + Send + 'static,
+    T: AsyncRead + AsyncWrite + AsRawFd + Unpin + Send + 'static,
 {
     let (door, connections) = mpsc::channel(64);
     let server = Server::builder()
@@ -105,7 +107,7 @@ where
         .http2_keepalive_interval(Some(Duration::from_secs(60)))
         .http2_keepalive_timeout(Some(Duration::from_millis(leasehold::limits::MAX_LEASE_MS.into())))
         .add_routes(routes);
-    let connections = ReceiverStream::new(connections).map(Ok::<T, Infallible>);
+    let connections = ReceiverStream::new(connections).map(Connection::new).map(Ok::<_, Infallible>);
     runtime.spawn(server.serve_with_incoming_shutdown(connections, async move { _ = stopping.changed().await }));
     door
 }
