@@ -99,9 +99,9 @@ spare it those:
 | Each coordinator keeps a window of calls | With 400 coordinators and 60 nodes the right window is less than one call |
 | A coordinator infers the share from refusals | Chosen. Lots are ordered, so one refusal shows that all lower lots would be refused |
 
-What it has learnt fades in a second, so a few are always sent to find out. With a shard that refuses 75%, under 5% of the
-refusals still come from the shard (`tests/gate.rs`). That also answers the third try's doubt: it takes about eight refusals a
-second to keep a coordinator informed.
+What it has learnt fades in 0.6 s (a second before 3ccee10), so a few are always sent to find out. With a shard that refuses 75%,
+under 5% of the refusals still come from the shard (`tests/gate.rs`). That also answers the third try's doubt: it takes about
+thirteen refusals a second to keep a coordinator informed.
 
 The node's controller had to change too. The old share was linear in the wait, so at a fifth admitted a change of 2.4 ms doubled
 it. That is why "the same share" had behaved like "all or none". The new one works on the admitted share in proportion to itself.
@@ -138,6 +138,55 @@ such flush, or a stolen processor, closes the valve. I chose the rate, and an ai
 
 On cores that other work shared (a load of 30 on 14), at 100,000 arrivals: the third try (5f44bec) completed 3,338 a second and its refusals took
 up to 10 s. 4a5c604 completed 5,012 and 7,813, and its refusals' p99 was under 0.5 s at the start and mostly under 0.1 s later.
+
+## On a real disk, on machines with nothing else (dc63dbc, 655c3f7)
+
+`scripts/overload 0-2 3-15 RATE` on 32-core AMD EPYC virtual machines, one for each build, with three runs in each row. Those below
+80,000 ended 2 s after the burst. In the runs marked \*, the machine's processors waited for their host for 46 s, over both together.
+No run lost a lease or failed its audit.
+
+| Arrivals | Build | Completed each second, after the burst's first 2 s | Refused | Peak memory of a node, MiB |
+|---|---|---|---|---|
+| 16,000 | 655c3f7 | 14,756, 14,778, 14,016\* | Nothing, nothing, in 2 seconds\* | 430-445 |
+| 20,000 | dc63dbc | 15,362, 18,055, 17,795 | In 3, 1 and 5 seconds | 419-429 |
+| 26,000 | dc63dbc | 20,085, 21,550, 20,782 | In 5 or 6 seconds | 444-452 |
+| 34,000 | dc63dbc | 21,953, 21,658, 20,886 | Nearly throughout | 449-458 |
+| 80,000 | dc63dbc | 21,248, 20,266, 20,225 | Throughout | 448-486 |
+| 100,000 | dc63dbc | 21,182, 23,105, 24,126 | Throughout | 455-485 |
+| 100,000 | 655c3f7 | 19,939, 24,023, 23,269\* | Throughout | 459-467 |
+
+The rest of this section is about the nine runs at 80,000 and 100,000.
+
+**The rate.** They kept 91-110% of 21,953, the best run at a lower load. At 26,000 the nodes held 24,000 for about four seconds, and against
+that they kept 83% or more. In every run, and in all six at 26,000 and 34,000, the rate fell by a quarter or more in the burst's last two or
+three seconds, to as little as 12,000. I suspect flushes, since it comes after about the same number of writes, but took no profile.
+
+**Refusals.** Their p99 was 120-730 ms in each of the burst's first two seconds. A node admits everything for the first 300 ms of a
+backlog, and the first refusals wait behind that. In the other eight it was 56 ms in the median second and 379 ms in the worst. Mild
+overload is no quicker: one second at 26,000 had 896 ms.
+
+**Recovery.** Under 1% was refused from 1-2 s after the burst, and nothing from 3 s. The usual p99 was 8-16 ms. These are the seconds from 2 s
+after the burst, in the runs of dc63dbc:
+
+```text
+ 80,000  by beginning:  12  12  12  11 11 12 12 10 10 11 10 12 14 14  9
+                        15  15  13  13 14 18 20 18 16 19 80 82 85 10 10
+                        11  11  12  12 12 11 12 14 14 12 10 11 11 10  9
+         by end:       104  90  87  78 67 66 65 53 53 45 12 11 11 16 13
+                       157 153 148 148 91 79 90 75 56 50 33 30 96 83 58
+                       121  85  70  70 63 66 62 58 54 53 30 11 11 11 12
+100,000  by beginning:  14  14  14  15 15 17 16 15 15 15 15 16 16 15 12
+                        14  15  17  21 22 19 20 17 17 15 15 16 17 15 13
+                        17  18  17  14 14 14 13 13 13 17 17 19 25 31 23
+         by end:       114 100  90  75 65 60 55 50 47 52 31 15 16 16 15
+                        79  88  97  80 61 71 60 55 54 47 26 30 27 16 16
+                       108 109  95  80 69 74 66 59 62 55 50 36 33 14 33
+```
+
+By beginning, the p99 was 11-26 ms two seconds after the burst and 11-21 ms after five, so that count now meets the target. At 100,000 it
+stays at about one and a half times the usual to the end of the run. One run had three seconds of 80-85 ms, from 12 s after the burst,
+and I do not know why. By end it was 70-148 ms after five seconds and raised for 12-15 s. That is still a miss, for the reason
+given under the third try, and I changed nothing.
 
 ## A saturated network (95cab77)
 

@@ -192,3 +192,50 @@ disk. Sending the request for votes before the candidate's own is durable would 
 a crash could make it forget. Catching up as a silent learner in the old term, and raising the term only with the handover back, would remove
 most, but changes what proves a replica safe, for about 10 ms once. Spreading them over the waves should hide them under the cluster's p99 and
 do nothing for the shard's.
+
+## Repeated runs (dc63dbc, 9624ee1, 655c3f7)
+
+On 32-core AMD EPYC virtual machines with nothing else, one for each build. Every run loaded a new cluster, and "usual" is the ten
+seconds after that. None had a refusal, a lost lease or a violation. The page cache was not limited, and resident memory leaves it out.
+
+### One shard of 50 times the memory (9624ee1)
+
+```sh
+scripts/catch-up --dir D --shards 1 --node-flags '--memory-mib 128 --cores 8' \
+    -- --rate 2500 --cold-gb 5.5 --no-cuts --hot-buyers 0 --secs 175
+```
+
+The runs with kills add `--copy-rate-mib 128` to the nodes' flags, and have `--kill-sender-after 8 --kill-receiver-after 18` and `--secs 100`.
+
+| Kills | Copied | Usual p99, ms | Whole catch-up | Median / worst second | Receiver; senders, MiB at most |
+|---|---|---|---|---|---|
+| No | 6,468 MiB in 139 s | 5.3 | 7.0 | 6.2 / 11.7 | 96; 296, 141 |
+| No | 6,456 MiB in 139 s | 6.4 | 5.5 | 4.9 / 10.8 | 75; 286, 141 |
+| No | 6,462 MiB in 139 s | 5.3 | 6.1 | 5.2 / 11.3 | 92; 293, 134 |
+| Yes | 6,529 MiB in 70 s | 5.8 | 114 | 5.5 / 422 | 88; 225, 250 |
+| Yes | 6,374 MiB in 70 s | 6.7 | 125 | 5.3 / 432 | 92; 215, 261 |
+| Yes | 6,650 MiB in 70 s | 5.3 | 168 | 5.4 / 485 | 95; 226, 261 |
+
+Without kills the p99 is 0.9-1.3 times the usual, and the copy runs at 46.5 MiB/s under a throttle of 48. With kills the transfer began again
+twice, each time after more than 1,000 MiB, and the audit passed on the rebuilt node. The sender's death leaves one whole replica, so nothing
+commits until it is back and there is a leader. That stall of under half a second shows in four seconds and decides the whole p99. The receiver's
+death cost 10-15 ms. As a catch-up ends and the lead goes back, single seconds reach 9-25 ms, where ae69af6 had 53-56.
+
+### Twelve shards
+
+`scripts/catch-up --dir D -- --rate 5000 --cold-gb 0.5 --no-cuts --hot-buyers 0 --secs 34` copied 1,185 MiB in 13-15 s. The receiver took
+149-193 MiB at most, and the senders 436-486.
+
+| Build | Usual p99 | Whole catch-up | Ratio | Each second |
+|---|---|---|---|---|
+| dc63dbc | 6.1 | 13.9 | 2.3 | 17 11 10 11 23 16 11 10 13 12 12 11 15 11 11 |
+| | 6.4 | 9.0 | 1.4 | 19 10 10 7 9 9 9 8 7 9 8 7 7 8 |
+| | 6.7 | 9.0 | 1.3 | 19 9 8 7 8 9 8 8 7 10 9 9 7 9 |
+| 655c3f7 | 5.8 | 13.3 | 2.3 | 21 10 11 10 8 15 15 10 14 14 13 10 8 12 |
+| | 5.8 | 9.4 | 1.6 | 14 11 7 7 9 8 8 8 13 11 9 8 6 8 |
+| | 5.5 | 49.6 | 9.0 | 14 9 8 7 10 9 11 52 46 42 38 64 49 |
+
+Three of the six miss the target. In the last, the machine's processors waited for their host for 65 s, against under 2 s in the others, and the p99 was
+still 35 ms after the copy had ended. The other two misses were each the first catch-up on a new machine, and were slower throughout. My guess is
+that the host was giving the machine memory or disk blocks for the first time. I did not test that. Here two senders write to one receiver at once,
+so the disk that all three share takes twice the single shard's rate.
