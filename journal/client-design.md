@@ -53,3 +53,7 @@ price is that the closure cannot change what it captures without a cell.
 With cuts that lose packets, the independent check found that an idle client's next timestamp took 1-4 s in 47 of 2,104 cases. Earlier cuts had reset its connections, so it
 suspected the two good nodes, and soon the silent one too. With nobody to trust it took the next *route* in turn, and up to twelve of those led to the silent node, at
 0.3 s each. It now takes the next node that has not had its turn. The simulator's coordinators are never idle for long enough to show this.
+
+That left a second case, 113 of 2,686 calls and up to 6.2 s: a node that is cut from its peers, but not from the client. It answers probes, so it was the one trusted node.
+The others were probed only when its ever longer wait ran out, and each of their dead connections made them suspect again. Suspects are now probed every 0.2 s while such a
+call is stuck, on the connection that the call would use, and the call moves as soon as one answers.

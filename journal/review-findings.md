@@ -59,7 +59,4 @@ Left as it is, from reading alone:
 - A full merge takes a replaced version to be as large as its successor. Deleting a few large rows among many small ones
   therefore starts none, and their space waits for a merge by size.
 - The upgrade holds all the versions of one key in memory.
-- The gateway reads no echoes while it holds a pipelined request, or once the application has closed its side. If the
-  transaction then has to wait one and a half intervals for its first lease, it waits on until it fails as silent.
-- A tripwire's socket has the peers' one-second TCP timeout, so one lost keepalive may close it. A follower then forgets
-  its leader until the next beat.
+- The gateway reads no echoes once the application has closed its side. [That stays a limit](gateway-liveness.md).

@@ -59,6 +59,13 @@ struct OpenCall {
     patience: Micros,
 }
 
+impl OpenCall {
+    /// Any node could answer it, and one has not.
+    fn is_stuck(&self) -> bool {
+        self.target == Target::AnyNode && self.repeated
+    }
+}
+
 pub(crate) struct Router {
     pub map: Arc<ClusterMap>,
     pub now: Micros,
@@ -82,6 +89,9 @@ pub(crate) struct Router {
     /// When nodes outside a group were last asked about it, and how many have been.
     looked_at: Micros,
     looked: usize,
+    /// The same for suspects.
+    tried_at: Micros,
+    tried: usize,
     tick_at: Option<Micros>,
 }
 
@@ -105,6 +115,8 @@ impl Router {
             map_asked_at: [0; 2],
             looked_at: 0,
             looked: 0,
+            tried_at: 0,
+            tried: 0,
             tick_at: None,
         }
     }
@@ -235,6 +247,7 @@ impl Router {
         } else {
             self.watch_delays();
             self.resend_overdue();
+            self.try_suspects();
         }
         self.watch_nodes();
         self.send_overdue_riders();

@@ -5,7 +5,7 @@
 //! then asked who leads, until the leader itself answers again. A relay can answer probes and still
 //! deliver nothing, so it is judged by the calls that it is given.
 
-use super::{OWN_ID, Router, Target, first_patience};
+use super::{OWN_ID, OpenCall, Router, Target, first_patience};
 use crate::{MS, Micros};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
@@ -25,7 +25,7 @@ const MAX_SLOWDOWNS: u32 = 4;
 /// feed a storm.
 const RESEND_GAP: Micros = 20 * MS;
 const MAP_PACE: Micros = 200 * MS;
-/// How many nodes [`Router::look_elsewhere`] asks at a time.
+/// How many nodes [`Router::look_elsewhere`] and [`Router::try_suspects`] ask at a time.
 const LOOK_AT: usize = 4;
 /// A lower reading replaces a higher one only after this long, since it is most likely just late.
 const READING_HOLD: Micros = 200 * MS;
@@ -135,13 +135,22 @@ impl Router {
             self.passed_over.clear();
         }
         self.passed_over.insert(current);
-        if !self.is_suspect(current) && (next == current || self.is_suspect(next)) {
-            // The only node that answers is of no use. The others are sent nothing, so they would stay suspect.
-            for node in self.map.clone().nodes.iter().map(|node| node.id).filter(|&node| node != current) {
-                self.probe(node, META);
-            }
-        }
         next
+    }
+
+    /// Probes a few suspects in turn while a call for any node is stuck. They would otherwise stay suspect, even if the
+    /// only node that is trusted is of no use. The probes take the call's own lane, whose connection may be dead too.
+    pub(super) fn try_suspects(&mut self) {
+        if self.now - self.tried_at < MAP_PACE + self.gate.lag || !self.calls.values().any(OpenCall::is_stuck) {
+            return;
+        }
+        let suspects: Vec<_> = self.map.nodes.iter().map(|node| node.id).filter(|&id| self.is_suspect(id)).collect();
+        self.tried_at = self.now;
+        for _ in 0..suspects.len().min(LOOK_AT) {
+            self.tried += 1;
+            let probe = Call { id: OWN_ID, group: META, relay: false, request: Request::Probe };
+            self.send(suspects[self.tried % suspects.len()], Lane::Work, probe);
+        }
     }
 
     fn is_suspect(&self, node: NodeId) -> bool {
@@ -149,7 +158,14 @@ impl Router {
     }
 
     pub fn heard(&mut self, node: NodeId) {
-        self.peers.insert(node, Peer { heard_at: self.now, probed_at: None, suspect: false });
+        let before = self.peers.insert(node, Peer { heard_at: self.now, probed_at: None, suspect: false });
+        if before.is_some_and(|peer| peer.suspect) {
+            // The next tick moves them on.
+            self.calls
+                .values_mut()
+                .filter(|call| call.is_stuck() && call.node != Some(node))
+                .for_each(|call| call.node = None);
+        }
     }
 
     /// Asks every replica who leads, unless they have just been asked.

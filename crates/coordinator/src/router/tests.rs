@@ -128,6 +128,34 @@ fn suspects_are_asked_in_turn_however_many_shards_one_of_them_led() {
     assert!(asked_for(&mut router, 700, &Request::Timestamp, 1).contains(&1));
 }
 
+/// Node 1 is cut from its peers. Earlier cuts have left the others suspect, and all four connections to them dead.
+#[test]
+fn a_timestamp_comes_within_a_second_when_only_suspects_can_give_one() {
+    let mut router = router(0);
+    let mut dead = vec![(2, Lane::Work), (2, Lane::Pulse), (3, Lane::Work), (3, Lane::Pulse)];
+    (2..=3).for_each(|node| router.suspect(node));
+    router.open(Owner::Txn(Handle(1)), Target::AnyNode, Request::Timestamp);
+    for _ in 0..1_000 {
+        router.now += MS;
+        for output in std::mem::take(&mut router.outputs) {
+            let Output::Send { node, lane, call } = output else { unreachable!() };
+            let response = match call.request {
+                _ if dead.extract_if(.., |link| *link == (node, lane)).count() > 0 => {
+                    router.suspect(node);
+                    continue;
+                }
+                Request::Timestamp if node == 1 => continue,
+                Request::Timestamp => Response::Timestamp(Timestamp(1)),
+                _ => Response::Leader { leader: None, epoch: 1 },
+            };
+            router.heard(node);
+            router.reply(node, &Reply { id: call.id, group: call.group, term: 0, clock: 0, response });
+        }
+        router.tick();
+    }
+    assert!(router.calls.is_empty());
+}
+
 #[test]
 fn a_node_that_gives_no_timestamp_is_not_asked_again_before_the_others() {
     let nodes = (1..=4).map(|node| (format!("n{node}:1"), String::new())).collect();
