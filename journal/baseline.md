@@ -2,7 +2,8 @@
 
 `54c571b`, "Baseline: sale night runs end to end", is the first commit at which the demo, the sale night with and without a
 killed node, and a restart of every node after SIGKILL had all been seen to pass. Later versions are measured against it
-([race.md](race.md)), so the flags and JSON fields of `leasehold bench` stay as they are there.
+([race.md](race.md)), so the flags and JSON fields of `leasehold bench` stay as they are there. It has no
+`Cargo.lock`, and builds only after `cargo update -p sfa --precise 1.0.0`.
 
 It is not plain Percolator. Locks in parallel, the primary's shard committed in one entry, and no commit timestamp from the
 oracle were designed in from the start, because each changes the messages. So the ratio to the baseline shows only the
