@@ -3,7 +3,7 @@
 The target: one 33 GB replica in 4 GiB of memory, 2,500 transactions a second, p99 within 50 ms, no lease
 lost, and a restart within 10 s.
 
-I did not set a memory cap. Instead a loop dropped every table from the page cache once a second
+The earlier runs had no memory cap. Instead a loop dropped every table from the page cache once a second
 (`posix_fadvise`), and I read the node's peak resident size. That leaves less cache than 4 GiB would, but it
 does not exercise the kernel's reclaim. The disk is virtual, and its host may cache too.
 
@@ -77,10 +77,39 @@ second. One run, on 10 cores of a machine at a load of 20-57 whose disk others u
 So the target holds over the run, and single seconds pass it, more often while a large merge runs. The worst came without one, and
 may be the machine's.
 
-The run was meant to show a merge of everything, and did not. The script writes 40% of the accounts twice, so that one falls due when
-the history window has passed. I had expected the load to take 310 s. It took longer than the window, so by my reckoning the merge began
-before the night had touched the other tables, and kept those whole. At 3 GB, with a window longer than the load, it rewrote every table. The
-script now defaults to 10 minutes. At the 30 MB/s that merges are allowed, all 33 GB would take about 18 minutes.
+The run was meant to show a merge of everything, and did not. The script then wrote 40% of the accounts twice, so that one would fall due
+when the history window had passed. I blamed a load that outlasted the window, and that was wrong. With a longer window on dc63dbc no
+merge came either, and I stopped that run after 900 s. Its manifest showed why: the loading's own merges had reached the oldest run, and put
+the first versions in tables of their own, which expired whole. Nothing was left to free.
+
+## A merge of all 33 GB, in 4 GiB
+
+The script now deletes 100,000 absent rows and scans over them until the store merges all its runs, which works at any size. The
+node is in a memory cgroup of 4 GiB, page cache included, from its first write. The cgroup stayed full, so this does exercise reclaim.
+The host of the virtual disk may still cache.
+
+`scripts/full-shard --dir D --cgroup G` on 349505f, one run. The node and the generator shared 8 cores of a machine at a load of 11-48, whose other 24 were
+busy. The history window is 60 s.
+
+| | |
+|---|---|
+| Loading 32.4 GB; the audit | 177 s; 97 s |
+| Checkout p50, p99, p99.9 over 1,500 s | 2.5, 20.1, 34.6 ms |
+| Seconds whose p99 passed 50 ms; the worst | 10; 68 ms |
+| Refused, leases lost, violations | 0 |
+| Peak resident size | 1,175 MiB |
+| Start to first read, after three SIGKILLs under load, with an empty page cache | 0.7, 1.1, 0.9 s |
+| Violations in the audit after those | 0 |
+
+| Seconds | Loaded tables rewritten | Written, MB/s | Node's cores | Worst second's p99 in each 30 s |
+|---|---|---|---|---|
+| 0-90 | None | 13-20 | 1.2-1.5 | 33-62 ms, beside a build |
+| 90-1,110 | All | 50-56, after the first 30 s | 1.5-2.0 | 6-68 ms, median 11 |
+| 1,110-1,500 | | 17-41 | 1.5-1.7 | 4-47 ms, median 16 |
+
+So the usual tail is no worse during the merge. Three of the four periods with a second above 50 ms fell in it, but it also took two thirds
+of the run. It needed next to no spare disk: the stores grew from 32.8 to 35.4 GB with the night's orders.
+The three kills cost 6,591 open transactions their leases, as [P5](../docs/promises.md) allows when a shard's only replica restarts.
 
 ## Levelling off
 
