@@ -5,7 +5,8 @@ alone, with a recorder and a checker in Python that share nothing with `leasehol
 this repository.
 
 **On 95aa859 it found no violation.** On earlier commits it found one wrong answer in the shell, which is
-fixed, and one sentence of the manual that promised too much. [A second check](#the-second-check-on-8383166) follows below.
+fixed, and one sentence of the manual that promised too much. [A second check](#the-second-check-on-8383166) and
+[a third](#the-third-check) follow below.
 
 ## Method
 
@@ -164,3 +165,33 @@ two records of 8383166. The two late handoffs raise none in a run of ceaseless f
 - Real disks and power loss, wrong clocks, `accept-risk`, `too_old`, `run` and the count of heartbeat messages.
 - Damaged files and more than three nodes, which only `chaos` covered, and adding or removing nodes.
 - The order of waiters, but for two queues: nearly every wait met a fault.
+
+## The third check
+
+**So far it has found no wrong answer, and three ways in which a silent cut delayed calls.** It has a new recorder and
+checker, again written without sight of the code. The run on the last commit is still to come.
+
+### What the method gained
+
+- Nodes and clients run in network namespaces, behind a router that drops packets without a word, in one direction or both,
+  for 3 to 20 s. A node is cut from one peer, from both, from the clients or from everybody. It may restart unseen, be in the
+  middle of a copy, or be needed for the majority 3 s after it is back.
+- Holders, waiters and idle clients have their own links cut: the Rust client, the shell, a gateway, and Python behind one.
+- 32 clients call only around a cut. A call that waits for no lock may take 2 s while a majority serves, as the manual says.
+- A history of 8 to 20 s, `--memory-mib 64` and `--checkpoint-kib 512`, with values of up to 20 kB, so that each store
+  writes hundreds of tables. Snapshots are read for up to a minute.
+- Overload from 80,000 arrivals a second at three nodes on one core, and from links of 8 or 20 Mbit/s.
+- A cluster of 81059a0 is killed under load and upgraded. One node is killed six more times as it starts and rewrites its stores.
+
+Nine runs on a512e64, c901405 and 655c3f7 had 758,299 transactions and 89 faults, with no alarm for P1 to P4 or P6.
+Fourteen doctored records each raised the alarm meant for them.
+
+### Findings
+
+1. **Answers waited for TCP's backoff** (dc63dbc). This was known of idle clients, but it hit busy ones too. After a node's
+   packets had been dropped for 14 s, calls took 8 to 10 s or failed. Seven handoffs were late, by up to 5.7 s after the
+   lease. a512e64 fixed it.
+2. **An idle client's first timestamp took up to 6.2 s** while one node was cut off (a512e64). It delayed `snapshot()` and reads
+   of several shards, never a lock. 655c3f7 fixed it for a node that nobody reaches, but not for one that is cut only from its peers.
+3. **The link between Python and its gateway had the same backoff** (a512e64). A cut of 7.5 s cost a lease of 13 s, and a new
+   transaction after a cut of 15 s failed as `unavailable`.
