@@ -238,6 +238,50 @@ Three clusters written by `81059a0` were upgraded to `7ca2f94`, with six power c
 rewriting or before it, and one between stores. A scan of the sale's rows had the same digest before and after each time. For the largest, recording clients had been running when the old build
 lost power, and their record was clean too. Each interrupted attempt left its tables behind, so a folder grew from 624 to 960 MB. `c93c037` frees them.
 
+## Six machines again
+
+`cb12995` on six storage machines of 2 cores, in three zones, with 6 shards and a 30 s history. A sale night with 300 hot buyers ran on a seventh machine, and
+recording clients on an eighth: three steady ones, and a fourth that was killed or paused. `leasehold check` found no violation in any of the six records.
+
+### The silent cut
+
+One zone was isolated for 15 s at 2,000 a second. Within 2.5 s of its return, four coordinators were cut off and four paused. The build before the fix ran first,
+without recording clients, to show that the test finds the fault. No run had a refusal, lost a lease or failed its audit.
+
+| Build | Runs | Late handoffs | Cut to next grant, at worst |
+|---|---|---|---|
+| `dc63dbc` | 3 | 13 of 24 | 11.7 s |
+| `cb12995` | 6 | 0 of 48 | 5.02 s |
+
+### Power cuts
+
+At 2,500 a second and with `--checkpoint-kib 512`, power was cut 5 times on one replica, 3 times on two and 6 times on all. Three cuts came under 5% packet loss, and two with
+wall clocks up to a day off. Marks and page caches were cleared at each start. After 19 of the 53 reboots, a store held two checkpoint files.
+
+The checker read back 109,891 acknowledged writes, and the audit of 1.9 million rows passed. Commits resumed within about a second of the nodes' start. One handoff of 27 took
+8.8 s, across a cut of all machines, which P4 does not cover.
+
+### Slow disks still fail after a reboot
+
+All disks had 400 operations and 15 MiB a second from 18 s before a power cut of all machines, until 65 s after the reboot, or 90 s in the last two runs. The load
+stayed at 2,500 arrivals a second, of which 2,330 usually commit. Times count from the reboot. Elections include the first seven.
+
+| `--checkpoint-kib` | Nodes started | Commits a second | Elections | Longest round of a loop | Late handoffs |
+|---|---|---|---|---|---|
+| 512 | 7-9 s | None until 7 s, about 200 until 22 s, then 1,000-2,500 | 42 | 1.3 s | One, still held after 20 s |
+| 512 | 7-9 s | Next to none until 9 s, then 29, 144, 201 and 397 for 5 s each. The benchmark failed at 33 s. | 43 | 14.6 s | One of 38.8 s, and no final count |
+| The default | 20-29 s | 9 on average for 60 s, and 564 by 80 s. The benchmark then failed. | 64 | 19.8 s | No final count |
+| The default, with `--no-cuts` | 20-22 s | 7 on average for 60 s, then 1,080 on average, and the usual 3 s after the limit ended | 66 | 22.5 s | Not measured |
+
+So [reading ahead](slow-disks.md) has not cured this. With warm caches and the default, the same disks carried the whole load at a p99 of 220-300 ms.
+Both late handoffs began before the power cut. The checker does not judge P4 or P5 while disks are slow. The first and last runs reached their audits, and passed.
+
+- **The start reads the whole log.** With the default that was about 250 MiB for each node.
+- **The loop still reads tables.** In the last run I sampled the threads that waited for the disk. After the start, the loop did so in 719 samples, 713 of them in a read of a table,
+  mostly of one 4 KiB block. Meanwhile the threads that read ahead were waiting for the same disk. I do not know which lookups those were, or whether the bound on held calls had been passed.
+- **The benchmark's cuts can overlap.** Twice it ended with "a process of the run has gone". Each time the process was one whose turn to be killed had come twice, since
+  its marked rows had taken over 30 s to lock. I infer from the code that one turn killed it under the other. That is why the last run has no cuts.
+
 ## A thousand machines, on paper
 
 Take 1,000 storage machines, 1,000 shards, 3,000 node processes and 6,700 coordinators, at the same load for each.
