@@ -338,3 +338,12 @@ A clock now stands still exactly while a suspension is in force. The check and t
 
 A second reading agreed, after replaying both: the woken clock differs by exactly the 10.123 s of plain pause, no check is laxer, and long stops are still drawn
 (of 633 suspensions of nodes in 1,500 seeds, 96 lasted over 2 s and 8 over 10 s).
+
+## A follower without a lease clock
+
+Seed 98219007 on 17c0f11 had a call that waited 4.5 s, until a cut healed. All three replicas had restarted, and the new leader could not hear one follower.
+That heard the beats, but they echoed none of its challenges, so it took no [first reading](lease-clock.md#the-first-reading) from them. It had a leader, so it
+did not ask the other follower either. A coordinator that reached only it asked it for a reading for as long as the cut lasted.
+
+A follower that is told that it is not heard now asks the others who leads, and the answer brings a recent reading. My first story restarted only the follower, and passed
+without the fix: until its first beat it has no leader, and asks anyway. The story now restarts the whole shard, and a planted bug undoes the fix.

@@ -146,7 +146,7 @@ pub(super) enum Body {
         pre: bool,
         granted: bool,
     },
-    /// From a replica that has no leader. One that is in touch with a leader names it.
+    /// From a replica that has no leader, or is not heard by it. One that is in touch with a leader names it.
     AskLeader,
     Led {
         leader: NodeId,

@@ -33,8 +33,11 @@ impl Replica {
     }
 
     /// Asks the map's replicas too, since the members may have changed without this one hearing of it.
+    ///
+    /// One that is not heard asks for the lease clock that comes with the answer. Its leader echoes no recent challenge,
+    /// so it can take no first reading from the beats, and its clients can lock nothing without one.
     pub(super) fn ask_for_leader(&self, io: &mut Io) {
-        if self.leader().is_none() {
+        if self.leader().is_none() || self.detour(io).is_some() {
             self.others(io).into_iter().for_each(|to| self.send(io, to, Body::AskLeader));
         }
     }
