@@ -61,6 +61,8 @@ pub struct Fleet<'a> {
     accounts: u64,
     window: Window,
     places: Mutex<Vec<Place>>,
+    /// Held for a place during its cut, which an outage can prolong until its next is due.
+    turns: Vec<tokio::sync::Mutex<()>>,
     killed: Mutex<Vec<Actor>>,
     /// Its rate is that of all coordinators together.
     steering: Mutex<Steering>,
@@ -75,8 +77,17 @@ impl<'a> Fleet<'a> {
         window: Window,
     ) -> Result<Fleet<'a>> {
         let places = Mutex::new(actors.iter().map(|actor| Place { actor: actor.clone(), cut: false }).collect());
-        let fleet =
-            Fleet { leader, args, accounts, window, places, killed: Mutex::default(), steering: Mutex::default() };
+        let turns = actors.iter().map(|_| Default::default()).collect();
+        let fleet = Fleet {
+            leader,
+            args,
+            accounts,
+            window,
+            places,
+            turns,
+            killed: Mutex::default(),
+            steering: Mutex::default(),
+        };
         fleet.set_rate(args.rate);
         try_join_all(actors.iter().enumerate().map(|(place, actor)| actor.tell(fleet.opening_order(place)))).await?;
         Ok(fleet)
@@ -135,6 +146,7 @@ impl<'a> Fleet<'a> {
     async fn cut(&self, at: Micros, place: usize, cut: Cut) -> Result<Micros> {
         let leader = self.leader;
         leader.clock.sleep_until(self.window.from + at).await;
+        let _turn = self.turns[place].lock().await;
         let (scene, actor) = (leader.new_scene(), self.places.lock()[place].actor.clone());
         let rows = [scene, scene + 1].map(|shard| leader.row_on(scene, shard % leader.shards()));
         actor.stage(scene, vec![rows.map(|row| vec![row]).to_vec()], Until::Holding).await?;
