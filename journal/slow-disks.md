@@ -29,5 +29,36 @@ No run lost a lease. At 400 reads a second both builds committed about 1,300 and
 
 Single runs mislead here. One election starts the collapse or does not, and a build that had only the first change gave 8 commits a second in one run and 463 in the next.
 
-What is left is probably rows whose table a flush or a merge replaced between the two reads. This test evicts such new tables at once, which a real page cache would not.
+## After a reboot
+
+On [real machines](fleet.md#slow-disks-still-fail-after-a-reboot) that was not enough: rebooted under load on such disks, they committed under 10 a second for a minute. The same
+happened here when I killed all three nodes, emptied the page cache, and started them with 400 operations and 15 MB a second each.
+
+**Wrong guess:** that reading ahead was off while calls piled up unread, behind a starting leader. That could happen, so rows now count as cold until calls have shown
+otherwise. It changed nothing: 0 commits a second. A backtrace for each slow lookup then showed the cause at once. The 32 MiB of held calls were full, and the rest
+went to the loop. I had made that room so that coordinators would see a queue grow and hold back. But after an outage they all arrive at once, and 32,000 calls are 80 s of this disk.
+
+| Option | Verdict |
+|---|---|
+| Refuse while many calls are held | A quick disk works off the same burst in a moment. Not built. |
+| Refuse calls that have waited long | So has every call on a node that was paused or starved. Not built. |
+| Refuse a *new* call if, while it stood in line, the threads waited 0.3 s each *for the disk* | Built. Admitted transactions are still read for. |
+
+The stalls that remained were the audit's scans, of which only 256 rows were read ahead. Now the whole page is. Seconds 10 to 30 after the kill, on a new cluster each time:
+
+| | Before (17c0f11), two runs | After, three runs |
+|---|---|---|
+| Commits a second | 0, 1 | 1,071, 1,110, 1,356 |
+| Longest stall of a loop | 8.4, 6.4 s | 0.7, 0.4, 0.4 s |
+| Leaders deposed or handed back | 28, 59 | 18, 13, 11 |
+
+Each run loses the leases that were open, as a restart of all replicas must. The first test above, without a restart, gave 346 a second in one run, with one stall. That is
+less than before, perhaps because refused transactions waste their other shards' reads. I have not repeated the test on real machines.
+
+Starting cold made a test fail, and rightly: 16 threads finish in any order, so waiters that rejoined a new leader lost their places. That had always been so on cold data.
+Each connection's calls now come back in order. The figures above are from before that change.
+
+## What is left
+
+The loop still reads now and then, probably for rows whose table a flush or a merge replaced between the two reads. This test evicts such new tables at once, which a real page cache would not.
 A cure for every case needs a shard that can set a request aside at a miss. Every path would have to be restartable, and I did not build it.

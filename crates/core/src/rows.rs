@@ -31,6 +31,9 @@ pub fn verdict_key(txn: TxnId) -> [u8; 16] {
     (u128::from(txn.coordinator) << 64 | u128::from(txn.number)).to_be_bytes()
 }
 
+/// One request looks at no more rows than this, so that it cannot hold up the node.
+pub const ROWS_PER_STEP: usize = 2_048;
+
 /// Above every version.
 pub const NEWEST: Timestamp = Timestamp(u64::MAX);
 

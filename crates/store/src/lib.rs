@@ -21,7 +21,7 @@ mod state;
 pub use error::Fault;
 pub use folder::OpenError;
 pub use report::Event;
-pub use state::{Held, ReadAhead};
+pub use state::{Held, ReadAhead, Ready};
 
 use leasehold_core::node::disk::{Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
 use leasehold_core::rows::StoreError;

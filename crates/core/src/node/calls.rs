@@ -47,6 +47,12 @@ impl Node {
         self.reply(from, group, response);
     }
 
+    /// Turns away a call that begins new work, in place of [`Node::call`].
+    pub fn refuse(&mut self, micros: u64, connection: u64, call: &Call) {
+        self.advance(micros);
+        self.reply(ReplyTo { caller: self.io.caller(connection), id: call.id }, call.group, Response::Overloaded);
+    }
+
     pub fn leads(&self, group: GroupId) -> bool {
         self.leader_of(group) == Some(self.io.id)
     }

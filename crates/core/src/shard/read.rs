@@ -15,7 +15,7 @@ use super::overlay::{View, bounds};
 use super::state::State;
 use super::versions::Row;
 use crate::machine::{Context, GroupMessage, Output, ReplyTo, Route};
-use crate::rows::Space;
+use crate::rows::{ROWS_PER_STEP, Space};
 use leasehold_proto::limits::CHUNK_BYTES;
 use leasehold_proto::shed::Lot;
 use leasehold_proto::*;
@@ -26,9 +26,6 @@ const PATIENCE_MS: u64 = 10;
 const ASK_AGAIN_MS: u64 = 100;
 /// Past this many, blocked reads are dropped, to be sent again.
 const MAX_BLOCKED: usize = 10_000;
-/// One request looks at no more rows than this, so that it cannot hold up the node.
-const ROWS_PER_STEP: usize = 2_048;
-
 pub struct Readers {
     /// The keys that have a value staged by another primary's transaction.
     in_doubt: BTreeSet<Key>,

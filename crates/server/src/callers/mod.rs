@@ -18,7 +18,7 @@ use connection::{Class, Connection, Kind};
 use leasehold_core::node::Node;
 use leasehold_net::{Tls, rustls};
 use leasehold_proto::{NodeId, Notice, Reply, Response};
-use leasehold_store::{Held, ReadAhead};
+use leasehold_store::{Held, ReadAhead, Ready};
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Registry, Token};
@@ -164,11 +164,13 @@ impl Callers {
                 _ => node.closed(self.clock.now(), id),
             }
         }
-        while let Some(held) = ahead.next_ready() {
-            match held {
-                Held::Call(id, call) if self.connections.contains_key(&id) => node.call(self.clock.now(), id, call),
-                Held::Call(..) => {}
-                Held::Relayed(message) => node.peer(self.clock.now(), message),
+        while let Some(ready) = ahead.next_ready() {
+            let now = self.clock.now();
+            match ready {
+                Ready::Read(Held::Call(id, call)) if self.connections.contains_key(&id) => node.call(now, id, call),
+                Ready::Read(Held::Relayed(message)) => node.peer(now, message),
+                Ready::GivenUp(Held::Call(id, call)) => node.refuse(now, id, &call),
+                Ready::Read(Held::Call(..)) | Ready::GivenUp(Held::Relayed(_)) => {}
             }
         }
         for class in 0..self.ready.len() {

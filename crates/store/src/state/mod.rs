@@ -5,6 +5,7 @@ mod disk_waits;
 mod export;
 mod ingest;
 mod keeper;
+mod lines;
 mod manifest;
 mod memtable;
 mod part;
@@ -15,6 +16,7 @@ mod store;
 mod table;
 mod tree;
 mod upgrade;
+mod weather;
 mod workers;
 mod writer;
 
@@ -34,7 +36,7 @@ use table::Caches;
 use tree::Tree;
 use writer::Site;
 
-pub use read_ahead::{Held, ReadAhead};
+pub use read_ahead::{Held, ReadAhead, Ready};
 pub(crate) use workers::{Priority, Workers};
 
 /// Of the stores that have been opened and not destroyed.

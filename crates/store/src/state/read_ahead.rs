@@ -1,60 +1,34 @@
 //! Keeps the event loop from waiting for the disk when the data has outgrown memory.
 //!
-//! Invariant: this only delays calls, which the network may do as well. It decides no answer.
+//! Invariant: this only delays or loses calls, as the network may, or has new work refused.
 //!
 //! While rows are coming from the disk, a call first goes to a thread that reads its rows and throws
 //! them away. Many calls thus wait for the disk at once, and the loop then finds their blocks cached.
-//! While the rows are in memory, a call passes straight through.
+//! While the rows are in memory, a call passes straight through. New work that has stood in line for long is
+//! not read for, or a slow disk would spend itself on calls that have timed out.
 
+use super::lines::{Lines, Ticket};
 use super::part::Part;
+use super::weather::Weather;
 use super::workers::{Priority, Workers};
 use super::{Keepers, disk_waits};
 use leasehold_core::node::PeerMessage;
-use leasehold_core::rows::{NEWEST, Space, verdict_key};
-use leasehold_proto::{Call, Commit, GroupId, Key, Lock, Prewrite, Request, TxnId};
+use leasehold_core::rows::{NEWEST, ROWS_PER_STEP, Space, verdict_key};
+use leasehold_proto::limits::CHUNK_BYTES;
+use leasehold_proto::{Call, Commit, Get, GroupId, Key, Lock, Prewrite, Request, Scan, Timestamp, TxnId};
 use std::sync::{Arc, Weak, mpsc};
 
 const THREADS: usize = 16;
 
-/// Past these a call is not held, and the loop reads for itself. A disk that cannot keep up would stop the loop then, so
-/// there is room for a queue long enough to make coordinators refuse new transactions.
+/// New work is given up once the threads have waited this long in all for the disk, while it stood in line.
+const PATIENCE_MICROS: u64 = THREADS as u64 * 300_000;
+
+/// Past these a call is not held, and the loop reads for itself.
 const MAX_HELD_BYTES: usize = 32 << 20;
 const MAX_CALL_BYTES: usize = 64 << 10;
 
 /// About what a call takes in memory beyond its length on the wire.
 const CALL_OVERHEAD: usize = 1 << 10;
-
-/// How much of a scan is read ahead.
-const MAX_SCAN_ROWS: u32 = 256;
-
-/// Waiting this long for the disk in one period turns reading ahead on, until a while after the last such period.
-const COLD_MICROS: u64 = 2_000;
-const PERIOD_MICROS: u64 = 100_000;
-const LINGER_MICROS: u64 = 1_000_000;
-
-/// Whether rows are coming from the disk.
-#[derive(Default)]
-struct Weather {
-    next_period: u64,
-    waited: u64,
-    /// A held call has come back in this period.
-    returned: bool,
-    cold_until: u64,
-}
-
-impl Weather {
-    fn is_cold(&mut self, now: u64, waited: u64, holding: bool) -> bool {
-        if now >= self.next_period {
-            // A wait counts only once it has ended, so a disk that has stopped shows none.
-            let stopped = !std::mem::take(&mut self.returned) && holding;
-            if waited >= std::mem::replace(&mut self.waited, waited) + COLD_MICROS || stopped {
-                self.cold_until = now + LINGER_MICROS;
-            }
-            self.next_period = now + PERIOD_MICROS;
-        }
-        now < self.cold_until
-    }
-}
 
 pub enum Held {
     /// With its connection.
@@ -71,21 +45,36 @@ impl Held {
         }
     }
 
+    /// The calls of one sender stay in order, so that its waiters join their queues as they came.
+    fn line(&self) -> u64 {
+        match self {
+            Held::Call(connection, _) => *connection,
+            Held::Relayed(message) => !message.from,
+        }
+    }
+
     fn bytes(&self) -> usize {
         wire_bytes(self.request().1) + CALL_OVERHEAD
     }
 }
 
+pub enum Ready {
+    Read(Held),
+    /// The disk has no time for it.
+    GivenUp(Held),
+}
+
 struct Shared {
     keepers: Keepers,
-    done: mpsc::Sender<Held>,
+    done: mpsc::Sender<(Ticket, Ready)>,
     wake: Box<dyn Fn() + Send + Sync>,
 }
 
 /// Belongs to the event loop's thread.
 pub struct ReadAhead {
     shared: Arc<Shared>,
-    done: mpsc::Receiver<Held>,
+    done: mpsc::Receiver<(Ticket, Ready)>,
+    lines: Lines<Ready>,
     held_bytes: usize,
     weather: Weather,
     workers: Workers,
@@ -97,6 +86,7 @@ impl ReadAhead {
         Ok(ReadAhead {
             shared: Arc::new(Shared { keepers, done: sender, wake: Box::new(wake) }),
             done,
+            lines: Lines::default(),
             held_bytes: 0,
             weather: Weather::default(),
             workers: Workers::start("read-ahead", THREADS, Priority::Normal)?,
@@ -120,30 +110,51 @@ impl ReadAhead {
         }
     }
 
-    pub fn next_ready(&mut self) -> Option<Held> {
-        let held = (self.held_bytes > 0).then(|| self.done.try_recv().ok())??;
+    pub fn next_ready(&mut self) -> Option<Ready> {
+        if self.held_bytes > 0 {
+            self.done.try_iter().for_each(|(ticket, ready)| self.lines.finish(ticket, ready));
+        }
+        let ready = self.lines.next_due()?;
+        let (Ready::Read(held) | Ready::GivenUp(held)) = &ready;
         self.held_bytes -= held.bytes();
-        self.weather.returned = true;
-        Some(held)
+        self.weather.note_return();
+        Some(ready)
     }
 
     fn takes_more(&mut self, micros: u64) -> bool {
-        self.weather.is_cold(micros, disk_waits::total_micros(), self.held_bytes > 0)
-            && self.held_bytes < MAX_HELD_BYTES
+        self.weather.is_cold(micros, disk_waits::total_micros()) && self.held_bytes < MAX_HELD_BYTES
     }
 
     fn hold(&mut self, held: Held) {
         self.held_bytes += held.bytes();
-        let (shared, mut held) = (self.shared.clone(), Some(held));
+        let ticket = self.lines.join(held.line());
+        let (shared, mut held, waited_before) = (self.shared.clone(), Some(held), disk_waits::total_micros());
         self.workers.queue.push(Box::new(move || {
             let held = held.take().expect("the task runs once");
-            let (group, request) = held.request();
-            // The loop meets any fault again, and deals with it.
-            let _ = disk_waits::timed(|| read(&shared.keepers, group, request));
-            let _ = shared.done.send(held);
+            let ready = take_up(&shared.keepers, held, disk_waits::total_micros() - waited_before);
+            let _ = shared.done.send((ticket, ready));
             (shared.wake)();
             false
         }));
+    }
+}
+
+fn take_up(keepers: &Keepers, held: Held, waited: u64) -> Ready {
+    let (group, request) = held.request();
+    if waited > PATIENCE_MICROS && is_new_work(request) {
+        return Ready::GivenUp(held);
+    }
+    // The loop meets any fault again, and deals with it.
+    let _ = disk_waits::timed(|| read(keepers, group, request));
+    Ready::Read(held)
+}
+
+/// Not a commit: that may be a repeat of one that has landed.
+fn is_new_work(request: &Request) -> bool {
+    match request {
+        Request::Lock(lock) => lock.start_ts == Timestamp::NONE,
+        Request::Get(Get { at, .. }) | Request::Scan(Scan { at, .. }) => *at == Timestamp::NONE,
+        _ => false,
     }
 }
 
@@ -189,11 +200,14 @@ fn read(keepers: &Keepers, group: GroupId, request: &Request) -> crate::error::R
     if let Request::Scan(scan) = request {
         let end = scan.end.as_deref();
         let mut rows = keeper.seek(Space::Rows, &scan.start, end)?;
-        for _ in 0..scan.limit.min(MAX_SCAN_ROWS) {
-            if rows.key().is_none_or(|key| end.is_some_and(|end| key >= end)) {
+        // A page, and the row that the next one starts at.
+        let mut bytes = 0;
+        for _ in 0..=ROWS_PER_STEP.min(scan.limit as usize) {
+            let Some(row) = rows.advance_key()?.filter(|row| end.is_none_or(|end| row.key() < end)) else { break };
+            if bytes >= CHUNK_BYTES as u64 {
                 break;
             }
-            rows.advance_key()?;
+            bytes += row.bytes();
         }
     }
     keys(request).into_iter().try_for_each(|key| keeper.get(Part::of(Space::Rows, key), key, NEWEST).map(drop))
@@ -202,7 +216,6 @@ fn read(keepers: &Keepers, group: GroupId, request: &Request) -> crate::error::R
 #[cfg(test)]
 mod tests {
     use super::*;
-    use leasehold_proto::{Get, Timestamp};
 
     fn get(id: u64, key_bytes: usize) -> Call {
         let request = Request::Get(Get { at: Timestamp::NONE, keys: vec![vec![0; key_bytes].into()] });
@@ -210,37 +223,28 @@ mod tests {
     }
 
     #[test]
-    fn it_is_cold_while_the_disk_is_waited_for_however_little_it_gives() {
-        let mut weather = Weather::default();
-        assert!(!weather.is_cold(0, COLD_MICROS - 1, false));
-        let waited = 2 * COLD_MICROS;
-        assert!(weather.is_cold(LINGER_MICROS, waited, false));
-        assert!(weather.is_cold(3 * LINGER_MICROS, waited, true), "no call has come back");
-        weather.returned = true;
-        assert!(!weather.is_cold(5 * LINGER_MICROS, waited, true));
+    fn only_new_work_is_given_up_and_only_after_long_waits_for_the_disk() {
+        let is_given_up =
+            |call, waited| matches!(take_up(&Keepers::default(), Held::Call(1, call), waited), Ready::GivenUp(_));
+        let admitted = Call { request: Request::Get(Get { at: Timestamp(1), keys: Vec::new() }), ..get(0, 0) };
+        assert!(!is_given_up(get(0, 1), PATIENCE_MICROS));
+        assert!(is_given_up(get(0, 1), PATIENCE_MICROS + 1));
+        assert!(!is_given_up(admitted, u64::MAX));
     }
 
     #[test]
-    fn calls_are_held_only_while_the_disk_is_read_and_all_come_back() {
+    fn calls_are_held_within_bounds_and_all_come_back_in_order() {
         let (wake, woken) = mpsc::channel();
         let mut ahead = ReadAhead::start(Keepers::default(), move || wake.send(()).unwrap()).unwrap();
-        ahead.weather.next_period = u64::MAX;
-        assert!(ahead.admit(0, 1, get(0, 10)).is_some());
-
-        ahead.weather.cold_until = LINGER_MICROS;
-        assert!(ahead.admit(PERIOD_MICROS, 1, get(0, MAX_CALL_BYTES)).is_some());
-        assert!(ahead.admit(PERIOD_MICROS, 1, Call { request: Request::Probe, ..get(0, 0) }).is_some());
-        let held = (0..1_000).take_while(|&id| ahead.admit(PERIOD_MICROS, id, get(id, 63 << 10)).is_none()).count();
+        assert!(ahead.admit(0, 1, get(0, MAX_CALL_BYTES)).is_some());
+        assert!(ahead.admit(0, 1, Call { request: Request::Probe, ..get(0, 0) }).is_some());
+        let held = (0..1_000).take_while(|&id| ahead.admit(0, 1, get(id, 63 << 10)).is_none()).count();
         assert_eq!(held, MAX_HELD_BYTES / (64 << 10));
 
-        let back = woken.iter().take(held).map(|()| match ahead.next_ready() {
-            Some(Held::Call(connection, call)) => (connection, call),
-            _ => panic!("a call is missing"),
-        });
-        let mut back: Vec<_> = back.collect();
-        back.sort_by_key(|&(connection, _)| connection);
-        assert!(back.into_iter().eq((0..held as u64).map(|id| (id, get(id, 63 << 10)))));
+        woken.iter().take(held).for_each(drop);
+        for id in 0..held as u64 {
+            assert!(matches!(ahead.next_ready(), Some(Ready::Read(Held::Call(1, call))) if call == get(id, 63 << 10)));
+        }
         assert_eq!(ahead.held_bytes, 0);
-        assert!(ahead.admit(PERIOD_MICROS + LINGER_MICROS, 1, get(0, 10)).is_some());
     }
 }
