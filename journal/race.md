@@ -186,3 +186,50 @@ from the new build's rounds, and 52, 88 and 7 s from the others'.
 
 `on-sale`'s last answer took 790, 790 and 785 ms on PostgreSQL, and 142, 143 and 132 on Leasehold. The sale nights of this series are in
 [versions.md](versions.md#what-it-gave).
+
+## 6. Once more, with the baseline (17c0f11)
+
+The same method. This machine's host was busy: it took 47, 152 and 125 s from Leasehold's rounds, and 50, 24 and 335 s from the rounds of PostgreSQL and the
+baseline. So every system is slower than in the fifth series, and single rounds are not comparable. No check failed and no lease was lost.
+
+| Workload | System (clients) | Commits/s | p99 ms | CPU µs |
+|---|---|---|---|---|
+| `checkout` | PostgreSQL (128) | 11,808, 14,482, 8,149 | 21.4, 18.0, 34.2 | 732, 650, 829 |
+| | Leasehold (256) | 28,071, 27,407, 23,063 | 16.1, 16.0, 38.7 | 277, 278, 262 |
+| | Baseline (256) | 25,300, 23,660, 22,846 | 16.2, 17.1, 18.1 | 168, 173, 169 |
+| `checkout`, 400 coordinators of one client, 32 cores | Leasehold | 31,774, 19,594, 20,973 | 21.3, 38.4, 33.1 | 362, 397, 366 |
+| | Baseline | 9,894, 14,135, 8,821 | 61.5, 52.6, 105 | 334, 247, 328 |
+| `payment` | PostgreSQL (48) | 12,413, 14,751, 9,874 | 19.2, 14.1, 22.8 | 593, 528, 647 |
+| | Leasehold (64) | 14,362, 15,834, 13,244 | 24.0, 24.2, 30.2 | 323, 291, 320 |
+| | Baseline (64) | 12,798, 13,352, 13,613 | 18.9, 21.7, 19.9 | 284, 294, 285 |
+| `hot-row` | PostgreSQL, advisory (256) | 676, 768, 658 | 446, 367, 437 | 1,323, 1,206, 1,301 |
+| | Leasehold (256) | 1,581, 1,870, 1,688 | 216, 151, 162 | 1,832, 1,673, 1,813 |
+| | Baseline (256) | 1,026, 1,278, 1,336 | 453, 222, 221 | 1,266, 1,116, 1,087 |
+| `sale-night --rate 10000 --secs 20` | Leasehold | | 10.7, 21.9, 7.9 | 564, 551, 548 |
+| | Baseline | | 37.0, 41.9, and 8,845 refusals | 442, 393, 315 |
+
+`on-sale`'s last answer took 711, 916 and 854 ms on PostgreSQL, 148, 144 and 138 on Leasehold, and 161, 148 and 156 on the baseline.
+
+The checkout's ratio of medians is 2.3, but against PostgreSQL's one quiet round it is 1.9. With four busy coordinators the baseline is nearly as quick, and cheaper. What
+came after it shows where connections are many, and in the sale night's tail.
+
+### Sale nights of 60 s (4a5b396)
+
+Another machine. Each round ran two rates, and the host's share is for both.
+
+| Rates | Host took, s | Checkout p50, ms | p99 | Payment p99 | CPU µs |
+|---|---|---|---|---|---|
+| 10,000 | 215, 35, 75 | 6.6, 5.3, 4.7 | 12.5, 11.0, 9.8 | 14, 12, 11 | 627, 570, 557 |
+| 20,000 | 38, 8, 32 | 8.4, 7.8, 7.6 | 25.1, 17.6, 15.1 | 28, 21, 17 | 428, 424, 419 |
+| 30,000 | As for 20,000 | 9.2, 8.9, 10.0 | 65.9, 33.8, 57.1 | 87, 29, 76 | 368, 370, 361 |
+| 40,000 | As for 10,000 | 26.7, 12.6, 14.0 | 108, 188, 104 | 127, 223, 129 | 309, 315, 315 |
+
+So 30,000 held in one run of three here, and in two of three for 7d129a6. Processors are not the limit: for half a minute at 40,000 the p99 was about 20 ms. Each miss is a spell of
+10-20 s, most often just after loading. I did not separate the merges that loading leaves behind from the host's share.
+
+```text
+30,000: 60 63 89 57 60 90 89 70 59 117 69 64 41 26 23 19 20 21 18 18 16 16 15 15 15 13 12 12 17 18
+        17 17 15 14 18 17 15 15 14 14 16 15 15 16 23 23 19 22 20 16 18 15 14 14 17 15 15 17 16 16
+40,000: 63 128 140 102 147 108 77 84 125 94 124 95 274 281 227 134 106 73 36 33 39 39 38 36 34 33 29 25 25 25
+        21 21 20 20 20 18 22 22 19 21 19 19 21 18 18 19 19 19 16 16 17 18 18 20 18 19 22 18 19 19
+```
