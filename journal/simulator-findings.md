@@ -347,3 +347,11 @@ did not ask the other follower either. A coordinator that reached only it asked 
 
 A follower that is told that it is not heard now asks the others who leads, and the answer brings a recent reading. My first story restarted only the follower, and passed
 without the fix: until its first beat it has no leader, and asks anyway. The story now restarts the whole shard, and a planted bug undoes the fix.
+
+## A watch with no way to the primary
+
+Stormy seed 98961229 on 6587fc5 broke P4. A shard's leader kept its majority, but was cut from both other replicas of the primary's shard. Its watches went only to those,
+so a committed transaction's lock stayed until the cut healed. The requests for timestamps had had the same hole (40024249), and only they had been given a detour.
+
+Repeated watches and their answers now also go through the sender's own followers: five copies at most, where there were three. A story for each direction fails without that.
+The answer's direction was found by reading, and no seed has shown it.

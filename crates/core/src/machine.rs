@@ -96,7 +96,7 @@ pub struct WaitEdge {
 pub enum Route {
     /// To the node believed to lead the group.
     Leader,
-    /// To every replica. A follower passes it to its leader.
+    /// To every replica, and to the sender's own followers. Each passes it to the group's leader.
     AllReplicas,
 }
 

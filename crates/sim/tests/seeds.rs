@@ -37,9 +37,10 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
     }
 }
 
+/// In the one that is listed, a leader's watches found no way to the primary.
 #[test]
 fn stormy_and_echoing_seeds_keep_every_promise() {
-    run_all(Shape::Stormy, 0..20);
+    run_all(Shape::Stormy, (0..20).chain([98961229]));
     run_all(Shape::Echoing, 0..20);
 }
 

@@ -125,6 +125,16 @@ impl Io {
         }
     }
 
+    /// Also through the other replicas of `from`, for a leader that has its majority but no link to that of `group`.
+    pub fn send_every_way(&mut self, from: GroupId, group: GroupId, work: Work) {
+        let is_detour = |id: &NodeId| *id != self.id && !self.map.replicas(group).contains(id);
+        let detours: Vec<_> = self.map.replicas(from).iter().copied().filter(is_detour).collect();
+        for via in detours {
+            self.send(via, Part::ForLeader { group, hops: 1, work: work.clone() });
+        }
+        self.send_to_replicas(group, work);
+    }
+
     pub fn notify(&mut self, Caller { node, connection }: Caller, notice: Notice) {
         // A call that created the cluster came before the node had a number.
         if connection >> 32 == u64::from(self.start_tag()) && (node == self.id || node == 0) {

@@ -354,7 +354,7 @@ impl Replica {
                 Output::Reply(to, response) => io.reply(to, group, standing, response),
                 Output::Notice(caller, notice) => io.notify(caller, notice),
                 Output::Group(to, Route::Leader, message) => io.unrouted.push((to, Work::Message(message))),
-                Output::Group(to, Route::AllReplicas, message) => io.send_to_replicas(to, Work::Message(message)),
+                Output::Group(to, Route::AllReplicas, message) => io.send_every_way(group, to, Work::Message(message)),
                 Output::Expired { txn, name, lease_ms } => {
                     io.outputs.events.push(Event::Expired { group, txn, name, lease_ms });
                 }
