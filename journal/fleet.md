@@ -273,7 +273,7 @@ stayed at 2,500 arrivals a second, of which 2,330 usually commit. Times count fr
 | The default | 20-29 s | 9 on average for 60 s, and 564 by 80 s. The benchmark then failed. | 64 | 19.8 s | No final count |
 | The default, with `--no-cuts` | 20-22 s | 7 on average for 60 s, then 1,080 on average, and the usual 3 s after the limit ended | 66 | 22.5 s | Not measured |
 
-So [reading ahead](slow-disks.md) has not cured this. With warm caches and the default, the same disks carried the whole load at a p99 of 220-300 ms.
+So [reading ahead](slow-disks.md) had not cured this. [A later build](#slow-disks-with-early-refusals) does much better. With warm caches and the default, the same disks carried the whole load at a p99 of 220-300 ms.
 Both late handoffs began before the power cut. The checker does not judge P4 or P5 while disks are slow. The first and last runs reached their audits, and passed.
 
 - **The start reads the whole log.** With the default that was about 250 MiB for each node.
@@ -281,6 +281,29 @@ Both late handoffs began before the power cut. The checker does not judge P4 or 
   mostly of one 4 KiB block. Meanwhile the threads that read ahead were waiting for the same disk. I do not know which lookups those were, or whether the bound on held calls had been passed.
 - **The benchmark's cuts can overlap.** Twice it ended with "a process of the run has gone". Each time the process was one whose turn to be killed had come twice, since
   its marked rows had taken over 30 s to lock. I infer from the code that one turn killed it under the other. That is why the last run has no cuts.
+
+### Slow disks with early refusals
+
+The same test on `3a0ca04`, which [refuses new work that has waited long for the disk](slow-disks.md#after-a-reboot). It ran twice, with the default `--checkpoint-kib`, the benchmark's
+cuts, and the limit on for 90 s after the reboot. The machines were new ones of the same shape, and the cluster was younger: 200 s of load before the first run's limit. Each node
+again had 256-302 MiB of log.
+
+| Run | Nodes started | Commits resumed | Commits a second, 0-60 s | 30-60 s | 60-90 s | Elections | Longest round of a loop | Late handoffs | Rows audited |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 19-30 s | 32 s | 540 | 1,081 | 2,305 | 18 | 0.87 s | 0 of 32 | 2.1 million |
+| 2 | 19-22 s | 22 s | 855 | 1,467 | 2,318 | 21 | 0.30 s | 1 of 14, still held after 20 s | 1.1 million |
+
+The collapse is gone. Commits resumed within 2 s of the last node's start, and were at the usual rate about 60 s after the reboot, with the limit still on. Both sale nights ran to the end,
+lost no lease and passed their audits. `leasehold check` found no violation, and read back 65,467 acknowledged writes. It does not judge P4 while disks are slow.
+
+Recovery is still slow:
+
+- **The start takes as long as before**, since it still reads the whole log. The late handoff began before the power cut, and its 20 s ran out about when the shards had leaders again.
+- **Work is refused until 70-80 s after the reboot.** The runs refused 131,597 and 108,083 arrivals, the outage included.
+- **Leaders still step down for a stalled disk**, 13 times in the two runs. Four of those were before the power cuts, where the first run also refused 353 arrivals.
+
+Then, on ordinary disks and under the same load, power was cut twice on one machine, once on the two of a zone, and twice on two that share shards. Only the last two cuts, which took a majority,
+cost refusals: 7,569. No lease was lost, and none of 13 handoffs was late. The audit of 1.3 million rows passed, and the checker read back 64,998 acknowledged writes with no violation.
 
 ## A thousand machines, on paper
 
