@@ -111,6 +111,9 @@ So the usual tail is no worse during the merge. Three of the four periods with a
 of the run. It needed next to no spare disk: the stores grew from 32.8 to 35.4 GB with the night's orders.
 The three kills cost 6,591 open transactions their leases, as [P5](../docs/promises.md) allows when a shard's only replica restarts.
 
+A later run without the merge, on a busier machine, was worse: a p99 of 27.9 ms, and 18 of 1,200 seconds above 50 ms.
+[state-engine.md](state-engine.md#against-rocksdb-on-a-full-shard) has it beside the same run on RocksDB.
+
 ## Levelling off
 
 `examples/checkouts --replicas 4 --rate 10000 --updates-only --history-secs 20 --memory-mb 256 --secs 420`

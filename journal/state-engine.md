@@ -53,31 +53,35 @@ and it needs libclang and a C++ compiler. Ours stays.
 
 ## Against RocksDB, on a full shard
 
-`git show 2081322:journal/rocksdb.patch` puts RocksDB 11.8 under 349505f, with reading ahead, so only the store differs. Each ran
-[`scripts/full-shard --cgroup G`](full-size.md) once: 33 GB in 4 GiB, and 2,500 transactions a second, on the same 8 cores. They ran in
-turn, while other work kept the machine at a load of 4-48.
+`git show 2081322:journal/rocksdb.patch` puts RocksDB 11.8 under 349505f, with reading ahead, so only the store differs. These are single runs of
+[`scripts/full-shard --cgroup G`](full-size.md), in this order: 33 GB in 4 GiB, and 2,500 transactions a second, on the same 8 cores. Other
+work used the machine's other 24.
 
-| | Ours, merging everything | RocksDB, `--no-merge` |
-|---|---|---|
-| Seconds | 1,500 | 1,500 |
-| Checkout p50, p99, p99.9, ms | 2.5, 20.1, 34.6 | 3.0, 8.5, 26.2 |
-| Seconds whose p99 passed 50 ms; the worst | 10; 68 ms | 7; 110 ms |
-| Refused, leases lost, violations | 0 | 0 |
-| Node's cores | 1.67 | 1.99 |
-| Written, with the log, MB/s | 43 | 26 |
-| Loaded tables rewritten | All | 0.2 GB |
-| Peak resident size, MiB | 1,175 | 893 |
-| Loading; the audit, s | 177; 97 | 309; 189 |
-| Start to first read after a SIGKILL under load, s | 0.7, 1.1, 0.9 | 1.5, 1.2, 1.2 |
-| Violations in the audit after those | 0 | 0 |
+| | Ours, merging everything | RocksDB, `--no-merge` | Ours, `--no-merge --kills 0 --secs 1200` |
+|---|---|---|---|
+| Seconds | 1,500 | 1,500 | 1,200 |
+| The machine's load: median, range | 16, 11-48 | 15, 4-44 | 27, 10-49 |
+| Checkout p50, p99, p99.9, ms | 2.5, 20.1, 34.6 | 3.0, 8.5, 26.2 | 4.5, 27.9, 48.1 |
+| Seconds whose p99 passed 50 ms; the worst | 10; 68 ms | 7; 110 ms | 18; 109 ms |
+| Refused, leases lost, violations | 0 | 0 | 0 |
+| Node's cores | 1.67 | 1.99 | 1.78 |
+| Written, with the log, MB/s | 43 | 26 | 17 |
+| Loaded tables rewritten | All | 0.2 GB | 0.4 GB |
+| Peak resident size, MiB | 1,175 | 893 | 1,387 |
+| Loading; the audit, s | 177; 97 | 309; 189 | 348; 111 |
+| Start to first read after a SIGKILL under load, s | 0.7, 1.1, 0.9 | 1.5, 1.2, 1.2 | |
+| Violations in the audit after those | 0 | 0 | |
 
-Both meet the target. RocksDB had the better p99 and needed less memory. Ours needed less processor time, and restarted, loaded and
-scanned sooner. Ours stays.
+Both meet the target. RocksDB had the better p99, by two to three times, and needed less memory. Ours needed 10-16% less processor time, and
+restarted and scanned sooner.
 
-The comparison favours RocksDB in that only ours was made to rewrite everything. Levelled compaction never does that at once, and in
-25 minutes it had not begun on the bottom level, so its lasting cost is not in these figures. It favours ours in that the adapter is
-not tuned. It writes on the event loop, and a row's versions are key suffixes, so a point read is a seek through prefix filters and not a
-`Get`. It also copies no snapshots, and never collects a row's deletion.
+I expected the forced merge to explain the p99, and made the third run to show it. That run was worse, on a busier machine. So either the
+machine's other work moves the tail more than the engine does, or ours has a tail that I have not found. Runs that alternate on a quiet machine would
+tell. Ours stays the default: it is within the target even while it rewrites everything, it is cheaper to run, and it needs no C++ build.
+
+The comparison favours RocksDB in that it had the quietest machine, and in 25 minutes its compaction had hardly touched the loaded tables, so
+its lasting cost is not in these figures. It favours ours in that the adapter is not tuned. That writes on the event loop, and a row's versions are key
+suffixes, so a point read is a seek through prefix filters and not a `Get`. It also copies no snapshots, and never collects a row's deletion.
 
 ## Memtables: no thread, and no index until asked
 
