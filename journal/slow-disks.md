@@ -53,7 +53,7 @@ The stalls that remained were the audit's scans, of which only 256 rows were rea
 | Leaders deposed or handed back | 28, 59 | 18, 13, 11 |
 
 Each run loses the leases that were open, as a restart of all replicas must. The first test above, without a restart, gave 346 a second in one run, with one stall. That is
-less than before, perhaps because refused transactions waste their other shards' reads. I have not repeated the test on real machines.
+less than before, perhaps because refused transactions waste their other shards' reads. On [real machines](fleet.md#slow-disks-with-early-refusals) the first minute went from under 10 commits a second to 540 and 855.
 
 Starting cold made a test fail, and rightly: 16 threads finish in any order, so waiters that rejoined a new leader lost their places. That had always been so on cold data.
 Each connection's calls now come back in order. The figures above are from before that change.
