@@ -6,7 +6,7 @@ this repository.
 
 **On 95aa859 it found no violation.** On earlier commits it found one wrong answer in the shell, which is
 fixed, and one sentence of the manual that promised too much. [A second check](#the-second-check-on-8383166) and
-[a third](#the-third-check) follow below.
+[a third](#the-third-check-on-147d8e0) follow below.
 
 ## Method
 
@@ -166,25 +166,52 @@ two records of 8383166. The two late handoffs raise none in a run of ceaseless f
 - Damaged files and more than three nodes, which only `chaos` covered, and adding or removing nodes.
 - The order of waiters, but for two queues: nearly every wait met a fault.
 
-## The third check
+## The third check, on 147d8e0
 
-**So far it has found no wrong answer, and three ways in which a silent cut delayed calls.** It has a new recorder and
-checker, again written without sight of the code. The run on the last commit is still to come.
+**It found no wrong answer and no late handoff.** On earlier commits it found three ways in which a cut that loses packets
+delayed calls. Two are fixed, and the third remains in part, as a documented limit. It has a new recorder and checker, again
+written without sight of the code.
 
 ### What the method gained
 
-- Nodes and clients run in network namespaces, behind a router that drops packets without a word, in one direction or both,
-  for 3 to 20 s. A node is cut from one peer, from both, from the clients or from everybody. It may restart unseen, be in the
-  middle of a copy, or be needed for the majority 3 s after it is back.
+- Nodes and clients run in network namespaces, behind a router that drops packets silently, in one direction or both, for 3 to
+  20 s. A node is cut from some peers, from the clients or from everybody. It may restart unseen, be in the middle of a copy, or be
+  needed for the majority 3 s after it is back. Two runs have five nodes, and one drains, removes and adds them.
 - Holders, waiters and idle clients have their own links cut: the Rust client, the shell, a gateway, and Python behind one.
-- 32 clients call only around a cut. A call that waits for no lock may take 2 s while a majority serves, as the manual says.
-- A history of 8 to 20 s, `--memory-mib 64` and `--checkpoint-kib 512`, with values of up to 20 kB, so that each store
-  writes hundreds of tables. Snapshots are read for up to a minute.
-- Overload from 80,000 arrivals a second at three nodes on one core, and from links of 8 or 20 Mbit/s.
+- 32 clients call only around a fault. A call that waits for no lock must take under 2 s while a majority serves.
+- A history of 8 to 20 s, `--memory-mib 64` and `--checkpoint-kib 512`, with values of up to 20 kB, so that stores write
+  hundreds of tables. Snapshots are read for up to a minute.
+- Two runs are on a real disk, with `--memory-mib 32` and the tables dropped from the page cache five times a second. The rest are on tmpfs.
+- Overload from 80,000 arrivals a second at three nodes on one core, and from narrow links.
 - A cluster of 81059a0 is killed under load and upgraded. One node is killed six more times as it starts and rewrites its stores.
 
-Nine runs on a512e64, c901405 and 655c3f7 had 758,299 transactions and 89 faults, with no alarm for P1 to P4 or P6.
-Fourteen doctored records each raised the alarm meant for them.
+| Commit | Recorded runs | Transactions | Wrong answers | `chaos --secs 60` | Its violations |
+|---|---|---|---|---|---|
+| Eight from dc63dbc to 3a0ca04 | 26 | 2,341,028 | 0 | 6 seeds | 0 |
+| **147d8e0** | 9, with 96 faults of nodes and load | 655,189 | 0 | 994010 to 994014: 176,748 transactions, 253 faults | 0 |
+
+### The promises, on 147d8e0
+
+The counts include the upgrade run's first 47 s, which 81059a0 served.
+
+| Promise | Count | Result |
+|---|---|---|
+| P1 | 460,828 acknowledged commits; 12 emptied or old folders | Held |
+| P2 | 394 commits without an answer, of which 117 committed; 12,631 outcomes asked for | Held |
+| P3 | 567,114 transactions, 6,898,900 rows; 1,501 reads of snapshots older than the history window | Held |
+| No lost update; locks exclude | 1,566,598 rows; 805,929 holds | Held |
+| P4 | 1,963 handoffs: 1,299 from a holder that was cut off, 1,237 across a fault of a node or overload | At most 0.16 s after the lease |
+| P5 | 161 long holds, 91 with links to some nodes cut, and 255 through a cut shorter than the lease | Held, but for 4 under finding 3 |
+| P6 | 1,434 zombies, 1,101 of them cut off | None committed |
+| `lease_lost()` is true after a cut of a whole lease | 911 | Held |
+| A call that waits for no lock takes under 2 s | 9,449 transactions of a busy client, 1,860 of idle ones, 1,192 just after the client's own cut | 0.55 s and 0.91 s at most; the last under findings 3 and 5 |
+| Waiters are served in order | 499 queues of 4 or 16, 158 of them on cold data | Held: see finding 5 |
+| Replicas recover by themselves | 96, of which 86 were timed | Within 5.7 s |
+| Two of three serve; an old or empty disk proves nothing; no lock leaks | 9; 2; 9 | Held |
+| Upgrade, with 489 tables and 43 locks held | 1, and 3 on earlier commits | All rows there, and 81059a0 then refuses the folder |
+
+Fourteen doctored records each raised the alarm meant for them, on a record of 147d8e0 and on one of a512e64. On a fresh clone of
+349505f the README's steps, the examples, and the manual's commands for TLS, backup and changing nodes did what they say.
 
 ### Findings
 
@@ -192,6 +219,23 @@ Fourteen doctored records each raised the alarm meant for them.
    packets had been dropped for 14 s, calls took 8 to 10 s or failed. Seven handoffs were late, by up to 5.7 s after the
    lease. a512e64 fixed it.
 2. **An idle client's first timestamp took up to 6.2 s** while one node was cut off (a512e64). It delayed `snapshot()` and reads
-   of several shards, never a lock. 655c3f7 fixed it for a node that nobody reaches, but not for one that is cut only from its peers.
-3. **The link between Python and its gateway had the same backoff** (a512e64). A cut of 7.5 s cost a lease of 13 s, and a new
-   transaction after a cut of 15 s failed as `unavailable`.
+   of several shards, never a lock. 655c3f7 fixed it for a node that nobody reaches, and 46180db for one that is cut only from its
+   peers. In that second case 113 of 2,686 calls took over 1 s before, and 5 of 2,669 after, the longest 1.5 s.
+3. **The link between Python and its gateway has the same backoff.** On a512e64 a cut of 7.5 s cost a lease of 13 s, and a new
+   transaction after a cut of 15 s failed. The gateway now caps its own wait, but cannot cap the application's. On 147d8e0, 4 of 77
+   such holders lost their leases, each in a cut longer than [the manual](../docs/gateway.md#cuts-that-lose-packets) now allows.
+   20 transactions had a call of 2 to 6.4 s after such a cut. The checker kept its limits, and lists these alarms apart.
+4. **`add-node` can refuse an emptied node** (17c0f11, not fixed). The node had been cut off, drained and removed, and was started
+   again at once at the same address. It learnt its old number from a peer. That happened in 6 of 16 tries, and in none of 24 with a
+   pause of 1 s or more. Emptying the folder again helps.
+5. **Alarms that were no defect of the build under test.** Three slow calls fell in the part of the upgrade run that 81059a0 served.
+   One queue was out of order because the recorder had sent two waiters' calls at the same instant. On 5ee3779 a client was refused
+   as overloaded for 1.8 s after a majority came back, which is allowed. A leaked lock on dc63dbc was a 40 s lease that still ran.
+6. **This check missed the breach of P4 that 147d8e0 fixes,** in which two shards' leaders are cut from each other. Its runs with five
+   nodes had no such cut until that commit.
+
+### Not judged in the third check
+
+- P4 and P5 without a majority, with a refused rival, or while a holder with few links met a node's fault: 202 handoffs and 492 holds.
+- Power loss, slow disks, lost marks, damaged files, wrong clocks, `accept-risk`, `run` and the count of heartbeat messages.
+- Links that lose only some packets or delay them, TLS under cuts, and kernels before 6.15.
