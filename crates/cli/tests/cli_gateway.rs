@@ -1,6 +1,7 @@
 //! The gateway as a client generated from its `.proto` meets it. The Python package's tests go further.
 
 mod cli_support;
+mod server_support;
 
 use cli_support::{Site, Talk};
 use leasehold_gateway::api::gateway_client::GatewayClient;
@@ -121,10 +122,9 @@ async fn an_application_that_closes_its_side_commits_only_if_nothing_holds_it_up
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_lease_outlasts_a_shorter_cut_that_loses_packets() {
-    use socket2::{SockFilter, SockRef};
+    use server_support::DEAF;
+    use socket2::SockRef;
     use tokio::net::{TcpListener, TcpStream};
-    /// A socket filter that keeps no packet.
-    const DEAF: SockFilter = SockFilter::new(0x06, 0, 0, 0);
 
     if !std::path::Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists() {
         return eprintln!("skipped: this kernel cannot cap TCP's backoff");

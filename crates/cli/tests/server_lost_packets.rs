@@ -5,11 +5,8 @@ mod server_support;
 use leasehold_local::{Cluster, Options};
 use leasehold_proto::{Call, META, Request};
 use server_support::*;
-use socket2::{SockFilter, SockRef};
+use socket2::SockRef;
 use std::io::{Read, Write};
-
-/// A socket filter that keeps no packet.
-const DEAF: SockFilter = SockFilter::new(0x06, 0, 0, 0);
 
 /// Or its next answers would wait behind the lost one, for as long again as the cut lasted.
 #[test]

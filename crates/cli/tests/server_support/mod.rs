@@ -5,6 +5,7 @@ use leasehold::Client;
 use leasehold_local::{Cluster, Options, free_ports};
 use leasehold_proto::wire::{self, Hello, Lane};
 use serde::Serialize;
+use socket2::SockFilter;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
@@ -13,6 +14,8 @@ use std::time::{Duration, Instant};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_leasehold");
 pub const PATIENCE: Duration = Duration::from_secs(30);
+/// A socket filter that keeps no packet.
+pub const DEAF: SockFilter = SockFilter::new(0x06, 0, 0, 0);
 
 pub fn options(dir: &Path, nodes: usize) -> Options {
     Options { binary: Some(BINARY.into()), nodes, shards: 3, ..Options::new(dir) }

@@ -26,6 +26,7 @@ const PATIENCE_MS: u64 = 10;
 const ASK_AGAIN_MS: u64 = 100;
 /// Past this many, blocked reads are dropped, to be sent again.
 const MAX_BLOCKED: usize = 10_000;
+
 pub struct Readers {
     /// The keys that have a value staged by another primary's transaction.
     in_doubt: BTreeSet<Key>,
