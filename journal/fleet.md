@@ -280,7 +280,7 @@ Both late handoffs began before the power cut. The checker does not judge P4 or 
 - **The loop still reads tables.** In the last run I sampled the threads that waited for the disk. After the start, the loop did so in 719 samples, 713 of them in a read of a table,
   mostly of one 4 KiB block. Meanwhile the threads that read ahead were waiting for the same disk. I do not know which lookups those were, or whether the bound on held calls had been passed.
 - **The benchmark's cuts can overlap.** Twice it ended with "a process of the run has gone". Each time the process was one whose turn to be killed had come twice, since
-  its marked rows had taken over 30 s to lock. I infer from the code that one turn killed it under the other. That is why the last run has no cuts.
+  its marked rows had taken over 30 s to lock. I infer from the code that one turn killed it under the other. That is why the last run has no cuts. A turn now waits for the one before it. A second reading found that this drops no cut and hides no late handoff.
 
 ### Slow disks with early refusals
 

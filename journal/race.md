@@ -233,3 +233,16 @@ So 30,000 held in one run of three here, and in two of three for 7d129a6. Proces
 40,000: 63 128 140 102 147 108 77 84 125 94 124 95 274 281 227 134 106 73 36 33 39 39 38 36 34 33 29 25 25 25
         21 21 20 20 20 18 22 22 19 21 19 19 21 18 18 19 19 19 16 16 17 18 18 20 18 19 22 18 19 19
 ```
+
+## 7. What the last fixes cost (e7c4b6f)
+
+They time every lookup and start with reading ahead on. Three alternating runs on 14 cores of a quiet machine, whose host took under a second. No check failed.
+
+| Workload | Build | Commits/s | p99 ms | CPU µs |
+|---|---|---|---|---|
+| `checkout` | 17c0f11 | 30,528, 35,713, 37,613 | 15.3, 11.8, 11.2 | 279, 241, 231 |
+| | e7c4b6f | 36,198, 34,285, 34,610 | 11.9, 12.6, 12.0 | 238, 250, 249 |
+| `payment` | 17c0f11 | 15,332, 17,139, 17,146 | 24.5, 22.4, 21.2 | 305, 272, 270 |
+| | e7c4b6f | 16,173, 17,298, 16,115 | 22.3, 21.0, 23.8 | 286, 269, 289 |
+
+The medians are 3% and 6% lower, and inside the older build's range. So a cost of a few percent is neither shown nor ruled out.

@@ -11,8 +11,8 @@ second by a cgroup, had a million accounts and `--memory-mib 128`. Their tables 
 
 | Lookup | Why reading ahead missed it | Change |
 |---|---|---|
-| A verdict, 40 times of 57 | Every first lock checks that its transaction has none. The filters let 0.3% through for each run, and those blocks are never cached. | Read ahead too |
-| A verdict, still | A heartbeat lists transactions whose first lock is still in the queue | Filters of 20 bits for verdicts, not 12 or 10: about 4 MB for a shard's ten minutes |
+| A verdict, 40 times of 57 | Every first lock checks that its transaction has none. By their size the filters let 0.3% through for each run, and those blocks are never cached. | Read ahead too |
+| A verdict, still | A heartbeat lists transactions whose first lock is still in the queue | Filters of 20 bits for verdicts, not 12 or 10: by arithmetic, 4 MB for a shard's ten minutes |
 | An account, 195 times in one run | After the first election clients go through followers, and relayed calls were not read ahead. That made the next election. | They are split off their message and held. A follower no longer reads for a call that it will pass on. |
 | Any | Reading ahead began at 1.3 MB a second, which a slow disk never reaches. I found this by reading, not in the log. | It begins when lookups have waited 2 ms in 100 ms for the disk |
 
@@ -25,9 +25,9 @@ Three alternating runs, with the limit on for 25 s:
 | Times that a loop stood still for 150 ms | 31, 26, 26 | 6, 6, 7 |
 | Leaders deposed or handed over | 22, 0, 11 | 4, 0, 0 |
 
-No run lost a lease. At 400 reads a second both builds committed about 1,300 and kept their leaders.
+No run lost a lease. At 400 reads a second the old build, and one with only the first and last changes, committed 1,300-1,400 and kept their leaders.
 
-Single runs mislead here. One election starts the collapse or does not, and a build that had only the first change gave 8 commits a second in one run and 463 in the next.
+Single runs mislead here. One election starts the collapse or does not, and that same build gave 8 commits a second in one run and 463 in the next.
 
 ## After a reboot
 
@@ -44,7 +44,7 @@ went to the loop. I had made that room so that coordinators would see a queue gr
 | Refuse calls that have waited long | So has every call on a node that was paused or starved. Not built. |
 | Refuse a *new* call if, while it stood in line, the threads waited 0.3 s each *for the disk* | Built. Admitted transactions are still read for. |
 
-The stalls that remained were the audit's scans, of which only 256 rows were read ahead. Now the whole page is. Seconds 10 to 30 after the kill, on a new cluster each time:
+The stalls that remained were the audit's scans, of which only 256 rows were read ahead. Now the whole page is. Each run had a new cluster. Commits are of seconds 10 to 30 after the kill, and the other rows of all the time under the limit:
 
 | | Before (17c0f11), two runs | After, three runs |
 |---|---|---|
