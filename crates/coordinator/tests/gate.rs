@@ -1,7 +1,7 @@
 //! What a coordinator refuses by itself, against a model of a shard behind a network.
 
 use leasehold_coordinator::*;
-use leasehold_proto::shed::{Lot, Shed};
+use leasehold_proto::shed::{Priority, Shed};
 use leasehold_proto::*;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -79,7 +79,7 @@ impl Rig {
             let response = match request {
                 Request::Probe => Response::Leader { leader: Some(leader), epoch: 1 },
                 Request::Heartbeat(_) => Response::Renewed { ended: Vec::new() },
-                Request::Lock(lock) if self.shed.refuses(Lot::of(lock.txn.id)) => Response::Overloaded,
+                Request::Lock(lock) if self.shed.refuses(Priority::of(lock.txn.id)) => Response::Overloaded,
                 Request::Lock(_) if self.held => Response::Queued { start_ts },
                 Request::Lock(_) => {
                     let rows = vec![GrantedRow { index: 0, value: Found::Absent }];

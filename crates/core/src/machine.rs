@@ -54,7 +54,7 @@ pub enum GroupMessage {
     },
     Verdicts(Vec<(TxnId, Verdict)>),
     /// To a primary, for a reader: send the verdicts, or promise that these will commit above `at`.
-    Peek {
+    PushMinCommit {
         from: GroupId,
         txns: Vec<TxnId>,
         at: Timestamp,
@@ -70,7 +70,7 @@ pub enum GroupMessage {
         oldest: Timestamp,
     },
     /// From the meta group: history below this may go.
-    Horizon(Timestamp),
+    SafePoint(Timestamp),
     /// To the meta group: all the long waits on shard `from`.
     Waits {
         from: GroupId,
@@ -122,9 +122,9 @@ pub struct Batch {
     pub entry: Option<Vec<u8>>,
     /// Sent once `entry` commits. Without an entry: once all earlier entries have committed, and a
     /// majority has confirmed this leader since the flush.
-    pub certain: Vec<Output>,
+    pub after_commit: Vec<Output>,
     /// Sent at once.
-    pub advice: Vec<Output>,
+    pub immediate: Vec<Output>,
     /// Asks for [`Machine::stamp`] with this ticket and a timestamp that the oracle issues from now on.
     /// The node keeps trying. Serving a ticket serves all lower ones.
     pub stamp: Option<u64>,
@@ -147,8 +147,8 @@ pub trait Machine: Send {
     /// The lease clock in the last applied entry.
     fn logged_clock(&self) -> LeaseTime;
 
-    /// The store may drop what has expired by this applied horizon.
-    fn horizon(&self) -> Timestamp;
+    /// The store may drop what has expired by this applied safe point.
+    fn safe_point(&self) -> Timestamp;
 
     fn activity(&self, now: LeaseTime) -> Activity;
 
@@ -180,7 +180,7 @@ pub trait Machine: Send {
 
     /// In place of [`Machine::flush`] while the node lets the next entry fill: only the advice and the
     /// stamp, with `more` set if anything is kept back.
-    fn flush_advice(&mut self, cx: &Context) -> Batch {
+    fn flush_immediate(&mut self, cx: &Context) -> Batch {
         self.flush(cx)
     }
 }

@@ -38,7 +38,7 @@ pub const ROWS_PER_STEP: usize = 2_048;
 pub const NEWEST: Timestamp = Timestamp(u64::MAX);
 
 /// The only kind of change. A key's versions come in rising order, but for a replay, which begins at an earlier one.
-/// A version may leave the store once it has expired, or once the horizon has passed a newer one.
+/// A version may leave the store once it has expired, or once the safe point has passed a newer one.
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Put {
     pub space: Space,
@@ -49,7 +49,7 @@ pub struct Put {
 /// Every stored value starts with a flags byte and a big-endian timestamp.
 pub const HEADER_BYTES: usize = 9;
 
-/// The flag of a value that is needed only while the horizon has not passed its timestamp.
+/// The flag of a value that is needed only while the safe point has not passed its timestamp.
 pub const EXPIRES: u8 = 1;
 
 /// The flag of a row that came after another version of its key.
@@ -61,8 +61,8 @@ pub fn header(value: &[u8]) -> Option<(u8, Timestamp)> {
 }
 
 /// Whether the store may drop this value. The key must then read as absent, never as an older value.
-pub fn expired(value: &[u8], horizon: Timestamp) -> bool {
-    header(value).is_some_and(|(flags, at)| flags & EXPIRES != 0 && at < horizon)
+pub fn expired(value: &[u8], safe_point: Timestamp) -> bool {
+    header(value).is_some_and(|(flags, at)| flags & EXPIRES != 0 && at < safe_point)
 }
 
 /// The disk failed or returned damaged data. The replica must not answer from it.

@@ -10,22 +10,22 @@ use crate::TxnId;
 
 /// A transaction's place among all others. The lowest are refused first.
 #[derive(Clone, Copy, Debug)]
-pub struct Lot(u16);
+pub struct Priority(u16);
 
-impl Lot {
-    pub fn of(txn: TxnId) -> Lot {
-        Lot::draw(txn.coordinator.wrapping_add(txn.number))
+impl Priority {
+    pub fn of(txn: TxnId) -> Priority {
+        Priority::draw(txn.coordinator.wrapping_add(txn.number))
     }
 
     /// For a read that belongs to no transaction yet.
-    pub fn of_read(call: u64) -> Lot {
-        Lot::draw(call)
+    pub fn of_read(call: u64) -> Priority {
+        Priority::draw(call)
     }
 
     /// Multiples of the golden ratio spread consecutive numbers evenly.
-    fn draw(number: u64) -> Lot {
+    fn draw(number: u64) -> Priority {
         let place = number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        Lot(((place * u64::from(Shed::ALL.0)) >> 32) as u16)
+        Priority(((place * u64::from(Shed::ALL.0)) >> 32) as u16)
     }
 
     /// The smallest share that includes it.
@@ -51,7 +51,7 @@ impl Shed {
         f64::from(self.0) / f64::from(Shed::ALL.0)
     }
 
-    pub fn refuses(self, lot: Lot) -> bool {
+    pub fn refuses(self, lot: Priority) -> bool {
         lot.0 < self.0
     }
 }
@@ -63,7 +63,7 @@ mod tests {
     #[test]
     fn each_coordinator_loses_the_share_and_a_larger_one_includes_it() {
         for coordinator in [0, 7, u64::MAX] {
-            let lot = |number| Lot::of(TxnId { coordinator, number });
+            let lot = |number| Priority::of(TxnId { coordinator, number });
             let refused = |shed: Shed| Vec::from_iter((0..2_500).filter(|&number| shed.refuses(lot(number))));
             assert_eq!([Shed::NONE, Shed::ALL].map(|shed| refused(shed).len()), [0, 2_500]);
             let (fewer, more) = (refused(Shed::of(0.4)), refused(Shed::of(0.8)));

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 
 pub const MAGIC: [u8; 4] = *b"LSHD";
-pub const VERSION: u16 = 3;
+pub const VERSION: u16 = 4;
 /// Either side gives up a client's connection on which what it sent has made no progress for this long. After a cut, a
 /// new connection is back sooner than TCP's next retransmission, which can be as far off as the cut was long.
 pub const STALL: Duration = Duration::from_secs(2);

@@ -5,7 +5,7 @@
 use crate::txn::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
-use leasehold_proto::shed::Lot;
+use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
 
 pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result<(), Error> {
@@ -27,8 +27,8 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
     };
     let Some(shed) = shed else { return Ok(()) };
     let lot = match op {
-        Op::Get(_) | Op::Scan { .. } | Op::Page { .. } => world.router.next_lot(),
-        _ => Lot::of(*txn.admitted_as.insert(world.next_txn())),
+        Op::Get(_) | Op::Scan { .. } | Op::Page { .. } => world.router.next_priority(),
+        _ => Priority::of(*txn.admitted_as.insert(world.next_txn())),
     };
     if !shed.refuses(lot) {
         return Ok(());

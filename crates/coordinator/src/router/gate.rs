@@ -9,7 +9,7 @@
 use super::delay::{Delay, SLOW, Traffic};
 use super::{FIRST_RESEND, OpenCall, Router, Target, first_patience};
 use crate::{MS, Micros};
-use leasehold_proto::shed::{Lot, Shed};
+use leasehold_proto::shed::{Priority, Shed};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 
@@ -66,9 +66,9 @@ impl Gate {
     fn refused(&mut self, now: Micros, reply: &Reply, request: &Request) {
         let lot = match request {
             _ if reply.group == META => return,
-            Request::Lock(Lock { txn, .. }) | Request::Commit(Commit { txn, .. }) => Lot::of(txn.id),
+            Request::Lock(Lock { txn, .. }) | Request::Commit(Commit { txn, .. }) => Priority::of(txn.id),
             Request::Get(Get { at: Timestamp::NONE, .. }) | Request::Scan(Scan { at: Timestamp::NONE, .. }) => {
-                Lot::of_read(reply.id)
+                Priority::of_read(reply.id)
             }
             _ => return,
         };

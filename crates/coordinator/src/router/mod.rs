@@ -127,8 +127,8 @@ impl Router {
     }
 
     /// The lot that the next call draws, if it is a read.
-    pub fn next_lot(&self) -> shed::Lot {
-        shed::Lot::of_read(self.last_id + 1)
+    pub fn next_priority(&self) -> shed::Priority {
+        shed::Priority::of_read(self.last_id + 1)
     }
 
     pub fn open(&mut self, owner: Owner, target: Target, request: Request) -> u64 {

@@ -1,12 +1,12 @@
-//! The meta group: timestamps, the cluster map, the history horizon and deadlock detection.
+//! The meta group: timestamps, the cluster map, the GC safe point and deadlock detection.
 //!
 //! Only the map and the oracle's bound are replicated. The rest is rebuilt by each leader from what
 //! the shards and coordinators keep telling it.
 
 mod deadlock;
-mod horizon;
 mod oracle;
 mod placement;
+mod safe_point;
 
 pub(crate) use placement::Health;
 
@@ -14,9 +14,9 @@ use crate::format;
 use crate::machine::*;
 use crate::rows::{Put, StoreError};
 use deadlock::Detector;
-use horizon::Horizon;
 use leasehold_proto::*;
 use oracle::Oracle;
+use safe_point::SafePoint;
 use serde::{Deserialize, Serialize};
 
 type Result<T = ()> = std::result::Result<T, StoreError>;
@@ -39,7 +39,7 @@ struct Leader {
     /// As its own log will leave it.
     map: ClusterMap,
     oracle: Oracle,
-    horizon: Horizon,
+    safe_point: SafePoint,
     deadlocks: Detector,
     effects: Vec<Effect>,
     batch: Batch,
@@ -121,7 +121,7 @@ impl Machine for Meta {
         self.applied.clock
     }
 
-    fn horizon(&self) -> Timestamp {
+    fn safe_point(&self) -> Timestamp {
         Timestamp::NONE
     }
 
@@ -133,7 +133,7 @@ impl Machine for Meta {
         self.leader = Some(Leader {
             map: self.applied.map.clone(),
             oracle: Oracle::new(self.applied.bound, cx.micros),
-            horizon: Horizon::new(cx.micros / 1000),
+            safe_point: SafePoint::new(cx.micros / 1000),
             deadlocks: Detector::default(),
             effects: Vec::new(),
             batch: Batch::default(),
@@ -149,7 +149,7 @@ impl Machine for Meta {
         let response = match request {
             Request::Timestamp => Response::Timestamp(leader.timestamp(cx.micros)),
             Request::Pin { coordinator, oldest } => {
-                if leader.horizon.pin(coordinator, oldest, cx.micros / 1000) {
+                if leader.safe_point.pin(coordinator, oldest, cx.micros / 1000) {
                     Response::Done
                 } else {
                     Response::Overloaded
@@ -161,7 +161,7 @@ impl Machine for Meta {
             _ => Response::Invalid("the meta group does not take this request".into()),
         };
         if from.id != 0 {
-            leader.batch.certain.push(Output::Reply(from, response));
+            leader.batch.after_commit.push(Output::Reply(from, response));
         }
         Ok(())
     }
@@ -175,10 +175,14 @@ impl Machine for Meta {
         let shards = self.applied.map.shards.len();
         match message {
             GroupMessage::Oldest { from, oldest } if (from as usize) < shards => {
-                leader.horizon.report(from, oldest);
+                leader.safe_point.report(from, oldest);
                 let latest = leader.timestamp(cx.micros);
-                if let Some(horizon) = leader.horizon.horizon(&self.applied.map, latest, cx.micros / 1000) {
-                    leader.batch.certain.push(Output::Group(from, Route::Leader, GroupMessage::Horizon(horizon)));
+                if let Some(safe_point) = leader.safe_point.safe_point(&self.applied.map, latest, cx.micros / 1000) {
+                    leader.batch.after_commit.push(Output::Group(
+                        from,
+                        Route::Leader,
+                        GroupMessage::SafePoint(safe_point),
+                    ));
                 }
             }
             GroupMessage::Waits { from, waits } if (from as usize) < shards => {
@@ -196,7 +200,7 @@ impl Machine for Meta {
     fn tick(&mut self, cx: &Context) -> Result {
         let Some(leader) = &mut self.leader else { return Ok(()) };
         for (shard, txn, seq) in leader.deadlocks.victims(cx.micros / 1000) {
-            leader.batch.advice.push(Output::Group(shard, Route::Leader, GroupMessage::Deadlocked { txn, seq }));
+            leader.batch.immediate.push(Output::Group(shard, Route::Leader, GroupMessage::Deadlocked { txn, seq }));
         }
         Ok(())
     }

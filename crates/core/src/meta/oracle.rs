@@ -3,7 +3,7 @@
 //! Invariant: each tick is above every tick issued before, by any leader.
 //!
 //! A leader logs a bound ahead of what it issues, and its successor starts from that bound. Ticks
-//! follow the leader's monotonic clock from there, so no wall clock can move them, or the horizon.
+//! follow the leader's monotonic clock from there, so no wall clock can move them, or the safe point.
 
 use leasehold_proto::Timestamp;
 

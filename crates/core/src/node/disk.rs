@@ -143,7 +143,7 @@ pub trait Store: Rows + Send {
     }
 
     /// The store may drop what no read at or above this needs.
-    fn set_horizon(&mut self, horizon: Timestamp);
+    fn set_safe_point(&mut self, safe_point: Timestamp);
 
     /// The bytes of writes that wait for the disk beyond the usual. The node refuses new work above
     /// 32 MiB, and stops applying above 128 MiB.

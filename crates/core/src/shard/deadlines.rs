@@ -8,7 +8,7 @@
 //! transaction never comes here.
 
 use super::effect::Record;
-use super::state::Holder;
+use super::state::TxnState;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,7 @@ impl Deadlines {
     }
 
     /// The deadline of every open record.
-    pub fn all<'a>(&'a self, txns: &'a FxHashMap<TxnId, Box<Holder>>) -> impl Iterator<Item = (TxnId, LeaseTime)> {
+    pub fn all<'a>(&'a self, txns: &'a FxHashMap<TxnId, Box<TxnState>>) -> impl Iterator<Item = (TxnId, LeaseTime)> {
         let first = txns.iter().filter_map(|(&txn, holder)| Some((txn, holder.record.as_ref()?.deadline)));
         let renewed = self.0.iter().flat_map(|(&coordinator, leases)| {
             leases.iter().map(move |(&number, lease)| (TxnId { coordinator, number }, lease.deadline))
@@ -54,7 +54,7 @@ impl Deadlines {
     /// Visits the lease of each of a coordinator's transactions, or `None` for one without an open record.
     pub fn visit(
         &mut self,
-        txns: &mut FxHashMap<TxnId, Box<Holder>>,
+        txns: &mut FxHashMap<TxnId, Box<TxnState>>,
         coordinator: u64,
         numbers: &[u64],
         mut visit: impl FnMut(u64, Option<&mut Lease>),
@@ -63,7 +63,7 @@ impl Deadlines {
         for &number in numbers {
             if let Some(lease) = leases.get_mut(&number) {
                 visit(number, Some(lease));
-            } else if let Some(Holder { txn, record: Some(record), .. }) =
+            } else if let Some(TxnState { txn, record: Some(record), .. }) =
                 txns.get_mut(&TxnId { coordinator, number }).map(Box::as_mut)
             {
                 let lease = Lease { deadline: std::mem::replace(&mut record.deadline, MOVED), ms: txn.lease_ms };
@@ -77,7 +77,7 @@ impl Deadlines {
         }
     }
 
-    pub fn forget(&mut self, holder: &Holder) {
+    pub fn forget(&mut self, holder: &TxnState) {
         let TxnId { coordinator, number } = holder.txn.id;
         if holder.record.as_ref().is_some_and(|record| record.deadline == MOVED)
             && let Some(leases) = self.0.get_mut(&coordinator)

@@ -6,7 +6,7 @@
 //! cannot know the timestamp, and a leader that has been deposed may yet hand it out. So the record
 //! holds a *ceiling* a little ahead of the oracle, a timestamp is handed out this way only if it is
 //! under the ceiling, and a successor that expires the transaction takes the ceiling as the floor. A
-//! ceiling is the last step of its tick. Nothing can commit directly above that, so a shard whose mark
+//! ceiling is the last step of its tick. Nothing can commit directly above that, so a shard whose `max_read_ts`
 //! it becomes waits for the oracle to pass it. Clocks only decide how often the quick way works.
 
 use super::Result;
@@ -58,7 +58,7 @@ impl Leader {
     pub fn answer_when_stamped(&mut self, cx: &Context, to: ReplyTo, request: Lock, granted: Granted) {
         let (ticket, entry) = (self.stamps.ask(), self.out.entries());
         self.out.count_granted(&granted);
-        // Whatever this leader hands out is under its mark. Only a successor needs the ceiling.
+        // Whatever this leader hands out is under its `max_read_ts`. Only a successor needs the ceiling.
         let record = self.tip.txns.get_mut(&request.txn.id).and_then(|holder| holder.record.as_mut());
         let ceiling = record.map_or(Timestamp::NONE, |record| std::mem::take(&mut record.ceiling));
         self.early.unstamped.push_back(Early { ticket, entry, since_micros: cx.micros, ceiling, to, request, granted });

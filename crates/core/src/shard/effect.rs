@@ -36,21 +36,21 @@ pub enum Effect {
         keys: Vec<Key>,
     },
     /// Locks the keys if need be, and gives them their new values.
-    Stage {
+    Prewrite {
         txn: TxnId,
         min_commit: Timestamp,
-        writes: Vec<Staged>,
+        writes: Vec<Intent>,
     },
-    /// Writes the staged values if the verdict is a commit, and clears the transaction away.
+    /// Writes the prewritten values if the verdict is a commit, and clears the transaction away.
     Finish {
         txn: TxnId,
         verdict: Verdict,
         /// This shard is the primary, and stores the verdict.
         primary: bool,
     },
-    Horizon {
-        horizon: Timestamp,
-        mark: Timestamp,
+    SafePoint {
+        safe_point: Timestamp,
+        max_read_ts: Timestamp,
     },
 }
 
@@ -67,14 +67,14 @@ pub struct Record {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Staged {
+pub struct Intent {
     pub key: Key,
     pub value: Option<Value>,
     /// `Some` if the key has a row. The bytes are empty, except in a log or checkpoint from a folder of format 1.
     pub replaces: Option<Bytes>,
 }
 
-impl Staged {
+impl Intent {
     pub fn bytes(&self) -> usize {
         self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
     }

@@ -1,7 +1,7 @@
 //! Shows operators who holds what. Nothing here changes the shard.
 
 use super::leader::Leader;
-use super::state::Holder;
+use super::state::TxnState;
 use leasehold_proto::limits::MAX_FRAME_BYTES;
 use leasehold_proto::*;
 use std::cmp::Reverse;
@@ -38,7 +38,7 @@ impl Leader {
             key: key.clone(),
             holder: lock.holder,
             primary: self.tip.txns.get(&lock.holder)?.txn.primary,
-            prewritten: lock.is_staged(),
+            prewritten: lock.has_intent(),
             waiting: line.map_or(0, |line| line.waiters().len() as u32),
             waiters: line.into_iter().flat_map(|line| line.waiters().take(WAITERS_SHOWN)).collect(),
         })
@@ -71,7 +71,7 @@ impl Leader {
     }
 
     /// Remembers one of an expired holder's rows: one that somebody waited for, if there is any.
-    pub fn note_handoff(&mut self, now: LeaseTime, holder: &Holder) {
+    pub fn note_handoff(&mut self, now: LeaseTime, holder: &TxnState) {
         let next = |key: &Key| self.lines.line(key)?.waiters().next();
         let Some(key) = holder.keys.iter().find(|key| next(key).is_some()).or(holder.keys.first()) else { return };
         let handoff = Handoff { key: key.clone(), from: holder.txn.id, to: next(key), ago_ms: 0 };

@@ -6,18 +6,18 @@ use super::Result;
 use super::early::EarlyGrants;
 use super::effect::{self, Effect, Record};
 use super::lease::Leases;
-use super::lines::Lines;
+use super::lines::WaitQueues;
 use super::outbox::Outbox;
 use super::overlay::{Overlay, View};
 use super::read::Readers;
 use super::report::Reports;
 use super::stamp::Stamps;
-use super::state::{Holder, State};
+use super::state::{State, TxnState};
 use super::watch::Watches;
 use super::{inspect, validate};
 use crate::machine::*;
 use crate::rows::Put;
-use leasehold_proto::shed::Lot;
+use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
 
 /// Past any of these a shard opens no more transactions.
@@ -31,10 +31,10 @@ pub struct Leader {
     /// The state once all of this leader's effects are applied.
     pub tip: State,
     /// The highest timestamp that has been read at here, or seen in a verdict. Commits land above it.
-    pub mark: Timestamp,
+    pub max_read_ts: Timestamp,
     pub out: Outbox,
     pub early: EarlyGrants,
-    pub lines: Lines,
+    pub lines: WaitQueues,
     pub leases: Leases,
     pub watches: Watches,
     pub readers: Readers,
@@ -50,10 +50,10 @@ impl Leader {
     pub fn new(cx: &Context, id: GroupId, tip: State, counters: Counters) -> Leader {
         Leader {
             id,
-            mark: tip.high,
+            max_read_ts: tip.high,
             out: Outbox::default(),
             early: EarlyGrants::default(),
-            lines: Lines::default(),
+            lines: WaitQueues::default(),
             leases: Leases::new(cx.now),
             watches: Watches::default(),
             readers: Readers::new(&tip),
@@ -72,7 +72,7 @@ impl Leader {
     }
 
     /// Logs an effect and applies it to the tip.
-    pub fn emit(&mut self, effect: Effect) -> Option<Box<Holder>> {
+    pub fn emit(&mut self, effect: Effect) -> Option<Box<TxnState>> {
         self.out.log(&effect);
         let cleared = self.tip.apply(effect, &mut self.puts);
         self.puts.drain(..).for_each(|put| self.overlay.put(put));
@@ -80,15 +80,15 @@ impl Leader {
         cleared
     }
 
-    pub fn raise_mark(&mut self, to: Timestamp) {
-        self.mark = self.mark.max(to);
+    pub fn raise_max_read_ts(&mut self, to: Timestamp) {
+        self.max_read_ts = self.max_read_ts.max(to);
     }
 
     /// Makes room for another primary's transaction, unless it is here already.
     pub fn enter(&mut self, txn: Txn, since: LeaseTime) {
         if !self.tip.txns.contains_key(&txn.id) {
             self.watches.expect(txn, since);
-            self.emit(Effect::Enter { txn, since, oldest: self.mark, record: None });
+            self.emit(Effect::Enter { txn, since, oldest: self.max_read_ts, record: None });
         }
     }
 
@@ -102,7 +102,7 @@ impl Leader {
 
     /// For a transaction that is new here.
     pub fn turns_away(&self, cx: &Context, txn: TxnId) -> bool {
-        cx.shed.refuses(Lot::of(txn)) || self.is_full()
+        cx.shed.refuses(Priority::of(txn)) || self.is_full()
     }
 
     pub fn is_full(&self) -> bool {
@@ -110,7 +110,7 @@ impl Leader {
             || self.tip.txns.len() >= MAX_TXNS
             || self.tip.locks.len() >= MAX_HELD_LOCKS
             || self.lines.waiting() >= MAX_WAITERS
-            || self.tip.staged_bytes >= MAX_STAGED_TOTAL
+            || self.tip.intent_bytes >= MAX_STAGED_TOTAL
     }
 
     pub fn refuse_as_overloaded(&mut self, from: ReplyTo) -> Result {
@@ -171,11 +171,11 @@ impl Leader {
             GroupMessage::Verdicts(verdicts) => {
                 verdicts.into_iter().try_for_each(|(txn, verdict)| self.resolve(cx, txn, verdict))
             }
-            GroupMessage::Peek { from, txns, at, route } => self.peeked(cx, from, txns, at, route),
+            GroupMessage::PushMinCommit { from, txns, at, route } => self.pushed(cx, from, txns, at, route),
             GroupMessage::CommitsAbove { txns, at } => self.commits_above(cx, txns, at),
-            GroupMessage::Horizon(horizon) => {
-                if horizon > self.tip.horizon {
-                    self.emit(Effect::Horizon { horizon, mark: self.mark });
+            GroupMessage::SafePoint(safe_point) => {
+                if safe_point > self.tip.safe_point {
+                    self.emit(Effect::SafePoint { safe_point, max_read_ts: self.max_read_ts });
                 }
                 Ok(())
             }
@@ -190,7 +190,7 @@ impl Leader {
     pub fn tick(&mut self, cx: &Context) -> Result {
         self.expire(cx)?;
         self.watch(cx.now);
-        self.peek(cx.now);
+        self.push_min_commit(cx.now);
         self.report(cx.now);
         Ok(())
     }
@@ -205,12 +205,12 @@ impl Leader {
             self.overlay.logged(cx.next_index, draft.writes);
             self.counters.entries += 1;
         }
-        Batch { entry: draft.entry, certain: draft.certain, more, ..self.flush_advice() }
+        Batch { entry: draft.entry, after_commit: draft.after_commit, more, ..self.flush_immediate() }
     }
 
-    pub fn flush_advice(&mut self) -> Batch {
+    pub fn flush_immediate(&mut self) -> Batch {
         self.send_early_grants();
-        let advice = std::mem::take(&mut self.out.advice);
-        Batch { advice, stamp: self.stamps.take_request(), more: !self.out.is_empty(), ..Batch::default() }
+        let immediate = std::mem::take(&mut self.out.immediate);
+        Batch { immediate, stamp: self.stamps.take_request(), more: !self.out.is_empty(), ..Batch::default() }
     }
 }

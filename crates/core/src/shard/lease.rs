@@ -26,7 +26,7 @@ const SWEEP_MS: u64 = 20;
 /// Past this many, overdue requests are dropped, to be sent again.
 const MAX_HELD_REQUESTS: usize = 10_000;
 
-pub enum Standing {
+pub enum TxnStatus {
     Open {
         start_ts: Timestamp,
     },
@@ -77,23 +77,23 @@ pub fn counts_from(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> Lea
 
 impl Leader {
     /// Where a transaction stands at this shard as its primary, once it has been expired if it is due.
-    pub fn standing(&mut self, cx: &Context, txn: TxnId) -> Result<Standing> {
+    pub fn check_txn_status(&mut self, cx: &Context, txn: TxnId) -> Result<TxnStatus> {
         let Some(holder) = self.tip.txns.get(&txn) else {
-            return Ok(self.view(cx).verdict(txn)?.map_or(Standing::Unknown, Standing::Decided));
+            return Ok(self.view(cx).verdict(txn)?.map_or(TxnStatus::Unknown, TxnStatus::Decided));
         };
-        let Some(record) = &holder.record else { return Ok(Standing::Unknown) };
+        let Some(record) = &holder.record else { return Ok(TxnStatus::Unknown) };
         if cx.now <= self.tip.deadlines.of(txn, record) {
-            return Ok(Standing::Open { start_ts: record.start_ts });
+            return Ok(TxnStatus::Open { start_ts: record.start_ts });
         }
         if self.leases.in_grace(cx.now) {
-            return Ok(Standing::Overdue);
+            return Ok(TxnStatus::Overdue);
         }
         let event = Output::Expired { txn, name: record.name.clone(), lease_ms: holder.txn.lease_ms };
         let verdict = self.rollback_verdict(AbortReason::Expired, record.ceiling);
         self.counters.expiries += 1;
         self.decide(cx, txn, verdict)?;
         self.out.send(event);
-        Ok(Standing::Decided(verdict))
+        Ok(TxnStatus::Decided(verdict))
     }
 
     pub fn wait_for_grace(&mut self, from: ReplyTo, request: Request) -> Result {
@@ -122,10 +122,10 @@ impl Leader {
         self.leases.renewals.extend(effects);
         let (mut ended, mut in_doubt) = (Vec::new(), false);
         for number in others {
-            match self.standing(cx, TxnId { coordinator, number })? {
-                Standing::Decided(verdict) => ended.push((number, verdict)),
-                Standing::Overdue => in_doubt = true,
-                Standing::Open { .. } | Standing::Unknown => {}
+            match self.check_txn_status(cx, TxnId { coordinator, number })? {
+                TxnStatus::Decided(verdict) => ended.push((number, verdict)),
+                TxnStatus::Overdue => in_doubt = true,
+                TxnStatus::Open { .. } | TxnStatus::Unknown => {}
             }
         }
         // While a fate is open no answer would be true. The coordinator sends another heartbeat.
@@ -168,7 +168,7 @@ impl Leader {
             }
             self.leases.next_sweep = next.max(cx.now + SWEEP_MS);
             for txn in overdue {
-                self.standing(cx, txn)?;
+                self.check_txn_status(cx, txn)?;
             }
         }
         std::mem::take(&mut self.leases.held)

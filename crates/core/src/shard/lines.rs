@@ -39,7 +39,7 @@ impl Line {
 }
 
 #[derive(Default)]
-pub struct Lines {
+pub struct WaitQueues {
     waiters: FxHashMap<TxnId, Waiter>,
     lines: FxHashMap<Key, Line>,
     arrivals: u64,
@@ -47,7 +47,7 @@ pub struct Lines {
     offers: VecDeque<Key>,
 }
 
-impl Lines {
+impl WaitQueues {
     pub fn waiting(&self) -> usize {
         self.waiters.len()
     }

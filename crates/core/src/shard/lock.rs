@@ -10,7 +10,7 @@
 use super::Result;
 use super::effect::{Effect, Record};
 use super::leader::Leader;
-use super::lease::{self, Standing};
+use super::lease::{self, TxnStatus};
 use super::validate;
 use super::versions::Row;
 use crate::machine::{Context, Output, ReplyTo};
@@ -45,18 +45,18 @@ impl Leader {
         let mut record = None;
         if txn.primary == self.id {
             let unstamped = lock.start_ts == Timestamp::NONE;
-            match self.standing(cx, txn.id)? {
-                Standing::Open { start_ts: Timestamp::NONE } if unstamped => {
+            match self.check_txn_status(cx, txn.id)? {
+                TxnStatus::Open { start_ts: Timestamp::NONE } if unstamped => {
                     let Some(start_ts) = fresh else { return self.wait_for_stamp(from, Request::Lock(lock)) };
                     self.emit(Effect::Grant { txn: txn.id, seq: 0, start_ts, keys: Vec::new() });
                     lock.start_ts = start_ts;
                 }
                 // A late copy of the first request may have given the record a later timestamp than the transaction's.
-                Standing::Open { .. } if lock.pinned && !unstamped => {}
-                Standing::Open { start_ts } => lock.start_ts = lock.start_ts.max(start_ts),
-                Standing::Overdue => return self.wait_for_grace(from, Request::Lock(lock)),
-                Standing::Decided(verdict) => return self.answer(from, Response::Decided(verdict)),
-                Standing::Unknown => {
+                TxnStatus::Open { .. } if lock.pinned && !unstamped => {}
+                TxnStatus::Open { start_ts } => lock.start_ts = lock.start_ts.max(start_ts),
+                TxnStatus::Overdue => return self.wait_for_grace(from, Request::Lock(lock)),
+                TxnStatus::Decided(verdict) => return self.answer(from, Response::Decided(verdict)),
+                TxnStatus::Unknown => {
                     let Some(open) = &lock.open else { return self.answer(from, Response::TooOld) };
                     if cx.now.saturating_sub(open.reading) > 2 * heartbeat_interval_ms(txn.lease_ms) {
                         return self.answer(from, Response::Stale);
@@ -128,7 +128,7 @@ impl Leader {
     }
 
     fn is_too_old(&self, lock: &Lock) -> bool {
-        lock.start_ts != Timestamp::NONE && lock.start_ts < self.tip.horizon
+        lock.start_ts != Timestamp::NONE && lock.start_ts < self.tip.safe_point
     }
 
     /// The holder of the key, or the waiter that it is kept for, unless that is `txn` itself.
@@ -139,14 +139,14 @@ impl Leader {
 
     /// The newest committed row.
     pub fn row(&self, cx: &Context, key: &[u8]) -> Result<Option<Row>> {
-        match self.tip.locks.get(key).filter(|lock| !lock.is_staged()) {
+        match self.tip.locks.get(key).filter(|lock| !lock.has_intent()) {
             Some(lock) if lock.version == Timestamp::NONE => Ok(None),
             _ => self.view(cx).newest(key),
         }
     }
 
     fn attempt(&self, cx: &Context, lock: &Lock) -> Result<Attempt> {
-        // The horizon may have passed a request while it stood in line.
+        // The safe point may have passed a request while it stood in line.
         if self.is_too_old(lock) {
             return Ok(Attempt::Refuse(Response::TooOld));
         }
@@ -169,9 +169,9 @@ impl Leader {
         }
         let blocked = lock.keys.iter().map(|(key, _)| key).find(|key| is_blocked(key));
         for (index, (key, expect)) in keys {
-            // A staged value may be committed and acknowledged already, so the stored one proves nothing.
-            let is_staged = || self.tip.locks.get(key).is_some_and(|lock| lock.is_staged());
-            if blocked.is_some() && (*expect == Expect::Any && !lock.pinned || is_staged()) {
+            // A prewritten value may be committed and acknowledged already, so the stored one proves nothing.
+            let has_intent = || self.tip.locks.get(key).is_some_and(|lock| lock.has_intent());
+            if blocked.is_some() && (*expect == Expect::Any && !lock.pinned || has_intent()) {
                 continue;
             }
             match judge(index)? {
@@ -189,12 +189,12 @@ impl Leader {
         for txn in blockers {
             self.suspect(txn, cx.now);
             if in_line && let Some(caller) = self.tip.txns.get_mut(&txn).and_then(|holder| holder.yields_to.take()) {
-                self.out.advice.push(Output::Notice(caller, Notice::Wanted { group: self.id, txn }));
+                self.out.immediate.push(Output::Notice(caller, Notice::Wanted { group: self.id, txn }));
             }
         }
         if in_line {
             self.counters.lock_waits += 1;
-            self.raise_mark(lock.start_ts);
+            self.raise_max_read_ts(lock.start_ts);
             self.say_queued(from, &lock);
             self.watches.expect(lock.txn, cx.now);
             self.lines.join(lock, from, cx.now);
@@ -220,9 +220,9 @@ impl Leader {
         waiting_since: Option<LeaseTime>,
     ) -> Granted {
         let txn = lock.txn.id;
-        let mut granted = granted(lock, &rows, self.tip.horizon);
+        let mut granted = granted(lock, &rows, self.tip.safe_point);
         granted.waited = waiting_since.is_some();
-        self.raise_mark(granted.start_ts);
+        self.raise_max_read_ts(granted.start_ts);
         self.enter(lock.txn, waiting_since.unwrap_or(cx.now));
         let keys = rows.iter().map(|(index, row)| (lock.keys[*index].0.clone(), version(row))).collect();
         self.emit(Effect::Grant { txn, seq: lock.seq, start_ts: granted.start_ts, keys });
@@ -248,7 +248,7 @@ impl Leader {
             }
             wanted |= self.lines.line(key).is_some();
         }
-        self.answer(from, Response::Granted(Granted { wanted, ..granted(&lock, &rows, self.tip.horizon) }))
+        self.answer(from, Response::Granted(Granted { wanted, ..granted(&lock, &rows, self.tip.safe_point) }))
     }
 
     pub fn release(&mut self, cx: &Context, from: ReplyTo, release: Release) -> Result {
@@ -277,7 +277,7 @@ impl Leader {
             }
             // A dead waiter is skipped. One that a noted heartbeat may yet save keeps its turn.
             if waiter.request.txn.primary == self.id {
-                self.standing(cx, txn)?;
+                self.check_txn_status(cx, txn)?;
             }
             let Some(waiter) = self.lines.waiter(txn) else { continue };
             let attempt = self.attempt(cx, &waiter.request)?;
@@ -299,9 +299,9 @@ fn version(row: &Option<Row>) -> Timestamp {
     row.as_ref().map_or(Timestamp::NONE, |row| row.version)
 }
 
-/// An absent row may have been deleted at any time up to the horizon, so the grant is true only from there.
-fn granted(lock: &Lock, rows: &[Taken], horizon: Timestamp) -> Granted {
-    let start_ts = rows.iter().map(|(_, row)| version(row)).fold(lock.start_ts.max(horizon), Ord::max);
+/// An absent row may have been deleted at any time up to the safe point, so the grant is true only from there.
+fn granted(lock: &Lock, rows: &[Taken], safe_point: Timestamp) -> Granted {
+    let start_ts = rows.iter().map(|(_, row)| version(row)).fold(lock.start_ts.max(safe_point), Ord::max);
     let mut bytes = 0;
     let rows = rows.iter().map(|(index, row)| {
         let value = match row.as_ref().and_then(Row::value) {

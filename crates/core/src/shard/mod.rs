@@ -10,7 +10,7 @@
 mod deadlines;
 mod early;
 mod effect;
-mod hurry;
+mod flush_hint;
 mod inspect;
 mod leader;
 mod lease;
@@ -87,8 +87,8 @@ impl Machine for Shard {
         self.applied.clock
     }
 
-    fn horizon(&self) -> Timestamp {
-        self.applied.horizon
+    fn safe_point(&self) -> Timestamp {
+        self.applied.safe_point
     }
 
     fn activity(&self, now: LeaseTime) -> Activity {
@@ -147,7 +147,7 @@ impl Machine for Shard {
         self.leader.as_mut().map(|leader| leader.flush(cx)).unwrap_or_default()
     }
 
-    fn flush_advice(&mut self, _: &Context) -> Batch {
-        self.leader.as_mut().map(|leader| leader.flush_advice()).unwrap_or_default()
+    fn flush_immediate(&mut self, _: &Context) -> Batch {
+        self.leader.as_mut().map(|leader| leader.flush_immediate()).unwrap_or_default()
     }
 }

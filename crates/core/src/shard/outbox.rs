@@ -15,7 +15,7 @@ const MAX_VALUE_BYTES_A_ROUND: usize = 32 << 20;
 #[derive(Default)]
 pub struct Draft {
     pub entry: Option<Vec<u8>>,
-    pub certain: Vec<Output>,
+    pub after_commit: Vec<Output>,
     /// The overlay's count of writes once the entry's effects were applied.
     pub writes: u64,
 }
@@ -24,7 +24,7 @@ pub struct Draft {
 pub struct Outbox {
     full: VecDeque<Draft>,
     open: Draft,
-    pub advice: Vec<Output>,
+    pub immediate: Vec<Output>,
     value_bytes: usize,
     entries: u64,
 }
@@ -57,7 +57,7 @@ impl Outbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.full.is_empty() && self.open.entry.is_none() && self.open.certain.is_empty()
+        self.full.is_empty() && self.open.entry.is_none() && self.open.after_commit.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
@@ -66,7 +66,7 @@ impl Outbox {
 
     /// Sent once everything decided so far is certain.
     pub fn send(&mut self, output: Output) {
-        self.open.certain.push(output);
+        self.open.after_commit.push(output);
     }
 
     pub fn reply(&mut self, to: ReplyTo, response: Response) {
@@ -79,7 +79,7 @@ impl Outbox {
     /// For an answer that would be harmless from a deposed leader.
     pub fn reply_now(&mut self, to: ReplyTo, response: Response) {
         if to.id != 0 {
-            self.advice.push(Output::Reply(to, response));
+            self.immediate.push(Output::Reply(to, response));
         }
     }
 

@@ -2,22 +2,22 @@
 //!
 //! Invariant: what a read returns at a timestamp stays true.
 //!
-//! The read raises the mark, so whatever is staged here later commits above it. A value that was
-//! staged earlier may still commit below it. If this shard is its primary, the raised mark settles
+//! The read raises `max_read_ts`, so whatever is prewritten here later commits above it. A value that was
+//! prewritten earlier may still commit below it. If this shard is its primary, the raised `max_read_ts` settles
 //! that too. Otherwise the reader waits a moment for the verdict, and then asks the primary for it or
 //! for a promise to commit above the read. No reader waits out a lease, and none aborts a writer.
 
 use super::Result;
-use super::effect::Staged;
+use super::effect::Intent;
 use super::leader::Leader;
-use super::lease::Standing;
+use super::lease::TxnStatus;
 use super::overlay::{View, bounds};
 use super::state::State;
 use super::versions::Row;
 use crate::machine::{Context, GroupMessage, Output, ReplyTo, Route};
 use crate::rows::{ROWS_PER_STEP, Space};
 use leasehold_proto::limits::CHUNK_BYTES;
-use leasehold_proto::shed::Lot;
+use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,7 +28,7 @@ const ASK_AGAIN_MS: u64 = 100;
 const MAX_BLOCKED: usize = 10_000;
 
 pub struct Readers {
-    /// The keys that have a value staged by another primary's transaction.
+    /// The keys that have a value prewritten by another primary's transaction.
     in_doubt: BTreeSet<Key>,
     /// By the first transaction that each waits for.
     blocked: BTreeMap<TxnId, Vec<Blocked>>,
@@ -47,15 +47,15 @@ struct Blocked {
 impl Readers {
     pub fn new(state: &State) -> Readers {
         let guests = state.txns.values().filter(|holder| holder.record.is_none());
-        let in_doubt = guests.flat_map(|holder| &holder.staged).map(|write| write.key.clone()).collect();
+        let in_doubt = guests.flat_map(|holder| &holder.intent).map(|write| write.key.clone()).collect();
         Readers { in_doubt, blocked: BTreeMap::new(), count: 0 }
     }
 
-    pub fn staged(&mut self, writes: &[Staged]) {
+    pub fn intent(&mut self, writes: &[Intent]) {
         self.in_doubt.extend(writes.iter().map(|write| write.key.clone()));
     }
 
-    pub fn cleared(&mut self, writes: &[Staged]) {
+    pub fn cleared(&mut self, writes: &[Intent]) {
         writes.iter().for_each(|write| _ = self.in_doubt.remove(&write.key));
     }
 }
@@ -70,17 +70,17 @@ impl Leader {
         if *at == Timestamp::NONE {
             match fresh {
                 Some(fresh) => *at = fresh,
-                None if cx.shed.refuses(Lot::of_read(from.id)) || self.is_full() => {
+                None if cx.shed.refuses(Priority::of_read(from.id)) || self.is_full() => {
                     return self.refuse_as_overloaded(from);
                 }
                 None => return self.wait_for_stamp(from, request),
             }
         }
         let at = *at;
-        if at < self.tip.horizon {
+        if at < self.tip.safe_point {
             return self.answer(from, Response::TooOld);
         }
-        self.raise_mark(at);
+        self.raise_max_read_ts(at);
         let in_doubt = &self.readers.in_doubt;
         let (response, writers) = match &request {
             Request::Get(get) => {
@@ -100,7 +100,7 @@ impl Leader {
             self.counters.reads += 1;
             return self.answer(from, response);
         };
-        writers.iter().for_each(|writer| self.hurry(writer.id));
+        writers.iter().for_each(|writer| self.flush_hint(writer.id));
         if self.readers.count < MAX_BLOCKED {
             self.readers.count += 1;
             let blocked = Blocked { from, request, at, writers, ask_at: cx.now + PATIENCE_MS, route: Route::Leader };
@@ -109,7 +109,7 @@ impl Leader {
         Ok(())
     }
 
-    /// The transactions that have staged these keys and may commit at or below `at`.
+    /// The transactions that have prewritten these keys and may commit at or below `at`.
     fn writers<'a>(&self, keys: impl Iterator<Item = &'a Key>, at: Timestamp) -> Vec<Txn> {
         let holders = keys.filter_map(|key| self.tip.txns.get(&self.tip.locks.get(key)?.holder));
         let mut writers: Vec<_> = holders.filter(|holder| holder.may_commit_by(at)).map(|holder| holder.txn).collect();
@@ -135,7 +135,7 @@ impl Leader {
     }
 
     /// Asks the primaries about the writers that readers have waited for long enough.
-    pub fn peek(&mut self, now: LeaseTime) {
+    pub fn push_min_commit(&mut self, now: LeaseTime) {
         let mut asks = BTreeMap::<GroupId, (BTreeSet<TxnId>, Timestamp, Route)>::new();
         for blocked in self.readers.blocked.values_mut().flatten().filter(|blocked| blocked.ask_at <= now) {
             for writer in &blocked.writers {
@@ -150,19 +150,19 @@ impl Leader {
             (blocked.ask_at, blocked.route) = (now + ASK_AGAIN_MS, Route::AllReplicas);
         }
         for (primary, (txns, at, route)) in asks {
-            let peek = GroupMessage::Peek { from: self.id, txns: txns.into_iter().collect(), at, route };
-            self.out.advice.push(Output::Group(primary, route, peek));
+            let push = GroupMessage::PushMinCommit { from: self.id, txns: txns.into_iter().collect(), at, route };
+            self.out.immediate.push(Output::Group(primary, route, push));
         }
     }
 
-    /// As the primary. A transaction with no record gets none: if it ever commits, it is above the mark.
-    pub fn peeked(&mut self, cx: &Context, from: GroupId, txns: Vec<TxnId>, at: Timestamp, route: Route) -> Result {
-        self.raise_mark(at);
+    /// As the primary. A transaction with no record gets none: if it ever commits, it is above `max_read_ts`.
+    pub fn pushed(&mut self, cx: &Context, from: GroupId, txns: Vec<TxnId>, at: Timestamp, route: Route) -> Result {
+        self.raise_max_read_ts(at);
         let mut undecided = Vec::new();
         for txn in txns {
-            match self.standing(cx, txn)? {
-                Standing::Decided(verdict) => self.watches.tell(from, route, txn, verdict),
-                Standing::Open { .. } | Standing::Overdue | Standing::Unknown => undecided.push(txn),
+            match self.check_txn_status(cx, txn)? {
+                TxnStatus::Decided(verdict) => self.watches.tell(from, route, txn, verdict),
+                TxnStatus::Open { .. } | TxnStatus::Overdue | TxnStatus::Unknown => undecided.push(txn),
             }
         }
         if !undecided.is_empty() {

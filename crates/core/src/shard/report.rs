@@ -19,7 +19,7 @@ pub struct Reports {
     next_waits: LeaseTime,
     had_waits: bool,
     next_oldest: LeaseTime,
-    /// The mark one period ago. Holding the horizon under it keeps each new verdict until a delayed
+    /// `max_read_ts` one period ago. Holding the safe point under it keeps each new verdict until a delayed
     /// request could no longer open its transaction.
     earlier_mark: Timestamp,
 }
@@ -42,12 +42,16 @@ impl Leader {
             };
             let waits: Vec<_> = long.filter_map(|waiter| self.edge(waiter)).take_while(fits).collect();
             if std::mem::replace(&mut self.reports.had_waits, !waits.is_empty()) || !waits.is_empty() {
-                self.out.advice.push(Output::Group(META, Route::Leader, GroupMessage::Waits { from: self.id, waits }));
+                self.out.immediate.push(Output::Group(
+                    META,
+                    Route::Leader,
+                    GroupMessage::Waits { from: self.id, waits },
+                ));
             }
         }
         if now >= self.reports.next_oldest {
             self.reports.next_oldest = now + OLDEST_MS;
-            let earlier_mark = std::mem::replace(&mut self.reports.earlier_mark, self.mark);
+            let earlier_mark = std::mem::replace(&mut self.reports.earlier_mark, self.max_read_ts);
             let oldest = self.tip.txns.values().map(|holder| holder.oldest).fold(earlier_mark, Ord::min);
             if oldest != Timestamp::NONE {
                 self.out.send(Output::Group(META, Route::Leader, GroupMessage::Oldest { from: self.id, oldest }));

@@ -4,15 +4,15 @@
 //!
 //! Verdicts are written only for a transaction that has none, in the primary's log. A rollback leaves
 //! one even where there was no record, or a delayed request could open the transaction afterwards.
-//! A verdict is collected only once the horizon has passed its timestamp, so a caller whose start
-//! timestamp is below the horizon is told "too old" rather than given a guess.
+//! A verdict is collected only once the safe point has passed its timestamp, so a caller whose start
+//! timestamp is below the safe point is told "too old" rather than given a guess.
 
 use super::Result;
 use super::effect::Effect;
 use super::leader::Leader;
-use super::lease::Standing;
+use super::lease::TxnStatus;
 use super::lock::objection;
-use super::state::Holder;
+use super::state::TxnState;
 use crate::machine::{Context, ReplyTo};
 use leasehold_proto::*;
 
@@ -23,7 +23,7 @@ fn is_stand_in(verdict: Verdict) -> bool {
 
 impl Leader {
     pub fn rollback_verdict(&self, reason: AbortReason, start_ts: Timestamp) -> Verdict {
-        Verdict::RolledBack { reason, floor: self.mark.max(start_ts) }
+        Verdict::RolledBack { reason, floor: self.max_read_ts.max(start_ts) }
     }
 
     /// A token brings any number that an application typed, or that another cluster issued. As a floor it
@@ -31,21 +31,21 @@ impl Leader {
     pub fn is_unvouched(&self, request: &Request) -> bool {
         let Request::Rollback { txn, start_ts } = request else { return false };
         let record = self.tip.txns.get(txn).and_then(|holder| holder.record.as_ref());
-        *start_ts > record.map_or(self.mark, |record| self.mark.max(record.ceiling).max(record.start_ts))
+        *start_ts > record.map_or(self.max_read_ts, |record| self.max_read_ts.max(record.ceiling).max(record.start_ts))
     }
 
     pub fn rollback(&mut self, cx: &Context, from: ReplyTo, txn: TxnId, start_ts: Timestamp) -> Result {
-        let may_be_collected = start_ts != Timestamp::NONE && start_ts < self.tip.horizon;
-        let reason = match self.standing(cx, txn)? {
-            Standing::Decided(verdict) if !(is_stand_in(verdict) && may_be_collected) => {
+        let may_be_collected = start_ts != Timestamp::NONE && start_ts < self.tip.safe_point;
+        let reason = match self.check_txn_status(cx, txn)? {
+            TxnStatus::Decided(verdict) if !(is_stand_in(verdict) && may_be_collected) => {
                 return self.answer(from, Response::Decided(verdict));
             }
-            Standing::Open { .. } | Standing::Overdue => AbortReason::Requested,
-            Standing::Unknown if self.tip.txns.contains_key(&txn) => {
+            TxnStatus::Open { .. } | TxnStatus::Overdue => AbortReason::Requested,
+            TxnStatus::Unknown if self.tip.txns.contains_key(&txn) => {
                 return self.answer(from, Response::Invalid("only the primary takes a rollback".into()));
             }
-            Standing::Unknown if !may_be_collected => AbortReason::NeverOpened,
-            Standing::Unknown | Standing::Decided(_) => return self.answer(from, Response::TooOld),
+            TxnStatus::Unknown if !may_be_collected => AbortReason::NeverOpened,
+            TxnStatus::Unknown | TxnStatus::Decided(_) => return self.answer(from, Response::TooOld),
         };
         let verdict = self.rollback_verdict(reason, start_ts);
         self.decide(cx, txn, verdict)?;
@@ -53,10 +53,10 @@ impl Leader {
     }
 
     pub fn outcome(&mut self, cx: &Context, from: ReplyTo, txn: TxnId) -> Result {
-        let response = match self.standing(cx, txn)? {
-            Standing::Open { .. } | Standing::Overdue => Response::Undecided,
-            Standing::Decided(verdict) if !is_stand_in(verdict) => Response::Decided(verdict),
-            Standing::Decided(_) | Standing::Unknown => Response::TooOld,
+        let response = match self.check_txn_status(cx, txn)? {
+            TxnStatus::Open { .. } | TxnStatus::Overdue => Response::Undecided,
+            TxnStatus::Decided(verdict) if !is_stand_in(verdict) => Response::Decided(verdict),
+            TxnStatus::Decided(_) | TxnStatus::Unknown => Response::TooOld,
         };
         self.answer(from, response)
     }
@@ -88,24 +88,24 @@ impl Leader {
         cx: &Context,
         txn: TxnId,
         verdict: Verdict,
-        holder: Option<Box<Holder>>,
+        holder: Option<Box<TxnState>>,
         to_waiter: Response,
     ) -> Result {
-        self.raise_mark(verdict.timestamp());
+        self.raise_max_read_ts(verdict.timestamp());
         if let Some(waiter) = self.lines.leave(txn) {
             self.out.reply(waiter.reply, to_waiter);
         }
         let Some(holder) = holder else { return Ok(()) };
         match verdict {
             Verdict::Committed(at) => {
-                holder.staged.iter().for_each(|write| self.turn_away(&write.key, write.value.as_deref(), at));
+                holder.intent.iter().for_each(|write| self.turn_away(&write.key, write.value.as_deref(), at));
             }
             Verdict::RolledBack { reason: AbortReason::Expired, .. } => self.note_handoff(cx.now, &holder),
             Verdict::RolledBack { .. } => {}
         }
         holder.keys.iter().for_each(|key| self.lines.released(key));
-        if holder.record.is_none() && !holder.staged.is_empty() {
-            self.readers.cleared(&holder.staged);
+        if holder.record.is_none() && !holder.intent.is_empty() {
+            self.readers.cleared(&holder.intent);
             self.wake_readers(cx, txn)?;
         }
         Ok(())

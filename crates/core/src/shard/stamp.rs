@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 /// New work is refused past this many. Past twice as many, requests are dropped, to be sent again.
 const MAX_PARKED: usize = 20_000;
 
-/// The mark is refreshed every few seconds, so a timestamp this far above it must be checked.
+/// `max_read_ts` is refreshed every few seconds, so a timestamp this far above it must be checked.
 const FAR_AHEAD_MICROS: u64 = 60_000_000;
 
 pub struct Stamps {
@@ -64,7 +64,7 @@ impl Leader {
     }
 
     pub fn stamped(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
-        self.raise_mark(at);
+        self.raise_max_read_ts(at);
         self.stamps.last = Some((at, cx.micros));
         let ticket = ticket.min(self.stamps.ticket - 1);
         self.stamp_early_grants(cx, ticket, at)?;
@@ -75,11 +75,11 @@ impl Leader {
     }
 
     pub fn is_far_ahead(&self, at: Timestamp) -> bool {
-        at.tick() > self.mark.tick() + FAR_AHEAD_MICROS
+        at.tick() > self.max_read_ts.tick() + FAR_AHEAD_MICROS
     }
 
     /// The lowest timestamp that a transaction may commit at here, or `None` if that needs a stamp first.
     pub fn lowest_commit(&self, start_ts: Timestamp) -> Option<Timestamp> {
-        self.mark.max(start_ts).step().filter(|_| self.stamps.last.is_some())
+        self.max_read_ts.max(start_ts).step().filter(|_| self.stamps.last.is_some())
     }
 }

@@ -7,7 +7,7 @@
 
 use super::Result;
 use super::deadlines::Deadlines;
-use super::effect::{Effect, Record, Staged};
+use super::effect::{Effect, Intent, Record};
 use super::versions;
 use crate::format;
 use crate::machine::Caller;
@@ -20,13 +20,13 @@ use serde::{Deserialize, Serialize};
 pub struct State {
     pub clock: LeaseTime,
     /// Nothing may be read below this.
-    pub horizon: Timestamp,
+    pub safe_point: Timestamp,
     /// At least the confirmed start timestamp of every transaction whose primary this is.
     pub high: Timestamp,
     /// Boxed, so that the table stays in the processor's cache beside many long transactions.
-    pub txns: FxHashMap<TxnId, Box<Holder>>,
+    pub txns: FxHashMap<TxnId, Box<TxnState>>,
     pub locks: FxHashMap<Key, RowLock>,
-    pub staged_bytes: usize,
+    pub intent_bytes: usize,
     /// They follow the rest in a checkpoint. One from release 0.1.0 ends before them.
     #[serde(skip)]
     pub deadlines: Deadlines,
@@ -34,21 +34,21 @@ pub struct State {
 
 /// All that one undecided transaction has on this shard.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Holder {
+pub struct TxnState {
     pub txn: Txn,
     /// `Some` exactly when this shard is the primary.
     pub record: Option<Record>,
     /// When its first request arrived.
     pub since: LeaseTime,
-    /// The horizon may not pass this. At the primary it is no higher than the start timestamp; elsewhere
+    /// The safe point may not pass this. At the primary it is no higher than the start timestamp; elsewhere
     /// it is below any timestamp that the transaction can commit at.
     pub oldest: Timestamp,
     /// The highest sequence number granted or released.
     pub seq: u32,
     pub keys: Vec<Key>,
-    pub staged: Vec<Staged>,
-    pub staged_bytes: usize,
-    /// From its first staged values: a floor that the coordinator is sure to have heard of.
+    pub intent: Vec<Intent>,
+    pub intent_bytes: usize,
+    /// From its first prewritten values: a floor that the coordinator is sure to have heard of.
     pub min_commit: Timestamp,
     /// In a leader's copy: the primary has promised to commit above this.
     #[serde(skip)]
@@ -57,7 +57,7 @@ pub struct Holder {
     #[serde(skip)]
     pub yields_to: Option<Caller>,
     #[serde(skip)]
-    pub hurry: super::hurry::Hurry,
+    pub flush_hint: super::flush_hint::FlushHint,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -72,7 +72,7 @@ impl RowLock {
     /// Above the sequence number of any release.
     const STAGED: u32 = u32::MAX;
 
-    pub fn is_staged(&self) -> bool {
+    pub fn has_intent(&self) -> bool {
         self.seq == Self::STAGED
     }
 }
@@ -92,11 +92,11 @@ impl State {
     }
 
     /// Returns the holder that the effect cleared away, if any.
-    pub fn apply(&mut self, effect: Effect, puts: &mut Vec<Put>) -> Option<Box<Holder>> {
+    pub fn apply(&mut self, effect: Effect, puts: &mut Vec<Put>) -> Option<Box<TxnState>> {
         match effect {
             Effect::Enter { txn, since, oldest, record } => {
                 self.high = self.high.max(oldest);
-                self.txns.insert(txn.id, Box::new(Holder::new(txn, since, oldest, record)));
+                self.txns.insert(txn.id, Box::new(TxnState::new(txn, since, oldest, record)));
             }
             Effect::Renew { coordinator, numbers, from } => {
                 self.deadlines
@@ -123,58 +123,58 @@ impl State {
                     holder.keys.retain(|key| self.locks.contains_key(key));
                 }
             }
-            Effect::Stage { txn, min_commit, writes } => {
+            Effect::Prewrite { txn, min_commit, writes } => {
                 let holder = self.txns.get_mut(&txn)?;
-                if holder.staged.is_empty() {
+                if holder.intent.is_empty() {
                     holder.min_commit = min_commit;
                 }
                 for write in writes {
                     holder.take(&mut self.locks, write.key.clone(), RowLock::STAGED, Timestamp::NONE);
-                    holder.staged_bytes += write.bytes();
-                    self.staged_bytes += write.bytes();
-                    holder.staged.push(write);
+                    holder.intent_bytes += write.bytes();
+                    self.intent_bytes += write.bytes();
+                    holder.intent.push(write);
                 }
             }
             Effect::Finish { txn, verdict, primary } => return self.finish(txn, verdict, primary, puts),
-            Effect::Horizon { horizon, mark } => {
-                self.horizon = self.horizon.max(horizon);
-                self.high = self.high.max(mark);
+            Effect::SafePoint { safe_point, max_read_ts } => {
+                self.safe_point = self.safe_point.max(safe_point);
+                self.high = self.high.max(max_read_ts);
             }
         }
         None
     }
 
-    fn finish(&mut self, txn: TxnId, verdict: Verdict, primary: bool, puts: &mut Vec<Put>) -> Option<Box<Holder>> {
+    fn finish(&mut self, txn: TxnId, verdict: Verdict, primary: bool, puts: &mut Vec<Put>) -> Option<Box<TxnState>> {
         self.high = self.high.max(verdict.timestamp());
         if primary {
             puts.push(versions::verdict_put(txn, verdict));
         }
         let holder = self.txns.remove(&txn)?;
         self.deadlines.forget(&holder);
-        self.staged_bytes -= holder.staged_bytes;
+        self.intent_bytes -= holder.intent_bytes;
         holder.keys.iter().for_each(|key| _ = self.locks.remove(key));
         if let Verdict::Committed(at) = verdict {
-            puts.extend(holder.staged.iter().map(|write| versions::commit_put(write, at)));
+            puts.extend(holder.intent.iter().map(|write| versions::commit_put(write, at)));
         }
         Some(holder)
     }
 }
 
-impl Holder {
-    fn new(txn: Txn, since: LeaseTime, oldest: Timestamp, record: Option<Record>) -> Holder {
-        Holder {
+impl TxnState {
+    fn new(txn: Txn, since: LeaseTime, oldest: Timestamp, record: Option<Record>) -> TxnState {
+        TxnState {
             txn,
             record,
             since,
             oldest,
             seq: 0,
             keys: Vec::new(),
-            staged: Vec::new(),
-            staged_bytes: 0,
+            intent: Vec::new(),
+            intent_bytes: 0,
             min_commit: Timestamp::NONE,
             commits_above: Timestamp::NONE,
             yields_to: None,
-            hurry: Default::default(),
+            flush_hint: Default::default(),
         }
     }
 

@@ -84,7 +84,7 @@ impl Rig {
         let mut outputs = Vec::new();
         loop {
             let batch = self.with(|shard, cx| shard.flush(cx));
-            outputs.extend(batch.advice.into_iter().chain(batch.certain));
+            outputs.extend(batch.immediate.into_iter().chain(batch.after_commit));
             if let Some(entry) = batch.entry {
                 let mut puts = Vec::new();
                 self.shard.apply(&entry, &mut puts).unwrap();

@@ -65,7 +65,7 @@ pub fn txn_of(request: &Request) -> Option<Txn> {
     }
 }
 
-/// The highest timestamp that the request could raise the mark to.
+/// The highest timestamp that the request could raise `max_read_ts` to.
 pub fn highest_timestamp(request: &Request) -> Timestamp {
     match request {
         Request::Lock(Lock { start_ts: at, .. })

@@ -8,7 +8,7 @@
 //! The newest version costs one point read however often the row has changed, and an older one costs a second.
 
 use super::Result;
-use super::effect::Staged;
+use super::effect::Intent;
 use super::overlay::View;
 use crate::format;
 use crate::rows::{self, EXPIRES, HEADER_BYTES, NEWEST, Put, REPLACES, Space, verdict_key};
@@ -47,7 +47,7 @@ pub fn may_show(stored: &[u8], at: Timestamp) -> bool {
         .is_some_and(|(flags, version)| if version <= at { flags & EXPIRES == 0 } else { flags & REPLACES != 0 })
 }
 
-pub fn commit_put(write: &Staged, at: Timestamp) -> Put {
+pub fn commit_put(write: &Intent, at: Timestamp) -> Put {
     let flags = if write.value.is_some() { 0 } else { EXPIRES } | if write.replaces.is_some() { REPLACES } else { 0 };
     let value = with_header(flags, at, write.value.as_deref().unwrap_or_default());
     Put { space: Space::Rows, key: write.key.clone(), value }

@@ -8,7 +8,7 @@
 
 use super::Result;
 use super::leader::Leader;
-use super::lease::Standing;
+use super::lease::TxnStatus;
 use crate::machine::{Context, GroupMessage, Output, Route};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
@@ -102,7 +102,7 @@ impl Leader {
 
     /// Notes that a transaction is in somebody's way.
     pub fn suspect(&mut self, txn: TxnId, now: LeaseTime) {
-        self.hurry(txn);
+        self.flush_hint(txn);
         if self.guest(txn).is_some() && self.watches.suspects.back().is_none_or(|&(_, last)| last != txn) {
             self.watches.suspects.push_back((now + PATIENCE_MS, txn));
         }
@@ -143,7 +143,11 @@ impl Leader {
     fn ask(&mut self, asks: Asks, route: Route) {
         for (primary, txns) in asks {
             for txns in txns.chunks(TXNS_IN_MESSAGE).map(Vec::from) {
-                self.out.advice.push(Output::Group(primary, route, GroupMessage::Watch { from: self.id, txns, route }));
+                self.out.immediate.push(Output::Group(
+                    primary,
+                    route,
+                    GroupMessage::Watch { from: self.id, txns, route },
+                ));
             }
         }
     }
@@ -152,16 +156,16 @@ impl Leader {
     pub fn watched(&mut self, cx: &Context, from: GroupId, txns: Vec<TxnId>, route: Route) -> Result {
         self.counters.watch_messages += 1;
         for txn in txns {
-            let verdict = match self.standing(cx, txn)? {
-                Standing::Decided(verdict) => verdict,
-                Standing::Open { .. } | Standing::Overdue => {
+            let verdict = match self.check_txn_status(cx, txn)? {
+                TxnStatus::Decided(verdict) => verdict,
+                TxnStatus::Open { .. } | TxnStatus::Overdue => {
                     let watchers = self.watches.watchers.entry(txn).or_default();
                     watchers.retain(|&(shard, _)| shard != from);
                     watchers.push((from, route));
                     continue;
                 }
-                Standing::Unknown if self.tip.txns.contains_key(&txn) => continue,
-                Standing::Unknown => {
+                TxnStatus::Unknown if self.tip.txns.contains_key(&txn) => continue,
+                TxnStatus::Unknown => {
                     let verdict = self.rollback_verdict(AbortReason::NeverOpened, Timestamp::NONE);
                     self.decide(cx, txn, verdict)?;
                     verdict

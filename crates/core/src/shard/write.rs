@@ -2,15 +2,15 @@
 //!
 //! Invariant: a row's versions rise, and none lands at or below a timestamp that it was read at.
 //!
-//! A value is staged only under its lock, and only if the row is no newer than the start timestamp.
-//! The commit lands above that timestamp and above the mark of every shard written. A repeated prewrite
+//! A value is prewritten only under its lock, and only if the row is no newer than the start timestamp.
+//! The commit lands above that timestamp and above `max_read_ts` of every shard written. A repeated prewrite
 //! stages nothing new. One that comes after the commit finds the transaction's own version, and
 //! conflicts. A repeated commit finds the verdict.
 
 use super::Result;
-use super::effect::{Effect, Record, Staged};
+use super::effect::{Effect, Intent, Record};
 use super::leader::Leader;
-use super::lease::Standing;
+use super::lease::TxnStatus;
 use super::validate;
 use crate::machine::{Context, ReplyTo};
 use leasehold_proto::limits::{MAX_LOCKS, MAX_WRITE_BYTES};
@@ -20,14 +20,14 @@ impl Leader {
     pub fn prewrite(&mut self, cx: &Context, from: ReplyTo, prewrite: Prewrite) -> Result {
         let txn = prewrite.txn;
         if txn.primary == self.id {
-            match self.standing(cx, txn.id)? {
-                Standing::Open { .. } => {}
-                Standing::Overdue => return self.wait_for_grace(from, Request::Prewrite(prewrite)),
-                Standing::Decided(verdict) => return self.answer(from, Response::Decided(verdict)),
-                Standing::Unknown => return self.answer(from, Response::TooOld),
+            match self.check_txn_status(cx, txn.id)? {
+                TxnStatus::Open { .. } => {}
+                TxnStatus::Overdue => return self.wait_for_grace(from, Request::Prewrite(prewrite)),
+                TxnStatus::Decided(verdict) => return self.answer(from, Response::Decided(verdict)),
+                TxnStatus::Unknown => return self.answer(from, Response::TooOld),
             }
         }
-        if prewrite.start_ts < self.tip.horizon {
+        if prewrite.start_ts < self.tip.safe_point {
             return self.answer(from, Response::TooOld);
         }
         let Some(min_commit) = self.lowest_commit(prewrite.start_ts) else {
@@ -39,8 +39,8 @@ impl Leader {
         };
         self.enter(txn, cx.now);
         if txn.primary != self.id {
-            self.readers.staged(&writes);
-            self.staged_by(txn.id, from.caller);
+            self.readers.intent(&writes);
+            self.intent_by(txn.id, from.caller);
         }
         self.stage(txn.id, min_commit, writes);
         self.answer(from, Response::Prewritten { min_commit })
@@ -48,11 +48,11 @@ impl Leader {
 
     pub fn commit(&mut self, cx: &Context, from: ReplyTo, commit: Commit) -> Result {
         let (txn, start_ts) = (commit.txn, commit.start_ts);
-        let is_open = match self.standing(cx, txn.id)? {
-            Standing::Open { .. } => true,
-            Standing::Overdue => return self.wait_for_grace(from, Request::Commit(commit)),
-            Standing::Unknown if commit.one_shot && start_ts >= self.tip.horizon => false,
-            Standing::Unknown | Standing::Decided(_) => return self.rollback(cx, from, txn.id, start_ts),
+        let is_open = match self.check_txn_status(cx, txn.id)? {
+            TxnStatus::Open { .. } => true,
+            TxnStatus::Overdue => return self.wait_for_grace(from, Request::Commit(commit)),
+            TxnStatus::Unknown if commit.one_shot && start_ts >= self.tip.safe_point => false,
+            TxnStatus::Unknown | TxnStatus::Decided(_) => return self.rollback(cx, from, txn.id, start_ts),
         };
         if !is_open && self.turns_away(cx, txn.id) {
             return self.refuse_as_overloaded(from);
@@ -83,20 +83,20 @@ impl Leader {
         self.answer(from, Response::Decided(verdict))
     }
 
-    /// The writes that are not staged yet, or the reason why none of them can be.
+    /// The writes that are not prewritten yet, or the reason why none of them can be.
     fn check_writes(
         &mut self,
         cx: &Context,
         txn: TxnId,
         start_ts: Timestamp,
         mutations: Vec<Mutation>,
-    ) -> Result<std::result::Result<Vec<Staged>, Response>> {
+    ) -> Result<std::result::Result<Vec<Intent>, Response>> {
         let holder = self.tip.txns.get(&txn);
-        let (mut locks, mut bytes) = holder.map_or((0, 0), |holder| (holder.keys.len(), holder.staged_bytes));
+        let (mut locks, mut bytes) = holder.map_or((0, 0), |holder| (holder.keys.len(), holder.intent_bytes));
         let mut writes = Vec::with_capacity(mutations.len());
         for Mutation { key, value, held } in mutations {
             let version = match self.tip.locks.get(&key).filter(|lock| lock.holder == txn) {
-                Some(lock) if lock.is_staged() => continue,
+                Some(lock) if lock.has_intent() => continue,
                 Some(lock) => lock.version,
                 None if held => return Ok(Err(Response::LockLost)),
                 None => {
@@ -112,10 +112,10 @@ impl Leader {
                 return Ok(Err(Response::Conflict { key }));
             }
             // It may have been deleted since the start timestamp, and the deletion collected.
-            if version == Timestamp::NONE && !held && start_ts < self.tip.horizon {
+            if version == Timestamp::NONE && !held && start_ts < self.tip.safe_point {
                 return Ok(Err(Response::TooOld));
             }
-            let write = Staged { key, value, replaces: (version != Timestamp::NONE).then(Bytes::new) };
+            let write = Intent { key, value, replaces: (version != Timestamp::NONE).then(Bytes::new) };
             bytes += write.bytes();
             let within = validate::at_most("locks", locks, MAX_LOCKS)
                 .and_then(|()| validate::at_most("bytes written", bytes, MAX_WRITE_BYTES));
@@ -127,10 +127,10 @@ impl Leader {
         Ok(Ok(writes))
     }
 
-    fn stage(&mut self, txn: TxnId, min_commit: Timestamp, writes: Vec<Staged>) {
+    fn stage(&mut self, txn: TxnId, min_commit: Timestamp, writes: Vec<Intent>) {
         if !writes.is_empty() {
             writes.iter().for_each(|write| _ = self.lines.taken(&write.key));
-            self.emit(Effect::Stage { txn, min_commit, writes });
+            self.emit(Effect::Prewrite { txn, min_commit, writes });
         }
     }
 }

@@ -28,10 +28,10 @@ fn value_at(versions: &Versions, at: Timestamp) -> Option<Bytes> {
     versions.range(..=at).next_back().map(|(_, value)| value.clone())
 }
 
-/// Drops all that no read at the horizon needs.
-fn collect(versions: &mut Versions, horizon: Timestamp) {
-    let needed = versions.range(..horizon).next_back().filter(|(_, value)| !expired(value, horizon));
-    *versions = versions.split_off(&needed.map_or(horizon, |(&at, _)| at));
+/// Drops all that no read at the safe point needs.
+fn collect(versions: &mut Versions, safe_point: Timestamp) {
+    let needed = versions.range(..safe_point).next_back().filter(|(_, value)| !expired(value, safe_point));
+    *versions = versions.split_off(&needed.map_or(safe_point, |(&at, _)| at));
 }
 
 #[derive(Clone, Default)]
@@ -50,7 +50,7 @@ struct Memory {
     rows: Spaces,
     visible: u64,
     checkpointed: u64,
-    horizon: Timestamp,
+    safe_point: Timestamp,
     jobs: VecDeque<(Micros, u64, Job)>,
 }
 
@@ -175,9 +175,9 @@ impl Store for MemoryStore {
         self.with(|files, _| files.sound().map(|()| files.open.checkpointed))
     }
 
-    fn set_horizon(&mut self, horizon: Timestamp) {
+    fn set_safe_point(&mut self, safe_point: Timestamp) {
         self.with(|files, rng| {
-            if std::mem::replace(&mut files.open.horizon, horizon) == horizon {
+            if std::mem::replace(&mut files.open.safe_point, safe_point) == safe_point {
                 return;
             }
             // Compaction reaches entries in no particular order, and replicas at different times.
@@ -186,9 +186,9 @@ impl Store for MemoryStore {
                 rows.retain(|key, versions| {
                     if rng.random_bool(share) {
                         if let Some(durable) = durable.get_mut(key).filter(|durable| *durable == versions) {
-                            collect(durable, horizon);
+                            collect(durable, safe_point);
                         }
-                        collect(versions, horizon);
+                        collect(versions, safe_point);
                     }
                     !versions.is_empty()
                 });

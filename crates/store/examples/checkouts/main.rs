@@ -116,7 +116,7 @@ fn main() {
                 replica.shard.store.checkpoint(index, NOISE[..500_000].into());
                 replica.checkpoint_index = index;
             }
-            replica.shard.store.set_horizon(Timestamp(now.as_secs().saturating_sub(args.history_secs) * 1_000_000));
+            replica.shard.store.set_safe_point(Timestamp(now.as_secs().saturating_sub(args.history_secs) * 1_000_000));
         }
         let mut append = |replicas: &mut [Replica], group: usize, bytes| {
             replicas[group].last_index += 1;

@@ -49,8 +49,8 @@ pub struct Keeper {
     /// How many flushes [`Keeper::runs`] includes.
     pub flushed: AtomicU64,
     pub checkpointed: AtomicU64,
-    pub horizon: AtomicU64,
-    /// Tidying has something new to look at once the horizon passes this.
+    pub safe_point: AtomicU64,
+    /// Tidying has something new to look at once the safe point passes this.
     pub next_expiry: AtomicU64,
     /// The bytes that wait to be ingested.
     pub ingesting: AtomicUsize,
@@ -75,7 +75,7 @@ impl Keeper {
             reporter,
             flushed: AtomicU64::new(0),
             checkpointed: AtomicU64::new(0),
-            horizon: AtomicU64::new(0),
+            safe_point: AtomicU64::new(0),
             next_expiry: AtomicU64::new(0),
             ingesting: AtomicUsize::new(0),
             exports: AtomicU64::new(0),
@@ -173,12 +173,12 @@ impl Keeper {
     }
 
     fn tidy(&self, tree: &mut Tree) -> Result<bool> {
-        let horizon = Timestamp(self.horizon.load(SeqCst));
-        let changed = tree.tidy(horizon)?;
+        let safe_point = Timestamp(self.safe_point.load(SeqCst));
+        let changed = tree.tidy(safe_point)?;
         if changed {
             self.publish(tree);
         }
-        self.next_expiry.store(tree.next_expiry(horizon).0, SeqCst);
+        self.next_expiry.store(tree.next_expiry(safe_point).0, SeqCst);
         self.postponed.store(!changed && tree.is_merging(), SeqCst);
         let in_use = tree.remove_retired() && self.exports.load(SeqCst) == 0;
         if in_use && !changed {

@@ -25,16 +25,16 @@ pub fn by_size(part: Part, sizes: &[u64]) -> Option<usize> {
     choice.or((sizes.len() > MAX_RUNS).then_some(MAX_RUNS / 2))
 }
 
-pub fn all_expired(table: &Summary, horizon: Timestamp) -> bool {
-    table.expiring == table.entries && table.last_expiry < horizon
+pub fn all_expired(table: &Summary, safe_point: Timestamp) -> bool {
+    table.expiring == table.entries && table.last_expiry < safe_point
 }
 
 /// Whether merging every run would free a third of the entries, or of the bytes. It takes a version to be as large as
 /// the one that replaced it.
-pub fn much_garbage(runs: &[Run], horizon: Timestamp) -> bool {
+pub fn much_garbage(runs: &[Run], safe_point: Timestamp) -> bool {
     let tables = || runs.iter().flat_map(|run| &run.newest).map(|table| &table.summary);
     let is_much = |freed: fn(&Summary) -> u64, all: fn(&Summary) -> u64| {
-        tables().filter(|table| table.last_expiry < horizon).map(freed).sum::<u64>() * 3 > tables().map(all).sum()
+        tables().filter(|table| table.last_expiry < safe_point).map(freed).sum::<u64>() * 3 > tables().map(all).sum()
     };
     is_much(|it| it.expiring + it.replacing, |it| it.entries) || is_much(|it| it.replacing_bytes, |it| it.bytes)
 }

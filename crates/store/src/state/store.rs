@@ -34,7 +34,7 @@ pub struct TableStore {
     sealed_bytes: RefCell<VecDeque<usize>>,
     flushes: u64,
     visible: u64,
-    horizon: Timestamp,
+    safe_point: Timestamp,
     /// The expired rows that scans have stepped over since each part's last sweep.
     waste: [Cell<u64>; 3],
     /// From a snapshot's first batch until the next flush. The backlog bounds what it holds.
@@ -51,7 +51,7 @@ impl TableStore {
             sealed_bytes: RefCell::default(),
             flushes: 0,
             visible: 0,
-            horizon: Timestamp::NONE,
+            safe_point: Timestamp::NONE,
             waste: Default::default(),
             ingest: None,
         }
@@ -137,7 +137,7 @@ impl TableStore {
             if end.is_some_and(|end| key >= end) || !visit(key, value) {
                 return Ok(());
             }
-            if space == Space::Rows && expired(value, self.horizon) {
+            if space == Space::Rows && expired(value, self.safe_point) {
                 self.waste[Part::of(space, key) as usize].update(|waste| waste + 1);
             }
         }
@@ -208,16 +208,16 @@ impl Store for TableStore {
         }
     }
 
-    fn set_horizon(&mut self, horizon: Timestamp) {
+    fn set_safe_point(&mut self, safe_point: Timestamp) {
         self.free_flushed();
         Part::ALL.into_iter().for_each(|part| self.sweep_if_wasteful(part));
         self.keeper.resume_merging();
-        if horizon <= self.horizon {
+        if safe_point <= self.safe_point {
             return;
         }
-        self.horizon = horizon;
-        self.keeper.horizon.store(horizon.0, SeqCst);
-        if horizon.0 > self.keeper.next_expiry.load(SeqCst) {
+        self.safe_point = safe_point;
+        self.keeper.safe_point.store(safe_point.0, SeqCst);
+        if safe_point.0 > self.keeper.next_expiry.load(SeqCst) {
             self.keeper.next_expiry.store(u64::MAX, SeqCst);
             self.keeper.order(Order::Tidy);
         }

@@ -39,7 +39,7 @@ pub struct Summary {
     /// How many replace a version that may still be in an older run, and their size.
     pub replacing: u64,
     pub replacing_bytes: u64,
-    /// The timestamps of the first and the last of both kinds. Each frees something when the horizon passes it.
+    /// The timestamps of the first and the last of both kinds. Each frees something when the safe point passes it.
     pub first_expiry: Timestamp,
     pub last_expiry: Timestamp,
 }

@@ -104,10 +104,10 @@ impl Tree {
         self.runs.iter().any(|runs| runs.len() > policy::MAX_RUNS)
     }
 
-    /// When the horizon will have passed all that another table waits for.
-    pub fn next_expiry(&self, horizon: Timestamp) -> Timestamp {
+    /// When the safe point will have passed all that another table waits for.
+    pub fn next_expiry(&self, safe_point: Timestamp) -> Timestamp {
         let expiring = self.tables().map(|table| &table.summary).filter(|table| table.expiring + table.replacing > 0);
-        expiring.map(|table| table.last_expiry).filter(|&at| at >= horizon).min().unwrap_or(NEWEST)
+        expiring.map(|table| table.last_expiry).filter(|&at| at >= safe_point).min().unwrap_or(NEWEST)
     }
 
     /// For a tree that has just been created.
@@ -158,13 +158,13 @@ impl Tree {
     }
 
     /// Does one bounded piece of tidying in each part. Returns whether there was any to do.
-    pub fn tidy(&mut self, horizon: Timestamp) -> Result<bool> {
+    pub fn tidy(&mut self, safe_point: Timestamp) -> Result<bool> {
         let mut changed = false;
         for part in Part::ALL {
             let index = part as usize;
             if self.jobs[index].is_empty() {
-                changed |= drop_expired(&mut self.runs[index], horizon);
-                if policy::much_garbage(&self.runs[index], horizon) {
+                changed |= drop_expired(&mut self.runs[index], safe_point);
+                if policy::much_garbage(&self.runs[index], safe_point) {
                     self.sweep(part)?;
                 }
             }
@@ -176,7 +176,7 @@ impl Tree {
             }
             let urgent = self.runs[index].len() > policy::MAX_RUNS / 2;
             if let Some(job) = self.jobs[index].pop_if(|job| !job.large || urgent || self.allowance.is_left()) {
-                self.step(index, job, horizon)?;
+                self.step(index, job, safe_point)?;
                 changed = true;
             }
         }
@@ -203,9 +203,9 @@ impl Tree {
         Ok(())
     }
 
-    fn step(&mut self, part: usize, mut job: Job, horizon: Timestamp) -> Result<()> {
+    fn step(&mut self, part: usize, mut job: Job, safe_point: Timestamp) -> Result<()> {
         // An expired entry may go only if no older run is left for it to uncover.
-        let settled = if job.below == 0 { horizon } else { Timestamp::NONE };
+        let settled = if job.below == 0 { safe_point } else { Timestamp::NONE };
         let mut writer = RunWriter::new(&self.site, Part::ALL[part], job.residence, job.below == 0);
         let mut kept = Vec::new();
         let mut read = 0;
@@ -223,7 +223,7 @@ impl Tree {
             }
             let Some(entry) = job.merge.advance()? else { break };
             read += entry.bytes();
-            if entry.replaced.is_none_or(|at| at >= horizon) && !expired(&entry.value, settled) {
+            if entry.replaced.is_none_or(|at| at >= safe_point) && !expired(&entry.value, settled) {
                 writer.add(entry, &mut self.last_number)?;
             }
         }
@@ -279,8 +279,8 @@ impl Tree {
 
 /// Drops the tables of old versions that have expired whole, and then the oldest runs that have. Returns whether
 /// there were any.
-fn drop_expired(runs: &mut Vec<Run>, horizon: Timestamp) -> bool {
-    let is_over = |table: &Arc<Table>| policy::all_expired(&table.summary, horizon);
+fn drop_expired(runs: &mut Vec<Run>, safe_point: Timestamp) -> bool {
+    let is_over = |table: &Arc<Table>| policy::all_expired(&table.summary, safe_point);
     let mut dropped = runs.iter_mut().flat_map(|run| run.older.extract_if(.., |table| is_over(table))).count() > 0;
     while runs.pop_if(|oldest| oldest.tables().all(is_over)).is_some() {
         dropped = true;

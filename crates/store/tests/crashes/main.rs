@@ -19,7 +19,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use system::{Call, System};
 
-/// How far behind the writes the horizon runs.
+/// How far behind the writes the safe point runs.
 const WINDOW: u64 = 100;
 
 /// What the disk has reported durable.
@@ -43,7 +43,7 @@ fn work(root: &Path, seed: u64, mut go_on: impl FnMut(Promised) -> bool) -> Resu
         while applied < promised.synced {
             applied += 1;
             store.write(applied, entry(seed, applied));
-            store.set_horizon(Timestamp(applied.saturating_sub(WINDOW)));
+            store.set_safe_point(Timestamp(applied.saturating_sub(WINDOW)));
             if applied % 50 == 0 {
                 store.checkpoint(applied, applied.to_le_bytes().into());
             }
@@ -65,7 +65,7 @@ fn check(root: &Path, seed: u64, promised: Promised) {
     assert!(checkpointed >= promised.checkpointed);
     (checkpointed + 1..=node.sequence).for_each(|index| store.write(index, entry(seed, index)));
     let mut model = StoreModel::after(seed, node.sequence);
-    model.horizon = Timestamp(node.sequence.saturating_sub(WINDOW));
+    model.safe_point = Timestamp(node.sequence.saturating_sub(WINDOW));
     assert!(model.check_all(&*store));
 }
 

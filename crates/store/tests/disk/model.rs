@@ -37,7 +37,7 @@ pub fn entry(seed: u64, index: u64) -> Vec<Put> {
 #[derive(Default)]
 pub struct StoreModel {
     spaces: [BTreeMap<Bytes, BTreeMap<Timestamp, Bytes>>; 2],
-    pub horizon: Timestamp,
+    pub safe_point: Timestamp,
 }
 
 impl StoreModel {
@@ -64,12 +64,12 @@ impl StoreModel {
         for (key, versions) in wanted.take_while(|(key, _)| end.is_none_or(|end| ***key < *end)) {
             let check = |seen: Option<Bytes>, at| {
                 let value = versions.range(..=at).next_back().map(|(_, value)| value);
-                let may_be_gone = seen.is_none() && value.is_some_and(|value| expired(value, self.horizon));
+                let may_be_gone = seen.is_none() && value.is_some_and(|value| expired(value, self.safe_point));
                 assert!(seen.as_ref() == value || may_be_gone, "{space:?} {key:?} is wrong at {at:?}");
             };
             check(found.next_if(|(other, _)| other == key).map(|(_, value)| value), NEWEST);
             let edges = versions.keys().flat_map(|&at| [Timestamp(at.0.saturating_sub(1)), at]);
-            for at in edges.filter(|&at| at > self.horizon).chain([self.horizon, NEWEST]) {
+            for at in edges.filter(|&at| at > self.safe_point).chain([self.safe_point, NEWEST]) {
                 let Ok(got) = store.get(space, key, at) else { return false };
                 check(got, at);
             }

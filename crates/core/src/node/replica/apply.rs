@@ -141,7 +141,7 @@ impl Replica {
         if state.backlog <= MAX_BACKLOG && (visible >= state.written || visible > state.progress.0) {
             state.progress = (visible, io.now);
         }
-        state.store.set_horizon(state.machine.horizon());
+        state.store.set_safe_point(state.machine.safe_point());
         self.checkpoint_if_due(io);
         self.trim(io);
         self.lend_to_apply(io);

@@ -276,7 +276,7 @@ impl Replica {
     /// Only advice leaves while the next entry is still filling.
     pub(super) fn due_flush(&self, io: &Io) -> Flush {
         if io.now < self.next_batch_at() {
-            |machine, cx| machine.flush_advice(cx)
+            |machine, cx| machine.flush_immediate(cx)
         } else {
             |machine, cx| machine.flush(cx)
         }
@@ -291,8 +291,8 @@ impl Replica {
     }
 
     pub(super) fn send_batch(&mut self, io: &mut Io, batch: Batch) {
-        let Batch { entry, mut certain, advice, stamp, more } = batch;
-        self.deliver(io, advice);
+        let Batch { entry, mut after_commit, immediate, stamp, more } = batch;
+        self.deliver(io, immediate);
         if let Some(ticket) = stamp {
             io.oracle.wait(Waiter::Stamp { group: self.group, term: self.raft.term, ticket });
         }
@@ -309,18 +309,18 @@ impl Replica {
                 Output::Reply(to, _) => Asker::of(to.caller.connection).is_some_and(|asker| asker.witnessed),
                 _ => false,
             };
-            self.deliver(io, certain.extract_if(.., witnessed).collect());
+            self.deliver(io, after_commit.extract_if(.., witnessed).collect());
         }
         let leading = self.leading.as_mut().expect("it serves");
         leading.more = more;
-        if certain.is_empty() {
+        if after_commit.is_empty() {
             return;
         }
         leading.pace.sent(io.now);
         leading.round += u64::from(!logged);
-        leading.pending_answers += certain.len();
+        leading.pending_answers += after_commit.len();
         let round = if logged { 0 } else { leading.round };
-        leading.pending.push_back(Pending { index, round, since: io.now, outputs: certain });
+        leading.pending.push_back(Pending { index, round, since: io.now, outputs: after_commit });
         for &to in self.members.voters.iter().filter(|&&id| !logged && id != self.raft.id) {
             self.send(io, to, Body::Confirm { round });
         }

@@ -44,12 +44,12 @@ fn a_collected_deletion_does_not_hide_a_conflict() {
     rig.advance(10);
     rig.commit(txn(3, 0), None, true);
     rig.advance(10);
-    // The record opens while a horizon that knows nothing of it is on its way.
+    // The record opens while a safe point that knows nothing of it is on its way.
     open(&mut rig, late, start_ts, Vec::new());
-    let horizon = rig.timestamp();
-    rig.with(|shard, cx| shard.message(cx, GroupMessage::Horizon(horizon))).unwrap();
+    let safe_point = rig.timestamp();
+    rig.with(|shard, cx| shard.message(cx, GroupMessage::SafePoint(safe_point))).unwrap();
     rig.advance(10);
-    rig.rows.entries.retain(|_, all| !crate::rows::expired(&all[all.len() - 1], horizon));
+    rig.rows.entries.retain(|_, all| !crate::rows::expired(&all[all.len() - 1], safe_point));
 
     let writes = vec![Mutation { key: SEAT, value: Some("lost update".into()), held: false }];
     rig.send(1, Request::Commit(Commit { txn: late, start_ts, min_commit: Timestamp::NONE, writes, one_shot: false }));
@@ -85,7 +85,7 @@ fn a_lock_request_that_fills_a_frame_makes_no_entry_too_large_to_replicate() {
     let batch = rig.with(|shard, cx| shard.flush(cx));
     let bytes = batch.entry.unwrap().len();
     assert!(bytes < MAX_FRAME_BYTES, "{bytes} bytes");
-    assert!(matches!(replies(&batch.advice)[..], [(_, Response::Invalid(_))]));
+    assert!(matches!(replies(&batch.immediate)[..], [(_, Response::Invalid(_))]));
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn nor_does_a_prewrite() {
     let batch = rig.with(|shard, cx| shard.flush(cx));
     let bytes = batch.entry.unwrap().len();
     assert!(bytes < MAX_FRAME_BYTES, "{bytes} bytes");
-    assert!(matches!(replies(&batch.advice)[..], [(2, Response::Invalid(_))]));
+    assert!(matches!(replies(&batch.immediate)[..], [(2, Response::Invalid(_))]));
 }
 
 #[test]

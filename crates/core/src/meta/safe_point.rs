@@ -1,6 +1,6 @@
 //! Works out how much history may go.
 //!
-//! Invariant: the horizon passes nothing that a lock, a record or a live snapshot needs.
+//! Invariant: the safe point passes nothing that a lock, a record or a live snapshot needs.
 //!
 //! It moves only once every shard has reported to this leader, and once this leader has led for as
 //! long as a pin lasts, so that it has heard from every live coordinator that has one.
@@ -10,16 +10,16 @@ use std::collections::BTreeMap;
 
 const MAX_PINS: usize = 100_000;
 
-pub struct Horizon {
+pub struct SafePoint {
     leading_since: u64,
     shards: BTreeMap<GroupId, Timestamp>,
     /// For each coordinator: its oldest snapshot, and when the pin lapses.
     pins: BTreeMap<u64, (Timestamp, u64)>,
 }
 
-impl Horizon {
-    pub fn new(now_ms: u64) -> Horizon {
-        Horizon { leading_since: now_ms, shards: BTreeMap::new(), pins: BTreeMap::new() }
+impl SafePoint {
+    pub fn new(now_ms: u64) -> SafePoint {
+        SafePoint { leading_since: now_ms, shards: BTreeMap::new(), pins: BTreeMap::new() }
     }
 
     pub fn report(&mut self, shard: GroupId, oldest: Timestamp) {
@@ -35,7 +35,7 @@ impl Horizon {
         fits
     }
 
-    pub fn horizon(&mut self, map: &ClusterMap, latest: Timestamp, now_ms: u64) -> Option<Timestamp> {
+    pub fn safe_point(&mut self, map: &ClusterMap, latest: Timestamp, now_ms: u64) -> Option<Timestamp> {
         self.pins.retain(|_, (_, lapses)| *lapses > now_ms);
         if self.shards.len() < map.shards.len() || now_ms < self.leading_since + PIN_MS {
             return None;

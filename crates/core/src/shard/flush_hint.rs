@@ -11,7 +11,7 @@ use crate::machine::{Caller, Output};
 use leasehold_proto::{Notice, TxnId};
 
 #[derive(Clone, Copy, Default)]
-pub enum Hurry {
+pub enum FlushHint {
     #[default]
     NoNeed,
     /// Nobody waits yet.
@@ -20,19 +20,19 @@ pub enum Hurry {
 }
 
 impl Leader {
-    /// Another primary's transaction has staged values at this caller's request.
-    pub fn staged_by(&mut self, txn: TxnId, caller: Caller) {
+    /// Another primary's transaction has prewritten values at this caller's request.
+    pub fn intent_by(&mut self, txn: TxnId, caller: Caller) {
         let Some(holder) = self.tip.txns.get_mut(&txn) else { return };
-        if let Hurry::Awaited = std::mem::replace(&mut holder.hurry, Hurry::Tell(caller)) {
-            self.hurry(txn);
+        if let FlushHint::Awaited = std::mem::replace(&mut holder.flush_hint, FlushHint::Tell(caller)) {
+            self.flush_hint(txn);
         }
     }
 
     /// The transaction is in somebody's way.
-    pub fn hurry(&mut self, txn: TxnId) {
+    pub fn flush_hint(&mut self, txn: TxnId) {
         let Some(holder) = self.tip.txns.get_mut(&txn) else { return };
-        if let Hurry::Tell(caller) = std::mem::replace(&mut holder.hurry, Hurry::Awaited) {
-            self.out.advice.push(Output::Notice(caller, Notice::Awaited { group: self.id, txn }));
+        if let FlushHint::Tell(caller) = std::mem::replace(&mut holder.flush_hint, FlushHint::Awaited) {
+            self.out.immediate.push(Output::Notice(caller, Notice::Awaited { group: self.id, txn }));
         }
     }
 }
