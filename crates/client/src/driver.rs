@@ -9,6 +9,7 @@ use crate::Result;
 use crate::dial::Dialer;
 use crate::link::{Link, LinkId};
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
+use leasehold_net::BootInstant;
 use leasehold_proto::ClusterMap;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 /// How long a closing client goes on delivering rollbacks and verdicts. Leases make up for the rest.
 const LINGER: Duration = Duration::from_secs(2);
@@ -52,9 +53,9 @@ pub(crate) struct Slot {
     pub stopped: Option<Step>,
 }
 
-/// Monotonic time, which a test can stop or shift.
+/// The time since `origin`, suspended time included, which a test can stop or shift.
 pub(crate) struct Clock {
-    pub origin: Instant,
+    pub origin: BootInstant,
     pub shift: i64,
     pub frozen: Option<Micros>,
 }
@@ -70,7 +71,7 @@ impl Clock {
 
 impl Driver {
     pub fn start(config: Config, map: ClusterMap, dialer: Arc<Dialer>) -> Arc<Driver> {
-        let clock = Clock { origin: Instant::now(), shift: 0, frozen: None };
+        let clock = Clock { origin: BootInstant::now(), shift: 0, frozen: None };
         let state = State {
             coordinator: Coordinator::new(config, Arc::new(map), clock.now()),
             links: FxHashMap::default(),

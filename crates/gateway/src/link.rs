@@ -12,11 +12,15 @@
 use crate::api::response::Kind;
 use crate::api::{Ping, Request, Response};
 use leasehold::limits::heartbeat_interval_ms;
+#[cfg(not(test))]
+use leasehold_net::BootInstant as Instant;
 use prost::Message;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+#[cfg(test)]
+use tokio::time::Instant;
+use tokio::time::sleep;
 use tokio_stream::{Stream, StreamExt};
 use tonic::Status;
 
@@ -43,8 +47,9 @@ pub struct Link<S, V> {
     start: Instant,
     lease: Duration,
     interval: Duration,
-    next_ping: Instant,
-    deadline: Instant,
+    /// These two count from `start`.
+    next_ping: Duration,
+    deadline: Duration,
     /// Takes the age of each sign of life.
     vouch: V,
 }
@@ -53,7 +58,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
     pub fn new(first: Request, inbox: S, outbox: Outbox, lease_ms: u32, vouch: V) -> Self {
         let (start, lease) = (Instant::now(), Duration::from_millis(lease_ms.into()));
         let interval = Duration::from_millis(heartbeat_interval_ms(lease_ms));
-        let (next_ping, deadline) = (start + interval, start + lease);
+        let (next_ping, deadline) = (interval, lease);
         Link { inbox: Some(inbox), outbox, held: [first].into(), start, lease, interval, next_ping, deadline, vouch }
     }
 
@@ -84,20 +89,22 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
     }
 
     fn check(&self) -> Result<(), Gone> {
-        if Instant::now() < self.deadline { Ok(()) } else { Err(Gone::Silent) }
+        if self.start.elapsed() < self.deadline { Ok(()) } else { Err(Gone::Silent) }
     }
 
     /// Waits for one thing to happen. Cancelling it loses nothing.
     async fn step(&mut self, lease_in_doubt: impl Fn() -> bool) -> Result<(), Gone> {
-        let ping_due = Instant::now() >= self.next_ping;
+        let now = self.start.elapsed();
+        let ping_due = now >= self.next_ping;
+        let wake_at = if ping_due { self.deadline } else { self.deadline.min(self.next_ping) };
         let has_room =
             self.held.len() < HELD_REQUESTS && self.held.iter().map(Message::encoded_len).sum::<usize>() < HELD_BYTES;
         let inbox = self.inbox.as_mut().filter(|_| has_room);
         tokio::select! {
             biased;
             room = self.outbox.reserve(), if ping_due => {
-                let now = Instant::now();
-                let ping = Ping { number: (now - self.start).as_millis() as u64, lease_in_doubt: lease_in_doubt() };
+                let now = self.start.elapsed();
+                let ping = Ping { number: now.as_millis() as u64, lease_in_doubt: lease_in_doubt() };
                 room.map_err(|_| Gone::Closed)?.send(Ok(Kind::Ping(ping).into()));
                 self.next_ping = now + self.interval;
             }
@@ -111,9 +118,9 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
                     // An echo that is read after the deadline revives nothing.
                     self.check()?;
                     if request.pong != 0 {
-                        let now = Instant::now() - self.start;
+                        let now = self.start.elapsed();
                         let alive = now.min(Duration::from_millis(request.pong) + self.interval);
-                        self.deadline = self.deadline.max(self.start + alive + self.lease);
+                        self.deadline = self.deadline.max(alive + self.lease);
                         (self.vouch)(now - alive);
                     }
                     if request.call.is_some() || !request.writes.is_empty() {
@@ -122,7 +129,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
                 }
             },
             () = self.outbox.closed() => return Err(Gone::Closed),
-            () = sleep_until(if ping_due { self.deadline } else { self.deadline.min(self.next_ping) }) => {}
+            () = sleep(wake_at.saturating_sub(now)) => {}
         }
         Ok(())
     }
@@ -137,7 +144,6 @@ impl From<Kind> for Response {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tokio::time::sleep;
     use tokio_stream::wrappers::ReceiverStream;
 
     /// How long a 5 s lease lasts, up to a minute, when the pings of the first `answered` seconds are

@@ -1,9 +1,11 @@
 //! How one process reaches another.
 
+mod clock;
 mod routes;
 mod session;
 mod tls;
 
+pub use clock::BootInstant;
 pub use routes::{BadRoute, ROUTES_VARIABLE, Routes};
 pub use rustls;
 pub use session::{Session, wait_until_serving};

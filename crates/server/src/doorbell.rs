@@ -5,6 +5,7 @@
 //! The loop says that it will sleep before it looks for a ring, and a ringer rings before it looks for a sleeper, so
 //! one of them sees the other. A loop that is awake is thus told without a system call.
 
+use leasehold_net::BootInstant;
 use mio::{Events, Poll, Token, Waker};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -84,13 +85,13 @@ impl Spin {
     }
 }
 
-/// Microseconds of monotonic time since the node started.
+/// Microseconds since the node started, suspended time included.
 #[derive(Clone, Copy)]
-pub struct Clock(Instant);
+pub struct Clock(BootInstant);
 
 impl Clock {
     pub fn start() -> Clock {
-        Clock(Instant::now())
+        Clock(BootInstant::now())
     }
 
     pub fn now(self) -> u64 {
