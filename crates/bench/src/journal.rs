@@ -33,6 +33,7 @@ pub enum Entry {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Token")]
 struct TokenFields {
+    cluster: Option<u64>,
     txn: TxnId,
     primary: GroupId,
     start_ts: Timestamp,

@@ -157,7 +157,6 @@ async fn bad_input_is_refused_before_anything_is_sent() {
     invalid(store.db.begin_with(TxnOptions::default().lease(Duration::from_secs(1))).await.err());
     invalid(store.db.begin_with(TxnOptions::default().name("n".repeat(MAX_NAME_BYTES + 1))).await.err());
     invalid("not a token".parse::<leasehold::Token>().err());
-    invalid(store.db.outcome("1-1-99-1-r".parse().unwrap()).await.err());
     let mut txn = store.db.begin().await.unwrap();
     invalid(txn.get("").await.err());
     invalid(txn.lock([&long_key]).await.err());
@@ -231,5 +230,5 @@ async fn run_does_not_repeat_work_whose_commit_was_cut_short() {
         }
     });
     let result = result.await;
-    assert_eq!((result, attempts.get()), (Err(Error::LockTimeout), 1));
+    assert!(matches!((&result, attempts.get()), (Err(Error::Unknown { .. }), 1)), "{result:?}");
 }

@@ -159,7 +159,7 @@ async fn a_cancelled_commit_has_one_outcome_and_leaves_no_lock() {
             _ = control.stopped() => {}
         }
         control.thaw();
-        assert_eq!(txn.try_put("late", "").unwrap_err().kind(), "invalid");
+        assert_eq!(txn.try_put("late", "").unwrap_err().is_retry_safe(), !commits);
         assert_eq!(txn.commit().await.is_ok(), commits);
         store.until(0, 0).await;
         for key in &keys {

@@ -21,7 +21,7 @@ pub async fn book(db: &Client, order: &str, save: impl FnOnce(String)) -> Result
 pub async fn committed(db: &Client, token: Token) -> Result<bool, Error> {
     loop {
         match db.settle(token).await {
-            Err(Error::Unavailable(why)) => eprintln!("Still asking about {token}: {why}"),
+            Err(Error::Unknown { .. }) => eprintln!("Still asking about {token}"),
             outcome => return Ok(matches!(outcome?, Outcome::Committed(_))),
         }
     }

@@ -65,7 +65,8 @@ impl Client {
         ask!(self.session()?, Op::Stamp, Timestamp)
     }
 
-    /// What became of a transaction, whichever client ran it.
+    /// What became of a transaction, whichever client of this cluster ran it. Without an answer this fails with
+    /// [`Error::Unknown`](crate::Error::Unknown).
     pub async fn outcome(&self, token: Token) -> Result<Outcome> {
         ask!(self.session()?, Op::Outcome(token), Outcome)
     }

@@ -86,11 +86,16 @@ impl Client {
         let failed = |error: Error| (E::from(error.clone()), Some(error));
         let mut txn = self.begin_with(options.clone()).await.map_err(failed)?;
         txn.lock(contested).await.map_err(failed)?;
-        let (lender, mut returned) = oneshot::channel();
+        let (handle, (lender, mut returned)) = (txn.session.handle, oneshot::channel());
         let result = work(Attempt(Some((txn, lender)))).await;
-        let kept = |_| failed(Error::Invalid("the closure given to `run` kept its transaction".into()));
-        let mut txn = returned.try_recv().map_err(kept)?;
-        let value = result.map_err(|error| (error, txn.failure.take()))?;
+        // The closure may have committed by itself, and then no other error may hide that.
+        let commit_error = || self.driver().update(|state, _| state.coordinator.commit_error(handle));
+        let Ok(mut txn) = returned.try_recv() else {
+            self.driver().update(|state, now| state.coordinator.revoke(now, handle));
+            let kept = Error::Invalid("the closure given to `run` kept its transaction".into());
+            return Err(failed(commit_error().unwrap_or(kept)));
+        };
+        let value = result.map_err(|error| commit_error().map_or((error, txn.failure.take()), failed))?;
         txn.commit().await.map_err(failed)?;
         Ok(value)
     }

@@ -150,8 +150,6 @@ impl Transaction {
     /// A second call only settles the outcome of the first.
     pub async fn commit_in_place(&mut self) -> Result<Timestamp> {
         let first = !std::mem::replace(&mut self.ending, true);
-        // If this future is dropped, an earlier error must not make `run` repeat what may have committed.
-        self.failure = None;
         if let Some(refused) = self.refused.take().filter(|_| first) {
             _ = self.session.run(Op::Rollback).await;
             return Err(refused);
@@ -161,7 +159,8 @@ impl Transaction {
         self.note(result)
     }
 
-    /// Waits for the verdict. Even after an error the transaction never commits.
+    /// Waits for the verdict. If [`Transaction::commit_in_place`] has sent its request, this may fail with
+    /// [`Error::Committed`] or [`Error::Unknown`]. After any other error the transaction never commits.
     pub async fn rollback(mut self) -> Result<()> {
         self.session.run(Op::Rollback).await.map(drop)
     }

@@ -93,7 +93,7 @@ pub enum Op {
     /// [`Answer::Timestamp`] if it committed, or [`Error::Unknown`]. After any other error it never
     /// commits. `wait` is for written keys that others hold.
     Commit { wait: Micros },
-    /// [`Answer::Done`] once the verdict is durable. It never commits, even after an error.
+    /// [`Answer::Done`] once the verdict is durable. After an error that is safe to retry it never commits either.
     Rollback,
     /// Asks about any transaction: [`Answer::Outcome`].
     Outcome(Token),

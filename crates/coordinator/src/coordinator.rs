@@ -1,6 +1,8 @@
 //! Routes input to transactions, and keeps their timers.
 //!
 //! Invariant: after any input, every transaction that it concerns has been advanced, unless it is frozen.
+//!
+//! Every error leaves through [`Transaction::commit_error`], so none hides that a commit has been sent.
 
 use crate::contention::Contention;
 use crate::heartbeats::Heartbeats;
@@ -34,6 +36,8 @@ struct Entry {
 pub struct Coordinator {
     world: World,
     entries: FxHashMap<Handle, Box<Entry>>,
+    /// The commit errors of handles that were abandoned and have not been given back.
+    abandoned: FxHashMap<Handle, Error>,
     last_handle: u64,
     timers: BTreeSet<(Micros, Handle)>,
     /// The last time given. The coordinator's own time follows it forward, and never back.
@@ -55,6 +59,7 @@ impl Coordinator {
         Coordinator {
             world,
             entries: FxHashMap::default(),
+            abandoned: FxHashMap::default(),
             last_handle: 0,
             timers: BTreeSet::new(),
             given: now,
@@ -90,7 +95,20 @@ impl Coordinator {
 
     /// Buffers a write. `None` deletes.
     pub fn write(&mut self, handle: Handle, key: Key, value: Option<Value>) -> Result<(), Error> {
-        self.entries.get_mut(&handle).ok_or_else(forgotten)?.txn.write(key, value)
+        let Some(entry) = self.entries.get_mut(&handle) else { return Err(self.forgotten(handle)) };
+        entry.txn.write(key, value).map_err(|error| entry.txn.commit_error().unwrap_or(error))
+    }
+
+    /// What a transaction's failure must be reported as, if it has committed or may have.
+    pub fn commit_error(&mut self, handle: Handle) -> Option<Error> {
+        match self.entries.get_mut(&handle) {
+            Some(entry) => entry.txn.commit_error(),
+            None => self.abandoned.get(&handle).cloned(),
+        }
+    }
+
+    fn forgotten(&mut self, handle: Handle) -> Error {
+        self.commit_error(handle).unwrap_or_else(|| Error::Invalid("the transaction has been abandoned".into()))
     }
 
     /// Says that the transaction is run for somebody else, who was alive this long ago. From now on its
@@ -109,7 +127,8 @@ impl Coordinator {
     pub fn submit(&mut self, now: Micros, handle: Handle, op: Op) {
         self.cancel(now, handle);
         let Some(entry) = self.entries.get_mut(&handle) else {
-            return self.world.router.outputs.push_back(Output::Done { handle, result: Err(forgotten()) });
+            let result = Err(self.forgotten(handle));
+            return self.world.router.outputs.push_back(Output::Done { handle, result });
         };
         entry.deferred = Some(op);
         self.pin_at = self.pin_at.or(Some(self.world.now() + self.pin_period()));
@@ -131,7 +150,7 @@ impl Coordinator {
     /// Forgets the handle. A transaction without a verdict is rolled back, unless its commit ended as unknown.
     pub fn end(&mut self, now: Micros, handle: Handle) {
         self.cancel(now, handle);
-        let Some(entry) = self.entries.get_mut(&handle) else { return };
+        let Some(entry) = self.entries.get_mut(&handle) else { return drop(self.abandoned.remove(&handle)) };
         if entry.txn.commit_sent() && entry.txn.verdict().is_none() && !entry.txn.unknown {
             (entry.ended, entry.deferred) = (true, Some(Op::Rollback));
             return self.thaw(now, handle);
@@ -240,7 +259,7 @@ impl Coordinator {
                     (entry.running, result) = (None, Some(Ok(answer)));
                 }
                 Some(Err(error)) => {
-                    txn.unknown |= !error.is_retry_safe();
+                    txn.unknown |= matches!(txn.commit_error(), Some(Error::Unknown { .. }));
                     entry.running.take().expect("it has just run").give_up(txn, world);
                     result = Some(Err(error));
                 }
@@ -251,7 +270,10 @@ impl Coordinator {
         }
         match result {
             Some(_) if entry.ended => drop(self.forget(handle)),
-            Some(result) => world.router.outputs.push_back(Output::Done { handle, result }),
+            Some(result) => {
+                let result = result.map_err(|error| entry.txn.commit_error().unwrap_or(error));
+                world.router.outputs.push_back(Output::Done { handle, result });
+            }
             None => {}
         }
         self.set_timer(handle, timer);
@@ -338,13 +360,19 @@ impl Coordinator {
         let Some(mut entry) = self.forget(handle) else { return };
         entry.txn.close_calls(&mut self.world);
         entry.txn.let_go(&mut self.world);
+        self.abandoned.extend(entry.txn.commit_error().map(|error| (handle, error)));
         if entry.running.is_some() || entry.deferred.is_some() {
-            let error = if entry.txn.commit_sent() { Error::Unknown { token: entry.txn.token() } } else { forgotten() };
-            self.world.router.outputs.push_back(Output::Done { handle, result: Err(error) });
+            let result = Err(self.forgotten(handle));
+            self.world.router.outputs.push_back(Output::Done { handle, result });
         }
     }
-}
 
-fn forgotten() -> Error {
-    Error::Invalid("the transaction has been abandoned".into())
+    /// Takes the transaction from whoever has the handle. Unless its commit has been sent, it is rolled back.
+    pub fn revoke(&mut self, now: Micros, handle: Handle) {
+        self.set_time(now);
+        if let Some(entry) = self.entries.get_mut(&handle) {
+            entry.txn.abort(&mut self.world);
+            self.abandon(handle);
+        }
+    }
 }

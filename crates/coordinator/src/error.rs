@@ -1,9 +1,9 @@
 //! Why an operation failed, and what is safe to do next.
 
 use crate::Token;
-use leasehold_proto::{AbortReason, Key};
+use leasehold_proto::{AbortReason, Key, Timestamp};
 
-/// Only [`Error::Unknown`] leaves it open whether a transaction committed.
+/// Do a transaction's work again only if [`Error::is_retry_safe`].
 ///
 /// A failed read or lock call takes no lock and leaves the transaction usable, unless the error is
 /// [`Error::RolledBack`]. A failed commit ends it.
@@ -39,12 +39,18 @@ pub enum Error {
     /// The commit may or may not have happened. Ask for the token's outcome before doing the work again.
     #[error("the commit's outcome is unknown; ask for the outcome of {token}")]
     Unknown { token: Token },
+    /// The call came after the transaction's commit, which took effect.
+    #[error("the transaction has already committed")]
+    Committed { at: Timestamp },
+    /// This cluster cannot say what became of the transaction. One that was restored from a backup may hold its rows.
+    #[error("the token {token} is not known to be from this cluster, so its transaction may have committed")]
+    ForeignToken { token: Token },
 }
 
 impl Error {
     /// The transaction has not committed, so running it again cannot do its work twice.
     pub fn is_retry_safe(&self) -> bool {
-        !matches!(self, Error::Unknown { .. })
+        !matches!(self, Error::Unknown { .. } | Error::Committed { .. } | Error::ForeignToken { .. } | Error::TooOld)
     }
 
     /// Running the transaction again is safe, and may well succeed.
@@ -70,6 +76,8 @@ impl Error {
             Error::Unavailable(_) => "unavailable",
             Error::TooOld => "too_old",
             Error::Unknown { .. } => "unknown",
+            Error::Committed { .. } => "committed",
+            Error::ForeignToken { .. } => "foreign_token",
         }
     }
 }

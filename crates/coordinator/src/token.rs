@@ -8,6 +8,8 @@ use std::str::FromStr;
 /// Prints as one word, and parses back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Token {
+    /// The cluster that ran the transaction. Tokens saved before wire format 4 name none.
+    pub cluster: Option<u64>,
     pub txn: TxnId,
     pub primary: GroupId,
     pub start_ts: Timestamp,
@@ -18,6 +20,9 @@ pub struct Token {
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(cluster) = self.cluster {
+            write!(f, "{cluster:016x}-")?;
+        }
         write!(f, "{}-{}-{}-{}", self.txn, self.primary, self.start_ts, if self.opened { "r" } else { "s" })
     }
 }
@@ -31,10 +36,16 @@ impl FromStr for Token {
 }
 
 fn parse(text: &str) -> Option<Token> {
-    let [coordinator, number, primary, start_ts, kind @ ("r" | "s")] = text.split('-').collect::<Vec<_>>()[..] else {
+    let fields: Vec<_> = text.split('-').collect();
+    let (cluster, &[coordinator, number, primary, start_ts, kind @ ("r" | "s")]) = fields.split_last_chunk()? else {
         return None;
     };
     Some(Token {
+        cluster: match cluster {
+            [] => None,
+            [cluster] => Some(u64::from_str_radix(cluster, 16).ok()?),
+            _ => return None,
+        },
         txn: TxnId { coordinator: u64::from_str_radix(coordinator, 16).ok()?, number: number.parse().ok()? },
         primary: primary.parse().ok()?,
         start_ts: Timestamp(start_ts.parse().ok()?),
@@ -48,9 +59,9 @@ mod tests {
 
     #[test]
     fn a_token_parses_back_and_a_cut_one_does_not() {
-        for opened in [true, false] {
+        for (cluster, opened) in [(Some(9), true), (Some(u64::MAX), false), (None, true)] {
             let txn = TxnId { coordinator: 0xab, number: 7 };
-            let token = Token { txn, primary: 3, start_ts: Timestamp(1 << 50), opened };
+            let token = Token { cluster, txn, primary: 3, start_ts: Timestamp(1 << 50), opened };
             let text = token.to_string();
             assert_eq!(text.parse(), Ok(token));
             assert!((0..text.len()).all(|cut| text[..cut].parse::<Token>().is_err()));

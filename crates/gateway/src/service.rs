@@ -62,7 +62,7 @@ impl Gateway for Service {
             Ok(Outcome::RolledBack(_)) => (State::RolledBack, 0),
             Ok(Outcome::Undecided) => (State::Undecided, 0),
             Err(Error::TooOld) => (State::TooOld, 0),
-            Err(Error::Invalid(reason)) => return Err(Status::invalid_argument(reason)),
+            Err(error @ Error::ForeignToken { .. }) => return Err(Status::invalid_argument(error.to_string())),
             Err(error) => return Err(Status::unavailable(error.to_string())),
         };
         Ok(tonic::Response::new(api::Outcome { state: state.into(), timestamp }))

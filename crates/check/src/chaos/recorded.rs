@@ -276,7 +276,7 @@ impl Recorded<'_> {
             Error::RolledBack(_) => Failure::Expired,
             Error::Overloaded | Error::Unavailable(_) => Failure::Unavailable,
             Error::TooOld => Failure::TooOld,
-            Error::Invalid(_) | Error::Unknown { .. } => Failure::Other,
+            _ => Failure::Other,
         };
         self.failed(failure, error.to_string())
     }

@@ -1,8 +1,11 @@
 //! The operations that are a single call.
+//!
+//! Invariant: a question about a token gets "rolled back" only from the cluster that ran the transaction, and no
+//! failure of such a question is safe to retry.
 
-use super::{Advance, Progress, ended, pending, refusal};
+use super::{Advance, Progress, pending, refusal};
 use crate::router::Target;
-use crate::txn::{Phase, Transaction};
+use crate::txn::Transaction;
 use crate::world::World;
 use crate::*;
 use leasehold_proto::*;
@@ -11,7 +14,7 @@ use leasehold_proto::*;
 enum Kind {
     Stamp,
     Rollback,
-    Outcome,
+    Outcome(Token),
     Raw,
 }
 
@@ -34,7 +37,7 @@ impl Ask {
     }
 
     pub fn rollback(txn: &mut Transaction, world: &mut World) -> Ask {
-        txn.phase = Phase::Ending;
+        txn.start_ending();
         if txn.identity.is_some() && txn.verdict().is_none() {
             let (request, primary) = (txn.start_rollback(world), txn.identity().txn.primary);
             txn.call(world, Target::Leader(primary), request);
@@ -43,13 +46,14 @@ impl Ask {
     }
 
     pub fn outcome(txn: &mut Transaction, world: &mut World, token: Token, settle: bool) -> Result<Ask, Error> {
-        if token.primary == META || !world.router.has_group(token.primary) {
-            return Err(Error::Invalid(format!("the token {token} is not from this cluster")));
+        let foreign = token.cluster.is_some_and(|cluster| cluster != world.router.map.cluster);
+        if foreign || token.primary == META || !world.router.has_group(token.primary) {
+            return Err(Error::ForeignToken { token });
         }
         let Token { txn: id, start_ts, .. } = token;
         let request = if settle { Request::Rollback { txn: id, start_ts } } else { Request::Outcome { txn: id } };
         txn.call(world, Target::Leader(token.primary), request);
-        Ok(Ask::new(Kind::Outcome, world))
+        Ok(Ask::new(Kind::Outcome(token), world))
     }
 
     pub fn raw(txn: &mut Transaction, world: &mut World, group: GroupId, request: Request) -> Result<Ask, Error> {
@@ -72,33 +76,42 @@ impl Ask {
         match (self.kind, self.reply.take()) {
             (_, None) => {}
             (Kind::Raw, Some(reply)) => return Ok(Progress::Done(Answer::Reply(Box::new(reply)))),
+            (Kind::Outcome(token), Some(reply)) => {
+                return Ok(Progress::Done(Answer::Outcome(outcome(token, reply.response)?)));
+            }
             (kind, Some(reply)) => match (kind, reply.response) {
                 (Kind::Stamp, Response::Timestamp(at)) => txn.stamp(world, at),
-                (Kind::Rollback, Response::Decided(verdict)) => txn.identity().verdict = Some(verdict),
-                (Kind::Outcome, Response::Decided(Verdict::Committed(at))) => return outcome(Outcome::Committed(at)),
-                (Kind::Outcome, Response::Decided(Verdict::RolledBack { reason, .. })) => {
-                    return outcome(Outcome::RolledBack(reason));
+                (Kind::Rollback, Response::Decided(verdict)) if txn.identity().believes(verdict) => {
+                    txn.identity().verdict = Some(verdict);
                 }
-                (Kind::Outcome, Response::Undecided) => return outcome(Outcome::Undecided),
-                (_, response) => return Err(self.failure(txn, refusal(response))),
+                (_, response) => return Err(refusal(response)),
             },
         }
-        match (self.kind, txn.verdict()) {
-            (Kind::Stamp, _) if txn.start_ts != Timestamp::NONE => Ok(Progress::Done(Answer::Timestamp(txn.start_ts))),
-            (Kind::Rollback, Some(verdict @ Verdict::Committed(_))) => Err(ended(verdict)),
-            (Kind::Rollback, verdict) if verdict.is_some() || txn.identity.is_none() => {
-                Ok(Progress::Done(Answer::Done))
+        match self.kind {
+            Kind::Stamp if txn.start_ts != Timestamp::NONE => Ok(Progress::Done(Answer::Timestamp(txn.start_ts))),
+            Kind::Rollback if txn.verdict().is_some() || txn.identity.is_none() => {
+                txn.commit_error().map_or(Ok(Progress::Done(Answer::Done)), Err)
             }
-            _ => pending(world, self.give_up_at).map_err(|error| self.failure(txn, error)),
+            Kind::Outcome(token) => pending(world, self.give_up_at).map_err(|_| Error::Unknown { token }),
+            _ => pending(world, self.give_up_at),
         }
-    }
-
-    /// A rollback that fails after a commit was sent has settled nothing.
-    fn failure(&self, txn: &mut Transaction, error: Error) -> Error {
-        if self.is_rollback() && txn.commit_sent() { Error::Unknown { token: txn.token() } } else { error }
     }
 }
 
-fn outcome(outcome: Outcome) -> Advance<Answer> {
-    Ok(Progress::Done(Answer::Outcome(outcome)))
+fn outcome(token: Token, response: Response) -> Result<Outcome, Error> {
+    match response {
+        Response::Decided(Verdict::Committed(at)) => Ok(Outcome::Committed(at)),
+        // Having no record proves nothing if the token may be another cluster's, or if there once was one.
+        Response::Decided(Verdict::RolledBack { reason: AbortReason::NeverOpened, .. }) if token.cluster.is_none() => {
+            Err(Error::ForeignToken { token })
+        }
+        Response::Decided(Verdict::RolledBack { reason: AbortReason::NeverOpened, .. }) if token.opened => {
+            Err(Error::TooOld)
+        }
+        Response::Decided(Verdict::RolledBack { reason, .. }) => Ok(Outcome::RolledBack(reason)),
+        Response::Undecided => Ok(Outcome::Undecided),
+        Response::TooOld => Err(Error::TooOld),
+        Response::Invalid(_) => Err(Error::ForeignToken { token }),
+        _ => Err(Error::Unknown { token }),
+    }
 }

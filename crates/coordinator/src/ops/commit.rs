@@ -54,7 +54,7 @@ impl Committing {
             may_restart: txn.phase == Phase::Fresh,
             blind: txn.start_ts == Timestamp::NONE && !txn.pinned,
         };
-        if std::mem::replace(&mut txn.phase, Phase::Ending) == Phase::Ending {
+        if !txn.start_ending() && txn.phase != Phase::CommittedEmpty {
             commit.reading.failure = Some(Error::RolledBack(AbortReason::Requested));
         }
         commit
@@ -172,6 +172,7 @@ impl Committing {
             Stage::Starting if txn.stops_at(world, Step::BeforePrewrite) => return Ok(FROZEN),
             Stage::Starting if self.reading.at(txn, world, usize::MAX).is_none() => {}
             Stage::Starting if txn.writes.is_empty() && txn.identity.is_none() => {
+                txn.phase = Phase::CommittedEmpty;
                 return Ok(Some(Progress::Done(txn.start_ts)));
             }
             Stage::Starting => {

@@ -69,7 +69,7 @@ fn refusal(response: Response) -> Error {
 fn ended(verdict: Verdict) -> Error {
     match verdict {
         Verdict::RolledBack { reason, .. } => Error::RolledBack(reason),
-        Verdict::Committed(_) => Error::Invalid("the transaction has already committed".into()),
+        Verdict::Committed(at) => Error::Committed { at },
     }
 }
 

@@ -6,7 +6,7 @@
 //! An identity is opened with one reading and never again with a newer one. Until the application has
 //! seen a grant or a token it can be rolled back and replaced, unseen.
 
-use super::Transaction;
+use super::{Phase, Transaction};
 use crate::heartbeats;
 use crate::router::{Owner, Target};
 use crate::world::World;
@@ -15,6 +15,7 @@ use leasehold_proto::*;
 
 pub(crate) struct Identity {
     pub txn: Txn,
+    cluster: u64,
     reading: LeaseTime,
     /// The primary's record is durable.
     pub opened: bool,
@@ -56,8 +57,24 @@ impl Transaction {
     }
 
     pub fn token(&mut self) -> Token {
-        let Identity { txn, opened, .. } = *self.identity();
-        Token { txn: txn.id, primary: txn.primary, start_ts: self.start_ts, opened }
+        let Identity { txn, cluster, opened, .. } = *self.identity();
+        Token { cluster: Some(cluster), txn: txn.id, primary: txn.primary, start_ts: self.start_ts, opened }
+    }
+
+    /// What every failure is reported as while the transaction has committed, or may have.
+    pub fn commit_error(&mut self) -> Option<Error> {
+        match self.committed_at() {
+            Some(at) => Some(Error::Committed { at }),
+            None if self.commit_sent() && self.verdict().is_none() => Some(Error::Unknown { token: self.token() }),
+            None => None,
+        }
+    }
+
+    pub fn committed_at(&self) -> Option<Timestamp> {
+        match self.verdict() {
+            Some(Verdict::Committed(at)) => Some(at),
+            _ => (self.phase == Phase::CommittedEmpty).then_some(self.start_ts),
+        }
     }
 
     /// Makes a call that may leave something of the identity on `shard`.
@@ -97,6 +114,7 @@ impl Transaction {
         let id = self.admitted_as.take().unwrap_or_else(|| world.next_txn());
         self.identity = Some(Identity {
             txn: Txn { id, primary, lease_ms: self.options.lease_ms },
+            cluster: world.router.map.cluster,
             reading: world.router.reading(primary).clock,
             opened: false,
             refused: false,

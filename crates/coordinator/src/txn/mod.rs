@@ -20,6 +20,8 @@ pub(crate) enum Phase {
     Established,
     /// A commit or a rollback has been asked for.
     Ending,
+    /// It has committed without a verdict, since it had no lock and no write.
+    CommittedEmpty,
 }
 
 pub(crate) struct Transaction {
@@ -97,10 +99,19 @@ impl Transaction {
     }
 
     pub fn check_usable(&self) -> Result<(), Error> {
-        if self.phase == Phase::Ending {
+        if matches!(self.phase, Phase::Ending | Phase::CommittedEmpty) {
             return Err(Error::Invalid("the transaction has ended".into()));
         }
         Ok(())
+    }
+
+    /// Takes no more reads, locks or writes. Returns whether it did until now.
+    pub fn start_ending(&mut self) -> bool {
+        let usable = self.check_usable().is_ok();
+        if usable {
+            self.phase = Phase::Ending;
+        }
+        usable
     }
 
     /// Checks that it may lock or write this many more keys.
