@@ -36,3 +36,18 @@ killed during the restore, and full scans of the two clusters had the same check
 
 The client can freeze a transaction for tests, and that would have been less code. But the demo is there to convince. Its
 cut-off buyer and its zombie are `leasehold shell` processes behind TCP proxies, stopped by dropping bytes and by SIGSTOP.
+
+## Input as people type it
+
+A sample script, saved again in twelve ways, ran wrongly in one: with lines that end in CR alone, a leading comment
+swallowed the whole script, with exit code 0. Looking for the kind rather than the file found three more ways to lose a
+statement: `help` took any arguments, a terminal's bracketed paste arrives as one entry of several lines, and rustyline
+drops what was typed ahead unless its `buffer-redux` feature is on. Terminal and pipe now share one line splitter. The same
+eleven variants of each PEM file already loaded.
+
+Addresses had two parsers and five flags with none. With clap's `value_delimiter` an item's parser can trim, but cannot
+drop the empty item after a last comma, so a list has its own parser and the flag's field is a list of lists. humantime
+reads `10M` as ten months, which `--history` accepted.
+
+`restore` checks every byte before it writes any, so it needs the backup twice. Loading a pipe as it comes would give that
+up, so a pipe is copied to a temporary file first.

@@ -9,6 +9,7 @@ use crate::messages::Mix;
 use crate::workloads::{comparison, handoff, heartbeats, sale_night, storm, zombie};
 use crate::{coordinator, worker};
 use anyhow::{Context, Result, anyhow, ensure};
+use leasehold_flags::{self as flags, List};
 use leasehold_local::{Cluster, Options};
 use parking_lot::Mutex;
 use std::net::SocketAddr;
@@ -53,7 +54,7 @@ enum Command {
     /// Run this machine's coordinators for one run that is given --workers, then exit
     Worker {
         /// Where the leader of the run connects
-        #[arg(long, default_value = "127.0.0.1:7500")]
+        #[arg(long, default_value = "127.0.0.1:7500", value_parser = flags::listen_address)]
         listen: SocketAddr,
         /// Listen beyond loopback, although whoever connects first can load any cluster that this machine reaches
         #[arg(long)]
@@ -74,8 +75,8 @@ struct With<W: clap::Args> {
 #[derive(Debug, clap::Args)]
 struct Common {
     /// Run on this cluster, writing only keys under `bench/`. Without it, a local cluster is started and removed
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
-    endpoints: Vec<String>,
+    #[arg(long, value_parser = flags::list(flags::address), value_name = "HOST:PORT")]
+    endpoints: Vec<List<String>>,
     /// Nodes of the local cluster [default: 6 for handoff, otherwise 3]
     #[arg(long, conflicts_with = "endpoints", value_parser = clap::value_parser!(u16).range(3..=200))]
     nodes: Option<u16>,
@@ -89,8 +90,8 @@ struct Common {
     #[arg(long, conflicts_with = "endpoints")]
     keep: bool,
     /// Run the coordinators on these `leasehold bench worker`s instead of here
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
-    workers: Vec<String>,
+    #[arg(long, value_parser = flags::list(flags::address), value_name = "HOST:PORT")]
+    workers: Vec<List<String>>,
     /// Machines will be cut off or lose power from outside, so a lost lease or a late handoff is no violation
     #[arg(long, requires = "endpoints")]
     outside_faults: bool,
@@ -215,12 +216,12 @@ fn lead(
     let mut signals = runtime.block_on(async { kinds.map(signal).into_iter().collect::<Result<Vec<_>, _>>() })?;
     local = common.endpoints.is_empty().then(|| Local::start(&common, shape)).transpose()?;
     let cluster = local.as_ref().map(|local| local.cluster.clone());
-    let endpoints = cluster.as_ref().map_or_else(|| common.endpoints.clone(), |cluster| cluster.lock().endpoints());
+    let endpoints = cluster.as_ref().map_or_else(|| common.endpoints.concat(), |cluster| cluster.lock().endpoints());
     let seed = common.seed.unwrap_or_else(|| rand::random::<u32>().into());
 
     let interrupted = futures_util::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv())));
     let measure = async {
-        let leader = Leader::start(endpoints, cluster, &common.workers, seed).await?;
+        let leader = Leader::start(endpoints, cluster, &common.workers.concat(), seed).await?;
         leader.set("workload", name);
         workload(&leader).await?;
         anyhow::Ok(leader)

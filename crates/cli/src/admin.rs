@@ -2,8 +2,9 @@
 
 use crate::inspect::survey::{Survey, node_status};
 use crate::output::{self, count};
-use crate::target::{Dialler, Target, address};
+use crate::target::{Dialler, Target};
 use anyhow::{Context, Result, bail, ensure};
+use leasehold_flags as flags;
 use leasehold_proto::{Command, GroupId, META, NodeId, Request, Response, Role};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -41,7 +42,7 @@ pub enum Admin {
 #[derive(clap::Args)]
 pub struct NodeArgs {
     /// The node's address, as `leasehold status` shows it
-    #[arg(value_name = "HOST:PORT", value_parser = address)]
+    #[arg(value_name = "HOST:PORT", value_parser = flags::address)]
     node: String,
     #[command(flatten)]
     target: Target,

@@ -1,15 +1,15 @@
 //! `leasehold get`, `put`, `delete`, `scan` and `outcome`: one operation each.
 
+use crate::file::FileArg;
 use crate::output;
 use crate::spelling::{self, spell};
 use crate::target::Target;
 use anyhow::{Context, Result, ensure};
 use leasehold::limits::MAX_VALUE_BYTES;
 use leasehold::{Client, Key, Outcome, Range, Timestamp, Token, Value};
+use leasehold_flags as flags;
 use serde_json::json;
-use std::fs::File;
 use std::io::{self, Read, Write};
-use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -36,9 +36,9 @@ pub enum Data {
         key: Key,
         #[arg(value_parser = spelling::parse, required_unless_present = "file", allow_negative_numbers = true)]
         value: Option<Value>,
-        /// Take the value's exact bytes from a file
+        /// Take the value's exact bytes from a file, or with - from standard input
         #[arg(long, conflicts_with = "value")]
-        file: Option<PathBuf>,
+        file: Option<FileArg>,
         #[command(flatten)]
         wait: LockWait,
         #[command(flatten)]
@@ -88,7 +88,7 @@ pub struct Common {
 #[derive(Clone, Copy, clap::Args)]
 pub struct LockWait {
     /// How long to wait in line for a lock
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, default_value = "30s", value_parser = flags::duration, value_name = "TIME")]
     pub lock_wait: Duration,
 }
 
@@ -127,7 +127,7 @@ async fn execute(db: &Client, command: Data, json: bool) -> Result<ExitCode> {
             }
         },
         Data::Put { key, value, file, .. } => {
-            let value = file.map_or(Ok(value), |path| read_value(&path).map(Some))?;
+            let value = file.map_or(Ok(value), |file| read_value(&file).map(Some))?;
             committed(write_one(db, &key, value.as_ref()).await?)?;
         }
         Data::Delete { key, .. } => committed(write_one(db, &key, None).await?)?,
@@ -179,14 +179,10 @@ async fn scan(db: &Client, range: Range, mut left: usize, json: bool) -> Result<
     Ok(out.flush()?)
 }
 
-fn read_value(path: &Path) -> Result<Value> {
+fn read_value(file: &FileArg) -> Result<Value> {
     let mut value = Vec::new();
-    (File::open(path).and_then(|file| file.take(MAX_VALUE_BYTES as u64 + 1).read_to_end(&mut value)))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    ensure!(
-        value.len() <= MAX_VALUE_BYTES,
-        "{} is over the limit of {MAX_VALUE_BYTES} bytes for a value",
-        path.display()
-    );
+    let read = file.open()?.take(MAX_VALUE_BYTES as u64 + 1).read_to_end(&mut value);
+    read.with_context(|| format!("cannot read {file}"))?;
+    ensure!(value.len() <= MAX_VALUE_BYTES, "{file} is over the limit of {MAX_VALUE_BYTES} bytes for a value");
     Ok(value.into())
 }

@@ -5,6 +5,7 @@ mod backup;
 mod dashboard;
 mod data;
 mod demo;
+mod file;
 mod inspect;
 mod interrupt;
 mod output;

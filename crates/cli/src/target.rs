@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use leasehold::{Client, ClientBuilder, Error};
+use leasehold_flags::{self as flags, List};
 use leasehold_net::{Routes, Session, TLS_VARIABLE, Tls};
 use std::io;
 use std::path::PathBuf;
@@ -10,9 +11,9 @@ use std::time::Duration;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Target {
     /// Addresses of any of the cluster's nodes, separated by commas
-    #[arg(long, env = "LEASEHOLD_ENDPOINTS", default_value = "127.0.0.1:7400", value_delimiter = ',')]
-    #[arg(value_name = "HOST:PORT", value_parser = address)]
-    pub endpoints: Vec<String>,
+    #[arg(long, env = "LEASEHOLD_ENDPOINTS", default_value = "127.0.0.1:7400")]
+    #[arg(value_name = "HOST:PORT", value_parser = flags::list(flags::address))]
+    endpoints: Vec<List<String>>,
     /// Folder with a certificate from `leasehold certs`
     #[arg(long, env = TLS_VARIABLE, value_name = "DIR")]
     pub tls: Option<PathBuf>,
@@ -23,7 +24,7 @@ impl Target {
     pub fn with_client<T>(&self, builder: ClientBuilder, work: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
             let builder = self.tls.iter().fold(builder, ClientBuilder::tls);
-            let db = match builder.connect(&self.endpoints).await {
+            let db = match builder.connect(self.endpoints.concat()).await {
                 unreachable @ Err(Error::Unavailable(_)) => unreachable.context(
                     "cannot reach a cluster (start one with `leasehold up --dir DIR`, or check --endpoints)",
                 )?,
@@ -37,7 +38,7 @@ impl Target {
 
     pub fn dialler(&self) -> Result<Dialler> {
         let tls = self.tls.as_ref().map(Tls::load).transpose()?;
-        Ok(Dialler { endpoints: self.endpoints.clone(), tls, routes: Routes::from_env()? })
+        Ok(Dialler { endpoints: self.endpoints.concat(), tls, routes: Routes::from_env()? })
     }
 }
 
@@ -56,14 +57,5 @@ impl Dialler {
 
     pub fn open(&self, address: &str, timeout: Duration) -> io::Result<Session> {
         Session::open(self.routes.resolve(address), self.tls.as_ref(), timeout)
-    }
-}
-
-pub fn address(text: &str) -> Result<String, &'static str> {
-    match text.trim().rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
-            Ok(text.trim().to_owned())
-        }
-        _ => Err("expected HOST:PORT, such as 127.0.0.1:7400"),
     }
 }

@@ -2,7 +2,7 @@
 
 mod cli_support;
 
-use cli_support::Site;
+use cli_support::{Site, run};
 use std::fmt::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -61,4 +61,19 @@ fn a_damaged_or_partial_backup_writes_nothing() {
         assert!(target.refused(&["restore", "bad"]).contains("nothing was written"));
     }
     assert_eq!(target.ok(&["scan"]), "");
+}
+
+#[test]
+fn a_dash_is_standard_output_or_input() {
+    let (source, target) = (Site::start(1, 2), Site::start(1, 3));
+    assert_eq!(run(source.command(&["put", "k", "--file", "-"]), b"\x00piped\n").code, 0);
+    let backup = source.run(&["backup", "-", "--json"]);
+    assert!(backup.code == 0 && backup.err.contains("\"rows\":1"), "{backup:?}");
+    assert!(!source.folder.path().join("-").exists());
+
+    let restore = |flags: &[&str], bytes| run(target.command(&[&["restore", "-"], flags].concat()), bytes);
+    assert!(restore(&[], &backup.bytes[..backup.bytes.len() - 1]).err.contains("nothing was written"));
+    assert_eq!((restore(&["--check"], &backup.bytes).code, target.ok(&["scan"])), (0, "".into()));
+    assert_eq!(restore(&[], &backup.bytes).code, 0);
+    assert_eq!(target.run(&["get", "k", "--raw"]).bytes, b"\x00piped\n");
 }

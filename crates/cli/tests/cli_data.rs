@@ -2,7 +2,7 @@
 
 mod cli_support;
 
-use cli_support::{BINARY, Site, eventually, run};
+use cli_support::{BINARY, Site, Talk, eventually, run};
 use serde_json::json;
 use std::time::Duration;
 
@@ -67,6 +67,24 @@ fn a_script_from_windows_runs() {
     assert_eq!((ran.code, answers.len()), (0, 6), "{ran:?}");
     assert_eq!(answers[3]["values"], json!(["", null]));
     assert_eq!(answers[5], json!({ "ok": true, "keys": ["a", "b"], "values": ["two words", ""] }));
+}
+
+#[test]
+fn no_script_is_skipped_in_silence() {
+    let site = Site::start(1, 1);
+    assert_eq!(site.script("# saved with CR alone\rput a 1\rhelp\rput b 2\r").lines().len(), 3);
+    assert!(site.script("# nothing\n").err.contains("no statement"));
+
+    // A terminal gives a paste as one entry if it brackets it, and otherwise as keys typed ahead.
+    let mut terminal = std::process::Command::new("script");
+    terminal.args(["-qec", "\"$BINARY\" shell", "/dev/null"]).env("BINARY", BINARY).env("TERM", "xterm");
+    terminal.env("LEASEHOLD_ENDPOINTS", site.cluster.endpoints().join(","));
+    let mut terminal = Talk::start(terminal);
+    while !terminal.line().contains("Type help") {}
+    terminal.send("help");
+    while !terminal.line().contains("Quote a word") {}
+    terminal.send("\x1b[200~# pasted\nput c 3\x1b[201~\nput d 4\nput e 5");
+    eventually(|| site.ok(&["scan"]), |rows| rows == "a\t1\nb\t2\nc\t3\nd\t4\ne\t5\n");
 }
 
 #[test]

@@ -23,6 +23,8 @@ fn a_node_says_why_it_cannot_start() {
     assert!(node(spare.to_str().unwrap(), &address).contains(&format!("cannot listen on {address}")));
     assert!(node(folder, &free_address()).contains("in use by another process"));
     assert!(refusal(&["init", "--nodes", &address, "--replicas", "1"]).contains("already belongs to cluster"));
+    let typed = format!(" {address}, ");
+    assert!(refusal(&["init", "--nodes", &typed, "--replicas", "1"]).contains("already belongs to cluster"));
     assert!(refusal(&["init", "--nodes", &address]).contains("need at least as many nodes"));
     cluster.kill(0);
     assert!(node(folder, &free_address()).contains("belongs to node 1 of cluster"));

@@ -4,6 +4,7 @@ use crate::dial::Dialer;
 use crate::driver::{Driver, micros};
 use crate::{Client, Error, Result, TxnOptions};
 use leasehold_coordinator::Config;
+use leasehold_net::parse_address;
 use leasehold_proto::{ClusterMap, META, Request, Response, limits};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -74,7 +75,8 @@ impl ClientBuilder {
     pub async fn connect(self, endpoints: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Client> {
         TxnOptions::default().resolve(&self).check()?;
         let dialer = Arc::new(Dialer::new(&self)?);
-        let endpoints: Vec<String> = endpoints.into_iter().map(|endpoint| endpoint.as_ref().to_owned()).collect();
+        let address = |text: &str| parse_address(text).map_err(|error| Error::Invalid(format!("{text:?}: {error}")));
+        let endpoints = endpoints.into_iter().map(|endpoint| address(endpoint.as_ref())).collect::<Result<_>>()?;
         let map = first_map(&dialer, endpoints, self.timeout).await?;
         let config = Config { id: rand::random(), timeout: micros(self.timeout), check_lease: self.check_lease };
         Ok(Client::new(Driver::start(config, map, dialer), self))

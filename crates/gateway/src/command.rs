@@ -5,6 +5,7 @@ use crate::metrics::Metrics;
 use crate::worker::{Shared, Worker};
 use anyhow::{Context, Result};
 use leasehold::Client;
+use leasehold_flags::{self as flags, List};
 use leasehold_net::Tls;
 use leasehold_server::{http, logging, security};
 use std::io::Write;
@@ -25,22 +26,22 @@ use tonic_health::server::{HealthReporter, health_reporter};
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// IP address and port to listen on
-    #[arg(long, default_value = "127.0.0.1:7500", value_name = "ADDRESS")]
+    #[arg(long, default_value = "127.0.0.1:7500", value_name = "ADDRESS", value_parser = flags::listen_address)]
     pub listen: SocketAddr,
     /// Addresses of any of the cluster's nodes, separated by commas
-    #[arg(long, env = "LEASEHOLD_ENDPOINTS", default_value = "127.0.0.1:7400", value_delimiter = ',')]
-    pub endpoints: Vec<String>,
+    #[arg(long, env = "LEASEHOLD_ENDPOINTS", default_value = "127.0.0.1:7400", value_parser = flags::list(flags::address))]
+    pub endpoints: Vec<List<String>>,
     /// Threads, each with its share of the connections [default: the cores, up to 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
     /// Memory for writes that wait for their commits. Past it, transactions that write are refused
-    #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..1 << 24))]
-    pub memory_mib: u32,
+    #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = flags::size(flags::MIB, 1..=1 << 24))]
+    pub memory_mib: u64,
     /// How long open transactions may go on after SIGTERM
     #[arg(long, default_value = "20s", value_name = "TIME")]
-    pub grace: humantime::Duration,
+    pub grace: flags::Time,
     /// Serve /metrics, /health and /ready over HTTP on this IP address and port
-    #[arg(long, value_name = "ADDRESS")]
+    #[arg(long, value_name = "ADDRESS", value_parser = flags::listen_address)]
     pub metrics: Option<SocketAddr>,
     #[command(flatten)]
     pub security: security::Args,
@@ -63,7 +64,7 @@ async fn serve(args: Args) -> Result<()> {
     let (stop, stopping) = tokio::sync::watch::channel(());
     let shared = Shared {
         client: args.security.tls.into_iter().fold(Client::builder(), |client, folder| client.tls(folder)),
-        endpoints: args.endpoints,
+        endpoints: args.endpoints.concat(),
         tls: tls.as_ref().map(acceptor),
         metrics: metrics.clone(),
         write_room: Arc::new(tokio::sync::Semaphore::new((args.memory_mib as usize) << 20)),

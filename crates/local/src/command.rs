@@ -3,6 +3,7 @@
 use crate::layout::Layout;
 use crate::{Cluster, Options, free_ports};
 use anyhow::{Result, ensure};
+use leasehold_flags as flags;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::net::TcpListener;
 use std::path::PathBuf;
@@ -30,7 +31,7 @@ pub struct Args {
     #[arg(long)]
     pub gateway_port: Option<u16>,
     /// How long a new cluster keeps old versions and verdicts [default: 10m]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = flags::duration)]
     pub history: Option<Duration>,
     /// Use TLS on every link, with the certificates that `leasehold certs` wrote to this folder
     #[arg(long)]

@@ -1,10 +1,12 @@
 //! How one process reaches another.
 
+mod address;
 mod clock;
 mod routes;
 mod session;
 mod tls;
 
+pub use address::{BadAddress, parse_address};
 pub use clock::BootInstant;
 pub use routes::{BadRoute, ROUTES_VARIABLE, Routes};
 pub use rustls;

@@ -1,5 +1,6 @@
 //! Dials one address in place of another, for tunnels and for proxies that cut links.
 
+use crate::parse_address;
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
@@ -10,7 +11,7 @@ pub const ROUTES_VARIABLE: &str = "LEASEHOLD_ROUTES";
 pub struct Routes(BTreeMap<String, String>);
 
 #[derive(Debug, thiserror::Error)]
-#[error("{0:?} in {ROUTES_VARIABLE} is not of the form advertised=actual")]
+#[error("{0:?} in {ROUTES_VARIABLE} is not of the form HOST:PORT=HOST:PORT, advertised and actual")]
 pub struct BadRoute(String);
 
 impl Routes {
@@ -34,8 +35,8 @@ impl FromStr for Routes {
     fn from_str(text: &str) -> Result<Routes, BadRoute> {
         let mut routes = Routes::default();
         for route in text.split(',').map(str::trim).filter(|route| !route.is_empty()) {
-            match route.split_once('=') {
-                Some((from, to)) if !from.is_empty() && !to.is_empty() => routes.insert(from, to),
+            match route.split_once('=').map(|(from, to)| (parse_address(from), parse_address(to))) {
+                Some((Ok(from), Ok(to))) => routes.insert(from, to),
                 _ => return Err(BadRoute(route.to_owned())),
             }
         }
@@ -49,8 +50,8 @@ mod tests {
 
     #[test]
     fn only_listed_addresses_are_replaced() {
-        let routes: Routes = "a:1=b:2, c:3=d:4".parse().unwrap();
+        let routes: Routes = "a:1=b:2, c:3 = d:4,".parse().unwrap();
         assert_eq!([routes.resolve("c:3"), routes.resolve("b:2")], ["d:4", "b:2"]);
-        assert!("a:1".parse::<Routes>().is_err());
+        assert!(["a:1", "a=b:2", "a:1=b:2;c:3=d:4"].iter().all(|text| text.parse::<Routes>().is_err()));
     }
 }

@@ -6,6 +6,7 @@ use crate::leader::{Actor, LEASE, LONGEST_HANDOFF, Leader};
 use crate::messages::{Cut, Until};
 use anyhow::Result;
 use futures_util::{TryStreamExt, stream::FuturesUnordered};
+use leasehold_flags::{self as flags, List};
 use serde::Serialize;
 
 const FREED_WITH_STABLE_LEADERS: Micros = LEASE + SECOND / 2;
@@ -18,11 +19,11 @@ pub struct Args {
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     locks: u32,
     /// Transactions that hold them: one storm for each number
-    #[arg(long, default_value = "1,5000", value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..=100_000))]
-    txns: Vec<u32>,
+    #[arg(long, default_value = "1,5000", value_parser = flags::list(clap::value_parser!(u32).range(1..=100_000)))]
+    txns: Vec<List<u32>>,
     /// Transactions that wait behind them: one storm for each number
-    #[arg(long, default_value = "5000", value_delimiter = ',', value_parser = clap::value_parser!(u32).range(..=100_000))]
-    waiters: Vec<u32>,
+    #[arg(long, default_value = "5000", value_parser = flags::list(clap::value_parser!(u32).range(..=100_000)))]
+    waiters: Vec<List<u32>>,
     /// Seconds for which the payments are measured, for each storm and without one
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=86_400))]
     secs: u32,
@@ -111,8 +112,8 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
     let bystanders = Bystanders::gather(leader, args.beside.accounts).await?;
     let mut usual = vec![bystanders.alone(load, args.secs).await?];
     let (mut phases, mut storms) = (Vec::new(), Vec::new());
-    for &txns in &args.txns {
-        for &waiters in &args.waiters {
+    for txns in args.txns.concat() {
+        for waiters in args.waiters.concat() {
             let storm = Storm::gather(leader, Size { locks: args.locks, txns, waiters }).await?;
             let (phase, figures) = bystanders.phase(load, args.secs, async |_| storm.break_out(leader).await).await?;
             leader.say(serde_json::to_string(&figures)?);

@@ -52,8 +52,9 @@ pub fn run(args: &Args, name: &str, dir: &Path, seed: u64) -> Result<()> {
         let mut told_to_stop = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
         // Only now, so that the file shows that a signal will be handled.
         let recorder = Arc::new(Recorder::create(&file_of(dir, name), args.remote.clock_error.as_micros() as Micros)?);
+        let endpoints = args.remote.endpoints.concat();
         let session = tokio::select! {
-            session = connect(&args.remote.endpoints, name, &recorder, seed) => Arc::new(session?),
+            session = connect(&endpoints, name, &recorder, seed) => Arc::new(session?),
             () = told_to_stop() => return Ok(()),
         };
         let work = async {

@@ -43,7 +43,7 @@ struct Summary {
 }
 
 pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
-    let least = if args.local.faults.iter().any(NodeFault::needs_a_spare_node) { 4 } else { 3 };
+    let least = if args.local.faults.iter().flatten().any(NodeFault::needs_a_spare_node) { 4 } else { 3 };
     let by_seed = [3, 3, 3, 4, 4, 5][load::rng(seed, "size").random_range(0..6)].max(least);
     let nodes = args.local.nodes.unwrap_or(by_seed) as usize;
     ensure!(nodes >= least as usize, "these faults need at least {least} nodes");
@@ -150,7 +150,7 @@ fn harm(fleet: &Fleet, nemesis: Nemesis) -> Result<()> {
     std::thread::scope(|scope| {
         let slots = 0..fleet.args.local.coordinators;
         let threads: Vec<_> = slots.map(|slot| scope.spawn(move || or_abort(fleet.run(slot)))).collect();
-        let result = or_abort(nemesis.run(&fleet.args.local.faults));
+        let result = or_abort(nemesis.run(&fleet.args.local.faults.concat()));
         threads.into_iter().map(|thread| thread.join().expect("no thread panics")).fold(result, Result::and)
     })
 }

@@ -19,6 +19,7 @@ mod stage;
 mod tail;
 mod workload;
 
+use leasehold_flags::{self as flags, List};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -44,7 +45,7 @@ pub struct Args {
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub tasks: u32,
     /// Mean pause between two transactions of a task
-    #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10ms", value_parser = flags::duration)]
     pub think: Duration,
     #[command(flatten)]
     pub local: LocalArgs,
@@ -66,11 +67,11 @@ pub struct LocalArgs {
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=64))]
     pub coordinators: u32,
     /// How long the cluster keeps old versions and verdicts
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = flags::duration)]
     pub history: Duration,
     /// What to do to the nodes [default: all of them]
-    #[arg(long, value_delimiter = ',')]
-    pub faults: Vec<NodeFault>,
+    #[arg(long, value_parser = flags::list(clap::builder::EnumValueParser::<NodeFault>::new()))]
+    pub faults: Vec<List<NodeFault>>,
     /// Leave the coordinators alone
     #[arg(long)]
     pub spare_coordinators: bool,
@@ -80,8 +81,8 @@ pub struct LocalArgs {
 #[command(next_help_heading = "On a running cluster: record only, and cause no fault")]
 pub struct RemoteArgs {
     /// Addresses of nodes
-    #[arg(long, value_delimiter = ',', requires_all = ["dir", "client", "seed"])]
-    pub endpoints: Vec<String>,
+    #[arg(long, value_parser = flags::list(flags::address), requires_all = ["dir", "client", "seed"])]
+    pub endpoints: Vec<List<String>>,
     /// This process's name in the history; it writes DIR/NAME.jsonl. All processes of a run take the
     /// same --seed, which must be new to the cluster
     #[arg(long, value_name = "NAME", requires = "endpoints", value_parser = parse_name)]
@@ -91,7 +92,7 @@ pub struct RemoteArgs {
     #[arg(long, requires = "endpoints")]
     pub audit: bool,
     /// The most by which the clocks of any two machines differ
-    #[arg(long, default_value = "0s", requires = "endpoints", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0s", requires = "endpoints", value_parser = flags::duration)]
     pub clock_error: Duration,
 }
 

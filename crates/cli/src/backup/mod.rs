@@ -24,7 +24,7 @@ impl Progress {
     }
 }
 
-fn report(verb: &str, summary: Summary, json: bool) -> std::io::Result<()> {
+fn report(verb: &str, summary: Summary, json: bool) -> String {
     let (rows, megabytes) = (output::count(summary.rows as usize, "row"), summary.bytes as f64 / 1e6);
-    if json { output::json(&summary) } else { output::line(format!("{verb} {rows} ({megabytes:.1} MB).")) }
+    if json { serde_json::json!(summary).to_string() } else { format!("{verb} {rows} ({megabytes:.1} MB).") }
 }

@@ -8,13 +8,14 @@
 use super::format::{Reader, Summary};
 use super::{Progress, report};
 use crate::data::Common;
+use crate::file::FileArg;
 use crate::interrupt::Interrupts;
+use crate::output;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{TryStreamExt, stream};
 use leasehold::{Client, Error, Key, Value};
 use std::fs::File;
 use std::io::{BufReader, Seek};
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// Load a backup into an empty cluster of any shard count
 #[derive(clap::Args)]
 pub struct Args {
-    file: PathBuf,
+    /// The backup, or - for standard input
+    file: FileArg,
     /// Only check the file. This needs no cluster
     #[arg(long)]
     check: bool,
@@ -37,20 +39,27 @@ pub struct Args {
 }
 
 pub fn run(Args { file: path, check, overwrite, common }: Args) -> Result<ExitCode> {
-    let mut file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+    let mut file = path.open()?;
+    // It is read twice, which a pipe cannot be.
+    if !check && !matches!(file.stream_position(), Ok(0)) {
+        let mut copy = tempfile::tempfile()?;
+        std::io::copy(&mut file, &mut copy).with_context(|| format!("cannot copy {path} to the folder in TMPDIR"))?;
+        copy.rewind()?;
+        file = copy;
+    }
     let mut progress = Progress::start();
     let summary = Reader::new(BufReader::new(&file))
         .and_then(|reader| reader.verify(|bytes| progress.note(|| format!("{} MB checked", bytes / 1_000_000))))
-        .with_context(|| format!("{} is refused, and nothing was written", path.display()))?;
+        .with_context(|| format!("{path} is refused, and nothing was written"))?;
     if !check {
-        file.rewind().context("a backup is read twice, so it must be a file and not a pipe")?;
+        file.rewind()?;
         common.target.with_client(Client::builder().name("leasehold restore"), async |db| {
             let empty = overwrite || db.snapshot().await?.scan(.., 1).await?.is_empty();
             ensure!(empty, "the cluster has rows already: restore into a new one, or give --overwrite");
             load(db, file, summary).await.context("the restore is incomplete: run it again with --overwrite")
         })?;
     }
-    report(if check { "The backup is whole:" } else { "Restored" }, summary, common.json)?;
+    output::line(report(if check { "The backup is whole:" } else { "Restored" }, summary, common.json))?;
     Ok(ExitCode::SUCCESS)
 }
 

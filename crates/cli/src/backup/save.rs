@@ -7,14 +7,16 @@
 use super::format::{Summary, Writer};
 use super::{Progress, report};
 use crate::data::Common;
+use crate::file::FileArg;
 use crate::interrupt::Interrupts;
+use crate::output;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use leasehold::{Client, Error, Key, Timestamp, Value};
 use leasehold_proto::{GroupId, Request, Response, Scan};
 use std::fs::File;
-use std::io::BufWriter;
-use std::path::{Path, PathBuf};
+use std::io::{BufWriter, IsTerminal, Write, stdout};
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -27,21 +29,34 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// Write one consistent snapshot of a serving cluster to a file
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file that does not exist yet
-    file: PathBuf,
+    /// A file that does not exist yet, or - for standard output
+    file: FileArg,
     #[command(flatten)]
     common: Common,
 }
 
 pub fn run(Args { file, common }: Args) -> Result<ExitCode> {
-    ensure!(!file.exists(), "{} exists already, and a backup replaces nothing", file.display());
+    match &file {
+        FileArg::Path(path) => ensure!(!path.exists(), "{file} exists already, and a backup replaces nothing"),
+        FileArg::Standard => ensure!(!stdout().is_terminal(), "a backup is not text: send it to a pipe or a file"),
+    }
     common.target.with_client(Client::builder(), async |db| {
         let mut interrupts = Interrupts::catch()?;
-        tokio::select! {
-            summary = save(db, &file) => {
-                report("Saved", summary.with_context(|| format!("cannot back up to {}", file.display()))?, common.json)?;
-                Ok(ExitCode::SUCCESS)
+        let saving = async {
+            match &file {
+                FileArg::Path(path) => {
+                    let summary = save(db, path).await.with_context(|| format!("cannot back up to {file}"))?;
+                    output::line(report("Saved", summary, common.json))?
+                }
+                FileArg::Standard => {
+                    let summary = write(db, stdout()).await.context("cannot back up to standard output")?;
+                    eprintln!("{}", report("Saved", summary, common.json))
+                }
             }
+            Ok(ExitCode::SUCCESS)
+        };
+        tokio::select! {
+            result = saving => result,
             interrupt = interrupts.next() => Ok(interrupt.exit_code()),
         }
     })
@@ -50,6 +65,14 @@ pub fn run(Args { file, common }: Args) -> Result<ExitCode> {
 async fn save(db: &Client, path: &Path) -> Result<Summary> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let partial = tempfile::Builder::new().prefix("leasehold-partial-").tempfile_in(folder)?;
+    let summary = write(db, partial.as_file()).await?;
+    partial.as_file().sync_all()?;
+    partial.persist_noclobber(path)?;
+    File::open(folder)?.sync_all()?;
+    Ok(summary)
+}
+
+async fn write(db: &Client, out: impl Write) -> Result<Summary> {
     let snapshot = db.snapshot().await?;
     let at = snapshot.timestamp();
 
@@ -60,16 +83,12 @@ async fn save(db: &Client, path: &Path) -> Result<Summary> {
         }))
     };
     let mut pages = stream::iter(0..db.map().shards.len() as GroupId).flat_map_unordered(SHARDS_AT_ONCE, pages_of);
-    let (mut writer, mut progress) = (Writer::new(BufWriter::new(partial.as_file()), at.0)?, Progress::start());
+    let (mut writer, mut progress) = (Writer::new(BufWriter::new(out), at.0)?, Progress::start());
     while let Some(rows) = pages.try_next().await? {
         rows.into_iter().try_for_each(|(key, value)| writer.push(key, value))?;
         progress.note(|| format!("{} rows ({} MB) so far", writer.summary.rows, writer.summary.bytes / 1_000_000));
     }
-    let summary = writer.finish()?;
-    partial.as_file().sync_all()?;
-    partial.persist_noclobber(path)?;
-    File::open(folder)?.sync_all()?;
-    Ok(summary)
+    writer.finish()
 }
 
 /// A shard's rows from `start`, and where the next page starts.

@@ -7,6 +7,7 @@ mod sampler;
 use crate::output;
 use crate::target::{Dialler, Target};
 use anyhow::{Result, ensure};
+use leasehold_flags as flags;
 use leasehold_server::http::{self, Page, StatusCode};
 use sampler::Sampler;
 use std::net::SocketAddr;
@@ -19,7 +20,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct Args {
     /// IP address and port to listen on
-    #[arg(long, default_value = "127.0.0.1:7600", value_name = "ADDRESS")]
+    #[arg(long, default_value = "127.0.0.1:7600", value_name = "ADDRESS", value_parser = flags::listen_address)]
     listen: SocketAddr,
     /// Allow listening beyond loopback. Anyone who can connect can then read keys and names, but no values
     #[arg(long)]

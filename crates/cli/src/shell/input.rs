@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, anyhow};
 use leasehold::limits::MAX_VALUE_BYTES;
 use rustyline::error::ReadlineError;
-use std::io::{BufRead, Read, stdin};
+use std::collections::VecDeque;
+use std::io::{BufRead, stdin};
 use std::sync::mpsc;
 use tokio::sync::oneshot;
 
@@ -25,8 +26,12 @@ impl Input {
         let mut editor = terminal.then(rustyline::DefaultEditor::new).transpose()?;
         let (input, prompts) = mpsc::channel::<(_, oneshot::Sender<_>)>();
         std::thread::spawn(move || {
+            let mut typed = VecDeque::new();
             for (prompt, answer) in prompts {
-                _ = answer.send(editor.as_mut().map_or_else(from_pipe, |editor| from_terminal(editor, prompt)));
+                _ = answer.send(match &mut editor {
+                    Some(editor) => from_terminal(editor, &mut typed, prompt),
+                    None => next_line(stdin().lock()),
+                });
             }
         });
         Ok(Input(input))
@@ -39,27 +44,37 @@ impl Input {
     }
 }
 
-fn from_terminal(editor: &mut rustyline::DefaultEditor, prompt: &str) -> Result<Line> {
-    match editor.readline(prompt) {
-        Ok(line) => {
-            editor.add_history_entry(&line)?;
-            Ok(Line::Text(line))
+/// A paste comes as one entry with several lines, which wait in `typed`.
+fn from_terminal(editor: &mut rustyline::DefaultEditor, typed: &mut VecDeque<u8>, prompt: &str) -> Result<Line> {
+    if typed.is_empty() {
+        match editor.readline(prompt) {
+            Ok(entry) => {
+                editor.add_history_entry(&entry)?;
+                typed.extend(entry.bytes());
+            }
+            Err(ReadlineError::Interrupted) => {}
+            Err(ReadlineError::Eof) => return Ok(Line::End),
+            Err(error) => return Err(error.into()),
         }
-        Err(ReadlineError::Interrupted) => Ok(Line::Text(String::new())),
-        Err(ReadlineError::Eof) => Ok(Line::End),
-        Err(error) => Err(error.into()),
+        typed.push_back(b'\n');
     }
+    next_line(typed)
 }
 
-fn from_pipe() -> Result<Line> {
-    let (mut input, mut line) = (stdin().lock(), Vec::new());
-    if (&mut input).take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut line)? == 0 {
-        return Ok(Line::End);
+/// A line ends at LF or CR, so CRLF ends one and adds a blank one.
+fn next_line(input: impl BufRead) -> Result<Line> {
+    let (mut bytes, mut line) = (input.bytes(), Vec::new());
+    loop {
+        match bytes.next().transpose()? {
+            None if line.is_empty() => return Ok(Line::End),
+            None | Some(b'\n' | b'\r') => break,
+            Some(byte) if line.len() <= MAX_LINE_BYTES => line.push(byte),
+            Some(_) => {}
+        }
     }
-    if line.len() == MAX_LINE_BYTES && !line.ends_with(b"\n") {
-        input.skip_until(b'\n')?;
+    if line.len() > MAX_LINE_BYTES {
         return Ok(Line::Bad(anyhow!("the line is over the limit of {MAX_LINE_BYTES} bytes")));
     }
-    Ok(String::from_utf8(line)
-        .map_or_else(|_| Line::Bad(anyhow!(r"the line is not UTF-8: write bytes as \xNN")), Line::Text))
+    let not_text = |_| Line::Bad(anyhow!(r"the line is not UTF-8: save it as that, and write other bytes as \xNN"));
+    Ok(String::from_utf8(line).map_or_else(not_text, Line::Text))
 }

@@ -11,6 +11,7 @@ use crate::spelling::spell;
 use anyhow::{Result, anyhow};
 use input::{Input, Line};
 use leasehold::{Client, Value};
+use leasehold_flags as flags;
 use serde_json::json;
 use session::{Answer, Session};
 use std::io::{IsTerminal, stdin};
@@ -26,7 +27,7 @@ const LAST_ANSWER: Duration = Duration::from_secs(2);
 #[command(after_help = syntax::HELP)]
 pub struct Args {
     /// How long locks outlive this shell's last sign of life
-    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, default_value = "5s", value_parser = flags::duration, value_name = "TIME")]
     lease: Duration,
     #[command(flatten)]
     wait: LockWait,
@@ -55,7 +56,7 @@ async fn converse(session: &mut Session, json: bool) -> Result<ExitCode> {
     if terminal {
         eprintln!("Type help for the statements, and Ctrl-D to leave.");
     }
-    let mut failed = false;
+    let (mut failed, mut answered) = (false, false);
     loop {
         let line = tokio::select! {
             line = input.line(if session.in_transaction() { "leasehold*> " } else { "leasehold> " }) => line?,
@@ -98,6 +99,10 @@ async fn converse(session: &mut Session, json: bool) -> Result<ExitCode> {
             }
         }
         print(&answer, json)?;
+        answered = true;
+    }
+    if !terminal && !answered {
+        eprintln!("The input had no statement to run.");
     }
     Ok(if failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

@@ -36,6 +36,11 @@ pub enum Statement {
 pub fn parse(line: &str) -> Result<Option<Statement>> {
     let line = line.trim_start_matches('\u{feff}').trim_ascii();
     if line.starts_with('#') {
+        let breaks = ['\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}'];
+        ensure!(
+            !line.contains(breaks),
+            "the comment holds a line break other than LF or CR, so it may hide statements"
+        );
         return Ok(None);
     }
     let words = split(line)?;
@@ -43,6 +48,9 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
     let verb = spell(verb.to_ascii_lowercase());
     Ok(Some(match (verb.as_str(), arguments) {
         ("begin", []) => Statement::Begin,
+        ("lock", _) if line.split_ascii_whitespace().any(|word| word == "#") => {
+            bail!("a comment needs a line of its own (write the key # as \\x23)")
+        }
         ("lock", [_, ..]) => Statement::Lock(arguments.to_vec()),
         ("get", [key]) => Statement::Get(key.clone()),
         ("put", [key, value]) => Statement::Put(key.clone(), value.clone()),
@@ -51,9 +59,10 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("scan", [start, end]) => Statement::Scan(start.clone(), Some(end.clone())),
         ("commit", []) => Statement::Commit,
         ("rollback", []) => Statement::Rollback,
-        ("help" | "?", _) => Statement::Help,
+        ("help" | "?", [] | [_]) => Statement::Help,
         ("exit" | "quit", []) => Statement::Exit,
         ("begin" | "commit" | "rollback" | "exit" | "quit", _) => bail!("{verb} takes no arguments"),
+        ("help" | "?", _) => bail!("usage: help"),
         ("lock", _) => bail!("usage: lock KEY..."),
         ("get" | "delete", _) => bail!("usage: {verb} KEY"),
         ("put", _) => bail!("usage: put KEY VALUE (quote a value that has spaces)"),
@@ -118,6 +127,14 @@ mod tests {
         for line in ["put k two words", "put k \"open", "put k 'a'b", r"put k C:\dir", "commit now", "lock", "frob"] {
             assert!(parse(line).is_err(), "{line}");
         }
+    }
+
+    #[test]
+    fn no_statement_hides_in_a_comment_nor_a_comment_in_a_statement() {
+        for line in ["# load\u{2028}put k v", "# load\u{85}put k v", "help\u{c}put k v", "lock seat # the best"] {
+            assert!(parse(line).is_err(), "{line}");
+        }
+        assert_eq!(parse("put colour #fff").unwrap(), put(b"colour", b"#fff"));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! revoked ones, which only grows.
 
 use anyhow::{Context, Result, ensure};
+use leasehold_flags::{self as flags, List};
 use leasehold_net::rustls::pki_types::{CertificateDer, pem::PemObject};
 use leasehold_net::{Role, Tls};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -47,8 +48,8 @@ pub struct Args {
     #[arg(long, requires = "role")]
     pub name: Option<String>,
     /// Names or IP addresses under which a gateway, or a node's metrics, will be reached
-    #[arg(long = "host", value_delimiter = ',', default_value = "localhost,127.0.0.1")]
-    pub hosts: Vec<String>,
+    #[arg(long = "host", value_parser = flags::list(clap::builder::StringValueParser::new()), default_value = "localhost,127.0.0.1")]
+    pub hosts: Vec<List<String>>,
     /// How long the certificates are valid
     #[arg(long, default_value_t = 730, value_parser = clap::value_parser!(u32).range(1..=i64::from(AUTHORITY_DAYS)))]
     pub days: u32,
@@ -59,7 +60,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let reserved = |host: &String| host.trim_end_matches('.').to_ascii_lowercase().ends_with(Role::DOMAIN);
-    ensure!(!args.hosts.iter().any(reserved), "names under {} are reserved for roles", Role::DOMAIN);
+    ensure!(!args.hosts.iter().flatten().any(reserved), "names under {} are reserved for roles", Role::DOMAIN);
     let plain = |name: &String| name.chars().all(|char| char.is_ascii_alphanumeric() || "-_".contains(char));
     ensure!(args.name.iter().all(|name| plain(name) && !name.is_empty()), "a name is letters, digits, - and _");
 
@@ -146,7 +147,7 @@ fn leaf(holder: Holder, name: &str, args: &Args) -> Result<CertificateParams> {
         Holder::Gateway => (Role::Client, true),
     };
     let mut names = vec![role.dns_name().to_owned()];
-    names.extend(args.hosts.iter().filter(|_| listens).cloned());
+    names.extend(args.hosts.iter().flatten().filter(|_| listens).cloned());
     let mut params = named(CertificateParams::new(names)?, name, args.days);
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = if listens { vec![ClientAuth, ServerAuth] } else { vec![ClientAuth] };

@@ -4,6 +4,7 @@
 //! unless this run has just drawn that cluster's id.
 
 use anyhow::{Context, Result, bail, ensure};
+use leasehold_flags::{self as flags, List};
 use leasehold_net::{Routes, Session, TLS_VARIABLE, Tls};
 use leasehold_proto::{ClusterMap, Command, DEFAULT_HISTORY_MS, Founding, META, NodeStatus, Request, Response};
 use std::io::ErrorKind;
@@ -19,8 +20,8 @@ const MAX_HISTORY: Duration = Duration::from_secs(365 * 24 * 3600);
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The nodes' addresses, separated by commas
-    #[arg(long, required = true, value_delimiter = ',', value_name = "ADDRESSES", alias = "endpoints")]
-    pub nodes: Vec<String>,
+    #[arg(long, required = true, value_parser = flags::list(flags::address), value_name = "ADDRESSES", alias = "endpoints")]
+    pub nodes: Vec<List<String>>,
     /// Number of shards. It cannot be changed later
     #[arg(long, default_value_t = 12)]
     pub shards: u32,
@@ -28,11 +29,11 @@ pub struct Args {
     #[arg(long, default_value_t = 3)]
     pub replicas: usize,
     /// How long old versions and verdicts are kept
-    #[arg(long, default_value_t = Duration::from_millis(DEFAULT_HISTORY_MS).into())]
-    pub history: humantime::Duration,
+    #[arg(long, default_value_t = flags::Time(Duration::from_millis(DEFAULT_HISTORY_MS)))]
+    pub history: flags::Time,
     /// How long to wait for the nodes to start, and then for the cluster to serve
     #[arg(long, default_value = "30s")]
-    pub wait: humantime::Duration,
+    pub wait: flags::Time,
     /// Folder with an operator's certificate
     #[arg(long, env = TLS_VARIABLE, value_name = "DIR")]
     pub tls: Option<PathBuf>,
@@ -50,10 +51,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             args.history.as_millis() as u64,
         )
     };
+    let addresses = args.nodes.concat();
     // Finds a wrong flag before waiting for any node.
-    map_of(args.nodes.iter().map(|address| (address.clone(), String::new())).collect())?;
+    map_of(addresses.iter().map(|address| (address.clone(), String::new())).collect())?;
 
-    let targets: Vec<String> = args.nodes.iter().map(|address| routes.resolve(address).to_owned()).collect();
+    let targets: Vec<String> = addresses.iter().map(|address| routes.resolve(address).to_owned()).collect();
     let deadline = Instant::now() + *args.wait;
     let mut nodes = Vec::new();
     for address in &targets {

@@ -6,6 +6,7 @@ use crate::threads::{SHIFT_INPUTS, Threads};
 use crate::{http, logging, security};
 use anyhow::{Context, Result, ensure};
 use leasehold_core::node::{Config, Node, Tuning};
+use leasehold_flags as flags;
 use leasehold_net::{Role, Routes, Tls};
 use leasehold_store::DataFolder;
 use socket2::{Domain, Socket, Type};
@@ -26,33 +27,34 @@ pub struct Args {
     #[arg(long)]
     pub dir: PathBuf,
     /// IP address and port to listen on
-    #[arg(long, default_value = "127.0.0.1:7400", value_name = "ADDRESS")]
+    #[arg(long, default_value = "127.0.0.1:7400", value_name = "ADDRESS", value_parser = flags::listen_address)]
     pub listen: SocketAddr,
     /// Host and port under which clients and other nodes reach this one [default: as --listen]
-    #[arg(long, value_name = "ADDRESS", value_parser = host_and_port)]
+    #[arg(long, value_name = "ADDRESS", value_parser = flags::address)]
     pub advertise: Option<String>,
     /// Its rack or availability zone. A shard's replicas are kept in different zones
     #[arg(long)]
     pub zone: Option<String>,
     /// Memory for cached rows and recent writes. Connections' buffers may take a quarter as much again
-    #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = clap::value_parser!(u64).range(16..1 << 24))]
+    #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = flags::size(flags::MIB, 16..=1 << 24))]
     pub memory_mib: u64,
     /// Cores that it may count on. From 8 it spends more processor time to serve more [default: the machine's]
     #[arg(long)]
     pub cores: Option<NonZeroUsize>,
     /// How long another node may be silent before its replicas are rebuilt elsewhere
-    #[arg(long, default_value_t = Duration::from_millis(Tuning::default().dead_after_ms).into(), value_name = "TIME")]
-    pub dead_after: humantime::Duration,
+    #[arg(long, default_value_t = flags::Time(Duration::from_millis(Tuning::default().dead_after_ms)))]
+    #[arg(value_name = "TIME")]
+    pub dead_after: flags::Time,
     /// How fast this node lets replicas on others catch up, in MiB a second
     #[arg(long, default_value_t = Tuning::default().snapshot_bytes_per_sec >> 20, value_name = "MIB")]
-    #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 20))]
+    #[arg(value_parser = flags::size(flags::MIB, 1..=1 << 20))]
     pub copy_rate_mib: u64,
     /// How much log each replica writes between checkpoints. It keeps twice as much for peers that were away
     #[arg(long, default_value_t = Tuning::default().checkpoint_bytes >> 10, value_name = "KIB")]
-    #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 30))]
+    #[arg(value_parser = flags::size(flags::KIB, 1..=1 << 30))]
     pub checkpoint_kib: u64,
     /// Serve /metrics, /health and /ready over HTTP on this IP address and port
-    #[arg(long, value_name = "ADDRESS")]
+    #[arg(long, value_name = "ADDRESS", value_parser = flags::listen_address)]
     pub metrics: Option<SocketAddr>,
     #[command(flatten)]
     pub security: security::Args,
@@ -119,13 +121,6 @@ fn config(args: &Args, address: &str, threads: Threads) -> Result<Config> {
         seed: rand::random(),
         tuning,
     })
-}
-
-fn host_and_port(text: &str) -> Result<String, &'static str> {
-    match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0) => Ok(text.to_owned()),
-        _ => Err("expected HOST:PORT"),
-    }
 }
 
 /// With a queue long enough for a whole fleet of coordinators that reconnect at once.

@@ -9,17 +9,18 @@ use super::bystanders::Bystanders;
 use crate::leader::Leader;
 use anyhow::Result;
 use clap::ValueEnum;
+use leasehold_flags::{self as flags, List};
 
 const ACCOUNTS: u64 = 100_000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// The cases to run [default: all]
-    #[arg(long, value_delimiter = ',')]
-    case: Vec<Case>,
+    #[arg(long, value_parser = flags::list(clap::builder::EnumValueParser::<Case>::new()))]
+    case: Vec<List<Case>>,
     /// What happens to the leaders in `dead-holder` [default: each in turn]
-    #[arg(long, value_delimiter = ',')]
-    fault: Vec<nodes::Fault>,
+    #[arg(long, value_parser = flags::list(clap::builder::EnumValueParser::<nodes::Fault>::new()))]
+    fault: Vec<List<nodes::Fault>>,
     /// Seconds for which `live-holder` holds. `hot-row` measures a twelfth of that for each queue length
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(12..=86_400))]
     secs: u32,
@@ -54,11 +55,11 @@ fn or_all<T: ValueEnum>(chosen: &[T]) -> Vec<T> {
 
 pub async fn run(leader: &Leader, args: Args) -> Result<()> {
     let bystanders = Bystanders::gather(leader, ACCOUNTS).await?;
-    for case in or_all(&args.case) {
+    for case in or_all(&args.case.concat()) {
         leader.say(format!("case {}", case.to_possible_value().expect("no case is hidden").get_name()));
         match case {
             Case::CutHolder => dead::cut_holder(leader).await?,
-            Case::DeadHolder => dead::dead_holder(leader, &or_all(&args.fault)).await?,
+            Case::DeadHolder => dead::dead_holder(leader, &or_all(&args.fault.concat())).await?,
             Case::LiveHolder => live::live_holder(leader, &bystanders, args.secs).await?,
             Case::DeadWaiters => dead::dead_waiters(leader).await?,
             Case::Unasked => dead::unasked(leader).await?,
