@@ -23,11 +23,14 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StoreError> {
 pub fn body(bytes: &[u8]) -> Result<&[u8], StoreError> {
     match bytes.split_first() {
         Some((&VERSION, body)) => Ok(body),
-        Some((version, _)) => Err(StoreError(format!("data in format {version}, but this release reads {VERSION}"))),
+        Some((version, _)) => {
+            Err(StoreError::Fatal(format!("data in format {version}, but this release reads {VERSION}")))
+        }
         None => Err(malformed("it is empty")),
     }
 }
 
+/// The bytes have passed the disk's checksum, so they are what some build wrote.
 pub fn malformed(cause: impl std::fmt::Display) -> StoreError {
-    StoreError(format!("malformed stored data: {cause}"))
+    StoreError::Fatal(format!("stored data that this release does not understand: {cause}"))
 }

@@ -134,7 +134,7 @@ pub struct Batch {
 
 /// A group's state. Every method from [`Machine::lead`] on is for the leader only.
 ///
-/// A [`StoreError`] means that the replica is damaged.
+/// After a [`StoreError`] the machine is dropped.
 pub trait Machine: Send {
     /// Applies a committed, non-empty entry, and adds its writes to `puts`. Reads no clock and no store.
     fn apply(&mut self, entry: &[u8], puts: &mut Vec<Put>) -> Result<(), StoreError>;

@@ -65,10 +65,17 @@ pub fn expired(value: &[u8], safe_point: Timestamp) -> bool {
     header(value).is_some_and(|(flags, at)| flags & EXPIRES != 0 && at < safe_point)
 }
 
-/// The disk failed or returned damaged data. The replica must not answer from it.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct StoreError(pub String);
+/// Why stored data cannot be used. Either way the replica must not answer from it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// What was read is not what was written. It is fetched again from the peers.
+    #[error("{0}")]
+    Damaged(String),
+    /// The system refused an operation, or the data is in a form that this build does not know. The files may be
+    /// sound, and the same may be happening to every replica, so the node stops and changes none of them.
+    #[error("{0}")]
+    Fatal(String),
+}
 
 /// Reads of one replica's store.
 pub trait Rows {

@@ -1,26 +1,25 @@
-//! The two ways in which a disk lets a node down.
+//! Tells damage from every other way in which a disk lets a node down.
+//!
+//! Invariant: a file is damaged only if the system has answered, and the answer is not what was written: bytes that fail
+//! their checksum, or fewer bytes or files than there were. An error says nothing about the file, so it is fatal.
 
 use leasehold_core::rows::StoreError;
+use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Fault {
-    /// A file is not what was written. What it held can be fetched from the peers.
-    #[error("{0}")]
-    Damaged(String),
-    /// The system refused an operation. Rebuilding would not help, so the node stops.
-    #[error("{0}")]
-    Failed(String),
+pub(crate) type Result<T> = std::result::Result<T, StoreError>;
+
+pub(crate) fn damaged(path: &Path, why: impl Display) -> StoreError {
+    StoreError::Damaged(format!("{} is damaged: {why}", path.display()))
 }
 
-pub(crate) type Result<T> = std::result::Result<T, Fault>;
-
-pub(crate) fn damaged(path: &Path, why: impl std::fmt::Display) -> Fault {
-    Fault::Damaged(format!("{} is damaged: {why}", path.display()))
+/// For bytes that pass their checksum and cannot be decoded.
+pub(crate) fn unknown(path: &Path, why: impl Display) -> StoreError {
+    StoreError::Fatal(format!("{} holds data that this release does not understand: {why}", path.display()))
 }
 
-/// Names the file in an error, and decides what kind of fault it is.
+/// Names the file in an error, and decides what kind it is.
 pub(crate) trait At<T> {
     fn reading(self, path: &Path) -> Result<T>;
     fn writing(self, path: &Path) -> Result<T>;
@@ -28,39 +27,36 @@ pub(crate) trait At<T> {
 
 impl<T> At<T> for io::Result<T> {
     fn reading(self, path: &Path) -> Result<T> {
-        self.map_err(|error| match (error.kind(), error.raw_os_error()) {
-            (ErrorKind::NotFound, _) => damaged(path, "it is missing"),
-            (ErrorKind::UnexpectedEof, _) => damaged(path, "it is too short"),
-            (_, None | Some(libc::EIO)) => damaged(path, error),
-            _ => Fault::Failed(format!("cannot read {}: {error}", path.display())),
+        self.map_err(|error| match error.kind() {
+            ErrorKind::NotFound => damaged(path, "it is missing"),
+            ErrorKind::UnexpectedEof => damaged(path, "it is too short"),
+            _ => StoreError::Fatal(format!("cannot read {}: {error}", path.display())),
         })
     }
 
     fn writing(self, path: &Path) -> Result<T> {
-        self.map_err(|error| Fault::Failed(format!("cannot write {}: {error}", path.display())))
+        self.map_err(|error| StoreError::Fatal(format!("cannot write {}: {error}", path.display())))
     }
 }
 
 impl<T> At<T> for lsm_tree::Result<T> {
     fn reading(self, path: &Path) -> Result<T> {
-        self.or_else(|error| into_io(error).reading(path))
+        use lsm_tree::Error::*;
+        self.or_else(|error| match error {
+            Io(error) => Err(error).reading(path),
+            // The library parses a block's header before it checks it.
+            ChecksumMismatch { .. } | InvalidHeader(_) | InvalidTag(_) => {
+                Err(damaged(path, "a block fails its checksum"))
+            }
+            other => Err(unknown(path, other)),
+        })
     }
 
     fn writing(self, path: &Path) -> Result<T> {
-        self.or_else(|error| into_io(error).writing(path))
-    }
-}
-
-fn into_io<T>(error: lsm_tree::Error) -> io::Result<T> {
-    Err(match error {
-        lsm_tree::Error::Io(error) => error,
-        lsm_tree::Error::ChecksumMismatch { .. } => io::Error::other("a block fails its checksum"),
-        other => io::Error::other(other),
-    })
-}
-
-impl From<Fault> for StoreError {
-    fn from(fault: Fault) -> StoreError {
-        StoreError(fault.to_string())
+        self.map_err(|error| match error {
+            lsm_tree::Error::Io(error) => error,
+            other => io::Error::other(other),
+        })
+        .writing(path)
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: a read returns exactly what some write stored, or an error. A file is a checksum and
 //! then its contents, and is renamed into place only once it is durable.
 
-use crate::error::{At, Result, damaged};
+use crate::error::{At, Result, damaged, unknown};
 use serde::{Serialize, de::DeserializeOwned};
 use std::fs::{self, File};
 use std::io::Write;
@@ -19,7 +19,7 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let bytes = fs::read(path).reading(path)?;
     match bytes.split_first_chunk() {
         Some((sum, contents)) if u64::from_le_bytes(*sum) == xxh3_64(contents) => {
-            postcard::from_bytes(contents).map_err(|error| damaged(path, error))
+            postcard::from_bytes(contents).map_err(|error| unknown(path, error))
         }
         _ => Err(damaged(path, "it fails its checksum")),
     }

@@ -2,17 +2,17 @@
 //!
 //! Invariant: one process at a time uses a folder, and only one that is empty or in this format.
 
-use crate::error::Fault;
 use crate::file;
+use leasehold_core::rows::StoreError;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 /// The format is in a file's name, where no damage to contents can change it.
 const FORMAT_PREFIX: &str = "leasehold-format-";
-const FORMAT: &str = "2";
-/// Each of its stores is rewritten when it is first opened.
-const OLD_FORMAT: &str = "1";
+const FORMAT: &str = "3";
+/// What they hold is converted as it is read.
+const OLD_FORMATS: [&str; 2] = ["1", "2"];
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -20,18 +20,20 @@ pub enum OpenError {
     InUse(PathBuf),
     #[error("{0} is not empty and is not a Leasehold data folder")]
     Foreign(PathBuf),
-    #[error("the data folder {0} has format {1:?}, and this version reads only formats {OLD_FORMAT} and {FORMAT}")]
+    #[error("the data folder {0} has format {1:?}, and this version reads only formats 1 to {FORMAT}")]
     Format(PathBuf, String),
     #[error("cannot use {0} as a data folder: {1}")]
     Unusable(PathBuf, io::Error),
     #[error(transparent)]
-    Fault(#[from] Fault),
+    Store(#[from] StoreError),
 }
 
 pub struct Folder {
     pub path: PathBuf,
     /// The lock lasts as long as this is open.
-    _lock: File,
+    lock: File,
+    /// The file that names an old format, if the folder has one.
+    old_format: Option<PathBuf>,
 }
 
 impl Folder {
@@ -53,18 +55,24 @@ impl Folder {
         let names: Vec<_> =
             entries.iter().filter_map(|entry| entry.file_name()).map(|name| name.to_string_lossy()).collect();
         let named = |format| path.join(format!("{FORMAT_PREFIX}{format}"));
-        match names.iter().find_map(|name| name.strip_prefix(FORMAT_PREFIX)) {
-            Some(FORMAT) => {}
-            Some(OLD_FORMAT) => {
-                fs::rename(named(OLD_FORMAT), named(FORMAT)).and_then(|()| lock.sync_all()).map_err(unusable)?
-            }
+        let old_format = match names.iter().find_map(|name| name.strip_prefix(FORMAT_PREFIX)) {
+            Some(FORMAT) => None,
+            Some(old) if OLD_FORMATS.contains(&old) => Some(named(old)),
             Some(other) => return Err(OpenError::Format(path, other.into())),
             None if names.iter().any(|name| name != "lost+found") => return Err(OpenError::Foreign(path)),
             None => {
                 File::create(named(FORMAT)).and_then(|_| lock.sync_all()).map_err(unusable)?;
                 file::sync_parent(&path)?;
+                None
             }
-        }
-        Ok(Folder { path, _lock: lock })
+        };
+        Ok(Folder { path, lock, old_format })
+    }
+
+    /// Makes older releases refuse the folder. It must come before anything is written in the current format.
+    pub fn upgrade(&self) -> Result<(), OpenError> {
+        let Some(old) = &self.old_format else { return Ok(()) };
+        let renamed = fs::rename(old, self.path.join(format!("{FORMAT_PREFIX}{FORMAT}")));
+        renamed.and_then(|()| self.lock.sync_all()).map_err(|error| OpenError::Unusable(self.path.clone(), error))
     }
 }

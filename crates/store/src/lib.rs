@@ -18,7 +18,6 @@ mod os;
 mod report;
 mod state;
 
-pub use error::Fault;
 pub use folder::OpenError;
 pub use report::Event;
 pub use state::{Held, ReadAhead, Ready};
@@ -82,6 +81,7 @@ impl DataFolder {
         let reporter = Arc::new(Reporter::new(notify));
         let marks = mark::Marks::open(&options.marks, &folder.path)?;
         let (log, mut recovered) = log::Log::open(&folder.path.join("log"), &options, reporter.clone())?;
+        folder.upgrade()?;
         let stores = state::Stores::open(folder.path.join("stores"), &options, reporter.clone())?;
         recovered.stores = stores.list()?;
         Ok(DataFolder { log, stores, marks, recovered, reporter, _folder: folder })
@@ -128,5 +128,9 @@ impl Disk for DataFolder {
 
     fn destroy(&mut self, id: StoreId) {
         self.stores.destroy(id);
+    }
+
+    fn stop(&mut self, why: &str) {
+        self.reporter.fail(&StoreError::Fatal(why.into()));
     }
 }

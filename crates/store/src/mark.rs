@@ -6,8 +6,9 @@
 //! A mark is named for the node and not for the folder, so swapping or restoring the folder leaves
 //! it alone. Losing a mark is always safe: the node then asks its peers.
 
-use crate::error::{At, Fault, Result};
+use crate::error::{At, Result};
 use leasehold_core::node::disk::Position;
+use leasehold_core::rows::StoreError;
 use leasehold_proto::NodeId;
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};
@@ -39,7 +40,10 @@ impl Marks {
         DirBuilder::new().recursive(true).mode(0o700).create(&folder).writing(&folder)?;
         let found = fs::symlink_metadata(&folder).writing(&folder)?;
         if !found.is_dir() || found.uid() != user || found.mode() & 0o022 != 0 {
-            return Err(Fault::Failed(format!("{} must be a folder that only this user can write", folder.display())));
+            return Err(StoreError::Fatal(format!(
+                "{} must be a folder that only this user can write",
+                folder.display()
+            )));
         }
         // A system that does not name its boots gets marks that last as long as the process.
         let boot = fs::read("/proc/sys/kernel/random/boot_id").map_or_else(|_| rand::random(), |id| xxh3_64(&id));
@@ -89,7 +93,7 @@ impl Marks {
             let file =
                 File::options().read(true).write(true).create(true).truncate(false).open(&path).writing(&path)?;
             if file.try_lock().is_err() {
-                return Err(Fault::Failed(format!("another process is running node {node} of this cluster")));
+                return Err(StoreError::Fatal(format!("another process is running node {node} of this cluster")));
             }
             let name = self.data_folder.as_os_str().as_bytes();
             let named = file.write_all_at(name, MARK_BYTES as u64);

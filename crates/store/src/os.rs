@@ -1,7 +1,7 @@
 //! The system calls that the standard library lacks.
 #![allow(unsafe_code)]
 
-use crate::error::Fault;
+use leasehold_core::rows::StoreError;
 use std::fs::File;
 use std::io;
 use std::thread::{Builder, JoinHandle};
@@ -20,12 +20,12 @@ pub fn lower_thread_priority() {
 pub fn spawn_in_background<T: Send + 'static>(
     name: &str,
     run: impl FnOnce() -> T + Send + 'static,
-) -> Result<JoinHandle<T>, Fault> {
+) -> Result<JoinHandle<T>, StoreError> {
     let started = Builder::new().name(name.into()).spawn(|| {
         lower_thread_priority();
         run()
     });
-    started.map_err(|error| Fault::Failed(format!("cannot start a thread: {error}")))
+    started.map_err(|error| StoreError::Fatal(format!("cannot start a thread: {error}")))
 }
 
 /// Waits for the writes started by the last call, and starts those made since. A file written this

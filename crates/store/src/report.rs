@@ -3,7 +3,7 @@
 //! Invariant: after a failure no sync is reported. A failed sync may have lost earlier writes too,
 //! and trying again would hide that.
 
-use crate::error::{Fault, Result};
+use crate::error::Result;
 use leasehold_core::rows::StoreError;
 use std::sync::Mutex;
 
@@ -37,18 +37,18 @@ impl Reporter {
         }
     }
 
-    pub fn fail(&self, fault: &Fault) {
+    pub fn fail(&self, fault: &StoreError) {
         let mut failed = self.failed.lock().unwrap();
         if !std::mem::replace(&mut *failed, true) {
             (self.notify)(Event::Failed(fault.to_string()));
         }
     }
 
-    /// The node takes any error for damage. If it is not, this stops the node before it can act on that.
-    pub fn check<T>(&self, result: Result<T>) -> std::result::Result<T, StoreError> {
-        if let Err(fault @ Fault::Failed(_)) = &result {
+    /// Stops the node at a fatal error, wherever that is met.
+    pub fn check<T>(&self, result: Result<T>) -> Result<T> {
+        if let Err(fault @ StoreError::Fatal(_)) = &result {
             self.fail(fault);
         }
-        Ok(result?)
+        result
     }
 }

@@ -113,6 +113,10 @@ pub trait Disk: Send {
 
     /// Deletes a store that is not open, in the background. The node never uses its id again.
     fn destroy(&mut self, id: StoreId);
+
+    /// For a [`StoreError::Fatal`]: no file changes any more, no sync is reported, and the driver stops the node before it
+    /// sends the outputs of this round.
+    fn stop(&mut self, why: &str);
 }
 
 /// One replica's rows and checkpoint. Writes and checkpoints take effect in the order given. The node

@@ -32,6 +32,8 @@ pub struct Medium {
     /// The most that a store's writes take to become visible.
     store_lag: Micros,
     pub stores_stalled: bool,
+    /// What [`Disk::stop`] was given, until the process has gone.
+    pub stopped: Option<String>,
     /// Entries that have been read for [`Disk::entries_later`], and when they are handed over.
     reads: Vec<(Micros, SyncSender<Vec<Entry>>, Vec<Entry>)>,
     now: Micros,
@@ -115,6 +117,7 @@ impl Medium {
         let kept = if self.rng.random() { 0 } else { self.rng.random_range(0..=self.unsynced.len()) };
         self.unsynced.truncate(kept);
         self.sync(u64::MAX);
+        self.stopped = None;
     }
 
     /// From now on one of the stores fails every read, and cannot be opened.
@@ -144,6 +147,7 @@ impl MemoryDisk {
             applied: Vec::new(),
             store_lag,
             stores_stalled: false,
+            stopped: None,
             reads: Vec::new(),
             now: 0,
             rng: SmallRng::seed_from_u64(seed),
@@ -169,13 +173,15 @@ impl Disk for MemoryDisk {
 
     fn write(&mut self, write: LogWrite) {
         let mut medium = self.medium();
-        medium.written.extend(entries_of(&write));
-        medium.unsynced.push_back(write);
+        if medium.stopped.is_none() {
+            medium.written.extend(entries_of(&write));
+            medium.unsynced.push_back(write);
+        }
     }
 
     fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
         let medium = self.medium();
-        let missing = || StoreError(format!("the log has no entries {low}..{high} of group {group}"));
+        let missing = || StoreError::Damaged(format!("the log has no entries {low}..{high} of group {group}"));
         let entries = medium.folder.log.entries.get(&group).ok_or_else(missing)?;
         let first = entries.binary_search_by_key(&low, |entry| entry.index).map_err(|_| missing())?;
         entries.back().filter(|last| high <= last.index + 1).ok_or_else(missing)?;
@@ -211,6 +217,13 @@ impl Disk for MemoryDisk {
     }
 
     fn destroy(&mut self, id: StoreId) {
-        self.medium().folder.stores.remove(&id);
+        let mut medium = self.medium();
+        if medium.stopped.is_none() {
+            medium.folder.stores.remove(&id);
+        }
+    }
+
+    fn stop(&mut self, why: &str) {
+        self.medium().stopped.get_or_insert(why.into());
     }
 }

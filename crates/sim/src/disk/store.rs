@@ -62,7 +62,7 @@ enum Job {
 
 impl Files {
     fn sound(&self) -> Result<(), StoreError> {
-        if self.damaged { Err(StoreError("a checksum does not match".into())) } else { Ok(()) }
+        if self.damaged { Err(StoreError::Damaged("a checksum does not match".into())) } else { Ok(()) }
     }
 
     pub(super) fn reopen(&mut self, rng: &mut SmallRng) -> Result<Option<Bytes>, StoreError> {
@@ -71,6 +71,11 @@ impl Files {
         self.durable.extend(self.fragile.drain(..).filter(|_| rng.random_bool(share)));
         self.open = Memory { rows: self.durable.clone(), ..Memory::default() };
         Ok(self.checkpoint.clone())
+    }
+
+    /// Makes the checkpoint look like that of a later release.
+    pub fn raise_format(&mut self) {
+        self.checkpoint = self.checkpoint.take().map(|bytes| [&[u8::MAX], &bytes[1..]].concat().into());
     }
 
     pub(super) fn lasting(&self) -> impl Iterator<Item = (Bytes, Bytes)> {

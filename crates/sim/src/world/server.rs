@@ -174,6 +174,7 @@ impl World {
         }
         let mut outputs = Outputs::default();
         let deadline = node.poll(micros, &mut outputs);
+        assert_eq!(server.disk.medium().stopped, None, "node {id} could not read what a node of this build wrote");
         let deadline = server.process.clock.when(deadline);
         self.witness_writes(id);
         self.send_outputs(id, outputs);

@@ -221,3 +221,16 @@ fn a_new_leader_takes_up_waiting_calls_in_order_and_over_many_rounds() {
         answered > 4_000
     });
 }
+
+#[test]
+fn a_checkpoint_of_an_unknown_format_stops_the_node_and_is_not_replaced() {
+    let mut cluster = Cluster::new(3);
+    assert!((0..200).all(|row| cluster.put(1, &format!("row{row}"))));
+    cluster.kill(2);
+    let stores = |cluster: &mut Cluster| Vec::from_iter(cluster.host(2).disk.medium().folder.stores.keys().copied());
+    let before = stores(&mut cluster);
+    cluster.host(2).disk.medium().folder.stores.get_mut(&before[0]).unwrap().raise_format();
+    cluster.start(2);
+    assert!(cluster.host(2).disk.medium().stopped.as_ref().is_some_and(|why| why.contains("format")));
+    assert_eq!(stores(&mut cluster), before);
+}

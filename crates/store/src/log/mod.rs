@@ -8,12 +8,13 @@ mod segment;
 mod writer;
 
 use crate::Options;
-use crate::error::{At, Fault, Result, damaged};
+use crate::error::{At, Result, damaged, unknown};
 use crate::report::Reporter;
 use crate::state::{Priority, Workers};
 use index::{Chunk, Index};
 use janitor::Janitor;
 use leasehold_core::node::disk::{Entry, LogWrite, Recovered, RecoveredReplica};
+use leasehold_core::rows::StoreError;
 use leasehold_proto::GroupId;
 use recovery::Found;
 use std::fs::{self, File};
@@ -48,7 +49,7 @@ impl Log {
     pub fn open(folder: &Path, options: &Options, reporter: Arc<Reporter>) -> Result<(Log, Recovered)> {
         let segment_bytes = options.segment_bytes.next_multiple_of(segment::BLOCK_BYTES).max(4 * segment::BLOCK_BYTES);
         let Found { index, files, tail, spares } = match recovery::recover(folder, segment_bytes) {
-            Err(Fault::Damaged(why)) => {
+            Err(StoreError::Damaged(why)) => {
                 let aside = set_aside(folder)?;
                 tracing::error!(
                     "{why}; the log is now in {}, and this node must be rebuilt from its peers",
@@ -143,7 +144,7 @@ impl Shared {
             for (first, chunk) in in_segment {
                 let wanted = low.max(*first)..high.min(chunk.last + 1);
                 let entries: Vec<Entry> =
-                    postcard::from_bytes(&read_chunk(&file, &path, chunk)?).map_err(|error| damaged(&path, error))?;
+                    postcard::from_bytes(&read_chunk(&file, &path, chunk)?).map_err(|error| unknown(&path, error))?;
                 for entry in entries.into_iter().filter(|entry| wanted.contains(&entry.index)) {
                     if entry.index != low + found.len() as u64 {
                         return Err(self.missing(group, low + found.len() as u64));
@@ -159,7 +160,7 @@ impl Shared {
         if found.is_empty() { Err(self.missing(group, low)) } else { Ok(found) }
     }
 
-    fn missing(&self, group: GroupId, index: u64) -> Fault {
+    fn missing(&self, group: GroupId, index: u64) -> StoreError {
         damaged(&self.folder, format_args!("it lacks entry {index} of group {group}"))
     }
 }
@@ -183,11 +184,14 @@ fn read_chunk(file: &File, path: &Path, chunk: &Chunk) -> Result<Vec<u8>> {
     Ok(encoded)
 }
 
-/// Keeps only the latest damaged log.
+/// An earlier one stays: the node may not have been rebuilt since.
 fn set_aside(folder: &Path) -> Result<PathBuf> {
-    let aside = folder.with_extension("damaged");
-    if aside.exists() {
-        fs::remove_dir_all(&aside).writing(&aside)?;
+    let mut aside = folder.with_extension("damaged");
+    for number in 2.. {
+        if !aside.try_exists().reading(&aside)? {
+            break;
+        }
+        aside = folder.with_extension(format!("damaged-{number}"));
     }
     fs::rename(folder, &aside).writing(&aside)?;
     Ok(aside)

@@ -83,17 +83,22 @@ pub struct Record<'a> {
     pub end: usize,
 }
 
-/// The record at `offset`, if a whole one is there.
-pub fn parse(bytes: &[u8], offset: usize, salt: Salt) -> Option<Record<'_>> {
+/// The record at `offset`, if a whole one is there. An error if it is whole and cannot be decoded.
+pub fn parse(bytes: &[u8], offset: usize, salt: Salt) -> postcard::Result<Option<Record<'_>>> {
+    let Some(body) = checked_body(bytes, offset, salt) else { return Ok(None) };
+    let (head, mut rest) = postcard::take_from_bytes(body)?;
+    let mut record = Record { head, items: Vec::new(), end: offset + FRAME_BYTES + body.len() };
+    while !rest.is_empty() {
+        let item;
+        (item, rest) = postcard::take_from_bytes(rest)?;
+        record.items.push((item, record.end - rest.len()));
+    }
+    Ok(Some(record))
+}
+
+fn checked_body(bytes: &[u8], offset: usize, salt: Salt) -> Option<&[u8]> {
     let (sum, checked) = bytes.get(offset..)?.strip_prefix(&salt)?.split_first_chunk()?;
     let length = u32::from_le_bytes(*checked.first_chunk()?) as usize;
     let checked = checked.get(..4 + length).filter(|checked| xxh3_64(checked) == u64::from_le_bytes(*sum))?;
-    let (head, mut rest) = postcard::take_from_bytes(&checked[4..]).ok()?;
-    let mut record = Record { head, items: Vec::new(), end: offset + FRAME_BYTES + length };
-    while !rest.is_empty() {
-        let item;
-        (item, rest) = postcard::take_from_bytes(rest).ok()?;
-        record.items.push((item, record.end - rest.len()));
-    }
-    Some(record)
+    Some(&checked[4..])
 }

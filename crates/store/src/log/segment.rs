@@ -4,7 +4,7 @@
 //! salt. So appending a record changes no metadata, and its sync is one write and one flush.
 
 use super::record::{self, Record, Salt};
-use crate::error::{At, Result, damaged};
+use crate::error::{At, Result, damaged, unknown};
 use crate::{file, os};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -121,7 +121,9 @@ impl Contents {
     /// record alone, and a bad one with any trace of another after it is damage.
     pub fn records(&self, mut visit: impl FnMut(Record, usize) -> Result<()>) -> Result<usize> {
         let mut offset = FIRST_RECORD;
-        while let Some(record) = record::parse(&self.data, offset, self.salt) {
+        while let Some(record) =
+            record::parse(&self.data, offset, self.salt).map_err(|error| unknown(&self.path, error))?
+        {
             let end = record.end;
             visit(record, offset)?;
             offset = end;

@@ -72,7 +72,7 @@ pub struct Writer {
 impl Writer {
     pub fn run(mut self) -> Result<()> {
         let mut stop = false;
-        while !stop && !self.shared.reporter.has_failed() {
+        while !stop {
             let (mut writes, mut moves, mut bytes) = (Vec::new(), Vec::new(), 0);
             for message in self.inbox.recv().into_iter().chain(self.inbox.try_iter()) {
                 match message {
@@ -86,6 +86,9 @@ impl Writer {
                 if bytes >= BATCH_BYTES {
                     break;
                 }
+            }
+            if self.shared.reporter.has_failed() {
+                break;
             }
             if !writes.is_empty() || !moves.is_empty() {
                 self.commit(&writes, &moves)?;
@@ -107,7 +110,7 @@ impl Writer {
             (self.tail.buffer.len(), self.tail.block, self.tail.segment.number, self.tail.segment.salt);
         let head = self.encode(writes, moves);
         self.tail.sync(|buffer| {
-            let record = record::parse(buffer, start, salt).expect("the record was just built");
+            let record = record::parse(buffer, start, salt).ok().flatten().expect("the record was just built");
             let mut index = self.shared.index.lock().unwrap();
             record.items.iter().for_each(|(item, end)| index.apply(item, number, block + end));
         })?;

@@ -83,7 +83,9 @@ impl Export for Batches {
         match self.0.try_recv() {
             Ok(batch) => Poll::Ready(batch),
             Err(TryRecvError::Empty) => Poll::Pending,
-            Err(TryRecvError::Disconnected) => Poll::Ready(Err(StoreError("it stopped before it was read out".into()))),
+            Err(TryRecvError::Disconnected) => {
+                Poll::Ready(Err(StoreError::Damaged("it stopped before it was read out".into())))
+            }
         }
     }
 }

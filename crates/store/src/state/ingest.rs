@@ -11,9 +11,9 @@ use super::part::Part;
 use super::run::Run;
 use super::table::{Entry, Lineage, Residence};
 use super::writer::{RunWriter, Site};
-use crate::error::{Fault, Result};
+use crate::error::Result;
 use crate::os;
-use leasehold_core::rows::{Put, Space};
+use leasehold_core::rows::{Put, Space, StoreError};
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -34,7 +34,11 @@ pub fn start(site: Site, keeper: Arc<Keeper>, batches: Receiver<Vec<Put>>) -> Re
         let mut filling = Filling::new(&site, 0);
         let added = puts.try_for_each(|put| filling.add(put.space, &put.key, &put.value));
         let runs = added.and_then(|()| filling.finish()).inspect_err(|fault| keeper.fail(fault.clone()))?;
-        if keeper.closed.load(SeqCst) { Err(Fault::Damaged("it was closed before its end".into())) } else { Ok(runs) }
+        if keeper.closed.load(SeqCst) {
+            Err(StoreError::Damaged("it was closed before its end".into()))
+        } else {
+            Ok(runs)
+        }
     })
 }
 
@@ -61,7 +65,7 @@ impl Filling {
         let last = self.lineage.last().map(|(key, version)| (key, Reverse(version)));
         // The library panics at a longer key, and takes the order on trust.
         if key.len() >= usize::from(u16::MAX) || (self.space, last) >= (space, Some((key, Reverse(version)))) {
-            return Err(Fault::Damaged("its keys are out of order or too long".into()));
+            return Err(StoreError::Damaged("its keys are out of order or too long".into()));
         }
         let (writer, run) = &mut self.parts[Part::of(space, key) as usize];
         writer.add(self.lineage.follow(Entry::new(key, version, value)), &mut self.number)?;

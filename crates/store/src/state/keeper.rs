@@ -13,10 +13,10 @@ use super::run::{Merge, Run};
 use super::table::Probe;
 use super::tree::Tree;
 use super::workers::Queue;
-use crate::error::{Fault, Result};
+use crate::error::Result;
 use crate::report::Reporter;
 use bytes::Bytes;
-use leasehold_core::rows::{Put, Space};
+use leasehold_core::rows::{Put, Space, StoreError};
 use leasehold_proto::Timestamp;
 use lsm_tree::Slice;
 use std::collections::VecDeque;
@@ -60,7 +60,7 @@ pub struct Keeper {
     postponed: AtomicBool,
     allowance: Arc<Allowance>,
     pub closed: AtomicBool,
-    pub fault: OnceLock<Fault>,
+    pub fault: OnceLock<StoreError>,
 }
 
 impl Keeper {
@@ -132,7 +132,7 @@ impl Keeper {
         let _ = self.tree.lock().unwrap().end_ingest();
     }
 
-    pub fn fail(&self, fault: Fault) {
+    pub fn fail(&self, fault: StoreError) {
         let _ = self.reporter.check::<()>(Err(self.fault.get_or_init(|| fault).clone()));
     }
 

@@ -116,7 +116,7 @@ impl Stores {
             if let Some(keeper) = keeper.as_ref().and_then(Weak::upgrade) {
                 keeper.wait_until_still();
             }
-            // After a failure the node may take a sound store for a damaged one.
+            // A node that is stopping changes no file.
             if !reporter.has_failed() && path.exists() {
                 // Renamed first, so that a crash leaves no half of a store under its name.
                 let old = path.with_extension("old");

@@ -203,7 +203,7 @@ impl Store for TableStore {
     fn checkpointed(&self) -> std::result::Result<u64, StoreError> {
         self.free_flushed();
         match self.keeper.fault.get() {
-            Some(fault) => Err(fault.clone().into()),
+            Some(fault) => Err(fault.clone()),
             None => Ok(self.keeper.checkpointed.load(SeqCst)),
         }
     }

@@ -7,6 +7,7 @@ mod harness;
 #[path = "../disk/model.rs"]
 mod model;
 mod old_data;
+mod read_errors;
 mod system;
 
 use harness::*;
@@ -34,7 +35,7 @@ struct Promised {
 fn work(root: &Path, seed: u64, mut go_on: impl FnMut(Promised) -> bool) -> Result<(), String> {
     let mut node = Node::try_open(root).map_err(|error| error.to_string())?;
     let (mut log, mut rng) = LogModel::after(seed, node.sequence);
-    let (mut store, mut applied) = node.open_store().map_err(|error| error.0)?;
+    let (mut store, mut applied) = node.open_store().map_err(|error| error.to_string())?;
     let mut promised = Promised { synced: node.sequence, checkpointed: applied };
     while go_on(promised) {
         (0..3).for_each(|_| node.write(log.draw(&mut rng)));
@@ -51,7 +52,7 @@ fn work(root: &Path, seed: u64, mut go_on: impl FnMut(Promised) -> bool) -> Resu
         eventually("the backlog clears", || {
             store.backlog() == 0 || store.checkpointed().is_err() || System::has_failed()
         });
-        promised.checkpointed = promised.checkpointed.max(store.checkpointed().map_err(|error| error.0)?);
+        promised.checkpointed = promised.checkpointed.max(store.checkpointed().map_err(|error| error.to_string())?);
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! Stands between this program and the system's write and sync calls, by defining them itself.
+//! Stands between this program and the system's read, write and sync calls, by defining them itself.
 //!
 //! It can fail a call, and it can remember what syncs have covered: a file's contents as of its last
 //! sync, and a folder's names as of its last. That much is all that a power cut has to leave.
@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Call {
+    Read,
     Write,
     Sync,
 }
@@ -144,4 +145,22 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, count: us
     }
     // SAFETY: the arguments are the caller's, for the same call.
     unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, bytes, count, offset) as isize }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn read(descriptor: c_int, bytes: *mut c_void, count: usize) -> isize {
+    if fails(Call::Read) {
+        return -1;
+    }
+    // SAFETY: the arguments are the caller's, for the same call.
+    unsafe { libc::syscall(libc::SYS_read, descriptor, bytes, count) as isize }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut c_void, count: usize, offset: i64) -> isize {
+    if fails(Call::Read) {
+        return -1;
+    }
+    // SAFETY: the arguments are the caller's, for the same call.
+    unsafe { libc::syscall(libc::SYS_pread64, descriptor, bytes, count, offset) as isize }
 }

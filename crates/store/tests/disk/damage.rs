@@ -111,6 +111,6 @@ fn entries_harmed_while_the_node_runs_are_refused() {
     log.check_entries(&node.disk).unwrap();
     eventually("the spares are ready", || root.path().join("data/log/0000000003.segment").exists());
     flip_every_hundredth_byte(&root.path().join("data/log"));
-    assert!(log.check_entries(&node.disk).unwrap_err().0.contains("checksum"));
+    assert!(log.check_entries(&node.disk).unwrap_err().to_string().contains("checksum"));
     assert!(node.disk.entries(99, 1, 2, 100).is_err());
 }

@@ -75,7 +75,7 @@ fn a_damaged_table_ends_an_export_with_an_error() {
     std::fs::write(table, bytes).unwrap();
     let mut export = store.export(100);
     let end = std::iter::from_fn(|| next_batch(&mut *export).transpose()).find_map(Result::err);
-    assert!(end.unwrap().0.contains("checksum"));
+    assert!(end.unwrap().to_string().contains("checksum"));
 }
 
 #[test]

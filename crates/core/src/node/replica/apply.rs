@@ -40,8 +40,15 @@ impl Replica {
         if let Some(id) = self.store_id()
             && let Err(error) = self.try_open_store(io, id)
         {
-            io.outputs.events.push(Event::Damaged { group: self.group, error: error.0.clone() });
-            self.state = Err(Absent::Unusable(format!("its store is damaged: {error}")));
+            self.give_up_store(io, error);
+        }
+    }
+
+    fn give_up_store(&mut self, io: &mut Io, error: StoreError) {
+        self.state = Err(Absent::Unusable(format!("its store is damaged: {error}")));
+        match error {
+            StoreError::Damaged(error) => io.outputs.events.push(Event::Damaged { group: self.group, error }),
+            StoreError::Fatal(why) => io.disk.stop(&why),
         }
     }
 
@@ -49,18 +56,17 @@ impl Replica {
         let Opened { store, checkpoint } = io.disk.open(id)?;
         let (state, at) = State::restore(io, self.group, store, checkpoint.as_deref())?;
         if self.log().at(at.index) != Some(at) {
-            return Err(StoreError(format!("its checkpoint, at entry {}, does not meet its log", at.index)));
+            return Err(StoreError::Damaged(format!("its checkpoint, at entry {}, does not meet its log", at.index)));
         }
         self.raft.raft_log.commit_to(at.index);
         self.state = Ok(Box::new(state));
         Ok(())
     }
 
-    /// The replica answers nothing more from its store, and asks for a snapshot.
+    /// The replica answers nothing more from its store. If that is damaged it asks for a snapshot, and otherwise the node stops.
     pub(super) fn fail(&mut self, io: &mut Io, error: StoreError) {
         if self.has_store() {
-            self.state = Err(Absent::Unusable(format!("its store is damaged: {error}")));
-            io.outputs.events.push(Event::Damaged { group: self.group, error: error.0 });
+            self.give_up_store(io, error);
             self.postpone_reopening(io);
         }
         self.step_down(io, "its store is damaged");
@@ -68,7 +74,7 @@ impl Replica {
 
     /// For a store that reads well, but may hold what the group's log does not.
     pub(super) fn discard_store(&mut self, io: &mut Io) {
-        self.fail(io, StoreError("it may hold commits that the group has given up".into()));
+        self.fail(io, StoreError::Damaged("it may hold commits that the group has given up".into()));
         let old = self.store_id();
         (self.generation, self.unsaved) = (None, true);
         self.persist(io);

@@ -87,7 +87,7 @@ pub(super) struct Replica {
     /// Where the log will end once each write is synced.
     unsynced: VecDeque<(u64, LogEnd)>,
     held: VecDeque<Held>,
-    /// Replaced stores, and the log writes after which they may go.
+    /// Stores that are no longer used, and the log writes after which they may go, once the replica has another.
     retired: Vec<(u64, StoreId)>,
 
     election: election::Election,
@@ -202,7 +202,9 @@ impl Replica {
         if beat {
             self.ask_for_leader(io);
         }
-        let gone: Vec<_> = self.retired.extract_if(.., |(write, store)| io.may_destroy(*write, *store)).collect();
+        let replaced = self.has_store();
+        let gone: Vec<_> =
+            self.retired.extract_if(.., |(write, store)| replaced && io.may_destroy(*write, *store)).collect();
         for (_, store) in gone {
             io.disk.destroy(store);
         }

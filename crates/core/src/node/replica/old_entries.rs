@@ -33,7 +33,7 @@ pub(super) fn read(
 ) -> Result<Vec<Entry>, StoreError> {
     let entries = io.disk.entries(group, range.start, range.end, bytes)?;
     if !begin(log, &range, &entries) {
-        return Err(StoreError(format!("its log lacks entry {} or one soon after", range.start)));
+        return Err(StoreError::Damaged(format!("its log lacks entry {} or one soon after", range.start)));
     }
     Ok(entries)
 }

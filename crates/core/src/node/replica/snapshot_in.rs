@@ -88,7 +88,7 @@ impl Replica {
             Chunk::Rows(puts) => store.ingest(puts),
             Chunk::Checkpoint(piece) if checkpoint.len() < MAX_CHECKPOINT_BYTES => checkpoint.extend_from_slice(&piece),
             Chunk::End => return self.sync_snapshot(io).map(|()| None),
-            _ => return Err(StoreError("its chunks make no sense".into())),
+            _ => return Err(StoreError::Damaged("its chunks make no sense".into())),
         }
         Ok(Some(ChunkAck::Next))
     }
@@ -128,7 +128,7 @@ impl Replica {
                 if at == receiving.at {
                     Ok(state)
                 } else {
-                    Err(StoreError("its checkpoint is of another entry".into()))
+                    Err(StoreError::Damaged("its checkpoint is of another entry".into()))
                 }
             });
             let mut state = restored.inspect_err(|_| io.disk.destroy(receiving.id))?;

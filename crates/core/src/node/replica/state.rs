@@ -89,7 +89,7 @@ impl State {
         if let Some(checkpoint) = checkpoint {
             let (header, rest): (CheckpointHeader, _) = record::decode(checkpoint)?;
             if (header.cluster, header.group) != (io.map.cluster, group) {
-                return Err(StoreError("its checkpoint belongs to another group or cluster".into()));
+                return Err(StoreError::Damaged("its checkpoint belongs to another group or cluster".into()));
             }
             machine.restore(rest)?;
             at = header.at;
