@@ -366,12 +366,14 @@ The answer's direction was found by reading, and no seed has shown it.
 | 5ee3779 | 68,000 | 17,000 | 18 | 98400000 | 0 |
 | cc82297 | 20,000 | 5,000 | 6 | 98800000 | 0 |
 | 6587fc5 | 20,000 | 5,000 | 6 | 98900000 | Stormy 98961229, [fixed](#a-watch-with-no-way-to-the-primary) |
-| 3a0ca04 | 30,000 | 8,000 | 6 | 99000000 | 99004523, open |
+| 3a0ca04 | 30,000 | 8,000 | 6 | 99000000 | 99004523, fixed |
 | 147d8e0 | 50,000 | 12,000 | 6 | 99100000 | 0 |
 
 None was a wrong answer. On 147d8e0 a story catches 43 of the 44 planted bugs, and seed 30 catches `cap_ignored`. That run tried 100 seeds for each.
 
-**Seed 99004523 still fails on 147d8e0.** A follower's stores stalled, which it could not notice while the shard was idle. 0.39 s later the leader's connections to its peers
+**Seed 99004523 failed on 147d8e0 and 46b102b.** A follower's stores stalled, which it could not notice while the shard was idle. 0.39 s later the leader's connections to its peers
 were reset. That follower stood at once, won, and took 0.3 s to see that it could apply nothing. It led from 2.34 s to 2.66 s without serving, and an inspection missed its limit.
 No lock was late. The timeline has the stall but not the reset, so the check allows 0.7 s from the stall. If a reset counted as a failure, this would be two of them and not judged.
-The check and the code are unchanged.
+The check is unchanged. A leader that has yet to serve now gets the patience that a candidate gets, 150 ms, and a store's delay counts against a candidate as the log's does.
+Probing idle stores, as idle logs are probed, was the other way. The real store shows a write at once unless it has a backlog, so a probe would have tested nothing there.
+The story `p4_a_new_leader_whose_store_has_stalled_gives_way_soon` keeps the case.

@@ -1,4 +1,4 @@
-//! Nodes that lend their shards to other threads, as on a large machine, whatever this one has.
+//! Nodes that use several threads, as on a large machine, whatever this one has.
 
 mod client_support;
 

@@ -8,7 +8,6 @@ use crate::logging;
 use crate::metrics::{Endpoints, Probe, Report};
 use crate::peers::{self, Peers};
 use crate::threads::Threads;
-use crate::workers::Workers;
 use anyhow::{Result, bail};
 use leasehold_core::node::{Node, Outputs};
 use leasehold_net::{Routes, Tls};
@@ -59,7 +58,6 @@ pub struct Driver {
     spin: Spin,
     busy_micros: u64,
     probes: Option<Receiver<Probe>>,
-    workers: Workers,
     stop: Arc<AtomicBool>,
     pub doorbell: Arc<Doorbell>,
     pub syncs: Arc<Syncs>,
@@ -82,7 +80,6 @@ impl Driver {
         signal_hook::flag::register(SIGINT, stop.clone())?;
         let couriers = Couriers::start(threads.couriers, threads.spin / 2)?;
         Ok(Driver {
-            workers: Workers::start(threads, doorbell.clone())?,
             callers: Callers::new(listener, poll.registry().try_clone()?, tls.clone(), bounds, clock, couriers),
             spin: Spin::new(threads.spin),
             busy_micros: 0,
@@ -180,7 +177,6 @@ impl Driver {
     }
 
     fn send(&mut self, node: &Node, outputs: &mut Outputs) {
-        outputs.jobs.drain(..).for_each(|job| self.workers.run(job));
         let now = self.clock.now();
         self.callers.appeared.drain(..).for_each(|id| self.peers.appeared(id));
         outputs.peers.drain(..).for_each(|(lane, message)| self.peers.send(node, now, lane, &message));

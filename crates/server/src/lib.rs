@@ -21,4 +21,3 @@ pub mod security;
 mod stopwatch;
 mod threads;
 mod tripwire;
-mod workers;

@@ -5,6 +5,7 @@ use super::message::{Part, Work};
 use super::oracle::Waiter;
 use super::replica::Detour;
 use crate::machine::{Caller, ReplyTo};
+use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 
 impl Node {
@@ -47,10 +48,12 @@ impl Node {
         self.reply(from, group, response);
     }
 
-    /// Turns away a call that begins new work, in place of [`Node::call`].
-    pub fn refuse(&mut self, micros: u64, connection: u64, call: &Call) {
-        self.advance(micros);
-        self.reply(ReplyTo { caller: self.io.caller(connection), id: call.id }, call.group, Response::Overloaded);
+    /// Runs `deliver`, and refuses whatever new work that brings. Only a shard can tell what is new: a waiter
+    /// repeats its first call for as long as it is in line.
+    pub fn refusing_new_work(&mut self, deliver: impl FnOnce(&mut Node)) {
+        let shed = std::mem::replace(&mut self.io.shed, Shed::ALL);
+        deliver(self);
+        self.io.shed = shed;
     }
 
     pub fn leads(&self, group: GroupId) -> bool {

@@ -26,10 +26,6 @@ pub struct Tuning {
     pub snapshot_bytes_per_sec: u64,
     /// How long a node may be silent before its replicas are rebuilt elsewhere.
     pub dead_after_ms: u64,
-    /// The driver runs [`super::Outputs::jobs`], so followers need not apply entries in its rounds.
-    pub background_apply: bool,
-    /// A leader that has this many requests at the end of a round hands them to the driver as a job too.
-    pub shift_inputs: Option<usize>,
 }
 
 impl Default for Tuning {
@@ -42,8 +38,6 @@ impl Default for Tuning {
             snapshot_chunk_bytes: 128 << 10,
             snapshot_bytes_per_sec: 48 << 20,
             dead_after_ms: 300_000,
-            background_apply: false,
-            shift_inputs: None,
         }
     }
 }

@@ -56,11 +56,9 @@ impl Node {
             unrouted: Vec::new(),
             outputs: Default::default(),
             alarms: Vec::new(),
-            lent: Default::default(),
             traffic: Traffic::default(),
             leaving: false,
             shed: Default::default(),
-            shifts: Vec::new(),
             next_chunk_at: 0,
             next_balance_at: 0,
             snapshot_slots: 0,
@@ -173,7 +171,7 @@ impl Node {
         let Node { io, replicas, orphans, .. } = self;
         let needless = |store: &StoreId| replicas.get(&store.group).is_none_or(|replica| replica.has_store());
         orphans.retain(|(write, store)| {
-            let destroy = io.id != 0 && io.may_destroy(*write, *store) && needless(store);
+            let destroy = io.id != 0 && io.journal.is_synced(*write) && needless(store);
             if destroy {
                 io.disk.destroy(*store);
             }

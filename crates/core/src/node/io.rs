@@ -1,6 +1,5 @@
 //! What all the replicas of a node share: its identity, its disk, and the output of this round.
 
-use super::disk::StoreId;
 use super::journal::Journal;
 use super::message::{Part, PeerMessage, Work};
 use super::oracle::{Asker, Oracle};
@@ -11,7 +10,7 @@ use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 pub(super) const MS: u64 = 1_000;
 
@@ -69,15 +68,11 @@ pub(super) struct Io {
     pub outputs: Outputs,
     /// Replicas that want a round at a time between two ticks.
     pub alarms: Vec<(u64, GroupId)>,
-    /// The stores that have been with a job, and whether they are still open.
-    pub lent: BTreeMap<StoreId, Weak<()>>,
     pub traffic: Traffic,
     /// The node is shutting down.
     pub leaving: bool,
     /// What to refuse because the driver has more input than it can keep up with.
     pub shed: Shed,
-    /// The leaders that are on a shift, or due for one at the end of the round.
-    pub shifts: Vec<GroupId>,
     /// When the throttle lets the next snapshot chunk or old entries go.
     pub next_chunk_at: u64,
     /// When the node may next hand a group over for the sake of balance.
@@ -167,16 +162,6 @@ impl Io {
         }
     }
 
-    /// Whether a job may still be writing to a store that its replica has given up.
-    pub fn is_lent(&self, store: StoreId) -> bool {
-        self.lent.get(&store).is_some_and(|alive| alive.strong_count() > 0)
-    }
-
-    /// For a store that no record names since `write`.
-    pub fn may_destroy(&self, write: u64, store: StoreId) -> bool {
-        self.journal.is_synced(write) && !self.is_lent(store)
-    }
-
     /// Counts bytes that have gone to a replica which is catching up. Returns when more may go to it.
     pub fn throttle(&mut self, bytes: u64) -> u64 {
         let cost = bytes * 1_000_000 / self.tuning.snapshot_bytes_per_sec;
@@ -209,7 +194,6 @@ impl Io {
         }
         outputs.notices.append(&mut self.outputs.notices);
         outputs.broadcasts.append(&mut self.outputs.broadcasts);
-        outputs.jobs.append(&mut self.outputs.jobs);
         outputs.events.append(&mut self.outputs.events);
     }
 }

@@ -23,7 +23,6 @@ pub use config::{Config, Tuning};
 pub use disk::Disk;
 pub use message::PeerMessage;
 pub use output::{Event, Outputs};
-pub use replica::Job;
 
 use crate::machine::{ReplyTo, TICK_MS};
 use disk::StoreId;
@@ -96,7 +95,6 @@ impl Node {
     pub fn poll(&mut self, micros: u64, outputs: &mut Outputs) -> u64 {
         self.advance(micros);
         let now = self.io.now;
-        self.end_shifts();
         if now >= self.next_tick {
             self.tick();
         }
@@ -110,7 +108,6 @@ impl Node {
                 break;
             }
         }
-        self.begin_shifts();
         self.io.finish_round(outputs);
         let next = self.io.alarms.iter().map(|(at, _)| *at).fold(self.next_tick, u64::min);
         if self.is_settled() { next } else { now }

@@ -1,6 +1,6 @@
 //! What a node hands to its driver after a round.
 
-use super::{Job, PeerMessage};
+use super::PeerMessage;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{GroupId, META, NodeId, Notice, TxnId};
 use std::fmt;
@@ -16,8 +16,6 @@ pub struct Outputs {
     /// dropped, and should be when its link is down or full. Each fits in a frame.
     pub peers: Vec<(Lane, PeerMessage)>,
     pub events: Vec<Event>,
-    /// Only with [`super::Tuning::background_apply`] or [`super::Tuning::shift_inputs`].
-    pub jobs: Vec<Job>,
 }
 
 /// A line for the operator's log. It never holds a value.

@@ -166,11 +166,14 @@ impl Callers {
         }
         while let Some(ready) = ahead.next_ready() {
             let now = self.clock.now();
+            let deliver = |node: &mut Node, held| match held {
+                Held::Call(id, call) if self.connections.contains_key(&id) => node.call(now, id, call),
+                Held::Call(..) => {}
+                Held::Relayed(message) => node.peer(now, message),
+            };
             match ready {
-                Ready::Read(Held::Call(id, call)) if self.connections.contains_key(&id) => node.call(now, id, call),
-                Ready::Read(Held::Relayed(message)) => node.peer(now, message),
-                Ready::GivenUp(Held::Call(id, call)) => node.refuse(now, id, &call),
-                Ready::Read(Held::Call(..)) | Ready::GivenUp(Held::Relayed(_)) => {}
+                Ready::Read(held) => deliver(node, held),
+                Ready::GivenUp(held) => node.refusing_new_work(|node| deliver(node, held)),
             }
         }
         for class in 0..self.ready.len() {

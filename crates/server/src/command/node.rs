@@ -2,7 +2,7 @@
 
 use crate::callers::Bounds;
 use crate::driver::Driver;
-use crate::threads::{SHIFT_INPUTS, Threads};
+use crate::threads::Threads;
 use crate::{http, logging, security};
 use anyhow::{Context, Result, ensure};
 use leasehold_core::node::{Config, Node, Tuning};
@@ -89,7 +89,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let disk = DataFolder::open(&args.dir, options, move |event| syncs.report(event))?;
     let doorbell = driver.doorbell.clone();
     let read_ahead = disk.read_ahead(move || doorbell.ring())?;
-    let started = Node::start(config(&args, &address, threads)?, Box::new(disk), driver.clock.now());
+    let started = Node::start(config(&args, &address)?, Box::new(disk), driver.clock.now());
     driver.syncs.check()?;
     let mut node = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
     check_address(&node, &address, &args)?;
@@ -105,14 +105,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn config(args: &Args, address: &str, threads: Threads) -> Result<Config> {
+fn config(args: &Args, address: &str) -> Result<Config> {
     let tuning = Tuning {
         dead_after_ms: args.dead_after.as_millis().min(u32::MAX.into()) as u64,
         snapshot_bytes_per_sec: args.copy_rate_mib << 20,
         checkpoint_bytes: args.checkpoint_kib << 10,
         retained_bytes: args.checkpoint_kib << 11,
-        background_apply: threads.apply,
-        shift_inputs: (threads.shards > 0).then_some(SHIFT_INPUTS),
         ..Tuning::default()
     };
     Ok(Config {

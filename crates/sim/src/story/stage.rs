@@ -5,7 +5,7 @@
 //! | Command | Does |
 //! |---|---|
 //! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s`, `short logs`, `dead after 2s` | The last three set the cluster up |
-//! | `pause WHO`, `suspend WHO`, `stall WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
+//! | `pause WHO`, `suspend WHO`, `stall [stores of] WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
 //! | `kill WHO`, `power off WHO`, `restart WHO` | |
 //! | `back up WHO`, `wipe WHO`, `restore WHO` | The last two kill it, and leave an empty or the old disk |
 //! | `cut WHO [from WHO..]`, `deafen ..`, `mute ..`, `heal WHO` | Both ways, inward, or outward |
@@ -69,6 +69,7 @@ impl Story {
                 self.strike(who, |host| Fault::Pause { host, suspend: verb != "pause" })
             }
             ["stall", who] => self.strike(who, |host| Fault::StallLog(node(host))),
+            ["stall", "stores", "of", who] => self.strike(who, |host| Fault::StallStores(node(host))),
             ["kill", who] => self.crash(who, false, None),
             ["power", "off", who] => self.crash(who, true, None),
             ["wipe", who] => self.crash(who, false, Some(Damage::Empty)),

@@ -132,12 +132,8 @@ impl Mix {
             retained_bytes: pick(rng, &[0, 500, 5_000, 128 << 20]),
             cached_bytes: pick(rng, &[0, 500, 1 << 20]),
             snapshot_chunk_bytes: pick(rng, &[256, 2_000, 128 << 10]),
-            background_apply: rng.random_ratio(3, 4),
             ..Tuning::default()
         };
-        // Real nodes need more input for a shift than these runs bring.
-        let shift_inputs = if tuning.snapshot_chunk_bytes > 1 << 10 { 1 } else { 2 };
-        let tuning = Tuning { shift_inputs: tuning.background_apply.then_some(shift_inputs), ..tuning };
         // History is collected only after some seconds of peace, so some runs are long and sparse.
         let stretch = pick(rng, &[1, 1, 1, 1, 1, 1, 1, 3]);
         let setup = Setup {

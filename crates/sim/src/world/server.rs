@@ -37,8 +37,6 @@ pub(super) struct Server {
     mending_since: Micros,
     /// Its disk has lost data, and it has not caught up.
     pub bad_disk: bool,
-    /// They run at some later round, unless its stores are stalled.
-    pub jobs: Vec<node::Job>,
 }
 
 pub fn address(node: NodeId) -> String {
@@ -99,7 +97,6 @@ impl World {
             mending: 0,
             mending_since: 0,
             bad_disk: false,
-            jobs: Vec::new(),
         };
         self.servers.push(server);
         let node = self.servers.len() as NodeId;
@@ -113,7 +110,6 @@ impl World {
         let clock = self.clock(speed);
         let config = Config { address: address(id), zone: String::new(), seed: self.rng.random(), tuning };
         let server = self.server(id);
-        server.jobs.clear();
         server.disk.medium().advance(now);
         let node = Node::start(config, Box::new(server.disk.clone()), clock.read(now));
         server.node = Some(node.unwrap_or_else(|error| panic!("n{id} cannot start: {error}")));
@@ -152,8 +148,6 @@ impl World {
         let Some(node) = &mut server.node else { return server.process.inbox.clear() };
         let micros = server.process.clock.read(now);
         server.disk.medium().advance(now);
-        let stalled = server.disk.medium().stores_stalled;
-        server.jobs.extract_if(.., |_| !stalled && self.rng.random_ratio(2, 3)).for_each(node::Job::run);
         if let Some(sequence) = server.synced.take() {
             node.synced(micros, sequence);
         }
@@ -180,16 +174,12 @@ impl World {
         self.send_outputs(id, outputs);
         self.start_sync(id);
         self.check_mended(id);
-        if !stalled && self.server(id).jobs.iter().any(|job| job.for_shift) {
-            self.wake_soon(Host::Node(id));
-        }
         // A round takes some time, so that a node that never rests cannot stop the clock.
         self.wake(Host::Node(id), deadline.max(now + 20));
     }
 
     fn send_outputs(&mut self, id: NodeId, outputs: Outputs) {
         let host = Host::Node(id);
-        self.server(id).jobs.extend(outputs.jobs);
         for event in outputs.events {
             self.note(format_args!("{host} # {event}"));
             match event {

@@ -1,6 +1,6 @@
 //! Nodes in lockstep, a millisecond at a time, with a test's hands on every message between them.
 
-use leasehold_core::node::{Config, Event, Job, Node, Outputs, PeerMessage, Tuning};
+use leasehold_core::node::{Config, Event, Node, Outputs, PeerMessage, Tuning};
 use leasehold_proto::*;
 use leasehold_sim::disk::MemoryDisk;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -27,6 +27,8 @@ pub struct Cluster {
     delayed: VecDeque<(u64, PeerMessage)>,
     pub events: Vec<(NodeId, Event)>,
     pub replies: BTreeMap<u64, Response>,
+    /// The lease clock in the last reply.
+    pub reading: LeaseTime,
     calls: u64,
 }
 
@@ -39,8 +41,19 @@ impl Cluster {
     pub fn with_shards(seed: u64, shards: u32) -> Cluster {
         let rng = SmallRng::seed_from_u64(seed);
         let (hosts, in_flight, cuts, congested, delayed, events, replies) = Default::default();
-        let mut cluster =
-            Cluster { rng, now_ms: 0, hosts, in_flight, cuts, congested, delayed, events, replies, calls: 0 };
+        let mut cluster = Cluster {
+            rng,
+            now_ms: 0,
+            hosts,
+            in_flight,
+            cuts,
+            congested,
+            delayed,
+            events,
+            replies,
+            reading: 0,
+            calls: 0,
+        };
         let nodes = (0..3).map(|_| (cluster.add_host(), String::new())).collect();
         let starts = (1..=3).map(|id| cluster.node(id).status().start).collect();
         let founding = Founding { map: ClusterMap::new(seed + 1, nodes, shards, 3, 600_000).unwrap(), starts };
@@ -71,7 +84,6 @@ impl Cluster {
             cached_bytes: 1_000,
             snapshot_chunk_bytes: 300,
             dead_after_ms: 5_000,
-            background_apply: true,
             ..Tuning::default()
         };
         let config = Config { address: format!("n{id}:1"), zone: String::new(), seed: self.rng.random(), tuning };
@@ -131,7 +143,6 @@ impl Cluster {
             node.poll(micros, &mut outputs);
             self.events.extend(outputs.events.drain(..).map(|event| (id, event)));
         }
-        outputs.jobs.into_iter().for_each(Job::run);
         self.in_flight
             .extend(std::iter::from_fn(|| Some(self.delayed.pop_front_if(|(due, _)| *due <= self.now_ms)?.1)));
         for (lane, message) in outputs.peers {
@@ -142,6 +153,7 @@ impl Cluster {
         }
         for (_, notice) in outputs.notices {
             if let Notice::Reply(reply) = notice {
+                self.reading = reply.clock;
                 self.replies.insert(reply.id, reply.response);
             }
         }

@@ -234,3 +234,35 @@ fn a_checkpoint_of_an_unknown_format_stops_the_node_and_is_not_replaced() {
     assert!(cluster.host(2).disk.medium().stopped.as_ref().is_some_and(|why| why.contains("format")));
     assert_eq!(stores(&mut cluster), before);
 }
+
+#[test]
+fn a_disk_with_no_time_for_new_work_still_keeps_a_waiter_in_line() {
+    let mut cluster = Cluster::new(11);
+    cluster.pass(300);
+    let (leader, seat) = (cluster.leader(SHARD).unwrap(), Bytes::from("seat"));
+    let first_lock = |number, reading| {
+        Request::Lock(Lock {
+            txn: Txn { id: TxnId { coordinator: 1, number }, primary: SHARD, lease_ms: 5_000 },
+            seq: 1,
+            open: Some(Open { reading, name: String::new() }),
+            start_ts: Timestamp::NONE,
+            pinned: false,
+            keys: vec![(seat.clone(), Expect::Any)],
+            wait: Wait::InLine(Holding::Nothing),
+            yielding: false,
+        })
+    };
+    cluster.call(leader, SHARD, Request::Probe);
+    let [holder, waiter, newcomer] = [1, 2, 3].map(|number| first_lock(number, cluster.reading));
+    assert!(matches!(cluster.call(leader, SHARD, holder), Some(Response::Granted(_))));
+    assert!(matches!(cluster.call(leader, SHARD, waiter.clone()), Some(Response::Queued { .. })));
+
+    let micros = cluster.now_ms * 1_000;
+    for (id, request) in [(100, waiter), (101, newcomer)] {
+        let call = Call { id, group: SHARD, relay: false, request };
+        cluster.node(leader).refusing_new_work(|node| node.call(micros, 1, call));
+    }
+    cluster.pass(20);
+    assert!(matches!(cluster.replies[&100], Response::Queued { .. }));
+    assert_eq!(cluster.replies[&101], Response::Overloaded);
+}

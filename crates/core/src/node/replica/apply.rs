@@ -7,8 +7,8 @@
 //! acknowledges. It deletes nothing before a peer's snapshot has arrived: the same full disk may have
 //! stopped them all.
 
-use super::state::{Absent, MAX_BACKLOG, State};
-use super::{Replica, old_entries};
+use super::Replica;
+use super::state::{MAX_BACKLOG, State};
 use crate::node::Event;
 use crate::node::disk::{Change, Opened, StoreId};
 use crate::node::io::{Io, MS};
@@ -45,7 +45,7 @@ impl Replica {
     }
 
     fn give_up_store(&mut self, io: &mut Io, error: StoreError) {
-        self.state = Err(Absent::Unusable(format!("its store is damaged: {error}")));
+        self.state = Err(format!("its store is damaged: {error}"));
         match error {
             StoreError::Damaged(error) => io.outputs.events.push(Event::Damaged { group: self.group, error }),
             StoreError::Fatal(why) => io.disk.stop(&why),
@@ -84,17 +84,8 @@ impl Replica {
     /// Entries that a majority has are applied even before they are durable here. After a crash the
     /// store may then hold rows from beyond the log, which replaying the log again makes right.
     pub(super) fn apply(&mut self, io: &mut Io) {
-        if !self.applies_in_background(io) {
-            self.reclaim(io);
-            // A busy leader's state is seldom at hand at the tick itself.
-            if self.store_tick_missed && self.state.is_ok() {
-                self.tick_store(io);
-            }
-            if !self.awaits_shift(io)
-                && let Err(error) = self.try_apply(io)
-            {
-                self.fail(io, error);
-            }
+        if let Err(error) = self.try_apply(io) {
+            self.fail(io, error);
         }
         let applied = self.applied().unwrap_or(u64::MAX);
         let through = applied.min(self.raft.raft_log.persisted);
@@ -108,7 +99,11 @@ impl Replica {
             return Ok(());
         }
         let old = if next < first_cached {
-            old_entries::read(io, self.group, self.log(), next..first_cached, APPLY_BYTES)?
+            let Some(old) = self.replay.poll(io, self.group, self.raft.store(), next, APPLY_BYTES)? else {
+                io.wake_at((io.now / MS + 1) * MS, self.group);
+                return Ok(());
+            };
+            old
         } else {
             Vec::new()
         };
@@ -129,11 +124,8 @@ impl Replica {
 
     pub(super) fn tick_store(&mut self, io: &mut Io) {
         self.tick_receiving(io);
-        self.reclaim(io);
-        self.store_tick_missed = self.is_on_shift();
         let Ok(state) = &mut self.state else {
-            let closed = !self.has_store() && self.store_id().is_some_and(|id| !io.is_lent(id));
-            if closed && io.now >= self.reopen_at && self.receiving.is_none() {
+            if self.store_id().is_some() && io.now >= self.reopen_at && self.receiving.is_none() {
                 self.open_store(io);
             }
             return;
@@ -150,7 +142,6 @@ impl Replica {
         state.store.set_safe_point(state.machine.safe_point());
         self.checkpoint_if_due(io);
         self.trim(io);
-        self.lend_to_apply(io);
     }
 
     fn checkpoint_if_due(&mut self, io: &mut Io) {
@@ -159,11 +150,9 @@ impl Replica {
         let due = || state.bytes >= state.due.0 || io.now >= state.due.1 || state.store.wants_checkpoint();
         let header = (idle && state.applied > state.checkpointed && due()).then(|| self.checkpoint_header(io, state));
         let Ok(state) = &mut self.state else { return };
-        // Nothing has been applied for a tick.
-        state.take_checkpoint();
         if let Some(header) = header {
             state.checkpoints.push_back((header.at.index, state.bytes));
-            state.untaken = Some(header);
+            state.unwritten = Some((header.at.index, state.checkpoint(&header)));
             state.plan_checkpoint(io);
         }
         if let Some((index, blob)) = state.unwritten.take_if(|(index, _)| *index <= self.raft.raft_log.persisted) {

@@ -8,7 +8,6 @@
 
 use super::Replica;
 use super::serve::{Leading, Phase};
-use super::state::Absent;
 use crate::node::Event;
 use crate::node::io::{Io, MS};
 use crate::node::message::Body;
@@ -181,12 +180,13 @@ impl Replica {
     }
 
     pub(super) fn is_stalled(&self, io: &Io) -> bool {
-        let store = match &self.state {
-            Ok(state) => state.is_stalled(io.now),
-            Err(Absent::Lent(loan)) => loan.is_stalled(io.now),
-            Err(Absent::Unusable(_)) => false,
-        };
-        store || io.journal.delay(io.now) > STALL
+        // A leader that has yet to serve has nothing to lose, so it gets no more patience than a candidate.
+        let store_limit = if self.is_starting() { STALL / 2 } else { STALL };
+        self.store_delay(io) > store_limit || io.journal.delay(io.now) > STALL
+    }
+
+    fn store_delay(&self, io: &Io) -> u64 {
+        self.state.as_ref().map_or(0, |state| state.delay(io.now))
     }
 
     /// Whether it could serve at once, and well.
@@ -194,7 +194,7 @@ impl Replica {
         self.may_lead(io)
             && !self.is_behind()
             && io.now >= self.election.unfit_until
-            && io.journal.delay(io.now) < STALL / 2
+            && io.journal.delay(io.now).max(self.store_delay(io)) < STALL / 2
             && self.applied().is_some_and(|applied| self.committed() <= applied + MAX_APPLY_LAG)
     }
 

@@ -15,21 +15,18 @@ mod detour;
 mod election;
 mod followers;
 mod handover;
-mod loan;
 mod members;
 mod notes;
 mod old_entries;
 mod pace;
 mod proof;
 mod serve;
-mod shift;
 mod snapshot_in;
 mod snapshot_out;
 mod state;
 mod window;
 
 pub(super) use detour::Detour;
-pub use loan::Job;
 
 use super::clock::LeaseClock;
 use super::disk::{Change, StoreId};
@@ -41,7 +38,7 @@ use leasehold_proto::*;
 use raft::eraftpb::{ConfState, HardState};
 use raft::{Raft, RaftState, StateRole};
 use rand::Rng;
-use state::{Absent, State};
+use state::State;
 use std::collections::VecDeque;
 
 /// The entries in one message, unless a single one is larger.
@@ -70,11 +67,10 @@ pub(super) struct Replica {
     members: Members,
     proposed: Vec<Members>,
     generation: Option<u64>,
-    /// The machine and its rows, or why there are none.
-    state: Result<Box<State>, Absent>,
+    /// The machine and its rows, or why there are none, in words for the operator.
+    state: Result<Box<State>, String>,
     /// When it tries its own store again, if that has failed.
     reopen_at: u64,
-    store_tick_missed: bool,
     replay: old_entries::Reader,
 
     /// The term and vote in the last record.
@@ -120,9 +116,8 @@ impl Replica {
             members,
             proposed,
             generation,
-            state: Err(Absent::Unusable("it has no copy of the data yet".into())),
+            state: Err("it has no copy of the data yet".into()),
             reopen_at: 0,
-            store_tick_missed: false,
             replay: old_entries::Reader::default(),
             saved: (term, vote),
             unsaved: true,
@@ -169,7 +164,12 @@ impl Replica {
     }
 
     pub fn has_store(&self) -> bool {
-        self.applied().is_some()
+        self.state.is_ok()
+    }
+
+    /// `None` if it has no usable store.
+    fn applied(&self) -> Option<u64> {
+        Some(self.state.as_ref().ok()?.applied)
     }
 
     /// The term and the lease clock, for a reply.
@@ -196,15 +196,14 @@ impl Replica {
         self.notes.expire(io.now);
         self.tick_election(io);
         self.tick_followers(io, beat);
-        if let Some(gathered) = self.gathered() {
-            gathered.tick = true;
+        if let Some(leading) = &mut self.leading {
+            leading.tick_due = true;
         }
         if beat {
             self.ask_for_leader(io);
         }
         let replaced = self.has_store();
-        let gone: Vec<_> =
-            self.retired.extract_if(.., |(write, store)| replaced && io.may_destroy(*write, *store)).collect();
+        let gone: Vec<_> = self.retired.extract_if(.., |(write, _)| replaced && io.journal.is_synced(*write)).collect();
         for (_, store) in gone {
             io.disk.destroy(store);
         }
@@ -236,7 +235,7 @@ impl Replica {
         let waiting = self.awaited_proof(io).or_else(|| {
             let step = if self.receiving.is_some() { "it is receiving a snapshot" } else { "it waits for a snapshot" };
             let why = match &self.state {
-                Err(Absent::Unusable(why)) => why,
+                Err(why) => why,
                 _ if self.is_behind() => "it is behind its leader's log",
                 _ => return None,
             };
@@ -251,8 +250,7 @@ impl Replica {
         };
         let (checkpointed, activity) = match &self.state {
             Ok(state) => (state.checkpointed, state.machine.activity(self.clock.now(io.now))),
-            Err(Absent::Lent(loan)) => (loan.checkpointed, loan.activity(self.clock.now(io.now))),
-            Err(Absent::Unusable(_)) => (0, Activity::default()),
+            Err(_) => (0, Activity::default()),
         };
         ReplicaStatus {
             group: self.group,

@@ -10,7 +10,6 @@
 //! reading, so the last renews as much as all of them, and only that is passed on.
 
 use super::Replica;
-use super::shift::Input;
 use crate::machine::{Caller, ReplyTo};
 use crate::node::io::{Io, MS};
 use crate::node::message::Body;
@@ -99,7 +98,7 @@ impl Notes {
 impl Replica {
     pub fn heartbeat(&mut self, io: &mut Io, from: ReplyTo, beat: Heartbeat) {
         if self.is_serving() {
-            self.gather(io, Input::Heartbeat { from, beat, arrived: self.clock.now(io.now) });
+            self.with_machine(io, |machine, cx| machine.heartbeat(cx, from, beat, cx.now));
         } else {
             self.notes.add(Note { from, beat, noted_at: io.now, arrived: None, elsewhere: false });
             io.reply(from, self.group, self.standing(io), Response::Noted);
@@ -129,7 +128,7 @@ impl Replica {
         let others = self.others(io);
         for (arrived, from, beat, passed) in unsent {
             if self.is_serving() {
-                self.gather(io, Input::Heartbeat { from, beat, arrived: arrived.min(now) });
+                self.with_machine(io, |machine, cx| machine.heartbeat(cx, from, beat, arrived.min(now)));
                 continue;
             }
             for &to in others.iter().filter(|&&to| !passed || self.leader() == Some(to)) {

@@ -24,13 +24,7 @@ const MESSAGE_BYTES: usize = 128 << 10;
 const MESSAGES_IN_FLIGHT: usize = 16;
 
 /// Some of `range`, from its start, as the disk has it.
-pub(super) fn read(
-    io: &Io,
-    group: GroupId,
-    log: &Log,
-    range: Range<u64>,
-    bytes: usize,
-) -> Result<Vec<Entry>, StoreError> {
+fn read(io: &Io, group: GroupId, log: &Log, range: Range<u64>, bytes: usize) -> Result<Vec<Entry>, StoreError> {
     let entries = io.disk.entries(group, range.start, range.end, bytes)?;
     if !begin(log, &range, &entries) {
         return Err(StoreError::Damaged(format!("its log lacks entry {} or one soon after", range.start)));

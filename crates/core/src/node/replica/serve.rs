@@ -9,7 +9,6 @@
 use super::Replica;
 use super::followers::Follower;
 use super::pace::Pace;
-use super::shift::{Gathered, Input};
 use crate::machine::{Batch, Caller, Context, Machine, Output, ReplyTo, Route};
 use crate::meta::Meta;
 use crate::node::Event;
@@ -35,8 +34,6 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 
 /// How much of it a new leader takes in one round. All at once could keep it from beating, and depose it.
 const QUEUED_IN_ROUND: usize = 32;
-
-pub(super) type Flush = fn(&mut dyn Machine, &Context) -> Batch;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Phase {
@@ -67,7 +64,8 @@ pub(super) struct Leading {
     pub ends_because: &'static str,
     /// The machine has concluded more than it has flushed.
     pub more: bool,
-    pub gathered: Gathered,
+    /// The machine gets its tick after the round's input, so that no lease is judged while its renewal waits.
+    pub tick_due: bool,
     pending: VecDeque<Pending>,
     pending_answers: usize,
     pace: Pace,
@@ -83,7 +81,7 @@ impl Leading {
             round: 0,
             ends_because: "a later term has begun",
             more: false,
-            gathered: Gathered::default(),
+            tick_due: false,
             pending: VecDeque::new(),
             pending_answers: 0,
             pace: Pace::default(),
@@ -141,17 +139,14 @@ impl Replica {
         io: &mut Io,
         act: impl FnOnce(&mut dyn Machine, &Context) -> Result<T, StoreError>,
     ) -> Option<T> {
-        self.recall(io);
         if !self.is_serving() {
             return None;
         }
         let (shed, next_index) = (self.shed(io), self.raft.raft_log.last_index() + 1);
-        let state = self.state.as_mut().ok().expect("a replica serves only with its state at hand");
+        let state = self.state.as_mut().expect("a replica serves only with a store");
         let (now, rows) = (self.clock.now(io.now), &*state.store);
         let cx = Context { now, micros: io.now, next_index, rows, map: &io.map, shed };
-        let gathered = &mut self.leading.as_mut().expect("it serves").gathered;
-        let caught_up = gathered.give(&mut *state.machine, &cx);
-        caught_up.and_then(|()| act(&mut *state.machine, &cx)).map_err(|error| self.fail(io, error)).ok()
+        act(&mut *state.machine, &cx).map_err(|error| self.fail(io, error)).ok()
     }
 
     /// For a replica that leads.
@@ -185,8 +180,8 @@ impl Replica {
         match work {
             Work::Call(from, Request::Heartbeat(beat)) => self.heartbeat(io, from, beat),
             Work::Call(_, Request::Map | Request::Status | Request::Probe | Request::Timestamp) => {}
-            Work::Call(from, request) => self.gather(io, Input::Request(from, request)),
-            Work::Message(message) => self.gather(io, Input::Message(message)),
+            Work::Call(from, request) => _ = self.with_machine(io, |machine, cx| machine.request(cx, from, request)),
+            Work::Message(message) => _ = self.with_machine(io, |machine, cx| machine.message(cx, message)),
             Work::Moved(done) => _ = self.serving_meta().map(|meta| meta.moved(done)),
             Work::Timestamp { .. } if self.group != META => {}
             Work::Timestamp { asker, via, id, witness } => {
@@ -194,7 +189,7 @@ impl Replica {
                     && witness.is_some_and(|witness| self.has_majority(|follower| follower.id == witness));
                 let connection = Asker { node: asker, witnessed }.connection();
                 let from = ReplyTo { caller: Caller { node: via, connection }, id };
-                self.gather(io, Input::Request(from, Request::Timestamp));
+                self.with_machine(io, |machine, cx| machine.request(cx, from, Request::Timestamp));
             }
         }
     }
@@ -213,7 +208,7 @@ impl Replica {
 
     pub fn stamp(&mut self, io: &mut Io, term: u64, ticket: u64, at: Timestamp) {
         if term == self.raft.term {
-            self.gather(io, Input::Stamp { ticket, at });
+            self.with_machine(io, |machine, cx| machine.stamp(cx, ticket, at));
         }
     }
 
@@ -225,19 +220,20 @@ impl Replica {
     }
 
     pub fn leader_changed(&mut self, group: GroupId) {
-        if let Some(gathered) = self.gathered() {
-            gathered.push(Input::LeaderChanged(group));
+        if self.is_serving()
+            && let Ok(state) = &mut self.state
+        {
+            state.machine.leader_changed(group);
         }
     }
 
     pub(super) fn serve(&mut self, io: &mut Io) {
         self.start_serving(io);
         self.take_up_queued(io, QUEUED_IN_ROUND);
-        if !self.awaits_shift(io) {
-            self.flush(io);
-        } else if !io.shifts.contains(&self.group) {
-            io.shifts.push(self.group);
+        if self.leading.as_mut().is_some_and(|leading| std::mem::take(&mut leading.tick_due)) {
+            self.with_machine(io, |machine, cx| machine.tick(cx));
         }
+        self.flush(io);
         self.release(io);
         self.continue_handover(io);
     }
@@ -273,24 +269,18 @@ impl Replica {
         self.leading.as_ref().filter(|leading| !leading.is_drained()).map_or(0, |leading| leading.pace.next())
     }
 
-    /// Only advice leaves while the next entry is still filling.
-    pub(super) fn due_flush(&self, io: &Io) -> Flush {
-        if io.now < self.next_batch_at() {
-            |machine, cx| machine.flush_immediate(cx)
-        } else {
-            |machine, cx| machine.flush(cx)
-        }
-    }
-
+    /// Only immediate answers leave while the next entry is still filling.
     pub(super) fn flush(&mut self, io: &mut Io) {
-        self.recall(io);
-        let flush = self.due_flush(io);
-        if let Some(batch) = self.with_machine(io, |machine, cx| Ok(flush(machine, cx))) {
+        let filling = io.now < self.next_batch_at();
+        let flush = |machine: &mut dyn Machine, cx: &Context| {
+            Ok(if filling { machine.flush_immediate(cx) } else { machine.flush(cx) })
+        };
+        if let Some(batch) = self.with_machine(io, flush) {
             self.send_batch(io, batch);
         }
     }
 
-    pub(super) fn send_batch(&mut self, io: &mut Io, batch: Batch) {
+    fn send_batch(&mut self, io: &mut Io, batch: Batch) {
         let Batch { entry, mut after_commit, immediate, stamp, more } = batch;
         self.deliver(io, immediate);
         if let Some(ticket) = stamp {
@@ -327,7 +317,6 @@ impl Replica {
     }
 
     pub(super) fn propose(&mut self, members: bool, data: Vec<u8>) {
-        assert!(!self.is_on_shift(), "a shift has been told the index of its entry");
         let entry = log::to_raft(Entry { index: 0, term: 0, members, data: data.into() });
         assert!(self.raft.append_entry(&mut [entry]), "Raft has no limit on uncommitted entries");
         self.raft.bcast_append();
@@ -363,7 +352,6 @@ impl Replica {
     }
 
     pub(super) fn begin_handover(&mut self, io: &mut Io, to: NodeId, why: &'static str) {
-        self.recall(io);
         if let Some(leading) = &mut self.leading {
             leading.pace = Pace::default();
         }
@@ -376,14 +364,8 @@ impl Replica {
     }
 
     pub(super) fn stop_leading(&mut self, io: &mut Io, leading: Leading) {
-        self.recall(io);
         if let (Phase::Serving, Ok(state)) = (leading.phase, &mut self.state) {
             state.machine.follow();
-        }
-        for input in leading.gathered.into_inputs() {
-            if let Input::Request(from, request) = input {
-                self.turn_away(io, Work::Call(from, request));
-            }
         }
         for work in leading.queued {
             self.turn_away(io, work);

@@ -1,7 +1,5 @@
 //! A replica's machine and rows, with how far they have come.
 
-use super::election::STALL;
-use super::loan::Loan;
 use crate::machine::Machine;
 use crate::meta::Meta;
 use crate::node::disk::{Entry, Store};
@@ -13,17 +11,9 @@ use crate::shard::Shard;
 use leasehold_proto::*;
 use rand::Rng;
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 /// A replica stops applying while its store has this much to write.
 pub(super) const MAX_BACKLOG: usize = 128 << 20;
-
-/// Why a replica has no state at hand.
-pub(super) enum Absent {
-    Lent(Loan),
-    /// In words for the operator.
-    Unusable(String),
-}
 
 /// A machine, which may be the meta group's.
 pub(super) trait Replicated: Machine {
@@ -63,14 +53,10 @@ pub(super) struct State {
     pub checkpointed: u64,
     /// The index of each checkpoint whose log is still kept, and `bytes` then. The last may be under way.
     pub checkpoints: VecDeque<(u64, u64)>,
-    /// A checkpoint that whoever applies next takes first, so that a busy node's loop does not have to.
-    pub untaken: Option<CheckpointHeader>,
     /// A checkpoint that waits for its entry to be durable here.
     pub unwritten: Option<(u64, Vec<u8>)>,
     /// When the next checkpoint is due, in `bytes` and in time.
     pub due: (u64, u64),
-    /// Dropped last, so it shows whether the store is still open.
-    pub alive: Arc<()>,
 }
 
 impl State {
@@ -104,10 +90,8 @@ impl State {
             bytes: 0,
             checkpointed: at.index,
             checkpoints: VecDeque::from([(at.index, 0)]),
-            untaken: None,
             unwritten: None,
             due: (0, 0),
-            alive: Arc::new(()),
         };
         state.plan_checkpoint(io);
         Ok((state, at))
@@ -125,15 +109,8 @@ impl State {
         [record::encode(header), self.machine.checkpoint()].concat()
     }
 
-    pub fn take_checkpoint(&mut self) {
-        if let Some(header) = self.untaken.take() {
-            self.unwritten = Some((header.at.index, self.checkpoint(&header)));
-        }
-    }
-
     /// Applies the first of `entries`, up to about `limit` bytes. They follow what is applied, and are committed.
     pub fn apply<'a>(&mut self, entries: impl Iterator<Item = &'a Entry>, limit: usize) -> Result<(), StoreError> {
-        self.take_checkpoint();
         let (mut puts, before) = (Vec::new(), self.bytes);
         for entry in entries {
             if !entry.members && !entry.data.is_empty() {
@@ -155,8 +132,9 @@ impl State {
         self.store.visible() >= self.written
     }
 
-    pub fn is_stalled(&self, now: u64) -> bool {
-        now > self.progress.1 + STALL
+    /// How long the store has had writes to show, and has shown none.
+    pub fn delay(&self, now: u64) -> u64 {
+        now - self.progress.1
     }
 
     /// The newest checkpoint that has at least `bytes` of applied log after it.
