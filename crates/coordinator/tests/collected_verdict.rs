@@ -34,6 +34,7 @@ fn commit(late: impl Fn(&Request) -> Option<Response>) -> Result<Answer, Error> 
                     Some(Response::Granted(Granted {
                         start_ts: Timestamp(1 << 20),
                         rows,
+                        fresh: Timestamp::NONE,
                         waited: false,
                         wanted: false,
                     }))

@@ -56,7 +56,13 @@ impl Rig {
                 Request::Heartbeat(_) => Response::Noted,
                 Request::Lock(lock) => {
                     let rows = (0..lock.keys.len() as u32).map(|index| GrantedRow { index, value: Found::Omitted });
-                    Response::Granted(Granted { start_ts: at, rows: rows.collect(), waited: false, wanted: false })
+                    Response::Granted(Granted {
+                        start_ts: at,
+                        rows: rows.collect(),
+                        fresh: Timestamp::NONE,
+                        waited: false,
+                        wanted: false,
+                    })
                 }
                 Request::Get(_) => {
                     self.values_sent += 1;

@@ -69,6 +69,8 @@ pub enum GroupMessage {
         from: GroupId,
         oldest: Timestamp,
     },
+    /// To the meta group: issue only timestamps above this from now on.
+    AdvanceOracle(Timestamp),
     /// From the meta group: history below this may go.
     SafePoint(Timestamp),
     /// To the meta group: all the long waits on shard `from`.

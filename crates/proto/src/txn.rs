@@ -67,7 +67,7 @@ pub struct Lock {
     pub seq: u32,
     /// To the primary, until its record is known to be durable.
     pub open: Option<Open>,
-    /// If this is `NONE`, the primary takes a timestamp from the oracle before it grants.
+    /// If this is `NONE`, the shard takes a timestamp from the oracle: see [`Granted::fresh`].
     pub start_ts: Timestamp,
     /// The start timestamp cannot move, so a newer row is a conflict.
     pub pinned: bool,
@@ -125,6 +125,9 @@ pub struct Granted {
     /// The request's start timestamp, raised to the newest of these rows. From the primary it is
     /// confirmed. One that a secondary raised must be confirmed at the primary before any value is used.
     pub start_ts: Timestamp,
+    /// For a request with no start timestamp: `NONE`, or one that the oracle issued while the rows were held. They do
+    /// not change up to it, whatever becomes of the transaction. A primary gives it here or in `start_ts`.
+    pub fresh: Timestamp,
     /// One for each key taken, in the order of the request.
     pub rows: Vec<GrantedRow>,
     /// It waited for another holder.

@@ -1,8 +1,8 @@
 //! A lock call, from choosing the primary to handing over the values.
 //!
-//! Invariant: the application sees a grant only once the primary has confirmed a start timestamp that
-//! covers every granted row. The primary confirms only an undecided transaction, so the rows that it
-//! locked earlier were still its own then, and all that it has read is the state at that timestamp.
+//! Invariant: the application sees a grant only with a start timestamp at which all that it has read is the
+//! committed state. Either the primary has confirmed that timestamp, which it does only for an undecided
+//! transaction, whose rows were still its own then. Or, in a first call, each shard has covered it by itself.
 //!
 //! A call is all or nothing. A failed first call takes its identity with it, and a later one gives
 //! back each key that it asked for. Values are counted as they arrive, so a call for too many bytes fails
@@ -22,22 +22,49 @@ use leasehold_proto::*;
 #[derive(Clone, Copy)]
 pub(super) struct Stamps {
     /// The start timestamp, raised to the newest row granted so far.
-    pub raised: Timestamp,
+    raised: Timestamp,
     /// The highest that the primary has confirmed.
     confirmed: Option<Timestamp>,
+    /// For a transaction that has no start timestamp yet: the lowest that a granting shard took from the oracle.
+    fresh: Option<Timestamp>,
+    /// For the same: every granted row is known not to change up to this. `None` for any other.
+    covered: Option<Timestamp>,
     pub pinned: bool,
 }
 
 impl Stamps {
     fn of(txn: &Transaction, pinned: bool) -> Stamps {
         let opened = txn.identity.as_ref().is_some_and(|identity| identity.opened);
-        Stamps { raised: txn.start_ts, confirmed: opened.then_some(txn.start_ts), pinned }
+        let covered = (txn.start_ts == Timestamp::NONE).then_some(Timestamp(u64::MAX));
+        Stamps { raised: txn.start_ts, confirmed: opened.then_some(txn.start_ts), fresh: None, covered, pinned }
+    }
+
+    fn granted(&mut self, granted: &Granted, from_primary: bool) {
+        self.raised = self.raised.max(granted.start_ts);
+        if from_primary {
+            self.confirmed = self.confirmed.max(Some(granted.start_ts));
+        }
+        let Some(covered) = &mut self.covered else { return };
+        let through = granted.start_ts.max(granted.fresh);
+        *covered = through.min(*covered);
+        if from_primary || granted.fresh != Timestamp::NONE {
+            self.fresh = Some(self.fresh.map_or(through, |fresh| fresh.min(through)));
+        }
+    }
+
+    fn start_ts(&self) -> Timestamp {
+        self.raised.max(self.fresh.unwrap_or_default())
+    }
+
+    /// Whether the rows are the committed state at the start timestamp, even if their locks have been lost since.
+    fn is_settled(&self) -> bool {
+        self.confirmed.is_some() && self.confirmed.max(self.covered) >= Some(self.start_ts())
     }
 
     /// The next lock request to `shard`. Until the primary has taken a timestamp, it is asked for one.
     pub fn request(&self, txn: &mut Transaction, shard: GroupId) -> Lock {
         let unstamped = self.confirmed.is_none() && txn.start_ts == Timestamp::NONE;
-        txn.lock_request(shard, if unstamped { Timestamp::NONE } else { self.raised }, self.pinned)
+        txn.lock_request(shard, if unstamped { Timestamp::NONE } else { self.start_ts() }, self.pinned)
     }
 }
 
@@ -147,10 +174,7 @@ impl Acquire {
                     granted.rows.iter_mut().for_each(|row| row.value = Found::Omitted);
                 }
                 self.reading.give_up_at = world.give_up_at();
-                self.stamps.raised = self.stamps.raised.max(granted.start_ts);
-                if from_primary {
-                    self.stamps.confirmed = self.stamps.confirmed.max(Some(granted.start_ts));
-                }
+                self.stamps.granted(&granted, from_primary);
                 txn.met_holder |= granted.waited;
                 match (&self.stage, plan) {
                     (Stage::Taking, Plan::InOrder(plan)) => plan.granted(world, reply.group, granted),
@@ -240,10 +264,10 @@ impl Acquire {
 
     fn confirm_or_fetch(&mut self, txn: &mut Transaction, world: &mut World) {
         let primary = txn.identity().txn.primary;
-        if self.stamps.confirmed >= Some(self.stamps.raised) {
+        if self.stamps.is_settled() {
             let omitted = self.granted().filter(|(_, found)| self.wants_values && **found == Found::Omitted);
             let omitted = omitted.map(|(key, _)| key.clone()).collect();
-            self.stage = Stage::Fetching(Read::committed(world, omitted, self.stamps.raised));
+            self.stage = Stage::Fetching(Read::committed(world, omitted, self.stamps.start_ts()));
         } else if !txn.is_releasing(primary) {
             let request = self.stamps.request(txn, primary);
             txn.call_shard(world, primary, Request::Lock(request));
@@ -269,7 +293,7 @@ impl Acquire {
             };
             txn.hold(key.clone(), value);
         }
-        txn.stamp(world, self.stamps.raised);
+        txn.stamp(world, self.stamps.start_ts());
         if txn.phase == Phase::Fresh {
             txn.phase = Phase::Established;
         }

@@ -185,6 +185,7 @@ impl Machine for Meta {
                     ));
                 }
             }
+            GroupMessage::AdvanceOracle(past) => leader.oracle.advance(past),
             GroupMessage::Waits { from, waits } if (from as usize) < shards => {
                 leader.deadlocks.report(from, waits, cx.micros / 1000);
             }

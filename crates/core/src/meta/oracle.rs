@@ -22,6 +22,11 @@ impl Oracle {
         Oracle { began: (bound, micros), next: bound, bound }
     }
 
+    /// Ticks go on above `past`, one for each timestamp, until the clock has caught up.
+    pub fn advance(&mut self, past: Timestamp) {
+        self.next = self.next.max(past.tick() + 1);
+    }
+
     /// A timestamp, and perhaps a new bound that must be in the log before the timestamp leaves.
     pub fn issue(&mut self, micros: u64) -> (Timestamp, Option<u64>) {
         let tick = self.next.max(self.began.0 + micros.saturating_sub(self.began.1));

@@ -52,6 +52,7 @@ pub enum Effect {
         safe_point: Timestamp,
         max_read_ts: Timestamp,
     },
+    ReadCeiling(Timestamp),
 }
 
 /// What only the primary knows of an open transaction.
@@ -62,7 +63,7 @@ pub struct Record {
     pub name: String,
     /// The first start timestamp, or `NONE` if the record was opened ahead of it.
     pub start_ts: Timestamp,
-    /// For a record opened ahead of its timestamp: the highest that it can have been given.
+    /// Not used. Disk formats 1 and 2 have it.
     pub ceiling: Timestamp,
 }
 

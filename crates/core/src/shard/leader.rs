@@ -3,6 +3,7 @@
 //! The sibling modules each add one job to [`Leader`]. All of it is dropped when the term ends.
 
 use super::Result;
+use super::ceiling::Ceiling;
 use super::early::EarlyGrants;
 use super::effect::{self, Effect, Record};
 use super::lease::Leases;
@@ -32,6 +33,7 @@ pub struct Leader {
     pub tip: State,
     /// The highest timestamp that has been read at here, or seen in a verdict. Commits land above it.
     pub max_read_ts: Timestamp,
+    pub ceiling: Ceiling,
     pub out: Outbox,
     pub early: EarlyGrants,
     pub lines: WaitQueues,
@@ -48,9 +50,10 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(cx: &Context, id: GroupId, tip: State, counters: Counters) -> Leader {
-        Leader {
+        let mut leader = Leader {
             id,
             max_read_ts: tip.high,
+            ceiling: Ceiling::new(tip.high.max(tip.read_ceiling)),
             out: Outbox::default(),
             early: EarlyGrants::default(),
             lines: WaitQueues::default(),
@@ -64,7 +67,9 @@ impl Leader {
             overlay: Overlay::default(),
             puts: Vec::new(),
             tip,
-        }
+        };
+        leader.advance_oracle();
+        leader
     }
 
     pub fn view<'a>(&'a self, cx: &Context<'a>) -> View<'a> {
@@ -94,8 +99,8 @@ impl Leader {
 
     /// Creates the record of a transaction whose primary this is.
     pub fn open(&mut self, cx: &Context, txn: Txn, record: Record) {
-        let early = self.stamps.last.filter(|_| record.start_ts == Timestamp::NONE);
-        let oldest = early.map_or(record.start_ts, |(stamp, _)| stamp);
+        let early = self.ceiling.passed().filter(|_| record.start_ts == Timestamp::NONE);
+        let oldest = early.unwrap_or(record.start_ts);
         self.leases.expect(record.deadline);
         self.emit(Effect::Enter { txn, since: cx.now, oldest, record: Some(record) });
     }
@@ -183,7 +188,7 @@ impl Leader {
                 self.deadlocked(txn, seq);
                 Ok(())
             }
-            GroupMessage::Oldest { .. } | GroupMessage::Waits { .. } => Ok(()),
+            GroupMessage::Oldest { .. } | GroupMessage::Waits { .. } | GroupMessage::AdvanceOracle(_) => Ok(()),
         }
     }
 

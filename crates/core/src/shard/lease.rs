@@ -89,7 +89,7 @@ impl Leader {
             return Ok(TxnStatus::Overdue);
         }
         let event = Output::Expired { txn, name: record.name.clone(), lease_ms: holder.txn.lease_ms };
-        let verdict = self.rollback_verdict(AbortReason::Expired, record.ceiling);
+        let verdict = self.rollback_verdict(AbortReason::Expired, Timestamp::NONE);
         self.counters.expiries += 1;
         self.decide(cx, txn, verdict)?;
         self.out.send(event);

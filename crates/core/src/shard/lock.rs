@@ -64,18 +64,22 @@ impl Leader {
                     if self.out.is_full() || fresh.is_none() && self.turns_away(cx, txn.id) {
                         return self.refuse_as_overloaded(from);
                     }
-                    let mut ceiling = Timestamp::NONE;
-                    match (fresh, self.ceiling(cx)) {
+                    match fresh {
                         _ if !unstamped => {}
-                        (Some(fresh), _) => lock.start_ts = fresh,
-                        (None, Some(early)) => ceiling = early,
-                        (None, None) => return self.wait_for_stamp(from, Request::Lock(lock)),
+                        Some(fresh) => lock.start_ts = fresh,
+                        None if self.may_grant_early(cx) => {}
+                        None => return self.wait_for_stamp(from, Request::Lock(lock)),
                     }
                     let deadline = lease::counts_from(txn.lease_ms, open.reading, cx.now) + u64::from(txn.lease_ms);
-                    record = Some(Record { deadline, name: open.name.clone(), start_ts: lock.start_ts, ceiling });
+                    let (name, ceiling) = (open.name.clone(), Timestamp::NONE);
+                    record = Some(Record { deadline, name, start_ts: lock.start_ts, ceiling });
                 }
             }
-        } else if lock.start_ts == Timestamp::NONE && lock.wait == Wait::No && self.turns_away(cx, txn.id) {
+        } else if lock.start_ts == Timestamp::NONE
+            && lock.wait == Wait::No
+            && fresh.is_none()
+            && self.turns_away(cx, txn.id)
+        {
             return self.refuse_as_overloaded(from);
         }
         if self.is_too_old(&lock) {
@@ -108,10 +112,10 @@ impl Leader {
         }
 
         let attempt = self.attempt(cx, &lock)?;
-        let early = record.as_ref().is_some_and(|record| record.start_ts == Timestamp::NONE);
+        let early = lock.start_ts == Timestamp::NONE && self.may_grant_early(cx);
         match (&attempt, record) {
             // A waiter's timestamp is logged, so that it can be granted while the oracle is away.
-            (Attempt::Blocked(_), _) if early => return self.wait_for_stamp(from, Request::Lock(lock)),
+            (Attempt::Blocked(_), Some(_)) if early => return self.wait_for_stamp(from, Request::Lock(lock)),
             // A refused first call leaves nothing behind, so the losers of a sale cost no log write.
             (Attempt::Refuse(_), _) | (_, None) => {}
             (_, Some(record)) => self.open(cx, txn, record),
@@ -314,5 +318,5 @@ fn granted(lock: &Lock, rows: &[Taken], safe_point: Timestamp) -> Granted {
         };
         GrantedRow { index: *index as u32, value }
     });
-    Granted { start_ts, rows: rows.collect(), waited: false, wanted: false }
+    Granted { start_ts, fresh: Timestamp::NONE, rows: rows.collect(), waited: false, wanted: false }
 }

@@ -7,6 +7,7 @@
 //!
 //! Every replica keeps the applied [`State`]. A leader also keeps a copy that runs ahead of the log.
 
+mod ceiling;
 mod deadlines;
 mod early;
 mod effect;

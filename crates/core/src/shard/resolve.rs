@@ -31,7 +31,8 @@ impl Leader {
     pub fn is_unvouched(&self, request: &Request) -> bool {
         let Request::Rollback { txn, start_ts } = request else { return false };
         let record = self.tip.txns.get(txn).and_then(|holder| holder.record.as_ref());
-        *start_ts > record.map_or(self.max_read_ts, |record| self.max_read_ts.max(record.ceiling).max(record.start_ts))
+        *start_ts
+            > record.map_or(self.max_read_ts, |record| self.max_read_ts.max(self.tip.read_ceiling).max(record.start_ts))
     }
 
     pub fn rollback(&mut self, cx: &Context, from: ReplyTo, txn: TxnId, start_ts: Timestamp) -> Result {
@@ -92,6 +93,7 @@ impl Leader {
         to_waiter: Response,
     ) -> Result {
         self.raise_max_read_ts(verdict.timestamp());
+        self.refuse_early_grant(txn, &to_waiter);
         if let Some(waiter) = self.lines.leave(txn) {
             self.out.reply(waiter.reply, to_waiter);
         }

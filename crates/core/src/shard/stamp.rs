@@ -1,10 +1,4 @@
 //! Requests that wait for a timestamp from the oracle.
-//!
-//! Invariant: a commit timestamp is above every read that any leader of this shard has served.
-//!
-//! Earlier leaders' reads were at timestamps issued before this leader took over, so its first stamp
-//! is above them all. Until that arrives it chooses no commit timestamp, but still grants, renews,
-//! expires and resolves.
 
 use super::Result;
 use super::leader::Leader;
@@ -23,13 +17,11 @@ pub struct Stamps {
     /// The ticket that has not been asked for yet.
     ticket: u64,
     wanted: bool,
-    /// The last stamp of this term, and the monotonic time at which it came.
-    pub last: Option<(Timestamp, u64)>,
 }
 
 impl Stamps {
     pub fn new() -> Stamps {
-        Stamps { parked: VecDeque::new(), ticket: 1, wanted: true, last: None }
+        Stamps { parked: VecDeque::new(), ticket: 1, wanted: false }
     }
 
     pub fn is_full(&self) -> bool {
@@ -65,7 +57,7 @@ impl Leader {
 
     pub fn stamped(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
         self.raise_max_read_ts(at);
-        self.stamps.last = Some((at, cx.micros));
+        self.pass_ceiling(cx, at);
         let ticket = ticket.min(self.stamps.ticket - 1);
         self.stamp_early_grants(cx, ticket, at)?;
         while let Some((_, from, request)) = self.stamps.parked.pop_front_if(|(parked, ..)| *parked <= ticket) {
@@ -76,10 +68,5 @@ impl Leader {
 
     pub fn is_far_ahead(&self, at: Timestamp) -> bool {
         at.tick() > self.max_read_ts.tick() + FAR_AHEAD_MICROS
-    }
-
-    /// The lowest timestamp that a transaction may commit at here, or `None` if that needs a stamp first.
-    pub fn lowest_commit(&self, start_ts: Timestamp) -> Option<Timestamp> {
-        self.max_read_ts.max(start_ts).step().filter(|_| self.stamps.last.is_some())
     }
 }

@@ -30,6 +30,9 @@ pub struct State {
     /// They follow the rest in a checkpoint. One from release 0.1.0 ends before them.
     #[serde(skip)]
     pub deadlines: Deadlines,
+    /// No leader reads above this without a majority's confirmation. It follows the deadlines.
+    #[serde(skip)]
+    pub read_ceiling: Timestamp,
 }
 
 /// All that one undecided transaction has on this shard.
@@ -79,14 +82,17 @@ impl RowLock {
 
 impl State {
     pub fn encode(&self) -> Vec<u8> {
-        format::encode(&(self, &self.deadlines))
+        format::encode(&(self, &self.deadlines, self.read_ceiling))
     }
 
     pub fn decode(checkpoint: &[u8]) -> Result<State> {
-        let (mut state, rest) =
+        let (mut state, mut rest) =
             postcard::take_from_bytes::<State>(format::body(checkpoint)?).map_err(format::malformed)?;
         if !rest.is_empty() {
-            state.deadlines = postcard::from_bytes(rest).map_err(format::malformed)?;
+            (state.deadlines, rest) = postcard::take_from_bytes(rest).map_err(format::malformed)?;
+        }
+        if !rest.is_empty() {
+            state.read_ceiling = postcard::from_bytes(rest).map_err(format::malformed)?;
         }
         Ok(state)
     }
@@ -140,6 +146,7 @@ impl State {
                 self.safe_point = self.safe_point.max(safe_point);
                 self.high = self.high.max(max_read_ts);
             }
+            Effect::ReadCeiling(ceiling) => self.read_ceiling = self.read_ceiling.max(ceiling),
         }
         None
     }

@@ -234,7 +234,7 @@ fn a_lease_ends_where_its_last_renewal_put_it_even_after_a_restore() {
         rig.shard.restore(&checkpoint).unwrap();
         rig.with(|shard, cx| shard.lead(cx));
         while !rig.advance(100).iter().any(|output| matches!(output, Output::Expired { .. })) {}
-        assert_eq!(rig.shard.checkpoint().last(), Some(&0), "no deadline is left behind");
+        assert_eq!(crate::format::encode(&rig.shard.applied.deadlines)[1..], [0], "no deadline is left behind");
         (rig.now - opened) / 1_000
     };
     const NONE: Heartbeat = Heartbeat { coordinator: 1, reading: 0, numbers: Vec::new(), capped: Vec::new() };
