@@ -67,8 +67,10 @@ fn well_formed<T: DeserializeOwned + serde::Serialize>(rng: &mut SmallRng, prefi
 #[test]
 fn a_wrong_hello_is_answered_and_the_connection_closed() {
     let (_dir, cluster) = start(1);
-    let right = Hello::new(0, None, Lane::Work);
-    for hello in [Hello { version: 999, ..right }, Hello { cluster: 42, ..right }, Hello { magic: *b"HTTP", ..right }] {
+    let right = || Hello::new(0, None, Lane::Work);
+    for hello in
+        [Hello { version: 999, ..right() }, Hello { cluster: 42, ..right() }, Hello { magic: *b"HTTP", ..right() }]
+    {
         let mut stream = TcpStream::connect(&cluster.node(0).address).unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         stream.write_all(&frame(&hello)).unwrap();

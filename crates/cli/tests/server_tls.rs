@@ -4,7 +4,7 @@ mod server_support;
 
 use leasehold_local::{Cluster, Options};
 use leasehold_net::{Session, Tls, rustls};
-use leasehold_proto::wire::{Hello, Lane};
+use leasehold_proto::wire::{Hello, Lane, Refusal};
 use leasehold_proto::{Command, META, Request, Response};
 use server_support::*;
 use std::io::Write;
@@ -54,7 +54,10 @@ fn a_cluster_admits_each_certificate_only_in_its_role() {
         until_closed(stream);
     }
     let log = || std::fs::read_to_string(&cluster.node(0).log).unwrap();
-    eventually("the refusals are logged", || log().matches("its certificate is not a node's").count() == 3);
+    eventually("the refusals are logged", || log().matches("role does not allow").count() == 3);
+
+    let refused = Session::open(address, Some(&load(&certs, "monitor")), PATIENCE).err().unwrap();
+    assert_eq!(Refusal::of(&refused), Some(&Refusal::Role));
 }
 
 #[test]

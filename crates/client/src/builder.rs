@@ -5,6 +5,7 @@ use crate::driver::{Driver, micros};
 use crate::{Client, Error, Result, TxnOptions};
 use leasehold_coordinator::Config;
 use leasehold_net::parse_address;
+use leasehold_proto::wire::Purpose;
 use leasehold_proto::{ClusterMap, META, Request, Response, limits};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub struct ClientBuilder {
     pub(crate) check_lease: bool,
     pub(crate) routes: Vec<(String, String)>,
     pub(crate) tls: Option<PathBuf>,
+    pub(crate) purpose: Purpose,
 }
 
 impl Default for ClientBuilder {
@@ -35,6 +37,7 @@ impl Default for ClientBuilder {
             check_lease: true,
             routes: Vec::new(),
             tls: None,
+            purpose: Purpose::Application,
         }
     }
 }
@@ -69,6 +72,12 @@ impl ClientBuilder {
     /// Uses mutual TLS, with a folder that `leasehold certs` wrote. This wins over `LEASEHOLD_TLS`.
     pub fn tls(self, dir: impl Into<PathBuf>) -> Self {
         ClientBuilder { tls: Some(dir.into()), ..self }
+    }
+
+    /// Asks for the room that nodes keep for gateways or operators.
+    #[doc(hidden)]
+    pub fn purpose(self, purpose: Purpose) -> Self {
+        ClientBuilder { purpose, ..self }
     }
 
     /// Fetches the cluster map from whichever endpoint (`host:port`) answers first.

@@ -1,24 +1,40 @@
-//! Opens connections: routes, TLS, then the exchange of hellos.
+//! Opens connections: routes, the name's addresses, TLS, then the exchange of hellos.
+//!
+//! Invariant: a connection is handed out only once the node that was meant has accepted it.
+//!
+//! The address at which a name last answered is tried first, so a slow resolver delays no reconnection. If that fails or
+//! is slow the name is looked up, and its addresses are raced, each with a head start on the next.
 
 use crate::socket::Socket;
 use crate::{ClientBuilder, Error, Result};
-use leasehold_net::{Routes, TLS_VARIABLE, Tls};
-use leasehold_proto::wire::{self, Hello, Lane, STALL};
+use leasehold_net::{Routes, TLS_VARIABLE, Tls, most_telling};
+use leasehold_proto::wire::{self, Hello, Lane, Purpose, STALL};
 use leasehold_proto::{Call, GroupId, Notice, Request, Response};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use std::io;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use std::net::SocketAddr;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::task::JoinSet;
+use tokio::time::{error::Elapsed, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
+const HEAD_START: Duration = Duration::from_millis(100);
 const READ_BYTES: usize = 16 << 10;
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
+pub(crate) type Connection = (Frames, WriteHalf<Box<dyn Stream>>);
+
 pub(crate) struct Dialer {
     routes: Routes,
-    tls: Option<TlsConnector>,
+    tls: Option<Tls>,
+    purpose: Purpose,
+    last_answered: Mutex<FxHashMap<String, SocketAddr>>,
 }
 
 impl Dialer {
@@ -27,30 +43,59 @@ impl Dialer {
         settings.routes.iter().for_each(|(advertised, actual)| routes.insert(advertised, actual));
         let dir = settings.tls.clone().or(std::env::var_os(TLS_VARIABLE).filter(|dir| !dir.is_empty()).map(Into::into));
         let tls = dir.map(Tls::load).transpose().map_err(|error| Error::Invalid(error.to_string()))?;
-        Ok(Dialer { routes, tls: tls.map(|tls| tls.client_config().into()) })
+        Ok(Dialer { routes, tls, purpose: settings.purpose, last_answered: Mutex::default() })
     }
 
-    /// Connects and says hello. The node's hello is the first frame to read.
-    pub async fn dial(&self, address: &str, cluster: u64, lane: Lane) -> io::Result<Box<dyn Stream>> {
-        let socket = TcpStream::connect(self.routes.resolve(address)).await?;
-        socket.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL))?;
-        let socket = Socket::new(socket);
-        let mut stream: Box<dyn Stream> = match &self.tls {
-            Some(tls) => Box::new(tls.connect(Tls::server_name(), socket).await?),
-            None => Box::new(socket),
-        };
-        send(&mut stream, &Hello::new(cluster, None, lane)).await?;
-        Ok(stream)
+    pub async fn dial(&self, address: &str, hello: Hello) -> io::Result<Connection> {
+        let name = self.routes.resolve(address);
+        self.race(name, lookup_host(name), Hello { purpose: self.purpose, ..hello }).await
+    }
+
+    async fn race(
+        &self,
+        name: &str,
+        lookup: impl Future<Output = io::Result<impl Iterator<Item = SocketAddr>>>,
+        hello: Hello,
+    ) -> io::Result<Connection> {
+        let known = self.last_answered.lock().get(name).copied();
+        let (mut untried, mut looked_up) = (Vec::from_iter(known), false);
+        let (mut attempts, mut failure) = (JoinSet::new(), io::Error::from(io::ErrorKind::AddrNotAvailable));
+        let (mut lookup, mut due) = (std::pin::pin!(lookup), true);
+        loop {
+            if due && let Some(target) = untried.pop() {
+                let attempt = timeout(STALL, connect(target, self.tls.clone(), hello.clone()));
+                attempts.spawn(async move { Ok((target, attempt.await.map_err(stalled)??)) });
+                due = false;
+            }
+            if attempts.is_empty() && looked_up {
+                return Err(failure);
+            }
+            tokio::select! {
+                Some(attempt) = attempts.join_next() => match attempt? {
+                    Ok((target, connection)) => {
+                        self.last_answered.lock().insert(name.to_owned(), target);
+                        return Ok(connection);
+                    }
+                    Err(error) => (failure, due) = (most_telling(failure, error), true),
+                },
+                found = &mut lookup, if due && !looked_up => {
+                    looked_up = true;
+                    match found {
+                        Ok(found) => untried.extend(found.filter(|&target| Some(target) != known)),
+                        Err(error) => failure = most_telling(failure, error),
+                    }
+                    untried.reverse();
+                }
+                () = sleep(HEAD_START), if !due => due = true,
+            }
+        }
     }
 
     /// One call on a connection of its own.
     pub async fn call(&self, address: &str, group: GroupId, request: Request) -> Result<Response> {
         let exchange = async {
-            let mut stream = self.dial(address, 0, Lane::Work).await?;
-            send(&mut stream, &Call { id: 1, group, relay: false, request }).await?;
-            let mut frames = Frames::greeted(stream, 0).await?;
+            let (mut frames, mut writer) = self.dial(address, Hello::new(0, None, Lane::Work)).await?;
+            send(&mut writer, &Call { id: 1, group, relay: false, request }).await?;
             loop {
                 for notice in frames.notices().await? {
                     if let Notice::Reply(reply) = notice {
@@ -63,7 +108,32 @@ impl Dialer {
     }
 }
 
-async fn send(stream: &mut impl Stream, message: &impl serde::Serialize) -> io::Result<()> {
+pub(crate) fn stalled(_: Elapsed) -> io::Error {
+    io::ErrorKind::TimedOut.into()
+}
+
+async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello) -> io::Result<Connection> {
+    let socket = TcpStream::connect(target).await?;
+    socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL))?;
+    let socket = Socket::new(socket);
+    let stream: Box<dyn Stream> = match tls {
+        Some(tls) => Box::new(TlsConnector::from(tls.client_config()).connect(Tls::server_name(), socket).await?),
+        None => Box::new(socket),
+    };
+    let (reader, mut writer) = tokio::io::split(stream);
+    send(&mut writer, &hello).await?;
+    let mut frames = Frames { reader, buffer: Vec::new() };
+    let theirs = frames.hello().await?;
+    theirs.check(hello.cluster)?;
+    if theirs.cluster == 0 && hello.cluster != 0 {
+        return Err(io::Error::other("it is in no cluster yet"));
+    }
+    Ok((frames, writer))
+}
+
+async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl serde::Serialize) -> io::Result<()> {
     let mut frame = Vec::new();
     wire::encode(message, &mut frame);
     stream.write_all(&frame).await?;
@@ -71,30 +141,19 @@ async fn send(stream: &mut impl Stream, message: &impl serde::Serialize) -> io::
 }
 
 /// What a node sends on one connection.
-pub(crate) struct Frames<R> {
-    reader: R,
+pub(crate) struct Frames {
+    reader: ReadHalf<Box<dyn Stream>>,
     buffer: Vec<u8>,
 }
 
-impl<R: AsyncRead + Unpin> Frames<R> {
-    /// Reads the node's hello. It must be of `cluster`, unless that is zero.
-    pub async fn greeted(reader: R, cluster: u64) -> io::Result<Self> {
-        let mut frames = Frames { reader, buffer: Vec::new() };
-        let stranger = || io::Error::other("it is not a Leasehold node, or it wants TLS");
+impl Frames {
+    async fn hello(&mut self) -> io::Result<Hello> {
         loop {
-            if let Some((hello, length)) = wire::decode::<Hello>(&frames.buffer).map_err(|_| stranger())? {
-                frames.buffer.drain(..length);
-                return match hello {
-                    Hello { magic, .. } if magic != wire::MAGIC => Err(stranger()),
-                    Hello { version, .. } if version != wire::VERSION => Err(io::Error::other(format!(
-                        "it speaks version {version} of the protocol, and this client speaks {}",
-                        wire::VERSION
-                    ))),
-                    _ if cluster != 0 && hello.cluster != cluster => Err(io::Error::other("it is in another cluster")),
-                    _ => Ok(frames),
-                };
+            if let Some((hello, length)) = Hello::decode(&self.buffer)? {
+                self.buffer.drain(..length);
+                return Ok(hello);
             }
-            frames.fill().await?;
+            self.fill().await?;
         }
     }
 
@@ -120,5 +179,55 @@ impl<R: AsyncRead + Unpin> Frames<R> {
             0 => Err(io::Error::other("it closed the connection")),
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use leasehold_proto::wire::Refusal;
+    use tokio::net::TcpListener;
+
+    /// Answers every connection with a hello that carries `refusal`.
+    async fn node(refusal: Option<Refusal>) -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, mut sockets) = (listener.local_addr().unwrap(), Vec::new());
+        let hello = Hello { refusal, ..Hello::new(0, None, Lane::Work) };
+        tokio::spawn(async move {
+            while let Ok((mut socket, _)) = listener.accept().await {
+                send(&mut socket, &hello).await.unwrap();
+                sockets.push(socket);
+            }
+        });
+        address
+    }
+
+    async fn race(dialer: &Dialer, lookup_takes: Duration, found: Vec<SocketAddr>) -> io::Result<SocketAddr> {
+        let lookup = async {
+            sleep(lookup_takes).await;
+            Ok(found.into_iter())
+        };
+        dialer.race("store:1", lookup, Hello::new(0, None, Lane::Work)).await?;
+        Ok(dialer.last_answered.lock()["store:1"])
+    }
+
+    #[tokio::test]
+    async fn every_address_gets_its_turn() {
+        let dialer = Dialer::new(&ClientBuilder::default()).unwrap();
+        let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (wrong, right) = (node(Some(Refusal::OtherNode("db2:1".into()))).await, node(None).await);
+        let error = race(&dialer, Duration::ZERO, vec![wrong]).await.unwrap_err();
+        assert_eq!(Refusal::of(&error), Some(&Refusal::OtherNode("db2:1".into())));
+        assert_eq!(
+            race(&dialer, Duration::ZERO, vec![silent.local_addr().unwrap(), wrong, right]).await.unwrap(),
+            right
+        );
+    }
+
+    #[tokio::test]
+    async fn a_slow_lookup_fails_no_connection_and_delays_only_the_first() {
+        let (dialer, right) = (Dialer::new(&ClientBuilder::default()).unwrap(), node(None).await);
+        assert_eq!(race(&dialer, STALL + HEAD_START, vec![right]).await.unwrap(), right);
+        assert_eq!(race(&dialer, Duration::from_secs(3_600), Vec::new()).await.unwrap(), right);
     }
 }

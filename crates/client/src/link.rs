@@ -3,17 +3,17 @@
 //! Invariant: calls leave in the order in which the coordinator sent them, or the coordinator hears
 //! that the connection broke. All that was queued since the last write goes out in the next one.
 
-use crate::dial::Frames;
+use crate::dial::{Frames, stalled};
 use crate::driver::Driver;
-use leasehold_proto::wire::{self, Lane, STALL};
+use leasehold_proto::wire::{self, Hello, Lane, STALL};
 use leasehold_proto::{Call, NodeId};
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::task::AbortHandle;
-use tokio::time::{error::Elapsed, timeout};
+use tokio::time::timeout;
 
 /// Calls beyond this backlog are dropped, which the coordinator treats like any lost message.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
@@ -66,18 +66,13 @@ impl Drop for Link {
     }
 }
 
-fn stalled(_: Elapsed) -> io::Error {
-    io::ErrorKind::TimedOut.into()
-}
-
 async fn serve(driver: &Arc<Driver>, id: LinkId, address: &str, cluster: u64) -> io::Result<()> {
-    let stream = timeout(STALL, driver.dialer.dial(address, cluster, id.1)).await.map_err(stalled)??;
-    let (reader, writer) = tokio::io::split(stream);
-    tokio::try_join!(biased; read(driver, id, reader, cluster), write(driver, id, writer)).map(drop)
+    let hello = Hello { callee: Some((id.0, address.to_owned())), ..Hello::new(cluster, None, id.1) };
+    let (frames, writer) = driver.dialer.dial(address, hello).await?;
+    tokio::try_join!(biased; read(driver, id, frames), write(driver, id, writer)).map(drop)
 }
 
-async fn read(driver: &Arc<Driver>, id: LinkId, reader: impl AsyncRead + Unpin, cluster: u64) -> io::Result<()> {
-    let mut frames = timeout(STALL, Frames::greeted(reader, cluster)).await.map_err(stalled)??;
+async fn read(driver: &Arc<Driver>, id: LinkId, mut frames: Frames) -> io::Result<()> {
     loop {
         let notices = frames.notices().await?;
         driver.update(|state, now| notices.into_iter().for_each(|notice| state.coordinator.receive(now, id.0, notice)));

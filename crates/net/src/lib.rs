@@ -1,14 +1,18 @@
 //! How one process reaches another.
 
+mod access;
 mod address;
 mod clock;
+mod credential;
 mod routes;
 mod session;
 mod tls;
 
+pub use access::Access;
 pub use address::{BadAddress, parse_address};
 pub use clock::BootInstant;
+pub use credential::Credential;
 pub use routes::{BadRoute, ROUTES_VARIABLE, Routes};
 pub use rustls;
-pub use session::{Session, wait_until_serving};
+pub use session::{Session, most_telling, wait_until_serving};
 pub use tls::{Role, TLS_VARIABLE, Tls, TlsError};

@@ -1,13 +1,14 @@
 //! A blocking connection to one node, one call at a time, for tools that create and watch clusters.
 
 use crate::Tls;
-use leasehold_proto::wire::{self, Hello, Lane};
+use leasehold_proto::wire::{self, Hello, Lane, Purpose};
 use leasehold_proto::{
     Call, ClusterMap, GroupId, META, NodeId, NodeStatus, Notice, ReplicaStatus, Request, Response, Role,
 };
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 trait Stream: Read + Write + Send {}
@@ -21,9 +22,35 @@ pub struct Session {
 }
 
 impl Session {
-    /// Connects and exchanges hellos. Each later read and write may also take `timeout`.
+    /// Connects and exchanges hellos, with whichever of the name's addresses answers first. Connecting, and each read
+    /// and write, may take `timeout`. Looking the name up takes as long as the resolver allows.
     pub fn open(address: &str, tls: Option<&Tls>, timeout: Duration) -> io::Result<Session> {
-        let target = address.to_socket_addrs()?.next().ok_or(ErrorKind::AddrNotAvailable)?;
+        Session::open_any(address.to_socket_addrs()?, tls, timeout)
+    }
+
+    fn open_any(
+        targets: impl Iterator<Item = SocketAddr>,
+        tls: Option<&Tls>,
+        timeout: Duration,
+    ) -> io::Result<Session> {
+        let (report, attempts) = channel();
+        for target in targets {
+            let (report, tls) = (report.clone(), tls.cloned());
+            std::thread::Builder::new()
+                .spawn(move || report.send(Session::open_at(target, tls.as_ref(), timeout)).is_ok())?;
+        }
+        drop(report);
+        let mut failure = ErrorKind::AddrNotAvailable.into();
+        for attempt in attempts {
+            match attempt {
+                Ok(session) => return Ok(session),
+                Err(error) => failure = most_telling(failure, error),
+            }
+        }
+        Err(failure)
+    }
+
+    fn open_at(target: SocketAddr, tls: Option<&Tls>, timeout: Duration) -> io::Result<Session> {
         let stream = TcpStream::connect_timeout(&target, timeout)?;
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(timeout))?;
@@ -36,14 +63,8 @@ impl Session {
             }
         };
         let mut session = Session { stream, received: Vec::new(), last_id: 0 };
-        session.send(&Hello::new(0, None, Lane::Work))?;
-        let hello: Hello = session.receive()?;
-        if (hello.magic, hello.version) != (wire::MAGIC, wire::VERSION) {
-            return Err(io::Error::other(format!(
-                "it does not speak version {} of Leasehold's protocol",
-                wire::VERSION
-            )));
-        }
+        session.send(&Hello { purpose: Purpose::Operator, ..Hello::new(0, None, Lane::Work) })?;
+        session.receive(|bytes| Ok(Hello::decode(bytes)?))?.check(0)?;
         Ok(session)
     }
 
@@ -52,7 +73,7 @@ impl Session {
         self.last_id += 1;
         self.send(&Call { id: self.last_id, group, relay: false, request })?;
         loop {
-            match self.receive()? {
+            match self.receive(|bytes| wire::decode(bytes).map_err(io::Error::other))? {
                 Notice::Reply(reply) if reply.id == self.last_id => return Ok(reply.response),
                 _ => {}
             }
@@ -88,9 +109,9 @@ impl Session {
         self.stream.write_all(&frame)
     }
 
-    fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+    fn receive<T>(&mut self, decode: impl Fn(&[u8]) -> io::Result<Option<(T, usize)>>) -> io::Result<T> {
         loop {
-            if let Some((message, used)) = wire::decode(&self.received).map_err(io::Error::other)? {
+            if let Some((message, used)) = decode(&self.received)? {
                 self.received.drain(..used);
                 return Ok(message);
             }
@@ -104,6 +125,11 @@ impl Session {
             }
         }
     }
+}
+
+/// Of two addresses' failures, the one to report: what a node said tells more than a silence.
+pub fn most_telling(earlier: io::Error, later: io::Error) -> io::Error {
+    if earlier.kind() == ErrorKind::InvalidData { earlier } else { later }
 }
 
 /// Waits until these nodes are in one cluster, every replica on them has a leader, and timestamps are handed out.
@@ -140,5 +166,23 @@ fn check_serving(address: &str, tls: Option<&Tls>, cluster: &mut Option<u64>) ->
     match session.call(META, Request::Timestamp)? {
         Response::Timestamp(_) => Ok(()),
         _ => Err(io::Error::other("it cannot get a timestamp")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::TcpListener;
+
+    #[test]
+    fn a_silent_first_address_does_not_keep_the_others_from_their_turn() {
+        let [silent, node] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let targets = [&silent, &node].map(|listener| listener.local_addr().unwrap());
+        let opening =
+            std::thread::spawn(move || Session::open_any(targets.into_iter(), None, Duration::from_secs(600)));
+        let (mut socket, mut hello) = (node.accept().unwrap().0, Vec::new());
+        wire::encode(&Hello::new(0, None, Lane::Work), &mut hello);
+        socket.write_all(&hello).unwrap();
+        opening.join().unwrap().unwrap();
     }
 }

@@ -5,6 +5,7 @@
 //! A role is a reserved DNS name in the certificate. Whoever dials a node demands the node's name, so a client's
 //! certificate cannot answer as one, and a node reads its caller's role from the verified certificate.
 
+use crate::{Access, Credential};
 use rustls::client::WebPkiServerVerifier;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName};
@@ -19,6 +20,8 @@ pub const TLS_VARIABLE: &str = "LEASEHOLD_TLS";
 /// Each role may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
+    /// Reads metrics and health over HTTP.
+    Monitor,
     /// Runs transactions.
     Client,
     /// Creates and changes clusters.
@@ -33,21 +36,17 @@ impl Role {
 
     pub fn dns_name(self) -> &'static str {
         match self {
+            Role::Monitor => "monitor.leasehold.invalid",
             Role::Client => "client.leasehold.invalid",
             Role::Operator => "operator.leasehold.invalid",
             Role::Node => "node.leasehold.invalid",
         }
     }
 
-    /// The role of the other side of a connection whose handshake is complete.
-    pub fn of_peer(connection: &CommonState) -> Option<Role> {
-        Role::of(connection.peer_certificates()?.first()?)
-    }
-
     fn of(certificate: &CertificateDer) -> Option<Role> {
         let certificate = ParsedCertificate::try_from(certificate).ok()?;
         let has = |role: &Role| rustls::client::verify_server_name(&certificate, &role.name()).is_ok();
-        [Role::Node, Role::Operator, Role::Client].into_iter().find(has)
+        [Role::Node, Role::Operator, Role::Client, Role::Monitor].into_iter().find(has)
     }
 
     fn name(self) -> ServerName<'static> {
@@ -134,6 +133,12 @@ impl Tls {
     /// The name that every node answers to, whatever its address.
     pub fn server_name() -> ServerName<'static> {
         Role::Node.name()
+    }
+
+    /// That of the other side of a connection whose handshake is complete, if its certificate names a role.
+    pub fn credential(&self, connection: &CommonState) -> Option<Arc<Credential>> {
+        let role = Role::of(connection.peer_certificates()?.first()?)?;
+        Some(Arc::new(Credential::new(Access { role })))
     }
 
     pub fn role(&self) -> Role {

@@ -5,6 +5,7 @@
 use crate::NodeId;
 use crate::limits::MAX_FRAME_BYTES;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::io;
 use std::time::Duration;
 
 pub const MAGIC: [u8; 4] = *b"LSHD";
@@ -13,7 +14,9 @@ pub const VERSION: u16 = 4;
 /// new connection is back sooner than TCP's next retransmission, which can be as far off as the cut was long.
 pub const STALL: Duration = Duration::from_secs(2);
 const HEADER: usize = size_of::<u32>();
+const MAX_HELLO_BYTES: usize = 1 << 10;
 
+/// It starts with the magic and the version in every version, so that two builds can tell why they cannot talk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     pub magic: [u8; 4],
@@ -23,11 +26,82 @@ pub struct Hello {
     /// `None` from a client.
     pub node: Option<NodeId>,
     pub lane: Lane,
+    /// The number and advertised address of the node that was dialled, unless any will do.
+    pub callee: Option<(NodeId, String)>,
+    pub purpose: Purpose,
+    /// From a node that was dialled, and now closes the connection.
+    pub refusal: Option<Refusal>,
 }
 
 impl Hello {
     pub fn new(cluster: u64, node: Option<NodeId>, lane: Lane) -> Hello {
-        Hello { magic: MAGIC, version: VERSION, cluster, node, lane }
+        let purpose = Purpose::Application;
+        Hello { magic: MAGIC, version: VERSION, cluster, node, lane, callee: None, purpose, refusal: None }
+    }
+
+    /// Like [`decode`], for the first bytes from a stranger.
+    pub fn decode(buffer: &[u8]) -> Result<Option<(Hello, usize)>, Refusal> {
+        match buffer.first_chunk() {
+            // A TLS alert, or handshake.
+            Some([21 | 22, 3, 1..=4, _]) => return Err(Refusal::Tls),
+            Some(&header) if u32::from_le_bytes(header) as usize > MAX_HELLO_BYTES => return Err(Refusal::Protocol),
+            _ => {}
+        }
+        match decode::<([u8; 4], u16)>(buffer) {
+            Ok(None) => Ok(None),
+            Ok(Some(((MAGIC, VERSION), _))) => decode(buffer).map_err(|_| Refusal::Protocol),
+            Ok(Some(((MAGIC, version), _))) => Err(Refusal::Version(version)),
+            _ => Err(Refusal::Protocol),
+        }
+    }
+
+    /// Whether its sender will work with a member of `cluster`. A side that is in no cluster yet suits any.
+    pub fn check(&self, cluster: u64) -> Result<(), Refusal> {
+        if self.cluster != 0 && cluster != 0 && self.cluster != cluster {
+            return Err(Refusal::Cluster { theirs: self.cluster, ours: cluster });
+        }
+        self.refusal.clone().map_or(Ok(()), Err)
+    }
+}
+
+/// What a client connects for. A node keeps room for the later ones when the earlier ones have filled theirs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    #[default]
+    Application,
+    Gateway,
+    Operator,
+}
+
+/// Why a connection ends at its hellos. "It" is the other side.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("it does not speak Leasehold's protocol")]
+    Protocol,
+    #[error("it uses TLS, and this side has no certificate")]
+    Tls,
+    #[error("it speaks version {0} of the protocol, and this build version {VERSION}")]
+    Version(u16),
+    #[error("it belongs to cluster {theirs:016x}, which is another cluster than {ours:016x}")]
+    Cluster { theirs: u64, ours: u64 },
+    #[error("the address led to another node, which advertises {0:?}")]
+    OtherNode(String),
+    #[error("the node has no free connection")]
+    Full,
+    #[error("the certificate's role does not allow this connection")]
+    Role,
+}
+
+impl Refusal {
+    /// The refusal that `error` was made from.
+    pub fn of(error: &io::Error) -> Option<&Refusal> {
+        error.get_ref()?.downcast_ref()
+    }
+}
+
+impl From<Refusal> for io::Error {
+    fn from(refusal: Refusal) -> io::Error {
+        io::Error::new(io::ErrorKind::InvalidData, refusal)
     }
 }
 

@@ -67,6 +67,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         mut listener: TcpListener,
+        address: String,
         tls: Option<Tls>,
         routes: Routes,
         bounds: Bounds,
@@ -80,7 +81,15 @@ impl Driver {
         signal_hook::flag::register(SIGINT, stop.clone())?;
         let couriers = Couriers::start(threads.couriers, threads.spin / 2)?;
         Ok(Driver {
-            callers: Callers::new(listener, poll.registry().try_clone()?, tls.clone(), bounds, clock, couriers),
+            callers: Callers::new(
+                listener,
+                address,
+                poll.registry().try_clone()?,
+                tls.clone(),
+                bounds,
+                clock,
+                couriers,
+            ),
             spin: Spin::new(threads.spin),
             busy_micros: 0,
             peers: Peers::new(routes, tls, poll.registry().try_clone()?),
@@ -192,6 +201,7 @@ impl Driver {
             let (connections, buffered) = (self.callers.count(), self.callers.buffered());
             let _ = probe.send(Report {
                 status: node.status(),
+                reached: self.peers.reached(),
                 connections,
                 buffered,
                 busy_micros: self.busy_micros,

@@ -17,8 +17,6 @@ pub struct Limit {
 }
 
 impl Limit {
-    /// For a hello.
-    pub const SMALL: Limit = Limit { bytes: 256, steps: 256 };
     /// Room for the most keys that a transaction may lock, each with a value.
     pub const CALL: Limit = Limit { bytes: MAX_FRAME_BYTES, steps: 10 * MAX_LOCKS };
     /// Nodes relay many calls at once.

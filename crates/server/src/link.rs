@@ -3,8 +3,8 @@
 use crate::buffer::{self, Buffer};
 use crate::couriers::Outlet;
 use crate::frames::{self, Limit};
-use leasehold_net::{Role, rustls};
-use leasehold_proto::wire::{self, Hello};
+use leasehold_net::{Access, Credential, Tls, rustls};
+use leasehold_proto::wire::{self, Hello, Refusal};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -15,6 +15,7 @@ use std::sync::Arc;
 pub struct Link {
     outlet: Arc<Outlet>,
     tls: Option<Box<rustls::Connection>>,
+    credential: Option<Arc<Credential>>,
     inbox: Buffer,
     /// Frames that are still to be encrypted.
     plain: Vec<u8>,
@@ -33,7 +34,15 @@ impl Link {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let (outlet, tls) = (Arc::new(Outlet::new(socket)), tls.map(Box::new));
-        Ok(Link { outlet, tls, inbox: Buffer::default(), plain: Vec::new(), readable: false, hung_up: false })
+        Ok(Link {
+            outlet,
+            tls,
+            credential: None,
+            inbox: Buffer::default(),
+            plain: Vec::new(),
+            readable: false,
+            hung_up: false,
+        })
     }
 
     pub fn note(&mut self, event: &Event) {
@@ -49,9 +58,19 @@ impl Link {
         &self.outlet.socket
     }
 
-    /// Without TLS nobody can be told apart, so everybody has every role.
-    pub fn role(&self) -> Option<Role> {
-        self.tls.as_ref().map_or(Some(Role::Node), |tls| Role::of_peer(tls))
+    /// What the other side may do, once its hello has been taken.
+    pub fn access(&self) -> &Access {
+        self.credential.as_ref().map_or(Access::ALL, |credential| &credential.access)
+    }
+
+    /// Fails once the other side's certificate is no longer accepted.
+    pub fn check_trust(&self) -> io::Result<()> {
+        match &self.credential {
+            Some(credential) if credential.is_withdrawn() => {
+                Err(frames::invalid("its certificate has been withdrawn".to_owned()))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Reads the socket at most once, and says how many bytes came.
@@ -86,6 +105,16 @@ impl Link {
     pub fn acknowledge_lazily(&self) {
         // A broken connection shows when it is read.
         let _ = socket2::SockRef::from(&self.outlet.socket).set_tcp_quickack(false);
+    }
+
+    /// The first frame, once it has been read. `tls` is what the connection was made with.
+    pub fn take_hello(&mut self, tls: Option<&Tls>) -> Result<Option<Hello>, Refusal> {
+        let Some((hello, used)) = Hello::decode(self.inbox.rest())? else { return Ok(None) };
+        self.inbox.taken += used;
+        if let Some((tls, connection)) = tls.zip(self.tls.as_deref()) {
+            self.credential = Some(tls.credential(connection).ok_or(Refusal::Role)?);
+        }
+        Ok(Some(hello))
     }
 
     /// The next whole frame that has been read.
@@ -138,19 +167,6 @@ impl Link {
         self.outlet.shrink();
         buffer::shrink(&mut self.plain);
     }
-}
-
-/// Whether the two sides of a connection can work together. A side that is in no cluster yet suits any.
-pub fn check_hello(theirs: &Hello, cluster: u64) -> io::Result<()> {
-    Err(frames::invalid(if theirs.magic != wire::MAGIC {
-        "it does not speak Leasehold's protocol".to_owned()
-    } else if theirs.version != wire::VERSION {
-        format!("it speaks version {} of the protocol, and this node version {}", theirs.version, wire::VERSION)
-    } else if theirs.cluster != 0 && cluster != 0 && theirs.cluster != cluster {
-        format!("it belongs to cluster {:016x}, and this node to {cluster:016x}", theirs.cluster)
-    } else {
-        return Ok(());
-    }))
 }
 
 pub fn hello(node: &leasehold_core::node::Node, lane: wire::Lane) -> Hello {

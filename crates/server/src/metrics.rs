@@ -3,7 +3,7 @@
 use crate::doorbell::Doorbell;
 use crate::http::{Page, StatusCode};
 use crate::stopwatch::Histograms;
-use leasehold_proto::{META, NodeStatus, ReplicaStatus, Role};
+use leasehold_proto::{META, NodeId, NodeStatus, ReplicaStatus, Role};
 use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,6 +15,8 @@ pub type Probe = oneshot::Sender<Report>;
 
 pub struct Report {
     pub status: NodeStatus,
+    /// The peers to which this node's own connections work.
+    pub reached: Vec<NodeId>,
     pub connections: usize,
     pub buffered: usize,
     pub busy_micros: u64,
@@ -126,7 +128,7 @@ fn label(replica: &ReplicaStatus) -> String {
     if replica.group == META { "meta".to_owned() } else { replica.group.to_string() }
 }
 
-/// A node is ready when every replica on it is a full member of a group that has a leader.
+/// A node is ready when every replica on it is a full member of a group whose leader it can reach.
 fn not_ready(report: &Report) -> Option<String> {
     if report.stopping {
         return Some("the node is stopping".to_owned());
@@ -135,7 +137,12 @@ fn not_ready(report: &Report) -> Option<String> {
         return Some("the node is in no cluster".to_owned());
     }
     report.status.replicas.iter().find_map(|replica| {
-        let why = replica.waiting.as_deref().or(replica.leader.is_none().then_some("it has no leader"))?;
+        let why = match (&replica.waiting, replica.leader) {
+            (Some(why), _) => why,
+            (None, None) => "it has no leader",
+            (None, Some(leader)) if leader == report.status.node || report.reached.contains(&leader) => return None,
+            (None, Some(_)) => "this node cannot connect to its leader",
+        };
         Some(format!("group {}: {why}", label(replica)))
     })
 }

@@ -6,9 +6,12 @@
 //! connection carries messages one way, and brings back only a hello, and the map if this node has been removed. One
 //! that owes its hello or an acknowledgement for long is replaced, because after a cut TCP can take minutes to try again
 //! by itself.
+//!
+//! The hello names the node that is meant, and any other refuses it. The address that last worked is tried first, then
+//! each that the name stands for, and then the name is looked up again.
 
 use crate::frames::Limit;
-use crate::link::{Link, check_hello, hello};
+use crate::link::{Link, hello};
 use crate::tripwire::Tripwire;
 use leasehold_core::node::{Node, PeerMessage};
 use leasehold_net::{Routes, Tls, rustls};
@@ -39,7 +42,7 @@ const MAX_WAITING: usize = 16;
 enum State {
     Down { until: u64 },
     Resolving { answer: Receiver<io::Result<Vec<SocketAddr>>>, hello: Hello, waiting: Vec<PeerMessage> },
-    Open { link: Box<Link>, greeted: bool, dialled_at: u64 },
+    Open { link: Box<Link>, target: SocketAddr, greeted: bool, dialled_at: u64 },
     Set(Tripwire),
 }
 
@@ -47,7 +50,7 @@ struct Peer {
     id: NodeId,
     lane: Lane,
     state: State,
-    /// What its name last stood for, less the addresses that have been tried.
+    /// The addresses to try before its name is looked up again, last first.
     candidates: Vec<SocketAddr>,
     /// The log says that it cannot be reached.
     reported: bool,
@@ -89,7 +92,7 @@ impl Peers {
 
     pub fn note(&mut self, event: &Event, node: &mut Node, now: u64) {
         let at = event.token().0 - FIRST_TOKEN;
-        match self.peers[at].listen(event, node, now) {
+        match self.peers[at].listen(event, node, self.tls.as_ref(), now) {
             Ok(()) => self.mark_dirty(at),
             Err(error) => self.peers[at].fail(now, &error),
         }
@@ -113,9 +116,22 @@ impl Peers {
         self.dirty = dirty;
     }
 
-    /// Replaces the connections that have brought no hello, and sets the tripwires.
+    /// The peers that have answered on both lanes that replication needs.
+    pub fn reached(&self) -> Vec<NodeId> {
+        let works = |id, lane| self.index.get(&(id, lane)).is_some_and(|&at| self.peers[at].is_greeted());
+        self.index
+            .keys()
+            .filter(|&&(id, lane)| lane == Lane::Work && works(id, lane) && works(id, Lane::Pulse))
+            .map(|&(id, _)| id)
+            .collect()
+    }
+
+    /// Keeps the connections to fellows open, sets the tripwires, and drops the connections that have brought no hello.
     pub fn sweep(&mut self, node: &Node, now: u64) {
         for id in fellows(node) {
+            if let Some(at) = self.reach(node, now, id, Lane::Work) {
+                self.mark_dirty(at);
+            }
             let Some(at) = self.reach(node, now, id, Lane::Tripwire) else { continue };
             match self.peers[at].keep_set() {
                 Ok(()) => self.mark_dirty(at),
@@ -123,10 +139,12 @@ impl Peers {
             }
         }
         for peer in &mut self.peers {
-            let State::Open { link, greeted, dialled_at } = &mut peer.state else { continue };
+            let State::Open { link, greeted, dialled_at, .. } = &mut peer.state else { continue };
             link.shrink();
             if !*greeted && now > *dialled_at + SILENCE_MICROS {
                 peer.fail(now, &ErrorKind::TimedOut.into());
+            } else if let Err(error) = link.check_trust() {
+                peer.fail(now, &error);
             }
         }
     }
@@ -161,8 +179,9 @@ impl Peers {
     fn dial(&mut self, at: usize, node: &Node, now: u64) -> io::Result<()> {
         let peer = &mut self.peers[at];
         let Some(info) = node.map().and_then(|map| map.node(peer.id)) else { return Ok(()) };
-        let (address, hello) = (self.routes.resolve(&info.address), hello(node, peer.lane));
-        if let Some(target) = address.parse().ok().or_else(|| peer.candidates.pop()) {
+        let address = self.routes.resolve(&info.address);
+        let hello = Hello { callee: Some((info.id, info.address.clone())), ..hello(node, peer.lane) };
+        if let Some(target) = peer.candidates.pop().or_else(|| address.parse().ok()) {
             return self.open(at, target, hello, &[], now);
         }
         peer.state = State::Resolving { answer: resolve(address.to_owned())?, hello, waiting: Vec::new() };
@@ -187,19 +206,23 @@ impl Peers {
         let mut link = Link::new(socket, tls, &self.registry, Token(FIRST_TOKEN + at))?;
         link.push(&hello);
         first.iter().for_each(|message| link.push(message));
-        self.peers[at].state = State::Open { link: Box::new(link), greeted: false, dialled_at: now };
+        self.peers[at].state = State::Open { link: Box::new(link), target, greeted: false, dialled_at: now };
         Ok(())
     }
 }
 
 impl Peer {
-    fn listen(&mut self, event: &Event, node: &mut Node, now: u64) -> io::Result<()> {
-        let State::Open { link, greeted, .. } = &mut self.state else { return Ok(()) };
+    fn is_greeted(&self) -> bool {
+        matches!(self.state, State::Open { greeted: true, .. })
+    }
+
+    fn listen(&mut self, event: &Event, node: &mut Node, tls: Option<&Tls>, now: u64) -> io::Result<()> {
+        let State::Open { link, target, greeted, .. } = &mut self.state else { return Ok(()) };
         link.note(event);
         while link.fill(&mut [0; 4 << 10])? > 0 {
-            if !*greeted && let Some(theirs) = link.take::<Hello>(Limit::SMALL)? {
-                check_hello(&theirs, hello(node, self.lane).cluster)?;
-                *greeted = true;
+            if !*greeted && let Some(theirs) = link.take_hello(tls)? {
+                theirs.check(hello(node, self.lane).cluster)?;
+                (*greeted, self.candidates) = (true, vec![*target]);
                 if std::mem::take(&mut self.reported) {
                     tracing::info!(node = self.id, "reached a peer again");
                 }
@@ -221,10 +244,11 @@ impl Peer {
     }
 
     fn fail(&mut self, now: u64, error: &io::Error) {
-        let worked = matches!(self.state, State::Open { greeted: true, .. });
+        let worked = self.is_greeted();
         let wrong = error.kind() == ErrorKind::InvalidData;
         let delay = match self.state {
             State::Resolving { .. } => SLOW_REDIAL_MICROS,
+            State::Open { greeted: false, .. } if !self.candidates.is_empty() => 0,
             _ if wrong => SLOW_REDIAL_MICROS,
             _ if worked => 0,
             _ => REDIAL_MICROS,
@@ -277,7 +301,8 @@ mod tests {
         node.poll(0, &mut outputs);
         let (lane, message) = &outputs.peers[0];
         let mut expected = Vec::new();
-        wire::encode(&hello(&node, *lane), &mut expected);
+        let callee = Some((2, node.map().unwrap().nodes[1].address.clone()));
+        wire::encode(&Hello { callee, ..hello(&node, *lane) }, &mut expected);
         wire::encode(message, &mut expected);
 
         let poll = mio::Poll::new().unwrap();

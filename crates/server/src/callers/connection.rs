@@ -1,14 +1,14 @@
 //! One accepted connection: who is on it, and what they may say.
 //!
 //! Invariant: nothing reaches the node before a matching hello, a peer's message only under a node's certificate, and
-//! an operator's command never under a client's.
+//! a client's call only if its certificate allows it.
 
-use crate::frames::{Limit, invalid};
-use crate::link::{Link, check_hello, hello};
+use super::greeting::Greeter;
+use crate::frames::Limit;
+use crate::link::Link;
 use crate::stopwatch::Stopwatch;
 use leasehold_core::node::Node;
-use leasehold_net::Role;
-use leasehold_proto::wire::{Hello, Lane, STALL};
+use leasehold_proto::wire::STALL;
 use leasehold_proto::{Call, NodeId, Notice, Reply, Response};
 use leasehold_store::ReadAhead;
 use socket2::SockRef;
@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
     Stranger { since: u64 },
-    Client { operator: bool },
+    Client,
     Peer(NodeId),
 }
 
@@ -82,57 +82,39 @@ impl Connection {
         node: &mut Node,
         ahead: &mut ReadAhead,
         stopwatch: &mut Stopwatch,
+        greeter: &mut Greeter,
     ) -> io::Result<bool> {
         match self.kind {
             Kind::Stranger { .. } => {
-                let Some(theirs) = self.link.take(Limit::SMALL)? else { return Ok(false) };
-                self.greet(&theirs, node)?;
+                let Some(seat) = greeter.greet(id, &mut self.link, node)? else { return Ok(false) };
+                (self.kind, self.class) = seat;
+                if self.kind == Kind::Client {
+                    SockRef::from(self.link.socket()).set_tcp_user_timeout(Some(STALL))?;
+                }
             }
             Kind::Peer(_) => {
                 let Some(mut message) = self.link.take(Limit::PEER)? else { return Ok(false) };
                 ahead.admit_relayed(now, &mut message, |group| node.leads(group));
                 node.peer(now, message);
             }
-            Kind::Client { operator } => match self.link.take::<Call>(Limit::CALL)? {
-                None => return Ok(false),
-                Some(call) if call.request.needs_operator() && !operator => self.forbid(&call),
-                Some(call) => {
-                    stopwatch.start(id, &call, now);
-                    let due = if node.leads(call.group) { ahead.admit(now, id, call) } else { Some(call) };
-                    if let Some(call) = due {
-                        node.call(now, id, call);
-                    }
+            Kind::Client => {
+                let Some(mut call) = self.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
+                if let Err(why) = self.link.access().admit(&mut call.request) {
+                    self.forbid(&call, why);
+                    return Ok(true);
                 }
-            },
+                stopwatch.start(id, &call, now);
+                let due = if node.leads(call.group) { ahead.admit(now, id, call) } else { Some(call) };
+                if let Some(call) = due {
+                    node.call(now, id, call);
+                }
+            }
         }
         Ok(true)
     }
 
-    fn greet(&mut self, theirs: &Hello, node: &Node) -> io::Result<()> {
-        let ours = hello(node, theirs.lane);
-        self.link.push(&ours);
-        check_hello(theirs, ours.cluster)?;
-        let role = self.link.role().ok_or_else(|| invalid("its certificate names no role".to_owned()))?;
-        let client = Kind::Client { operator: role >= Role::Operator };
-        (self.kind, self.class) = match (theirs.node, theirs.lane) {
-            (None, Lane::Pulse) => (client, Class::ClientPulse),
-            (None, _) => (client, Class::Client),
-            (Some(_), _) if role < Role::Node => return Err(invalid("its certificate is not a node's".to_owned())),
-            (Some(peer), Lane::Pulse) => (Kind::Peer(peer), Class::PeerPulse),
-            (Some(peer), Lane::Tripwire) => (Kind::Peer(peer), Class::Tripwire),
-            (Some(peer), _) => (Kind::Peer(peer), Class::Peer),
-        };
-        if self.kind == client {
-            SockRef::from(self.link.socket()).set_tcp_user_timeout(Some(STALL))?;
-        }
-        if let Some(farewell) = theirs.node.and_then(|peer| node.farewell(peer)) {
-            self.link.push(&farewell);
-        }
-        Ok(())
-    }
-
-    fn forbid(&mut self, call: &Call) {
-        let response = Response::Invalid("this needs an operator's certificate".to_owned());
+    fn forbid(&mut self, call: &Call, why: String) {
+        let response = Response::Invalid(why);
         self.link.push(&Notice::Reply(Reply { id: call.id, group: call.group, term: 0, clock: 0, response }));
     }
 

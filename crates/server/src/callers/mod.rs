@@ -7,6 +7,8 @@
 //! connections that hold the most are closed.
 
 mod connection;
+mod greeting;
+mod room;
 
 use crate::couriers::Couriers;
 use crate::doorbell::Clock;
@@ -15,6 +17,7 @@ use crate::link::Link;
 use crate::logging::limited;
 use crate::stopwatch::Stopwatch;
 use connection::{Class, Connection, Kind};
+use greeting::Greeter;
 use leasehold_core::node::Node;
 use leasehold_net::{Tls, rustls};
 use leasehold_proto::{NodeId, Notice, Reply, Response};
@@ -22,6 +25,7 @@ use leasehold_store::{Held, ReadAhead, Ready};
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Registry, Token};
+use room::Room;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
 use std::collections::VecDeque;
@@ -54,7 +58,7 @@ pub struct Bounds {
 pub struct Callers {
     listener: TcpListener,
     registry: Registry,
-    tls: Option<Tls>,
+    greeter: Greeter,
     bounds: Bounds,
     clock: Clock,
     couriers: Couriers,
@@ -77,6 +81,7 @@ pub struct Callers {
 impl Callers {
     pub fn new(
         listener: TcpListener,
+        address: String,
         registry: Registry,
         tls: Option<Tls>,
         bounds: Bounds,
@@ -86,7 +91,7 @@ impl Callers {
         Callers {
             listener,
             registry,
-            tls,
+            greeter: Greeter { tls, address, room: Room::new(bounds.connections) },
             bounds,
             clock,
             couriers,
@@ -136,8 +141,17 @@ impl Callers {
                     return Ok(false);
                 }
             };
-            if let Err(error) = admitted {
-                limited!(warn, %error, "refused a connection");
+            match admitted {
+                Ok(None) => {}
+                Ok(Some(oldest)) => {
+                    self.close(
+                        oldest,
+                        &invalid("it has not said hello, and the node has no free connection".to_owned()),
+                    );
+                    // The others get a round in which to say theirs.
+                    break;
+                }
+                Err(error) => limited!(warn, %error, "refused a connection"),
             }
         }
         Ok(true)
@@ -196,6 +210,7 @@ impl Callers {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if let Notice::Reply(Reply { id: call, response, .. }) = &mut notice {
             self.stopwatch.stop(id, *call, response, now);
+            connection.link.access().redact(response);
             if let Response::Status(status) = response {
                 status.commit_latency = self.stopwatch.commit_latency();
             }
@@ -218,7 +233,7 @@ impl Callers {
 
     pub fn broadcast(&mut self, notice: &Notice) {
         for (&id, connection) in &mut self.connections {
-            if matches!(connection.kind, Kind::Client { .. }) {
+            if connection.kind == Kind::Client {
                 connection.link.push(notice);
                 connection.mark_dirty(id, &mut self.dirty);
             }
@@ -252,42 +267,39 @@ impl Callers {
         self.enforce_budget();
     }
 
-    /// Gives back memory, and closes the connections that never said hello.
+    /// Gives back memory, and closes the connections that never said hello or whose certificate has been withdrawn.
     pub fn sweep(&mut self, now: u64) {
-        let mut silent = Vec::new();
+        let mut unwanted = Vec::new();
         for (&id, connection) in &mut self.connections {
             match (connection.kind, std::mem::take(&mut connection.heard)) {
                 // No data goes back to a peer for its acknowledgements to ride on.
                 (Kind::Peer(_), true) => connection.link.acknowledge_lazily(),
                 // A courier may have drained it unseen.
                 _ if connection.paused => connection.mark_dirty(id, &mut self.dirty),
-                (Kind::Stranger { since }, _) if now > since + HELLO_MICROS => silent.push(id),
+                (Kind::Stranger { since }, _) if now > since + HELLO_MICROS => {
+                    unwanted.push((id, invalid("it never said hello".to_owned())));
+                }
                 _ => {}
             }
+            unwanted.extend(connection.link.check_trust().err().map(|error| (id, error)));
             connection.link.shrink();
             connection.recount(&mut self.buffered);
         }
-        silent.into_iter().for_each(|id| self.close(id, &invalid("it never said hello".to_owned())));
+        unwanted.into_iter().for_each(|(id, error)| self.close(id, &error));
         self.stopwatch.sweep(now);
     }
 
-    fn admit(&mut self, socket: TcpStream, from: SocketAddr) -> io::Result<()> {
-        if self.connections.len() >= self.bounds.connections {
-            // Connections that say nothing must not be able to keep everybody else out.
-            let strangers = self.connections.iter().filter(|(_, other)| matches!(other.kind, Kind::Stranger { .. }));
-            let full = invalid(format!("the limit of {} connections has been reached", self.bounds.connections));
-            let Some(oldest) = strangers.map(|(&id, _)| id).min() else { return Err(full) };
-            self.close(oldest, &full);
-        }
+    /// Returns the connection that must make way for this one.
+    fn admit(&mut self, socket: TcpStream, from: SocketAddr) -> io::Result<Option<u64>> {
         let probe = Duration::from_secs(10);
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))?;
-        let tls = self.tls.as_ref().map(|tls| rustls::ServerConnection::new(tls.server_config()));
+        let tls = self.greeter.tls.as_ref().map(|tls| rustls::ServerConnection::new(tls.server_config()));
         let tls = tls.transpose().map_err(io::Error::other)?.map(Into::into);
         let id = self.next_id;
         self.next_id += 1;
         let link = Link::new(socket, tls, &self.registry, Token(id as usize))?;
         self.connections.insert(id, Connection::new(link, from, self.clock.now()));
-        Ok(())
+        Ok(self.greeter.room.enter(id))
     }
 
     /// Hands the node what one connection has sent, from at most one read.
@@ -301,7 +313,7 @@ impl Callers {
         let (start, was, mut filled, mut served) = (self.clock.now(), connection.kind, false, false);
         let mut now = start;
         let unfinished = loop {
-            if connection.deliver(id, now, node, ahead, &mut self.stopwatch)? {
+            if connection.deliver(id, now, node, ahead, &mut self.stopwatch, &mut self.greeter)? {
                 (served, now) = (true, self.clock.now());
                 if now > start + TURN_MICROS {
                     break true;
@@ -336,10 +348,11 @@ impl Callers {
     fn close(&mut self, id: u64, error: &io::Error) {
         let Some(mut connection) = self.connections.remove(&id) else { return };
         self.buffered -= connection.counted;
+        self.greeter.room.leave(id, matches!(connection.kind, Kind::Peer(_)));
         if error.kind() == ErrorKind::InvalidData {
             limited!(warn, from = %connection.from, %error, "closed a connection");
         }
-        if matches!(connection.kind, Kind::Client { .. }) {
+        if connection.kind == Kind::Client {
             self.closed.push((id, connection.kind));
         } else if matches!(connection.class, Class::PeerPulse | Class::Tripwire) {
             let replaced = |other: &Connection| (other.kind, other.class) == (connection.kind, connection.class);

@@ -33,6 +33,8 @@ pub enum Holder {
     Client,
     /// A client that also accepts connections, under its --host names
     Gateway,
+    /// Reads metrics and health, and no data
+    Monitor,
 }
 
 /// Issue TLS certificates, creating the cluster's authority if the folder has none
@@ -79,7 +81,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return revoke(&args.dir, name, &issuer);
     }
 
-    let all = [Holder::Node, Holder::Operator, Holder::Client, Holder::Gateway];
+    let all = [Holder::Node, Holder::Operator, Holder::Client, Holder::Gateway, Holder::Monitor];
     for holder in all.into_iter().filter(|&holder| args.role.is_none_or(|role| role == holder)) {
         let role = format!("{holder:?}").to_lowercase();
         let name = args.name.as_ref().unwrap_or(&role);
@@ -145,6 +147,7 @@ fn leaf(holder: Holder, name: &str, args: &Args) -> Result<CertificateParams> {
         Holder::Operator => (Role::Operator, false),
         Holder::Client => (Role::Client, false),
         Holder::Gateway => (Role::Client, true),
+        Holder::Monitor => (Role::Monitor, false),
     };
     let mut names = vec![role.dns_name().to_owned()];
     names.extend(args.hosts.iter().flatten().filter(|_| listens).cloned());

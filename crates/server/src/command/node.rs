@@ -18,7 +18,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-const MAX_CONNECTIONS: u64 = 50_000;
+const MAX_CONNECTIONS: u64 = 70_000;
 
 /// Run one storage node until SIGTERM
 #[derive(Debug, clap::Args)]
@@ -82,7 +82,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let _log = logging::start();
     let bounds = Bounds { connections, buffer_bytes: (memory_bytes / 4).max(128 << 20) };
     let threads = Threads::for_cores(args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get());
-    let mut driver = Driver::new(mio::net::TcpListener::from_std(listener), tls, Routes::from_env()?, bounds, threads)?;
+    let mut driver = Driver::new(
+        mio::net::TcpListener::from_std(listener),
+        address.clone(),
+        tls,
+        Routes::from_env()?,
+        bounds,
+        threads,
+    )?;
 
     let syncs = driver.syncs.clone();
     let options = leasehold_store::Options { memory_bytes, ..Default::default() };

@@ -1,0 +1,136 @@
+//! Connections reach the node that was meant, and find room there.
+
+mod server_support;
+
+use leasehold_net::Session;
+use leasehold_proto::wire::{self, Hello, Lane, Purpose, Refusal};
+use server_support::*;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex};
+
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+/// A node with room for 128 connections.
+fn node(dir: &Path, listen: &str, more: &[&str]) -> Process {
+    let mut command = Command::new("prlimit");
+    command.args(["--nofile=256:256", BINARY, "node", "--listen", listen, "--dir"]).arg(dir.join(listen)).args(more);
+    let process = Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    eventually("the node listens", || TcpStream::connect(listen).is_ok());
+    process
+}
+
+/// Stands for a name: each new connection to `address` leads where it then points.
+struct Name {
+    address: String,
+    target: Arc<Mutex<String>>,
+}
+
+impl Name {
+    fn new(target: &str) -> Name {
+        let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(target.to_owned())));
+        let name = Name { address: listener.local_addr().unwrap().to_string(), target: target.clone() };
+        std::thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(&*target.lock().unwrap()) else { continue };
+                for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                    std::thread::spawn(move || (std::io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+                }
+            }
+        });
+        name
+    }
+}
+
+fn greet(address: &str, hello: &Hello) -> Result<TcpStream, Refusal> {
+    let (mut stream, mut bytes) = (TcpStream::connect(address).unwrap(), Vec::new());
+    stream.write_all(&frame(hello)).unwrap();
+    loop {
+        if let Some((theirs, _)) = wire::decode::<Hello>(&bytes).unwrap() {
+            return theirs.check(0).map(|()| stream);
+        }
+        let mut byte = [0];
+        stream.read_exact(&mut byte).unwrap();
+        bytes.extend(byte);
+    }
+}
+
+fn writes(endpoints: &str) -> bool {
+    run(&["put", "seat", "ann", "--endpoints", endpoints]).status.success()
+}
+
+#[test]
+fn nodes_whose_names_led_to_each_other_find_each_other_once_the_names_are_right() {
+    let (dir, places) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| free_address()));
+    let names = places.each_ref().map(|place| Name::new(place));
+    let start = || [0, 1, 2].map(|at| node(dir.path(), &places[at], &["--advertise", &names[at].address]));
+    let point =
+        |shift: usize| (0..3).for_each(|at| names[at].target.lock().unwrap().clone_from(&places[(at + shift) % 3]));
+    let nodes = start();
+    assert!(run(&["init", "--nodes", &places.join(","), "--shards", "3"]).status.success());
+    drop(nodes);
+
+    // One of them has also lost its disk, and must not take the number of the node whose name leads to it.
+    std::fs::remove_dir_all(dir.path().join(&places[2])).unwrap();
+    point(1);
+    let _nodes = start();
+    std::thread::sleep(std::time::Duration::from_millis(1_500));
+    point(0);
+    eventually("it serves", || writes(&places.join(",")));
+    eventually("the empty node has its own number", || {
+        Session::open(&places[2], None, PATIENCE).unwrap().status().unwrap().node == 3
+    });
+}
+
+#[test]
+fn applications_leave_room_for_gateways_operators_and_peers() {
+    let (dir, places, metrics) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| free_address()), free_address());
+    let start = |at: usize| node(dir.path(), &places[at], &["--metrics", &metrics][..if at == 0 { 2 } else { 0 }]);
+    let [first, _second, _third] = [0, 1, 2].map(start);
+    assert!(run(&["init", "--nodes", &places.join(","), "--shards", "3"]).status.success());
+    drop(first);
+
+    let fill = |address: &str, purpose| {
+        let hello = Hello { purpose, ..Hello::new(0, None, Lane::Work) };
+        let open: Vec<_> = (0..200).map_while(|_| greet(address, &hello).ok()).collect();
+        assert_eq!(greet(address, &hello).err(), Some(Refusal::Full));
+        assert!(open.len() >= 8, "{purpose:?} had room for {}", open.len());
+        open
+    };
+    let _open = [1, 2].map(|at| [Purpose::Application, Purpose::Gateway].map(|purpose| fill(&places[at], purpose)));
+    let _silent = [1, 2].map(|at| [(); 40].map(|()| TcpStream::connect(&places[at]).unwrap()));
+    let _first = start(0);
+    eventually("it is ready", || {
+        TcpStream::connect(&metrics).is_ok() && http_get(&metrics, "/ready").contains(" 200 ")
+    });
+    eventually("all are healthy", || run(&["status", "--endpoints", &places[1]]).status.success());
+}
+
+#[test]
+fn a_node_that_hears_its_leaders_but_cannot_answer_them_is_not_ready() {
+    let (dir, places, metrics) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| free_address()), free_address());
+    let names = [1, 2].map(|at| Name::new(&places[at]));
+    let _others = [1, 2].map(|at| node(dir.path(), &places[at], &["--advertise", &names[at - 1].address]));
+    let start = || node(dir.path(), &places[0], &["--metrics", &metrics]);
+    let first = start();
+    assert!(run(&["init", "--nodes", &places.join(","), "--shards", "3"]).status.success());
+    assert!(writes(&places[1]));
+
+    // The other two keep the connections that they have.
+    let nowhere = TcpListener::bind("127.0.0.1:0").unwrap();
+    names.iter().for_each(|name| *name.target.lock().unwrap() = nowhere.local_addr().unwrap().to_string());
+    drop(first);
+    let _first = start();
+    let says = |words| TcpStream::connect(&metrics).is_ok() && http_get(&metrics, "/ready").contains(words);
+    eventually("it says why not", || says("cannot connect to its leader"));
+    names.iter().zip(&places[1..]).for_each(|(name, place)| name.target.lock().unwrap().clone_from(place));
+    eventually("it is ready", || says(" 200 "));
+}

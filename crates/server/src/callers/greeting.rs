@@ -1,0 +1,68 @@
+//! Answers a caller's hello.
+//!
+//! Invariant: a connection that was meant for another node is refused, so that its caller looks the name up again.
+
+use super::connection::{Class, Kind};
+use super::room::Room;
+use crate::link::{Link, hello};
+use leasehold_core::node::Node;
+use leasehold_net::{Role, Tls};
+use leasehold_proto::NodeId;
+use leasehold_proto::wire::{Hello, Lane, Purpose, Refusal};
+
+pub struct Greeter {
+    pub tls: Option<Tls>,
+    /// What this node advertises.
+    pub address: String,
+    pub room: Room,
+}
+
+impl Greeter {
+    /// Who is calling, once their hello has been read. They get an answer either way.
+    pub fn greet(&mut self, id: u64, link: &mut Link, node: &Node) -> Result<Option<(Kind, Class)>, Refusal> {
+        let Some(theirs) = link.take_hello(self.tls.as_ref()).transpose() else { return Ok(None) };
+        let seat = theirs.and_then(|theirs| self.seat(id, &theirs, link.access().role, node));
+        link.push(&Hello { refusal: seat.clone().err(), ..hello(node, Lane::Work) });
+        if let Ok((Kind::Peer(peer), _)) = seat
+            && let Some(farewell) = node.farewell(peer)
+        {
+            link.push(&farewell);
+        }
+        seat.map(Some)
+    }
+
+    fn seat(&mut self, id: u64, theirs: &Hello, role: Role, node: &Node) -> Result<(Kind, Class), Refusal> {
+        theirs.check(node.map().map_or(0, |map| map.cluster))?;
+        if theirs.callee.as_ref().is_some_and(|(callee, address)| !self.answers_to(*callee, address, node)) {
+            return Err(Refusal::OtherNode(self.address.clone()));
+        }
+        if role < if theirs.node.is_some() { Role::Node } else { Role::Client } {
+            return Err(Refusal::Role);
+        }
+        if let Some(peer) = theirs.node {
+            self.room.seat_peer(id);
+            let class = match theirs.lane {
+                Lane::Pulse => Class::PeerPulse,
+                Lane::Tripwire => Class::Tripwire,
+                Lane::Work | Lane::Bulk => Class::Peer,
+            };
+            return Ok((Kind::Peer(peer), class));
+        }
+        let purpose = match theirs.purpose {
+            Purpose::Operator if role < Role::Operator => Purpose::Application,
+            purpose => purpose,
+        };
+        if !self.room.seat_client(id, purpose, node.map().map_or(0, |map| map.nodes.len())) {
+            return Err(Refusal::Full);
+        }
+        Ok((Kind::Client, if theirs.lane == Lane::Pulse { Class::ClientPulse } else { Class::Client }))
+    }
+
+    /// A node that is empty or has been removed learns its number from those who dial its address.
+    fn answers_to(&self, callee: NodeId, address: &str, node: &Node) -> bool {
+        match node.identity().zip(node.map()).and_then(|((_, own), map)| map.node(own)) {
+            Some(own) => own.id == callee,
+            None => address == self.address,
+        }
+    }
+}
