@@ -117,3 +117,32 @@ stream open is now a stated duty. `cli_gateway.rs` has both cases.
 
 A checkout takes two round trips to the gateway, as it takes two calls natively. Options ride on the first call, writes
 ride on the commit, and the token rides on the grant. Only a transaction that locks nothing pays a third, for its token.
+
+## Streams that were left unread
+
+Reading ahead stopped at 1 MiB, and HTTP/2 then kept another 1 MiB of the stream in the connection's 32 MiB window. So 32 streams
+with writes behind a waiting lock call stopped every echo on their connection.
+
+| Option | |
+|---|---|
+| The largest connection window, 2 GiB | Moves the failure to 2,048 streams, of the 20,000 that a connection may have |
+| Stream windows of 100 KiB, so that all fit | A large transaction moves 100 KiB a round trip, with its own echoes behind it |
+| **Always read, and count what waits against `--memory-mib`** | Chosen. Past the bound the transaction ends as `overloaded`. |
+
+The first two were ruled out by that arithmetic. The first 64 KiB of a stream are not counted, so a full gateway still takes commits.
+
+## A commit behind a call that failed
+
+A client sent `lock` (if absent) and `commit` together. The lock failed, and the commit overwrote the seat. But a client that reads
+the error and buys another seat must still commit, and existing clients have no field in which to say which they are.
+
+| Option | |
+|---|---|
+| Any failed call ends the transaction | Breaks the second client |
+| Refuse what had arrived when the error was sent | Misses a commit that crosses the error on the way. The test has that case. |
+| A ping behind the error | A client that acts on the error at once overtakes its own echo, and is refused wrongly |
+| A new field that counts the answers read | Exact, but existing clients do not send it |
+| **A ping in front of the error** | Chosen. Every client already echoes, and the stream keeps the order. |
+
+Ping numbers became microseconds and strictly rising, so that two in one millisecond differ. Reads that were sent ahead still run. The
+price is one more message each way for an error, and a client that never echoes cannot commit after one.

@@ -5,6 +5,7 @@ mod server_support;
 
 use cli_support::{Site, Talk};
 use leasehold_gateway::api::gateway_client::GatewayClient;
+use leasehold_gateway::api::lock_key::Expect;
 use leasehold_gateway::api::{self, Empty, Request, Response, outcome::State, request::Call, response::Kind};
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -12,6 +13,10 @@ use tokio::time::timeout;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Streaming;
 use tonic::transport::Channel;
+
+fn write(key: &'static str, value: &'static str) -> Request {
+    Request { writes: vec![api::Write { key: key.into(), value: Some(value.into()) }], ..Default::default() }
+}
 
 struct App {
     requests: mpsc::Sender<Request>,
@@ -26,9 +31,16 @@ impl App {
     }
 
     async fn lock_for(gateway: &mut GatewayClient<Channel>, lease_ms: u32) -> App {
-        let (requests, stream) = mpsc::channel(8);
-        let lock = api::Lock { keys: vec![api::LockKey { key: "seat".into(), expect: None }], ..Default::default() };
-        let options = Some(api::Options { lease_ms, ..Default::default() });
+        App::start(gateway, api::Options { lease_ms, ..Default::default() }, None).await
+    }
+
+    async fn lock_if_free(gateway: &mut GatewayClient<Channel>, options: api::Options) -> App {
+        App::start(gateway, options, Some(Expect::Absent(Empty {}))).await
+    }
+
+    async fn start(gateway: &mut GatewayClient<Channel>, options: api::Options, expect: Option<Expect>) -> App {
+        let ((requests, stream), options) = (mpsc::channel(8), Some(options));
+        let lock = api::Lock { keys: vec![api::LockKey { key: "seat".into(), expect }], ..Default::default() };
         requests.send(Request { options, call: Some(Call::Lock(lock)), ..Default::default() }).await.unwrap();
         let responses = gateway.transact(ReceiverStream::new(stream)).await.unwrap().into_inner();
         App { requests, responses, token: String::new() }
@@ -40,8 +52,7 @@ impl App {
     }
 
     async fn send_commit(&mut self, buyer: &'static str) {
-        let writes = vec![api::Write { key: "seat".into(), value: Some(buyer.into()) }];
-        _ = self.requests.send(Request { writes, call: Some(Call::Commit(Empty {})), ..Default::default() }).await;
+        _ = self.requests.send(Request { call: Some(Call::Commit(Empty {})), ..write("seat", buyer) }).await;
     }
 
     /// Echoes pings only while it waits here.
@@ -174,4 +185,76 @@ async fn a_small_request_for_many_large_values_does_not_fill_the_gateways_memory
     let status = std::fs::read_to_string(format!("/proc/{}/status", process.process.child.id())).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()).unwrap();
     assert!(peak.parse::<usize>().unwrap() < (MIB << 10) * 3 / 4, "it took {peak} KiB");
+}
+
+/// A cluster in which ann has bought the seat, and a connection to its gateway.
+async fn sold_out() -> (Site, Talk, GatewayClient<Channel>) {
+    let site = Site::start(1, 2);
+    site.ok(&["put", "seat", "ann"]);
+    let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));
+    let gateway = GatewayClient::connect(format!("http://{}", process.listening_on())).await.unwrap();
+    (site, process, gateway)
+}
+
+#[tokio::test]
+async fn work_sent_before_a_failure_could_be_read_does_not_commit() {
+    let (site, _process, mut gateway) = sold_out().await;
+    let refused = |answer| matches!(answer, Kind::Ended(error) if error.kind == "unexpected" && !error.transient);
+
+    // After the pause, the commit and the error cross on the way.
+    for pause in [0, 500] {
+        let mut bob = App::lock_if_free(&mut gateway, api::Options::default()).await;
+        tokio::time::sleep(Duration::from_millis(pause)).await;
+        bob.send_commit("bob").await;
+        assert!(matches!(bob.answer().await, Kind::Error(_)));
+        assert!(refused(bob.answer().await));
+    }
+
+    let mut bob = App::lock_if_free(&mut gateway, api::Options::default()).await;
+    bob.requests.send(write("seat", "bob")).await.unwrap();
+    assert!(matches!(bob.answer().await, Kind::Error(_)));
+    _ = bob.requests.send(Request { call: Some(Call::Commit(Empty {})), ..Default::default() }).await;
+    assert!(refused(bob.answer().await));
+    assert_eq!(site.ok(&["get", "seat"]), "ann\n");
+}
+
+#[tokio::test]
+async fn an_application_that_has_read_an_error_or_does_not_care_goes_on() {
+    let (site, _process, mut gateway) = sold_out().await;
+
+    let mut bob = App::lock_if_free(&mut gateway, api::Options::default()).await;
+    let get = Call::Get(api::Get { keys: vec!["seat".into()] });
+    bob.requests.send(Request { call: Some(get), ..Default::default() }).await.unwrap();
+    assert!(matches!(bob.answer().await, Kind::Error(_)));
+    assert!(matches!(bob.answer().await, Kind::Rows(_)));
+    assert!(matches!(bob.commit("bob").await, Kind::Committed(_)));
+
+    let options = api::Options { commit_despite_errors: true, ..Default::default() };
+    let mut cat = App::lock_if_free(&mut gateway, options).await;
+    assert!(matches!(cat.commit("cat").await, Kind::Error(_)));
+    assert!(matches!(cat.answer().await, Kind::Committed(_)));
+    assert_eq!(site.ok(&["get", "seat"]), "cat\n");
+}
+
+#[tokio::test]
+async fn writes_that_wait_their_turn_hold_up_no_echo() {
+    let (site, _process, mut gateway) = sold_out().await;
+    let mut ann = App::lock(&mut gateway).await;
+    assert!(matches!(ann.answer().await, Kind::Rows(_)));
+
+    // Together they have more than the connection's window behind their lock calls.
+    let (mut waiters, value) = (tokio::task::JoinSet::new(), &*"x".repeat(1 << 20).leak());
+    for _ in 0..40 {
+        let mut waiter = App::lock_for(&mut gateway, 20_000).await;
+        waiters.spawn(async move {
+            for _ in 0..4 {
+                waiter.requests.send(write("large", value)).await.unwrap();
+            }
+            waiter.answer().await
+        });
+    }
+    timeout(Duration::from_secs(4), ann.answer()).await.expect_err("the transaction has ended");
+    assert!(matches!(ann.commit("still ann").await, Kind::Committed(_)));
+    assert!(waiters.join_all().await.iter().all(|answer| matches!(answer, Kind::Rows(_))));
+    assert_eq!(site.ok(&["get", "seat"]), "still ann\n");
 }

@@ -22,12 +22,16 @@ pub async fn execute(txn: &mut Transaction, call: Call, outbox: &Outbox) -> Resu
             }
             rows.finish()
         }
-        Call::Scan(api::Scan { start, end, limit }) => {
+        Call::Scan(api::Scan { start, end, limit, one_page }) => {
             let (mut rest, mut left) = (Some(Range { start, end }), limit.unwrap_or(u64::MAX));
             while let Some(range) = rest.filter(|_| left > 0 && !outbox.is_closed()) {
                 let page = txn.scan_page(range, left.min(PAGE_ROWS) as usize).await?;
                 (rest, left) = (page.rest, left - page.rows.len() as u64);
                 rows.extend(page.rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
+                if one_page {
+                    let rest = rest.filter(|_| left > 0).map(|rest| rest.start);
+                    return Ok(Kind::Rows(Rows { rows: rows.rows, more: false, rest }).into());
+                }
             }
             rows.finish()
         }
@@ -81,7 +85,7 @@ impl Answer<'_> {
             if self.bytes >= CHUNK_BYTES {
                 self.bytes = 0;
                 let rows = std::mem::take(&mut self.rows);
-                _ = self.outbox.send(Ok(Kind::Rows(Rows { rows, more: true }).into())).await;
+                _ = self.outbox.send(Ok(Kind::Rows(Rows { rows, more: true, rest: None }).into())).await;
             }
             let row = Row { key, value };
             self.bytes += prost::encoding::message::encoded_len(1, &row);
@@ -90,7 +94,7 @@ impl Answer<'_> {
     }
 
     fn finish(self) -> Response {
-        Kind::Rows(Rows { rows: self.rows, more: false }).into()
+        Kind::Rows(Rows { rows: self.rows, more: false, rest: None }).into()
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! The API is documented in `proto/leasehold/v1/gateway.proto`.
 
+mod backlog;
 mod calls;
 pub mod command;
 mod connection;

@@ -10,12 +10,11 @@
 //! The shard's lease counts from the same echo, so the locks last no longer if the gateway dies too.
 
 use crate::api::response::Kind;
-use crate::api::{Ping, Request, Response};
+use crate::api::{Options, Ping, Request, Response};
+use crate::backlog::{Backlog, Full, Received};
 use leasehold::limits::heartbeat_interval_ms;
 #[cfg(not(test))]
 use leasehold_net::BootInstant as Instant;
-use prost::Message;
-use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::sync::mpsc;
 #[cfg(test)]
@@ -24,9 +23,8 @@ use tokio::time::sleep;
 use tokio_stream::{Stream, StreamExt};
 use tonic::Status;
 
-/// Requests that are sent ahead are read up to these limits, for the echoes behind them.
-const HELD_REQUESTS: usize = 64;
-const HELD_BYTES: usize = 1 << 20;
+/// The shortest time between pings that an application may ask for.
+const LEAST_PING_MS: u32 = 50;
 
 pub type Outbox = mpsc::Sender<Result<Response, Status>>;
 
@@ -36,17 +34,22 @@ pub enum Gone {
     Silent,
     /// It has left, or the stream is broken.
     Closed,
+    /// It has sent more ahead than the gateway can keep.
+    Flooded,
 }
 
 pub struct Link<S, V> {
     /// `None` once the application has sent its last request.
     inbox: Option<S>,
     outbox: Outbox,
-    /// Read, and not yet handed on.
-    held: VecDeque<Request>,
+    backlog: Backlog,
     start: Instant,
     lease: Duration,
     interval: Duration,
+    between_pings: Duration,
+    /// The numbers of the latest ping and the latest echo.
+    pinged: u64,
+    echoed: u64,
     /// These two count from `start`.
     next_ping: Duration,
     deadline: Duration,
@@ -55,19 +58,33 @@ pub struct Link<S, V> {
 }
 
 impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S, V> {
-    pub fn new(first: Request, inbox: S, outbox: Outbox, lease_ms: u32, vouch: V) -> Self {
-        let (start, lease) = (Instant::now(), Duration::from_millis(lease_ms.into()));
-        let interval = Duration::from_millis(heartbeat_interval_ms(lease_ms));
-        let (next_ping, deadline) = (interval, lease);
-        Link { inbox: Some(inbox), outbox, held: [first].into(), start, lease, interval, next_ping, deadline, vouch }
+    pub fn new(inbox: S, outbox: Outbox, backlog: Backlog, options: &Options, vouch: V) -> Self {
+        let lease = Duration::from_millis(options.lease_ms.into());
+        let interval = Duration::from_millis(heartbeat_interval_ms(options.lease_ms));
+        let asked = options.ping_ms.map(|ms| Duration::from_millis(ms.max(LEAST_PING_MS).into()));
+        let between_pings = asked.unwrap_or(interval).min(interval);
+        Link {
+            inbox: Some(inbox),
+            outbox,
+            backlog,
+            start: Instant::now(),
+            lease,
+            interval,
+            between_pings,
+            pinged: 0,
+            echoed: 0,
+            next_ping: between_pings,
+            deadline: lease,
+            vouch,
+        }
     }
 
     /// The next request that has a call or writes. Pings sent meanwhile carry `lease_in_doubt()`.
-    pub async fn next(&mut self, lease_in_doubt: impl Fn() -> bool) -> Result<Request, Gone> {
+    pub async fn next(&mut self, lease_in_doubt: impl Fn() -> bool) -> Result<Received, Gone> {
         loop {
             self.check()?;
-            if let Some(request) = self.held.pop_front() {
-                return Ok(request);
+            if let Some(received) = self.backlog.pop() {
+                return Ok(received);
             }
             if self.inbox.is_none() {
                 return Err(Gone::Closed);
@@ -88,6 +105,39 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
         }
     }
 
+    /// Sends `answer` right behind a ping, and gives the ping's number. A request that has not echoed that number was
+    /// sent before its sender could read the answer.
+    pub async fn send_behind_ping(&mut self, answer: Response, lease_in_doubt: bool) -> Result<u64, Gone> {
+        let outbox = self.outbox.clone();
+        let room = self.during(outbox.reserve_many(2)).await?.map_err(|_| Gone::Closed)?;
+        room.zip([self.ping(lease_in_doubt), answer]).for_each(|(room, response)| room.send(Ok(response)));
+        Ok(self.pinged)
+    }
+
+    /// Takes in what the application has sent.
+    pub fn receive(&mut self, request: Request) -> Result<(), Gone> {
+        // An echo that is read after the deadline revives nothing.
+        self.check()?;
+        if request.pong != 0 && request.pong <= self.pinged {
+            let now = self.start.elapsed();
+            let alive = now.min(Duration::from_micros(request.pong) + self.interval);
+            self.deadline = self.deadline.max(alive + self.lease);
+            self.echoed = self.echoed.max(request.pong);
+            (self.vouch)(now - alive);
+        }
+        if request.call.is_none() && request.writes.is_empty() {
+            return Ok(());
+        }
+        self.backlog.push(Received { request, echoed: self.echoed }).map_err(|Full| Gone::Flooded)
+    }
+
+    fn ping(&mut self, lease_in_doubt: bool) -> Response {
+        let now = self.start.elapsed();
+        self.pinged = (now.as_micros() as u64).max(self.pinged + 1);
+        self.next_ping = now + self.between_pings;
+        Kind::Ping(Ping { number: self.pinged, lease_in_doubt }).into()
+    }
+
     fn check(&self) -> Result<(), Gone> {
         if self.start.elapsed() < self.deadline { Ok(()) } else { Err(Gone::Silent) }
     }
@@ -97,38 +147,19 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
         let now = self.start.elapsed();
         let ping_due = now >= self.next_ping;
         let wake_at = if ping_due { self.deadline } else { self.deadline.min(self.next_ping) };
-        let has_room =
-            self.held.len() < HELD_REQUESTS && self.held.iter().map(Message::encoded_len).sum::<usize>() < HELD_BYTES;
-        let inbox = self.inbox.as_mut().filter(|_| has_room);
+        let (inbox, outbox) = (self.inbox.as_mut(), self.outbox.clone());
         tokio::select! {
             biased;
-            room = self.outbox.reserve(), if ping_due => {
-                let now = self.start.elapsed();
-                let ping = Ping { number: now.as_millis() as u64, lease_in_doubt: lease_in_doubt() };
-                room.map_err(|_| Gone::Closed)?.send(Ok(Kind::Ping(ping).into()));
-                self.next_ping = now + self.interval;
-            }
+            room = outbox.reserve(), if ping_due => room.map_err(|_| Gone::Closed)?.send(Ok(self.ping(lease_in_doubt()))),
             Some(received) = async { Some(inbox?.next().await) } => match received {
                 None => self.inbox = None,
                 Some(Err(status)) => {
                     _ = self.outbox.try_send(Err(status));
                     return Err(Gone::Closed);
                 }
-                Some(Ok(request)) => {
-                    // An echo that is read after the deadline revives nothing.
-                    self.check()?;
-                    if request.pong != 0 {
-                        let now = self.start.elapsed();
-                        let alive = now.min(Duration::from_millis(request.pong) + self.interval);
-                        self.deadline = self.deadline.max(alive + self.lease);
-                        (self.vouch)(now - alive);
-                    }
-                    if request.call.is_some() || !request.writes.is_empty() {
-                        self.held.push_back(request);
-                    }
-                }
+                Some(Ok(request)) => self.receive(request)?,
             },
-            () = self.outbox.closed() => return Err(Gone::Closed),
+            () = outbox.closed() => return Err(Gone::Closed),
             () = sleep(wake_at.saturating_sub(now)) => {}
         }
         Ok(())
@@ -150,12 +181,13 @@ mod tests {
     /// echoed one by one, each taking `delay`.
     async fn survives(answered: u64, delay: Duration) -> Duration {
         let ((requests, inbox), (outbox, mut responses)) = (mpsc::channel(1), mpsc::channel(1));
-        let mut link = Link::new(Request::default(), ReceiverStream::new(inbox), outbox, 5_000, drop);
-        link.next(|| false).await.unwrap();
+        let backlog = Backlog::new(tokio::sync::Semaphore::new(0).into());
+        let options = Options { lease_ms: 5_000, ..Options::default() };
+        let mut link = Link::new(ReceiverStream::new(inbox), outbox, backlog, &options, drop);
         tokio::spawn(async move {
             while let Some(Ok(Response { kind: Some(Kind::Ping(ping)), .. })) = responses.recv().await {
                 sleep(delay).await;
-                if ping.number <= answered * 1_000 {
+                if ping.number <= answered * 1_000_000 {
                     _ = requests.send(Ok(Request { pong: ping.number, ..Request::default() })).await;
                 }
             }
@@ -175,18 +207,6 @@ mod tests {
     async fn the_lease_runs_from_the_last_echo() {
         assert_eq!(survives(0, Duration::ZERO).await.as_secs(), 5);
         assert_eq!(survives(10, Duration::ZERO).await.as_secs(), 15);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn reading_ahead_is_bounded() {
-        for (bytes, held) in [(1, HELD_REQUESTS), (HELD_BYTES / 2, 2)] {
-            let write = crate::api::Write { key: vec![0; bytes].into(), value: None };
-            let request = Request { writes: vec![write], ..Request::default() };
-            let (inbox, (outbox, _responses)) = (tokio_stream::iter(vec![Ok(request.clone()); 100]), mpsc::channel(1));
-            let mut link = Link::new(request, inbox, outbox, 5_000, drop);
-            link.during(sleep(Duration::from_secs(1))).await.unwrap();
-            assert_eq!(link.held.len(), held);
-        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -100,7 +100,7 @@ where
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
         // An application that drops all its transactions at once is not an attacker.
         .http2_max_pending_accept_reset_streams(Some(STREAMS_PER_CONNECTION as usize))
-        // A stream that is not being read must not hold up the pongs of the others.
+        // Every transaction's stream is always read, so these only bound what is on its way.
         .initial_stream_window_size(1 << 20)
         .initial_connection_window_size(32 << 20)
         // Only to free the sockets of applications that have gone. It outlasts the longest lease.

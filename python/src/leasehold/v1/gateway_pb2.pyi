@@ -35,14 +35,18 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Options(_message.Message):
-    __slots__ = ("name", "lease_ms", "pinned")
+    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     PINNED_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_DESPITE_ERRORS_FIELD_NUMBER: _ClassVar[int]
+    PING_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
     lease_ms: int
     pinned: bool
-    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ...) -> None: ...
+    commit_despite_errors: bool
+    ping_ms: int
+    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ...) -> None: ...
 
 class Write(_message.Message):
     __slots__ = ("key", "value")
@@ -59,14 +63,16 @@ class Get(_message.Message):
     def __init__(self, keys: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class Scan(_message.Message):
-    __slots__ = ("start", "end", "limit")
+    __slots__ = ("start", "end", "limit", "one_page")
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    ONE_PAGE_FIELD_NUMBER: _ClassVar[int]
     start: bytes
     end: bytes
     limit: int
-    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
+    one_page: bool
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., limit: _Optional[int] = ..., one_page: bool = ...) -> None: ...
 
 class Lock(_message.Message):
     __slots__ = ("keys", "wait_ms", "skip_locked")
@@ -117,12 +123,14 @@ class Ping(_message.Message):
     def __init__(self, number: _Optional[int] = ..., lease_in_doubt: bool = ...) -> None: ...
 
 class Rows(_message.Message):
-    __slots__ = ("rows", "more")
+    __slots__ = ("rows", "more", "rest")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
+    REST_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     more: bool
-    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ...) -> None: ...
+    rest: bytes
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ..., rest: _Optional[bytes] = ...) -> None: ...
 
 class Row(_message.Message):
     __slots__ = ("key", "value")

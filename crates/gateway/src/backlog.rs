@@ -1,0 +1,89 @@
+//! The requests of one stream that have been read and wait their turn.
+//!
+//! Invariant: a stream is always read. What cannot be kept ends its transaction.
+//!
+//! Leaving a stream unread would be the usual backpressure. But its echoes would wait behind its requests, and its
+//! bytes would fill the connection's flow-control window, and so hold up the echoes of every other stream.
+
+use crate::api::Request;
+use leasehold::limits::MAX_WRITE_BYTES;
+use prost::Message;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Not counted against the gateway's memory, so that an open transaction can always finish.
+const FREE_BYTES: usize = 64 << 10;
+const MAX_BYTES: usize = 2 * MAX_WRITE_BYTES;
+
+pub struct Received {
+    pub request: Request,
+    /// The latest ping that its sender had echoed.
+    pub echoed: u64,
+}
+
+#[derive(Debug)]
+pub struct Full;
+
+pub struct Backlog {
+    waiting: VecDeque<(Received, usize)>,
+    bytes: usize,
+    room: OwnedSemaphorePermit,
+}
+
+impl Backlog {
+    /// `room` has one permit for each byte that the gateway may buffer.
+    pub fn new(room: Arc<Semaphore>) -> Backlog {
+        Backlog {
+            waiting: VecDeque::new(),
+            bytes: 0,
+            room: room.try_acquire_many_owned(0).expect("it is never closed"),
+        }
+    }
+
+    pub fn push(&mut self, received: Received) -> Result<(), Full> {
+        let size = size_of::<Received>() + received.request.encoded_len();
+        if self.bytes + size > MAX_BYTES {
+            return Err(Full);
+        }
+        let more = (self.bytes + size).saturating_sub(FREE_BYTES) - self.room.num_permits();
+        self.room.merge(self.room.semaphore().clone().try_acquire_many_owned(more as u32).map_err(|_| Full)?);
+        self.bytes += size;
+        self.waiting.push_back((received, size));
+        Ok(())
+    }
+
+    pub fn pop(&mut self) -> Option<Received> {
+        let (received, size) = self.waiting.pop_front()?;
+        self.bytes -= size;
+        drop(self.room.split(self.room.num_permits() - self.bytes.saturating_sub(FREE_BYTES)));
+        Some(received)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::Write;
+
+    fn write(value: &'static [u8]) -> Received {
+        let writes = vec![Write { key: "k".into(), value: Some(value.into()) }];
+        Received { request: Request { writes, ..Request::default() }, echoed: 0 }
+    }
+
+    #[test]
+    fn it_is_bounded_for_one_stream_and_for_all_and_the_room_comes_back() {
+        let (value, room) = (&*vec![0; 1_000_000].leak(), Arc::new(Semaphore::new(200_000_000)));
+        let fill = |backlog: &mut Backlog| std::iter::from_fn(|| backlog.push(write(value)).ok()).count();
+        let [mut first, mut second] = [(); 2].map(|()| Backlog::new(room.clone()));
+        assert_eq!((fill(&mut first), fill(&mut second)), (134, 66));
+        while first.pop().is_some() {}
+        drop(second);
+        assert_eq!(room.available_permits(), 200_000_000);
+    }
+
+    #[test]
+    fn small_requests_need_no_room() {
+        Backlog::new(Arc::new(Semaphore::new(0))).push(write(b"ann")).unwrap();
+    }
+}
