@@ -134,6 +134,27 @@ pub struct Batch {
     pub more: bool,
 }
 
+/// A machine's state at one moment. Its bytes are made a piece at a time, when asked for, and on any thread.
+pub struct Checkpoint(pub Box<dyn Iterator<Item = Vec<u8>> + Send>);
+
+impl Checkpoint {
+    pub fn into_bytes(self) -> Bytes {
+        self.0
+            .reduce(|mut bytes, mut piece| {
+                bytes.append(&mut piece);
+                bytes
+            })
+            .unwrap_or_default()
+            .into()
+    }
+}
+
+impl<T: Into<Vec<u8>>> From<T> for Checkpoint {
+    fn from(bytes: T) -> Checkpoint {
+        Checkpoint(Box::new(std::iter::once(bytes.into())))
+    }
+}
+
 /// A group's state. Every method from [`Machine::lead`] on is for the leader only.
 ///
 /// After a [`StoreError`] the machine is dropped.
@@ -141,8 +162,8 @@ pub trait Machine: Send {
     /// Applies a committed, non-empty entry, and adds its writes to `puts`. Reads no clock and no store.
     fn apply(&mut self, entry: &[u8], puts: &mut Vec<Put>) -> Result<(), StoreError>;
 
-    /// All applied state that is not in the store.
-    fn checkpoint(&self) -> Vec<u8>;
+    /// All applied state that is not in the store. Takes no longer for a larger state.
+    fn checkpoint(&self) -> Checkpoint;
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result<(), StoreError>;
 
@@ -178,11 +199,11 @@ pub trait Machine: Send {
     fn disconnected(&mut self, cx: &Context, caller: Caller) -> Result<(), StoreError>;
 
     /// Called after each round of input. Cheap when there is nothing to do.
-    fn flush(&mut self, cx: &Context) -> Batch;
+    fn flush(&mut self, cx: &Context) -> Result<Batch, StoreError>;
 
     /// In place of [`Machine::flush`] while the node lets the next entry fill: only the advice and the
     /// stamp, with `more` set if anything is kept back.
-    fn flush_immediate(&mut self, cx: &Context) -> Batch {
+    fn flush_immediate(&mut self, cx: &Context) -> Result<Batch, StoreError> {
         self.flush(cx)
     }
 }

@@ -107,8 +107,8 @@ impl Machine for Meta {
         Ok(())
     }
 
-    fn checkpoint(&self) -> Vec<u8> {
-        format::encode(&self.applied)
+    fn checkpoint(&self) -> Checkpoint {
+        format::encode(&self.applied).into()
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
@@ -212,10 +212,10 @@ impl Machine for Meta {
         Ok(())
     }
 
-    fn flush(&mut self, cx: &Context) -> Batch {
-        let Some(leader) = &mut self.leader else { return Batch::default() };
+    fn flush(&mut self, cx: &Context) -> Result<Batch> {
+        let Some(leader) = &mut self.leader else { return Ok(Batch::default()) };
         let effects = std::mem::take(&mut leader.effects);
         let entry = (!effects.is_empty()).then(|| format::encode(&(cx.now, effects)));
-        Batch { entry, ..std::mem::take(&mut leader.batch) }
+        Ok(Batch { entry, ..std::mem::take(&mut leader.batch) })
     }
 }

@@ -5,6 +5,7 @@
 //! No method may wait for a sync. The records and checkpoints are the node's own bytes, which carry
 //! their format's version. The disk checks that it returns what it was given.
 
+use crate::machine::Checkpoint;
 use crate::rows::{Put, Rows, StoreError};
 use leasehold_proto::{Bytes, GroupId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -135,7 +136,7 @@ pub trait Store: Rows + Send {
 
     /// Queues a checkpoint: make all earlier writes durable, then replace the stored blob atomically.
     /// `index` is above zero, and the node asks for one checkpoint at a time.
-    fn checkpoint(&mut self, index: u64, blob: Vec<u8>);
+    fn checkpoint(&mut self, index: u64, blob: Checkpoint);
 
     /// The index of the last checkpoint that has become durable since the store was opened, or zero.
     /// An error once any write or checkpoint has failed.

@@ -74,8 +74,8 @@ impl Machine for Shard {
         Ok(())
     }
 
-    fn checkpoint(&self) -> Vec<u8> {
-        self.applied.encode()
+    fn checkpoint(&self) -> Checkpoint {
+        self.applied.encode().into()
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
@@ -144,11 +144,11 @@ impl Machine for Shard {
         })
     }
 
-    fn flush(&mut self, cx: &Context) -> Batch {
-        self.leader.as_mut().map(|leader| leader.flush(cx)).unwrap_or_default()
+    fn flush(&mut self, cx: &Context) -> Result<Batch> {
+        Ok(self.leader.as_mut().map(|leader| leader.flush(cx)).unwrap_or_default())
     }
 
-    fn flush_immediate(&mut self, _: &Context) -> Batch {
-        self.leader.as_mut().map(|leader| leader.flush_immediate()).unwrap_or_default()
+    fn flush_immediate(&mut self, _: &Context) -> Result<Batch> {
+        Ok(self.leader.as_mut().map(|leader| leader.flush_immediate()).unwrap_or_default())
     }
 }

@@ -83,7 +83,7 @@ impl Rig {
     fn settle(&mut self) -> Vec<Output> {
         let mut outputs = Vec::new();
         loop {
-            let batch = self.with(|shard, cx| shard.flush(cx));
+            let batch = self.with(|shard, cx| shard.flush(cx)).unwrap();
             outputs.extend(batch.immediate.into_iter().chain(batch.after_commit));
             if let Some(entry) = batch.entry {
                 let mut puts = Vec::new();
@@ -210,7 +210,7 @@ fn every_snapshot_sees_its_own_version_after_a_restore() {
         rig.advance(10);
         expected.push((rig.timestamp(), value.map(Value::from)));
     }
-    let checkpoint = rig.shard.checkpoint();
+    let checkpoint = rig.shard.checkpoint().into_bytes();
     rig.shard.restore(&checkpoint).unwrap();
     rig.with(|shard, cx| shard.lead(cx));
     for (at, value) in expected {
@@ -230,7 +230,7 @@ fn a_lease_ends_where_its_last_renewal_put_it_even_after_a_restore() {
         rig.advance(3_000);
         rig.send(9, Request::Heartbeat(beat(rig.now)));
         rig.advance(200);
-        let checkpoint = rig.shard.checkpoint();
+        let checkpoint = rig.shard.checkpoint().into_bytes();
         rig.shard.restore(&checkpoint).unwrap();
         rig.with(|shard, cx| shard.lead(cx));
         while !rig.advance(100).iter().any(|output| matches!(output, Output::Expired { .. })) {}

@@ -3,6 +3,7 @@
 
 use super::{Medium, MemoryDisk};
 use crate::time::Micros;
+use leasehold_core::machine::Checkpoint;
 use leasehold_core::node::disk::{Export, Store, StoreId};
 use leasehold_core::rows::{NEWEST, Put, Rows, Space, StoreError, expired};
 use leasehold_proto::{Bytes, Timestamp};
@@ -171,9 +172,9 @@ impl Store for MemoryStore {
         Box::new(MemoryExport { store, written, batch_bytes, spaces: &Space::ALL, resume: Vec::new() })
     }
 
-    fn checkpoint(&mut self, index: u64, blob: Vec<u8>) {
+    fn checkpoint(&mut self, index: u64, blob: Checkpoint) {
         let lag = self.disk.medium().store_lag;
-        self.queue(index, Job::Checkpoint(blob.into()), 4 * lag);
+        self.queue(index, Job::Checkpoint(blob.into_bytes()), 4 * lag);
     }
 
     fn checkpointed(&self) -> Result<u64, StoreError> {

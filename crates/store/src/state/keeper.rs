@@ -15,7 +15,7 @@ use super::tree::Tree;
 use super::workers::Queue;
 use crate::error::Result;
 use crate::report::Reporter;
-use bytes::Bytes;
+use leasehold_core::machine::Checkpoint;
 use leasehold_core::rows::{Put, Space, StoreError};
 use leasehold_proto::Timestamp;
 use lsm_tree::Slice;
@@ -28,7 +28,7 @@ use std::time::Duration;
 pub enum Order {
     Create,
     /// With the checkpoint's log index and contents, if there is one.
-    Flush([Arc<Writes>; 3], Option<(u64, Bytes)>),
+    Flush([Arc<Writes>; 3], Option<(u64, Checkpoint)>),
     Ingest(Receiver<Vec<Put>>),
     Sweep(Part),
     /// Follows a flush, so the tables hold every write that came before it.
@@ -158,7 +158,7 @@ impl Keeper {
             Some(Order::Create) => tree.create()?,
             Some(Order::Flush(writes, checkpoint)) => {
                 let (index, contents) = checkpoint.unzip();
-                tree.flush(&writes, contents)?;
+                tree.flush(&writes, contents.map(Checkpoint::into_bytes))?;
                 self.publish(tree);
                 self.flushed.fetch_add(1, SeqCst);
                 self.checkpointed.fetch_max(index.unwrap_or(0), SeqCst);

@@ -9,6 +9,7 @@ use super::part::Part;
 use super::{disk_waits, export, ingest};
 use crate::error::Result;
 use bytes::Bytes;
+use leasehold_core::machine::Checkpoint;
 use leasehold_core::node::disk::{Export, Store};
 use leasehold_core::rows::{Put, Rows, Space, StoreError, expired};
 use leasehold_proto::Timestamp;
@@ -57,7 +58,7 @@ impl TableStore {
         }
     }
 
-    fn flush(&mut self, checkpoint: Option<(u64, Bytes)>) {
+    fn flush(&mut self, checkpoint: Option<(u64, Checkpoint)>) {
         self.ingest = None;
         let writes = self.memtables.each_mut().map(|memtables| {
             memtables.get_mut().push_front(Memtable::default());
@@ -196,8 +197,8 @@ impl Store for TableStore {
         Box::new(batches)
     }
 
-    fn checkpoint(&mut self, index: u64, blob: Vec<u8>) {
-        self.flush(Some((index, blob.into())));
+    fn checkpoint(&mut self, index: u64, blob: Checkpoint) {
+        self.flush(Some((index, blob)));
     }
 
     fn checkpointed(&self) -> std::result::Result<u64, StoreError> {

@@ -82,7 +82,7 @@ fn a_harmed_store_is_right_or_refuses_even_after_merging() {
             let sound = before.check_all(&*store);
             if !sound {
                 (WRITES + 1..=2 * WRITES).for_each(|index| store.write(index, entry(SEED, index)));
-                store.checkpoint(2 * WRITES, Vec::new());
+                store.checkpoint(2 * WRITES, [].into());
                 eventually("the flush ends", || !matches!(store.checkpointed(), Ok(0)));
                 assert!(!after.check_all(&*store) || store.checkpointed().is_ok());
             }

@@ -92,7 +92,7 @@ fn rows_out_of_order_fail_the_copy_and_not_the_node() {
         let mut copy = node.disk.open(COPY).unwrap().store;
         copy.ingest(vec![put(Space::Verdicts, b"b")]);
         copy.ingest(vec![second]);
-        copy.checkpoint(1, Vec::new());
+        copy.checkpoint(1, [].into());
         eventually("the copy has failed", || copy.checkpointed().is_err());
         assert!(node.events.try_recv().is_err());
     }

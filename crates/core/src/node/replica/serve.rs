@@ -273,7 +273,7 @@ impl Replica {
     pub(super) fn flush(&mut self, io: &mut Io) {
         let filling = io.now < self.next_batch_at();
         let flush = |machine: &mut dyn Machine, cx: &Context| {
-            Ok(if filling { machine.flush_immediate(cx) } else { machine.flush(cx) })
+            if filling { machine.flush_immediate(cx) } else { machine.flush(cx) }
         };
         if let Some(batch) = self.with_machine(io, flush) {
             self.send_batch(io, batch);

@@ -132,7 +132,7 @@ impl Replica {
                 }
             });
             let mut state = restored.inspect_err(|_| io.disk.destroy(receiving.id))?;
-            state.store.checkpoint(receiving.at.index, checkpoint);
+            state.store.checkpoint(receiving.at.index, checkpoint.into());
             receiving.stage = Stage::Syncing(Box::new(state));
         }
         self.receiving = Some(receiving);

@@ -13,6 +13,7 @@
 use super::Replica;
 use super::followers::Follower;
 use super::window::{self, Window};
+use crate::machine::Checkpoint;
 use crate::node::disk::Export;
 use crate::node::io::{Io, MS};
 use crate::node::message::{Body, Chunk, ChunkAck};
@@ -33,8 +34,8 @@ pub(super) struct Sending {
     pub at: LogEnd,
     /// Until all of them have been read.
     rows: Option<Box<dyn Export>>,
-    /// What is left of it, until the last chunk has been made.
-    checkpoint: Option<Bytes>,
+    /// What is left of it and of its current piece, until the last chunk has been made.
+    checkpoint: Option<(Checkpoint, Bytes)>,
     window: Window,
     /// Its next turn under the throttle.
     send_at: u64,
@@ -52,10 +53,15 @@ impl Sending {
                 None => self.rows = None,
             }
         }
-        if self.checkpoint.take_if(|rest| rest.is_empty()).is_some() {
+        let Some((pieces, piece)) = &mut self.checkpoint else { return Poll::Ready(Ok(())) };
+        if piece.is_empty() {
+            *piece = pieces.0.find(|piece| !piece.is_empty()).unwrap_or_default().into();
+        }
+        if piece.is_empty() {
+            self.checkpoint = None;
             self.window.push(Chunk::End);
-        } else if let Some(rest) = &mut self.checkpoint {
-            self.window.push(Chunk::Checkpoint(rest.split_to(limit.min(rest.len()))));
+        } else {
+            self.window.push(Chunk::Checkpoint(piece.split_to(limit.min(piece.len()))));
         }
         Poll::Ready(Ok(()))
     }
@@ -112,7 +118,7 @@ impl Replica {
             transfer: io.rng.random(),
             at,
             rows: Some(state.store.export(io.tuning.snapshot_chunk_bytes)),
-            checkpoint: Some(checkpoint.into()),
+            checkpoint: Some((checkpoint, Bytes::new())),
             window: Window::new(Chunk::Begin { at, members: self.members.clone() }, io.now),
             send_at: io.now,
         };

@@ -1,12 +1,12 @@
 //! A replica's machine and rows, with how far they have come.
 
-use crate::machine::Machine;
+use crate::machine::{Checkpoint, Machine};
 use crate::meta::Meta;
 use crate::node::disk::{Entry, Store};
 use crate::node::io::{Io, MS};
 use crate::node::log;
 use crate::node::record::{self, CheckpointHeader, LogEnd};
-use crate::rows::StoreError;
+use crate::rows::{ROWS_PER_STEP, StoreError};
 use crate::shard::Shard;
 use leasehold_proto::*;
 use rand::Rng;
@@ -54,7 +54,7 @@ pub(super) struct State {
     /// The index of each checkpoint whose log is still kept, and `bytes` then. The last may be under way.
     pub checkpoints: VecDeque<(u64, u64)>,
     /// A checkpoint that waits for its entry to be durable here.
-    pub unwritten: Option<(u64, Vec<u8>)>,
+    pub unwritten: Option<(u64, Checkpoint)>,
     /// When the next checkpoint is due, in `bytes` and in time.
     pub due: (u64, u64),
 }
@@ -105,8 +105,8 @@ impl State {
     }
 
     /// The header must be for the last entry applied.
-    pub fn checkpoint(&self, header: &CheckpointHeader) -> Vec<u8> {
-        [record::encode(header), self.machine.checkpoint()].concat()
+    pub fn checkpoint(&self, header: &CheckpointHeader) -> Checkpoint {
+        Checkpoint(Box::new(std::iter::once(record::encode(header)).chain(self.machine.checkpoint().0)))
     }
 
     /// Applies the first of `entries`, up to about `limit` bytes. They follow what is applied, and are committed.
@@ -117,7 +117,8 @@ impl State {
                 self.machine.apply(&entry.data, &mut puts)?;
             }
             (self.applied, self.bytes) = (entry.index, self.bytes + log::size(entry) as u64);
-            if self.bytes - before >= limit as u64 {
+            // A short entry can write many prewritten rows.
+            if self.bytes - before >= limit as u64 || puts.len() >= ROWS_PER_STEP {
                 break;
             }
         }

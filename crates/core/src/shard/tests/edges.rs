@@ -82,7 +82,7 @@ fn a_lock_request_that_fills_a_frame_makes_no_entry_too_large_to_replicate() {
     open(&mut rig, txn(1, 0), start_ts, (0..200).map(|number| (key(number), Expect::Any)).collect());
     let most = MAX_FRAME_BYTES / (MAX_KEY_BYTES + 8);
     open(&mut rig, txn(2, 0), start_ts, (200..200 + most).map(|number| (key(number), Expect::Any)).collect());
-    let batch = rig.with(|shard, cx| shard.flush(cx));
+    let batch = rig.with(|shard, cx| shard.flush(cx)).unwrap();
     let bytes = batch.entry.unwrap().len();
     assert!(bytes < MAX_FRAME_BYTES, "{bytes} bytes");
     assert!(matches!(replies(&batch.immediate)[..], [(_, Response::Invalid(_))]));
@@ -97,7 +97,7 @@ fn nor_does_a_prewrite() {
         let (start_ts, writes) = (rig.timestamp(), rows.map(write).collect());
         rig.send(number, Request::Prewrite(Prewrite { txn: txn(number, 1), start_ts, writes }));
     }
-    let batch = rig.with(|shard, cx| shard.flush(cx));
+    let batch = rig.with(|shard, cx| shard.flush(cx)).unwrap();
     let bytes = batch.entry.unwrap().len();
     assert!(bytes < MAX_FRAME_BYTES, "{bytes} bytes");
     assert!(matches!(replies(&batch.immediate)[..], [(2, Response::Invalid(_))]));
