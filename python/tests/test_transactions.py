@@ -95,6 +95,15 @@ def test_misuse_is_named(db: leasehold.Client, key: str) -> None:
         txn.put(key, "late")
 
 
+def test_a_harmless_read_is_refreshed_unless_pinned(db: leasehold.Client, key: str) -> None:
+    with db.transaction() as txn, db.transaction(pinned=True) as pinned:
+        assert txn.get(key + "price") is None and pinned.get(key + "price") is None
+        put(db, key + "sold", "1")
+        with pytest.raises(leasehold.Conflict):
+            pinned.lock([key + "sold"])
+        assert txn.lock([key + "sold"]) == [b"1"]
+
+
 def test_run_retries_conflicts_until_every_increment_counts(db: leasehold.Client, key: str) -> None:
     def increment(txn: leasehold.Transaction) -> int:
         value = int(txn.get(key) or 0) + 1

@@ -55,6 +55,9 @@ pub enum Event {
         /// It takes its start timestamp now, as a snapshot does, and not with its first read or lock.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         start_now: bool,
+        /// Its start timestamp never moves, as a snapshot's does not.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pinned: bool,
     },
     /// A read of single keys, without locks.
     Get { t: Micros, txn: String, keys: Vec<String> },

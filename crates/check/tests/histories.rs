@@ -196,11 +196,17 @@ fn clock_error_excuses_only_what_it_can_explain() {
 }
 
 #[test]
-fn a_start_timestamp_moves_only_while_all_that_was_read_is_held() {
+fn a_start_timestamp_moves_only_while_all_that_was_read_is_unchanged() {
     let early = || sold().at(0);
     let holding = Story::new().lock("bob", 5, "z", "").get("bob", 5, "z", "").put("ann", "x").commit("ann", 10);
     holding.lock("bob", 11, "x", "ann").passes();
-    early().get("bob", 5, "z", "").at(2_000).lock("bob", 11, "x", "ann").shows(&[Kind::TornSnapshot]);
+    let then_locks = |story: Story| story.at(2_000).lock("bob", 11, "x", "ann");
+    then_locks(early().get("bob", 5, "z", "")).passes();
+    then_locks(early().get("bob", 5, "y", "")).shows(&[Kind::TornSnapshot]);
+    then_locks(early().scan("bob", 5, 9, &[])).shows(&[Kind::TornSnapshot]);
+    let pinned = json!({"type": "begin", "t": 0, "txn": "bob", "client": "bob", "lease_ms": 5000, "pinned": true});
+    let pinned = Story { begun: vec!["bob".into()], ..early().line(pinned) };
+    then_locks(pinned.get("bob", 5, "z", "")).shows(&[Kind::TornSnapshot]);
     early().lock("bob", 5, "y", "").at(2_000).lock("bob", 11, "x", "ann").shows(&[Kind::TornSnapshot]);
 }
 

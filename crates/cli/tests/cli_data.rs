@@ -114,6 +114,19 @@ fn begin_fixes_what_the_transaction_reads() {
 }
 
 #[test]
+fn a_lock_moves_a_transaction_past_a_harmless_read_unless_it_is_pinned() {
+    let site = Site::start(1, 4);
+    let mut shell = site.shell(&[]);
+    for (begin, moves) in [("begin", true), ("begin pinned", false)] {
+        shell.ok(&[begin, "get price"]);
+        site.ok(&["put", "sold", begin]);
+        let answer = shell.ask("lock sold");
+        assert_eq!((answer["values"][0] == begin, answer["kind"] == "conflict"), (moves, !moves), "{answer}");
+        shell.ok(&["rollback"]);
+    }
+}
+
+#[test]
 fn an_idle_shell_keeps_its_lock_and_a_frozen_one_loses_it() {
     let site = Site::start(1, 4);
     let (mut ann, mut bob) = (site.shell(&["--lease", "2s"]), site.shell(&["--lock-wait", "4s"]));

@@ -218,8 +218,8 @@ async fn run_does_not_repeat_work_whose_commit_was_cut_short() {
     let attempts = std::cell::Cell::new(0);
     let result = store.db.run(async |mut txn| {
         attempts.set(attempts.get() + 1);
-        txn.get("a").await?;
         let changed = format!("b{}", attempts.get());
+        txn.get(&changed).await?;
         store.put(&changed, "new").await;
         assert!(matches!(txn.lock([changed]).await, Err(Error::Conflict { .. })));
         txn.put("a", "1");

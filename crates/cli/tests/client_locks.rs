@@ -15,13 +15,13 @@ async fn holding(store: &Store, keys: &[&String]) -> Transaction {
 }
 
 #[tokio::test]
-async fn a_waiter_gets_what_the_holder_wrote_unless_it_has_read_before() {
+async fn a_waiter_gets_what_the_holder_wrote_unless_it_has_read_that_before() {
     let store = Store::small().await;
     let (seat, account) = (store.key("seat", 2), store.key("account", 1));
     let mut ann = holding(&store, &[&seat]).await;
     let (mut bob, mut picky, mut reader) =
         tokio::try_join!(store.db.begin(), store.db.begin(), store.db.begin()).unwrap();
-    reader.get("anything").await.unwrap();
+    reader.get(&seat).await.unwrap();
     let sell = async {
         store.until(2, 3).await;
         ann.put(&seat, "ann");

@@ -74,7 +74,7 @@ impl Transaction {
         Ok(Transaction { session, lock_wait, failure: None, refused: None, ending: false })
     }
 
-    /// Reads without a lock. From now on the start timestamp cannot move, unless the transaction holds the key.
+    /// Reads without a lock. From now on the start timestamp can move only while this row is unchanged.
     pub async fn get(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Value>> {
         Ok(self.batch_get([key]).await?.swap_remove(0))
     }

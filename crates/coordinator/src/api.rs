@@ -200,6 +200,8 @@ pub struct Stats {
     pub relayed: u64,
     /// Times a transaction went on under a new identity.
     pub restarts: u64,
+    /// Times a start timestamp moved after plain reads, since all that they had read was unchanged.
+    pub refreshes: u64,
     /// Times a lock call gave back keys that it held out of order.
     pub yields: u64,
 }

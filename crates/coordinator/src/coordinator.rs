@@ -54,6 +54,7 @@ impl Coordinator {
             contention: Contention::default(),
             last_number: 0,
             locked_bytes: 0,
+            read_set_bytes: 0,
             config,
         };
         Coordinator {
@@ -164,6 +165,7 @@ impl Coordinator {
         self.world.router.frozen.remove(&handle);
         let entry = self.entries.remove(&handle)?;
         self.world.locked_bytes -= entry.txn.locked_bytes;
+        self.world.read_set_bytes -= entry.txn.reads.bytes;
         Some(entry)
     }
 

@@ -20,8 +20,8 @@ pub enum Error {
     /// The row is not what `lock_if` expected.
     #[error("\"{}\" does not have the expected value", .key.escape_ascii())]
     Unexpected { key: Key },
-    /// A row changed after a start timestamp that cannot move. `keys` has that row among others
-    /// that may have changed.
+    /// A row changed after a start timestamp that cannot move, because it is pinned or something that was read has
+    /// changed too. `keys` has that row among others that may have changed.
     #[error("write conflict: a row changed after the transaction's start timestamp")]
     Conflict { keys: Vec<Key> },
     /// The lock call was part of a cycle. The transaction keeps its earlier locks.

@@ -12,8 +12,9 @@ pub(crate) struct World {
     pub heartbeats: Heartbeats,
     pub contention: Contention,
     pub last_number: u64,
-    /// The sum over all transactions.
+    /// Sums over all transactions.
     pub locked_bytes: usize,
+    pub read_set_bytes: usize,
 }
 
 impl World {

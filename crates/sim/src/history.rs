@@ -31,6 +31,7 @@ pub struct TxnRecord {
     pub began: Micros,
     /// It was given an old start timestamp.
     pub historic: bool,
+    pub pinned: bool,
     /// Its identities, each with its primary. Only the last can have held what the application saw.
     pub identities: Vec<(TxnId, GroupId)>,
     pub reads: Vec<Read>,

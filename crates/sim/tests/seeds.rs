@@ -19,6 +19,7 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
     for what in [
         "judged: outcomes",
         "judged: reads",
+        "judged: refreshed scans",
         "judged: refusals",
         "judged: handoffs",
         "judged: locks freed on time",

@@ -67,7 +67,7 @@ impl Session {
         &self.db
     }
 
-    fn announce(&self, lease: Option<Duration>, start_now: bool) -> Result<String> {
+    fn announce(&self, lease: Option<Duration>, start: Start) -> Result<String> {
         let txn = format!("{}:{}", self.name, self.count.fetch_add(1, Ordering::Relaxed));
         let lease_ms = lease.map(|lease| lease.as_millis() as u32);
         self.recorder.record(&Event::Begin {
@@ -75,13 +75,14 @@ impl Session {
             txn: txn.clone(),
             client: self.name.clone(),
             lease_ms,
-            start_now,
+            start_now: start == Start::Now,
+            pinned: start == Start::Pinned,
         })?;
         Ok(txn)
     }
 
     pub async fn begin(&self, lease: Duration, start: Start) -> Result<Option<Recorded<'_>>> {
-        let name = self.announce(Some(lease), start == Start::Now)?;
+        let name = self.announce(Some(lease), start)?;
         let options = match start {
             Start::Usual => TxnOptions::default(),
             Start::Pinned => TxnOptions::default().pinned(),
@@ -92,7 +93,7 @@ impl Session {
     }
 
     pub async fn snapshot(&self) -> Result<Option<Recorded<'_>>> {
-        let name = self.announce(None, false)?;
+        let name = self.announce(None, Start::Now)?;
         Ok(self.db.snapshot().await.ok().map(|view| Recorded {
             session: self,
             name,

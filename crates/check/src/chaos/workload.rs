@@ -76,6 +76,7 @@ impl<'a> Workload<'a> {
             40..55 => self.checkout(&mut txn).await?,
             55..63 => Some(self.some_keys()),
             63..70 => txn.get(&self.some_keys()).await?.map(keys_of),
+            70..77 => self.browse(&mut txn).await?,
             _ => Some(self.arbitrary(&mut txn).await?),
         };
         self.finish(txn, to_write).await
@@ -158,6 +159,13 @@ impl<'a> Workload<'a> {
         let Some(account) = txn.lock(&self.keys(ACCOUNTS, 1), self.mode()).await? else { return Ok(None) };
         sleep(self.millis(0..20)).await;
         Ok(Some(keys_of([seats, account].concat())))
+    }
+
+    /// Reads without locks, and later locks a row that has most likely changed, so that the reads are refreshed.
+    async fn browse(&mut self, txn: &mut Recorded<'_>) -> Result<Option<Vec<String>>> {
+        self.read(txn).await?;
+        sleep(self.millis(0..50)).await;
+        Ok(txn.lock(&self.keys(HOT, 1), self.mode()).await?.map(keys_of))
     }
 
     /// Any calls in any order, going on after failures. Returns the rows that it locked.

@@ -111,7 +111,7 @@ impl Loader {
                 self.history.faults.push((fault, line));
             }
             Event::Calm { t } => self.history.calm = self.history.calm.max(Some(at(t)?)),
-            Event::Begin { t, txn, client, lease_ms, start_now } => {
+            Event::Begin { t, txn, client, lease_ms, start_now, pinned } => {
                 let earlier = self.txns.insert(txn.clone(), self.history.txns.len() as TxnId);
                 ensure!(earlier.is_none(), "transaction {txn:?} begins twice; is a file given twice?");
                 self.history.txns.push(Txn {
@@ -119,6 +119,7 @@ impl Loader {
                     client: self.clients.number(client),
                     lease: lease_ms.map(micros),
                     start_now: start_now || lease_ms.is_none(),
+                    pinned: pinned || lease_ms.is_none(),
                     began: at(t)?,
                     calls: Vec::new(),
                     writes: Vec::new(),

@@ -67,6 +67,7 @@ pub struct Txn {
     pub lease: Option<Micros>,
     /// Whether it took its start timestamp when it began, or only with its first call.
     pub start_now: bool,
+    pub pinned: bool,
     pub began: Moment,
     pub calls: Vec<Call>,
     /// In the order made; a later write to a key replaces an earlier one.
@@ -151,9 +152,8 @@ impl Txn {
         self.grants().any(|grant| grant.rows.iter().any(|row| row.0 == key))
     }
 
-    /// Whether this read of its own fixed the start timestamp, by reaching a row that it neither
-    /// held nor had written.
-    pub fn pins(&self, read: &Read) -> bool {
+    /// Whether this read of its own reached a row that it neither held nor had written.
+    pub fn is_plain(&self, read: &Read) -> bool {
         let is_own = |key: &Key| {
             let mut held = self.grants().take_while(|grant| grant.answered.line < read.answered.line);
             self.writes[..read.call.writes_before].iter().any(|write| write.key == *key)

@@ -1,7 +1,7 @@
 //! P1 to P3: every row that was read is the committed state at the reader's start timestamp.
 //!
 //! It makes no difference whether the read took a lock, or whether the reader went on to commit.
-//! A start timestamp may move up only before the first plain read, and all earlier reads must
+//! A start timestamp may move up unless it is pinned, and all earlier reads must
 //! still be true at the new one.
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -66,10 +66,8 @@ impl Judge<'_> {
                 format!("{:?} read at {}, after a commit at {commit_ts} was acknowledged", txn.name, first.ts);
             self.findings.violation(Kind::StaleSnapshot, message, [ack.line, started.line, first.answered.line]);
         }
-        let mut pinned = false;
         for (earlier, later) in txn.reads().zip(txn.reads().skip(1)) {
-            pinned = pinned || txn.pins(&earlier);
-            if later.ts < earlier.ts || (pinned && later.ts > earlier.ts) {
+            if later.ts < earlier.ts || (txn.pinned && later.ts > earlier.ts) {
                 let message =
                     format!("the start timestamp of {:?} moved from {} to {}", txn.name, earlier.ts, later.ts);
                 self.findings.violation(Kind::TornSnapshot, message, [earlier.answered.line, later.answered.line]);

@@ -1,5 +1,5 @@
 //! No lost updates: nobody else commits to a row between a transaction's start and its commit, if
-//! it locked that row, or wrote it after a plain read had fixed its start timestamp.
+//! it locked that row, or wrote it after a plain read.
 //!
 //! A blind write before any plain read is exempt, because the start timestamp may still move up
 //! unrecorded. Commits on unrelated rows may share a timestamp; commits on one row may not.
@@ -29,7 +29,7 @@ fn check_txn(history: &History, versions: &Versions, findings: &mut Findings, id
     }
     let mut guarded: Vec<(Key, Line)> =
         txn.grants().flat_map(|grant| grant.rows.iter().map(move |row| (row.0, grant.answered.line))).collect();
-    if txn.reads().any(|read| txn.pins(&read)) {
+    if txn.reads().any(|read| txn.is_plain(&read)) {
         guarded.extend(txn.writes.iter().map(|write| (write.key, write.line)));
     }
     guarded.sort_unstable();

@@ -52,8 +52,10 @@ impl Session {
     pub async fn execute(&mut self, statement: Statement) -> Result<Answer> {
         match (statement, &mut self.state) {
             (Statement::Help, _) => Ok(Answer::Help(HELP)),
-            (Statement::Begin, State::Open(_)) => bail!("a transaction is open already: commit or roll back first"),
-            (Statement::Begin, _) => self.begin().await,
+            (Statement::Begin { .. }, State::Open(_)) => {
+                bail!("a transaction is open already: commit or roll back first")
+            }
+            (Statement::Begin { pinned }, _) => self.begin(pinned).await,
             (Statement::Commit | Statement::Rollback | Statement::Lock(_), State::Idle) => {
                 bail!("no transaction is open: begin one first")
             }
@@ -82,9 +84,10 @@ impl Session {
         }
     }
 
-    async fn begin(&mut self) -> Result<Answer> {
+    async fn begin(&mut self, pinned: bool) -> Result<Answer> {
         (self.state, self.incomplete) = (State::BeginFailed, false);
-        let txn = self.db.begin_with(TxnOptions::default().start_now()).await?;
+        let options = TxnOptions::default().start_now();
+        let txn = self.db.begin_with(if pinned { options.pinned() } else { options }).await?;
         let start_ts = txn.start_ts();
         self.state = State::Open(Box::new(txn));
         Ok(Answer::Begun(start_ts))

@@ -4,7 +4,7 @@ use crate::spelling::{self, spell};
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 
-pub const HELP: &str = r#"begin              start a transaction, which reads the state as of now
+pub const HELP: &str = r#"begin [pinned]     start a transaction, which reads the state as of now
 lock KEY...        lock the keys, wait in line if need be, and show their values
 get KEY            show a value
 put KEY VALUE      write a value
@@ -16,11 +16,12 @@ help               show this
 exit               leave, rolling back an open transaction
 
 Outside a transaction, put and delete commit at once.
+Locking a newer row moves a transaction forward in time, unless it is pinned or a row that it read has changed.
 Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslash as \\."#;
 
 #[derive(Debug, PartialEq)]
 pub enum Statement {
-    Begin,
+    Begin { pinned: bool },
     Lock(Vec<Bytes>),
     Get(Bytes),
     Put(Bytes, Bytes),
@@ -47,7 +48,8 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
     let Some((verb, arguments)) = words.split_first() else { return Ok(None) };
     let verb = spell(verb.to_ascii_lowercase());
     Ok(Some(match (verb.as_str(), arguments) {
-        ("begin", []) => Statement::Begin,
+        ("begin", []) => Statement::Begin { pinned: false },
+        ("begin", [option]) if option.eq_ignore_ascii_case(b"pinned") => Statement::Begin { pinned: true },
         ("lock", _) if line.split_ascii_whitespace().any(|word| word == "#") => {
             bail!("a comment needs a line of its own (write the key # as \\x23)")
         }
@@ -61,7 +63,8 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("rollback", []) => Statement::Rollback,
         ("help" | "?", [] | [_]) => Statement::Help,
         ("exit" | "quit", []) => Statement::Exit,
-        ("begin" | "commit" | "rollback" | "exit" | "quit", _) => bail!("{verb} takes no arguments"),
+        ("begin", _) => bail!("usage: begin [pinned]"),
+        ("commit" | "rollback" | "exit" | "quit", _) => bail!("{verb} takes no arguments"),
         ("help" | "?", _) => bail!("usage: help"),
         ("lock", _) => bail!("usage: lock KEY..."),
         ("get" | "delete", _) => bail!("usage: {verb} KEY"),

@@ -4,12 +4,16 @@
 //! committed state. Either the primary has confirmed that timestamp, which it does only for an undecided
 //! transaction, whose rows were still its own then. Or, in a first call, each shard has covered it by itself.
 //!
+//! If that timestamp is later than the one of earlier plain reads, those are refreshed. If one has changed, the
+//! transaction is pinned and the call starts again, so that the shards refuse or skip exactly the newer rows.
+//!
 //! A call is all or nothing. A failed first call takes its identity with it, and a later one gives
 //! back each key that it asked for. Values are counted as they arrive, so a call for too many bytes fails
 //! before they are all in memory.
 
 use super::in_order::InOrder;
 use super::read::{Read, Reading};
+use super::refresh::Refresh;
 use super::skip::Skip;
 use super::{Advance, Progress, ended, pending};
 use crate::txn::{Phase, Transaction};
@@ -76,6 +80,7 @@ enum Plan {
 enum Stage {
     Taking,
     Confirming,
+    Refreshing(Box<Refresh>),
     /// Reading the values that did not fit in the grants.
     Fetching(Read),
 }
@@ -125,8 +130,9 @@ impl Acquire {
             return Err(Error::Invalid(format!("\"{}\" is expected to have two values", pair[0].0.escape_ascii())));
         }
         txn.has_room_for(wanted.iter().filter(|(key, _)| !txn.writes.contains_key(key)).count())?;
+        let pinned = cannot_move(txn, &wanted);
         let plan = InOrder::new(world, wanted, wait, !txn.held.is_empty());
-        Ok(Acquire::new(txn, world, Plan::InOrder(plan), txn.pinned))
+        Ok(Acquire::new(txn, world, Plan::InOrder(plan), pinned))
     }
 
     /// Locks written keys, in key order, for a commit that met a holder.
@@ -139,7 +145,8 @@ impl Acquire {
     pub fn skip(txn: &Transaction, world: &World, keys: Vec<(Key, Expect)>, limit: usize) -> Result<Acquire, Error> {
         check(&keys)?;
         txn.has_room_for(limit.min(keys.len()))?;
-        Ok(Acquire::new(txn, world, Plan::Skip(Skip::new(txn, world, keys, limit)), txn.pinned))
+        let pinned = cannot_move(txn, &keys);
+        Ok(Acquire::new(txn, world, Plan::Skip(Skip::new(txn, world, keys, limit)), pinned))
     }
 
     /// Only opens the record.
@@ -165,6 +172,9 @@ impl Acquire {
         if let Stage::Fetching(read) = &mut self.stage {
             read.reply(txn, world, reply);
             return self.count_values(txn, world);
+        }
+        if let Stage::Refreshing(refresh) = &mut self.stage {
+            return refresh.reply(txn, world, reply);
         }
         let from_primary = txn.identity.as_ref().is_some_and(|identity| identity.txn.primary == reply.group);
         match (reply.response, &mut self.plan) {
@@ -243,7 +253,20 @@ impl Acquire {
             if let Progress::Until(at) = taking {
                 return Ok(Progress::Until(at));
             }
-            self.confirm_or_fetch(txn, world);
+            self.settle_start_ts(txn, world);
+        }
+        if let Stage::Refreshing(refresh) = &mut self.stage {
+            match refresh.advance(txn, world)? {
+                Progress::Until(at) => return Ok(Progress::Until(at)),
+                Progress::Done(true) => {
+                    world.router.stats.refreshes += 1;
+                    self.fetch(world);
+                }
+                Progress::Done(false) => {
+                    self.start_again_pinned(txn, world);
+                    return self.advance(txn, world);
+                }
+            }
         }
         let Stage::Fetching(read) = &mut self.stage else { return pending(world, self.reading.give_up_at) };
         Ok(read.advance(txn, world)?.map(|fetched| self.hand_over(txn, world, fetched)))
@@ -251,6 +274,18 @@ impl Acquire {
 
     fn start_over(&mut self, txn: &mut Transaction, world: &mut World) {
         txn.discard_identity(world);
+        self.forget_grants(world);
+    }
+
+    fn start_again_pinned(&mut self, txn: &mut Transaction, world: &mut World) {
+        txn.close_calls(world);
+        txn.pin(world);
+        self.give_back(txn, world);
+        self.forget_grants(world);
+        (self.stamps, self.reading.give_up_at) = (Stamps::of(txn, true), world.give_up_at());
+    }
+
+    fn forget_grants(&mut self, world: &World) {
         (self.stage, self.reading.failure) = (Stage::Taking, None);
         match &mut self.plan {
             Plan::InOrder(plan) => {
@@ -262,17 +297,26 @@ impl Acquire {
         }
     }
 
-    fn confirm_or_fetch(&mut self, txn: &mut Transaction, world: &mut World) {
-        let primary = txn.identity().txn.primary;
-        if self.stamps.is_settled() {
-            let omitted = self.granted().filter(|(_, found)| self.wants_values && **found == Found::Omitted);
-            let omitted = omitted.map(|(key, _)| key.clone()).collect();
-            self.stage = Stage::Fetching(Read::committed(world, omitted, self.stamps.start_ts()));
-        } else if !txn.is_releasing(primary) {
-            let request = self.stamps.request(txn, primary);
-            txn.call_shard(world, primary, Request::Lock(request));
-            self.stage = Stage::Confirming;
+    /// Once all keys are granted: confirms the start timestamp, and then refreshes the reads that it leaves behind.
+    fn settle_start_ts(&mut self, txn: &mut Transaction, world: &mut World) {
+        let (primary, start_ts) = (txn.identity().txn.primary, self.stamps.start_ts());
+        if !self.stamps.is_settled() {
+            if !txn.is_releasing(primary) {
+                let request = self.stamps.request(txn, primary);
+                txn.call_shard(world, primary, Request::Lock(request));
+                self.stage = Stage::Confirming;
+            }
+        } else if start_ts > txn.start_ts && !txn.reads.is_empty() {
+            self.stage = Stage::Refreshing(Box::new(Refresh::new(txn, world, start_ts)));
+        } else {
+            self.fetch(world);
         }
+    }
+
+    fn fetch(&mut self, world: &World) {
+        let omitted = self.granted().filter(|(_, found)| self.wants_values && **found == Found::Omitted);
+        let omitted = omitted.map(|(key, _)| key.clone()).collect();
+        self.stage = Stage::Fetching(Read::committed(world, omitted, self.stamps.start_ts()));
     }
 
     /// The keys taken, with their committed values. Those of a `skip_locked` are in the order offered.
@@ -299,17 +343,26 @@ impl Acquire {
         }
     }
 
-    pub fn undo(self, txn: &mut Transaction, world: &mut World) {
+    pub fn undo(mut self, txn: &mut Transaction, world: &mut World) {
         txn.set_locked_bytes(world, self.held_bytes);
         if self.first {
             txn.discard_identity(world);
         } else if txn.verdict().is_none() {
-            match self.plan {
-                Plan::InOrder(plan) => plan.undo(txn, world),
-                Plan::Skip(plan) => plan.undo(txn, world),
-            }
+            self.give_back(txn, world);
         }
     }
+
+    fn give_back(&mut self, txn: &mut Transaction, world: &mut World) {
+        match &mut self.plan {
+            Plan::InOrder(plan) => plan.undo(txn, world),
+            Plan::Skip(plan) => plan.undo(txn, world),
+        }
+    }
+}
+
+/// If all these keys have been read, a newer one would fail the refresh. Their shards can say that sooner.
+fn cannot_move(txn: &Transaction, keys: &[(Key, Expect)]) -> bool {
+    txn.pinned || !txn.reads.is_empty() && keys.iter().all(|(key, _)| txn.reads.covers(key))
 }
 
 fn check(keys: &[(Key, Expect)]) -> Result<(), Error> {

@@ -162,7 +162,7 @@ impl InOrder {
         self.wait_until.map(drop).ok_or(Error::Locked { key })
     }
 
-    /// Forgets every grant, for a new identity. Returns whether the call was standing in line.
+    /// Forgets every grant, to start again. Returns whether the call was standing in line.
     pub fn reset(&mut self) -> bool {
         let waiting = self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. }));
         self.parts.iter_mut().for_each(|part| part.clear(State::Idle));
@@ -170,7 +170,7 @@ impl InOrder {
         waiting
     }
 
-    pub fn undo(mut self, txn: &mut Transaction, world: &mut World) {
+    pub fn undo(&mut self, txn: &mut Transaction, world: &mut World) {
         self.parts.iter_mut().for_each(|part| part.give_back(txn, world));
     }
 

@@ -10,6 +10,7 @@ mod ask;
 mod commit;
 mod in_order;
 mod read;
+mod refresh;
 mod scan;
 mod skip;
 mod stage;
@@ -161,10 +162,13 @@ impl Running {
         Ok(match self {
             Running::Ask(ask) => ask.advance(txn, world)?,
             Running::Read(read) => read.advance(txn, world)?.map(|values| {
-                txn.pinned |= read.is_remote();
+                read.remember(txn, world, &values);
                 Answer::Values(values)
             }),
-            Running::Scan(merge) => merge.advance(txn, world)?.map(Answer::Rows),
+            Running::Scan(merge) => merge.advance(txn, world)?.map(|rows| {
+                merge.remember(txn, world, &rows);
+                Answer::Rows(rows)
+            }),
             Running::Lock(acquire, keys) => {
                 acquire.advance(txn, world)?.map(|()| Answer::Values(keys.iter().map(|key| value(txn, key)).collect()))
             }

@@ -95,8 +95,11 @@ impl Read {
         Read { reading: Reading::new(world, at), parts: parts.collect(), values, bytes: 0 }
     }
 
-    pub fn is_remote(&self) -> bool {
-        !self.parts.is_empty()
+    /// Adds what the shards gave to the read set.
+    pub fn remember(&self, txn: &mut Transaction, world: &mut World, values: &[Option<Value>]) {
+        for (key, &place) in self.parts.iter().flat_map(|part| part.keys.iter().zip(&part.places)) {
+            txn.remember_key(world, key, &values[place]);
+        }
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {

@@ -10,6 +10,7 @@ use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::MAX_KEY_BYTES;
 use leasehold_proto::*;
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 struct Cursor {
@@ -17,12 +18,16 @@ struct Cursor {
     rows: Vec<(Key, Value)>,
     /// Where to go on, unless the shard has been read to the end.
     resume: Option<Key>,
-    asking: bool,
+    /// The open call.
+    asking: Option<u64>,
 }
 
 pub(crate) struct Merge {
     reading: Reading,
     cursors: Vec<Cursor>,
+    /// The transaction's own writes take the place of committed rows.
+    own_writes: bool,
+    start: Key,
     /// `rows` has all of the range below this.
     merged_to: Key,
     end: Option<Key>,
@@ -30,22 +35,45 @@ pub(crate) struct Merge {
     /// Bytes that `rows` may still grow by. The last row may take it past that.
     room: usize,
     rows: Vec<(Key, Value)>,
+    /// It stopped at `limit`, or for lack of room.
+    full: bool,
 }
 
 impl Merge {
+    /// Scans what the transaction sees.
     pub fn new(world: &World, start: Key, end: Option<Key>, limit: usize, room: usize) -> Result<Merge, Error> {
         // One byte more than a key, so that a page can start after the longest.
         [&start].into_iter().chain(&end).try_for_each(|key| within("a scan's bound", key.len(), MAX_KEY_BYTES + 1))?;
+        Ok(Merge { own_writes: true, ..Merge::committed(world, start, end, limit, room, Timestamp::NONE) })
+    }
+
+    pub fn committed(world: &World, start: Key, end: Option<Key>, limit: usize, room: usize, at: Timestamp) -> Merge {
         let map = &world.router.map;
         let shards = match map.shard_of_range(&start, end.as_deref()) {
             _ if limit == 0 || end.as_ref().is_some_and(|end| *end <= start) => 0..0,
             Some(shard) => shard..shard + 1,
             None => 0..map.shards.len() as GroupId,
         };
-        let cursors =
-            shards.map(|shard| Cursor { shard, rows: Vec::new(), resume: Some(start.clone()), asking: false });
-        let (reading, cursors) = (Reading::new(world, Timestamp::NONE), cursors.collect());
-        Ok(Merge { reading, cursors, merged_to: start, end, limit, room, rows: Vec::new() })
+        let cursors = shards.map(|shard| Cursor { shard, rows: Vec::new(), resume: Some(start.clone()), asking: None });
+        let (reading, cursors) = (Reading::new(world, at), cursors.collect());
+        let (merged_to, rows) = (start.clone(), Vec::new());
+        Merge { reading, cursors, own_writes: false, start, merged_to, end, limit, room, rows, full: false }
+    }
+
+    pub fn awaits(&self, call: u64) -> bool {
+        self.cursors.iter().any(|cursor| cursor.asking == Some(call))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.full
+    }
+
+    /// Adds its result to the read set. A scan that stopped early has seen nothing past its last row.
+    pub fn remember(&self, txn: &mut Transaction, world: &mut World, rows: &[(Key, Value)]) {
+        let past_last = rows.last().filter(|_| self.full).map(|(last, _)| [last, &[0][..]].concat().into());
+        if !self.cursors.is_empty() {
+            txn.remember_range(world, self.start.clone(), past_last.or(self.end.clone()), rows);
+        }
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
@@ -53,7 +81,7 @@ impl Merge {
             (Response::Rows { at, mut rows, resume }, Some(cursor)) => {
                 self.reading.answered(txn, world, at);
                 cursor.rows.append(&mut rows);
-                (cursor.resume, cursor.asking) = (resume, false);
+                (cursor.resume, cursor.asking) = (resume, None);
             }
             (response, _) => self.reading.other(txn, world, response),
         }
@@ -66,12 +94,12 @@ impl Merge {
         if self.cursors.is_empty() {
             return Ok(Progress::Done(Vec::new()));
         }
-        if self.cursors.iter().all(|cursor| !cursor.asking) {
+        if self.cursors.iter().all(|cursor| cursor.asking.is_none()) {
             let bound = self.cursors.iter().filter_map(|cursor| cursor.resume.clone()).min();
             self.merge_below(txn, bound.as_ref());
-            if bound.is_none() || self.rows.len() >= self.limit || self.room == 0 {
+            self.full = self.rows.len() >= self.limit || self.room == 0;
+            if bound.is_none() || self.full {
                 self.rows.truncate(self.limit);
-                txn.pinned = true;
                 return Ok(Progress::Done(std::mem::take(&mut self.rows)));
             }
             self.ask(txn, world);
@@ -80,14 +108,15 @@ impl Merge {
     }
 
     fn merge_below(&mut self, txn: &Transaction, bound: Option<&Key>) {
-        let merged = self.rows.len();
+        let (merged, none) = (self.rows.len(), BTreeMap::new());
+        let writes = if self.own_writes { &txn.writes } else { &none };
         for cursor in &mut self.cursors {
             let ready = cursor.rows.partition_point(|(key, _)| bound.is_none_or(|bound| key < bound));
-            self.rows.extend(cursor.rows.drain(..ready).filter(|(key, _)| !txn.writes.contains_key(key)));
+            self.rows.extend(cursor.rows.drain(..ready).filter(|(key, _)| !writes.contains_key(key)));
         }
         let end = bound.into_iter().chain(&self.end).min().map(|end| end.max(&self.merged_to).clone());
         let span = (Bound::Included(&self.merged_to), end.as_ref().map_or(Bound::Unbounded, Bound::Excluded));
-        let own = txn.writes.range::<Key, _>(span).filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
+        let own = writes.range::<Key, _>(span).filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
         self.rows.extend(own.take(self.limit));
         self.rows[merged..].sort_by(|a, b| a.0.cmp(&b.0));
         let fitting = self.rows[merged..].iter().take_while(|(key, value)| {
@@ -112,8 +141,7 @@ impl Merge {
             let low = cursor.rows.len() <= limit / 2 && buffered < limits::CHUNK_BYTES / 2;
             if let (Some(start), true) = (cursor.resume.clone(), low) {
                 let scan = Scan { at, start, end: self.end.clone(), limit: limit.try_into().unwrap_or(u32::MAX) };
-                txn.call(world, Target::Leader(cursor.shard), Request::Scan(scan));
-                cursor.asking = true;
+                cursor.asking = Some(txn.call(world, Target::Leader(cursor.shard), Request::Scan(scan)));
             }
         }
     }

@@ -64,7 +64,7 @@ impl Skip {
         self.taken.clear();
     }
 
-    pub fn undo(self, txn: &mut Transaction, world: &mut World) {
+    pub fn undo(&self, txn: &mut Transaction, world: &mut World) {
         let mut keys: BTreeMap<GroupId, Vec<Key>> = BTreeMap::new();
         for &offer in self.taken.keys().chain(self.asking.values().flatten()) {
             keys.entry(self.shards[offer]).or_default().push(self.offers[offer].0.clone());

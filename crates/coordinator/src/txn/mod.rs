@@ -1,6 +1,7 @@
 //! What a coordinator keeps for one transaction: its rows, its open calls and its lease.
 
 mod identity;
+mod read_set;
 
 use crate::heartbeats;
 use crate::router::{Owner, Target};
@@ -9,6 +10,7 @@ use crate::*;
 use identity::Identity;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
+use read_set::ReadSet;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -30,7 +32,9 @@ pub(crate) struct Transaction {
     pub phase: Phase,
     pub start_ts: Timestamp,
     pub stamped_at: Micros,
+    /// The start timestamp cannot move.
     pub pinned: bool,
+    pub reads: ReadSet,
     pub identity: Option<Identity>,
     /// The number under which it passed the gate, for its first identity.
     pub admitted_as: Option<TxnId>,
@@ -63,6 +67,7 @@ impl Transaction {
             start_ts: options.start_ts,
             stamped_at: now,
             pinned: options.pinned,
+            reads: ReadSet::default(),
             options,
             identity: None,
             admitted_as: None,

@@ -52,6 +52,12 @@ pub fn check(history: &History, findings: &mut Findings) {
             wrote_past_nobody(&versions, txn, committed, findings);
         }
         let Some(start) = txn.start_ts() else { continue };
+        if txn.pinned && txn.reads[0].at != start {
+            findings.broken(Promise::Snapshots, format!("{} is pinned, and moved to {start}", name(txn)));
+        }
+        if txn.reads.iter().any(|read| read.at < start && matches!(read.seen, Seen::Range { .. })) {
+            findings.tally.count("judged: refreshed scans");
+        }
         for read in &txn.reads {
             // A start timestamp may move, but only to where the earlier reads still hold.
             BTreeSet::from([read.at, start])

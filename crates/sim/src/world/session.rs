@@ -18,11 +18,12 @@ pub(super) struct Session {
 impl World {
     pub fn begin(&mut self, app: usize, options: Options) -> TxnIndex {
         let (lease_ms, historic) = (options.lease_ms, options.start_ts != Timestamp::NONE);
+        let pinned = options.pinned;
         let handle = self.coordinate(app, |coordinator, _| coordinator.begin(options)).expect("valid options");
         let txn = self.sessions.len();
         self.sessions.push(Session { app, handle, running: None });
         self.apps[app].txns.insert(handle, txn);
-        self.history.txns.push(TxnRecord { app, lease_ms, historic, began: self.now, ..TxnRecord::default() });
+        self.history.txns.push(TxnRecord { app, lease_ms, historic, pinned, began: self.now, ..TxnRecord::default() });
         txn
     }
 

@@ -1,0 +1,109 @@
+//! What a transaction has read without a lock, kept so that it can be refreshed.
+//!
+//! Invariant: unless the transaction is pinned, this has every committed row, and every gap, that it has seen and
+//! does not hold.
+//!
+//! It keeps the bytes themselves rather than digests, so a refresh cannot be fooled.
+
+use super::Transaction;
+use crate::chunk::ROW_BYTES;
+use crate::world::World;
+use leasehold_proto::limits::{MAX_CLIENT_READ_SET_BYTES, MAX_READ_SET_BYTES};
+use leasehold_proto::{Key, Value};
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub(crate) struct ReadSet {
+    pub keys: FxHashMap<Key, Option<Value>>,
+    pub ranges: Vec<RangeRead>,
+    pub bytes: usize,
+}
+
+/// All the rows of `start..end`.
+pub(crate) struct RangeRead {
+    pub start: Key,
+    pub end: Option<Key>,
+    /// The keys that the transaction had written itself, in order. It did not see their committed rows.
+    written: Vec<Key>,
+    count: usize,
+    /// In one buffer, since sharing each key and value with the application would cost an allocation.
+    rows: Vec<u8>,
+}
+
+impl RangeRead {
+    /// A scan that finds this many rows has found a new one.
+    pub fn limit(&self) -> usize {
+        self.count + self.written.len() + 1
+    }
+
+    pub fn matches(&self, rows: &[(Key, Value)]) -> bool {
+        pack(rows, &self.written) == self.rows
+    }
+}
+
+fn pack(rows: &[(Key, Value)], written: &[Key]) -> Vec<u8> {
+    let mut packed = Vec::with_capacity(packed_bytes(rows));
+    for (key, value) in rows.iter().filter(|(key, _)| written.binary_search(key).is_err()) {
+        for part in [key, value] {
+            packed.extend_from_slice(&(part.len() as u32).to_le_bytes());
+            packed.extend_from_slice(part);
+        }
+    }
+    packed
+}
+
+fn packed_bytes(rows: &[(Key, Value)]) -> usize {
+    rows.iter().map(|(key, value)| key.len() + value.len() + 2 * size_of::<u32>()).sum()
+}
+
+impl ReadSet {
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    /// Whether the key is known to have been read. Only the latest ranges are looked at.
+    pub fn covers(&self, key: &Key) -> bool {
+        let within = |range: &RangeRead| range.start <= key && range.end.as_ref().is_none_or(|end| key < end);
+        self.keys.contains_key(key) || self.ranges.iter().rev().take(8).any(within)
+    }
+}
+
+impl Transaction {
+    pub fn remember_key(&mut self, world: &mut World, key: &Key, value: &Option<Value>) {
+        let bytes = key.len() + value.as_ref().map_or(0, Value::len) + ROW_BYTES;
+        if !self.reads.keys.contains_key(key) && self.make_room_in_read_set(world, bytes) {
+            self.reads.keys.insert(key.clone(), value.clone());
+        }
+    }
+
+    /// `rows` are all that the transaction sees in `start..end`, with its own writes.
+    pub fn remember_range(&mut self, world: &mut World, start: Key, end: Option<Key>, rows: &[(Key, Value)]) {
+        if self.pinned {
+            return;
+        }
+        let after = self.writes.range(start.clone()..).map(|(key, _)| key);
+        let written: Vec<Key> = after.take_while(|&key| end.as_ref().is_none_or(|end| key < end)).cloned().collect();
+        let bounds = start.len() + end.as_ref().map_or(0, Key::len) + (1 + written.len()) * ROW_BYTES;
+        if self.make_room_in_read_set(world, bounds + packed_bytes(rows)) {
+            self.reads.ranges.push(RangeRead { start, end, count: rows.len(), rows: pack(rows, &written), written });
+        }
+    }
+
+    /// Pins the transaction if there is none.
+    fn make_room_in_read_set(&mut self, world: &mut World, bytes: usize) -> bool {
+        let over = self.reads.bytes + bytes > MAX_READ_SET_BYTES;
+        if self.pinned || over || world.read_set_bytes + bytes > MAX_CLIENT_READ_SET_BYTES {
+            self.pin(world);
+            return false;
+        }
+        self.reads.bytes += bytes;
+        world.read_set_bytes += bytes;
+        true
+    }
+
+    /// From now on the start timestamp cannot move.
+    pub fn pin(&mut self, world: &mut World) {
+        self.pinned = true;
+        world.read_set_bytes -= std::mem::take(&mut self.reads).bytes;
+    }
+}
