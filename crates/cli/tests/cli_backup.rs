@@ -45,6 +45,16 @@ fn a_backup_under_load_is_one_snapshot_and_fits_another_shard_count() {
 }
 
 #[test]
+fn a_restored_clusters_timestamps_go_on_above_the_backups() {
+    let source = Site::start(1, 1);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let saved_at = |site: &Site| site.report(&["backup", "saved"])["timestamp"].as_u64().unwrap();
+    let (before, target) = (saved_at(&source), Site::start(1, 1));
+    target.ok(&["restore", source.folder.path().join("saved").to_str().unwrap()]);
+    assert!(saved_at(&target) > before);
+}
+
+#[test]
 fn a_damaged_or_partial_backup_writes_nothing() {
     let (source, target) = (Site::start(1, 2), Site::start(1, 2));
     load(&source);

@@ -41,6 +41,8 @@ pub struct Context<'a> {
     pub map: &'a ClusterMap,
     /// The new transactions and reads to refuse: all of them, if the node is past one of its bounds.
     pub shed: Shed,
+    /// An operator has accepted that entries from before this term may be lost. Usually zero.
+    pub risked: u64,
 }
 
 /// From one group's leader to another's. May be lost, repeated or late.
@@ -71,6 +73,16 @@ pub enum GroupMessage {
     },
     /// To the meta group: issue only timestamps above this from now on.
     AdvanceOracle(Timestamp),
+    /// From the meta group, which may have lost entries from before the term `repair`.
+    AskHighest {
+        repair: u64,
+    },
+    /// The answer: shard `from` knows of no timestamp above `at`.
+    Highest {
+        from: GroupId,
+        repair: u64,
+        at: Timestamp,
+    },
     /// From the meta group: history below this may go.
     SafePoint(Timestamp),
     /// To the meta group: all the long waits on shard `from`.
@@ -174,6 +186,11 @@ pub trait Machine: Send {
     fn safe_point(&self) -> Timestamp;
 
     fn activity(&self, now: LeaseTime) -> Activity;
+
+    /// For the operator: why a leader does not do all its work yet.
+    fn waiting(&self) -> Option<String> {
+        None
+    }
 
     /// Called once an entry of this leader's term has been applied and the store shows all applied writes.
     fn lead(&mut self, cx: &Context);

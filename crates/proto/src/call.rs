@@ -67,6 +67,8 @@ pub enum Request {
     /// To any node, whatever the group: [`Response::Status`].
     Status,
     Command(Box<Command>),
+    /// To [`META`], before a restore: all later timestamps are above this. [`Response::Done`].
+    SkipPast(Timestamp),
 }
 
 impl Request {

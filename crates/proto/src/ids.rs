@@ -20,28 +20,34 @@ pub type LeaseTime = u64;
 
 /// A point in the order of commits.
 ///
-/// The oracle issues whole ticks, each a microsecond of its own running time. A commit takes a
-/// step above something already issued and never reaches the next tick, so the next timestamp that
-/// the oracle issues sees it.
+/// A tick is a microsecond of the oracle's running time. The oracle issues only every 16th, and leaves the
+/// 65,535 timestamps in between to commits. A commit takes a step above something already issued, so the next
+/// timestamp that the oracle issues sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
     /// Below every real timestamp. In a request it means "not chosen yet".
     pub const NONE: Timestamp = Timestamp(0);
-    const STEP_BITS: u32 = 12;
+    const TICK_SHIFT: u32 = 12;
+    const STEPS: u64 = (1 << 16) - 1;
 
     pub const fn from_tick(micros: u64) -> Timestamp {
-        Timestamp(micros << Self::STEP_BITS)
+        Timestamp(micros << Self::TICK_SHIFT)
     }
 
     pub const fn tick(self) -> u64 {
-        self.0 >> Self::STEP_BITS
+        self.0 >> Self::TICK_SHIFT
     }
 
-    /// The next timestamp within the same tick, if there is one.
+    /// The highest timestamp that steps from this one can reach.
+    pub const fn last_step(self) -> Timestamp {
+        Timestamp(self.0 | Self::STEPS)
+    }
+
+    /// The next timestamp, unless that is the oracle's to issue.
     pub fn step(self) -> Option<Timestamp> {
-        self.0.checked_add(1).map(Timestamp).filter(|next| next.tick() == self.tick())
+        (self < self.last_step()).then(|| Timestamp(self.0 + 1))
     }
 }
 

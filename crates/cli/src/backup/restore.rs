@@ -3,7 +3,7 @@
 //! Invariant: nothing is written until every byte of the file has been checked.
 //!
 //! Rows go in through ordinary transactions, so the shard count does not matter, and writing a block
-//! twice is harmless.
+//! twice is harmless. The oracle first skips past the backup's timestamp, which applications may have kept.
 
 use super::format::{Reader, Summary};
 use super::{Progress, report};
@@ -14,6 +14,7 @@ use crate::output;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{TryStreamExt, stream};
 use leasehold::{Client, Error, Key, Value};
+use leasehold_proto::{META, Request, Response, Timestamp};
 use std::fs::File;
 use std::io::{BufReader, Seek};
 use std::process::ExitCode;
@@ -56,6 +57,9 @@ pub fn run(Args { file: path, check, overwrite, common }: Args) -> Result<ExitCo
         common.target.with_client(Client::builder().name("leasehold restore"), async |db| {
             let empty = overwrite || db.snapshot().await?.scan(.., 1).await?.is_empty();
             ensure!(empty, "the cluster has rows already: restore into a new one, or give --overwrite");
+            let skip = Request::SkipPast(Timestamp(summary.timestamp));
+            let skipped = db.call_leader(META, skip).await?.response;
+            ensure!(skipped == Response::Done, "the cluster cannot go on from the backup's timestamp: {skipped:?}");
             load(db, file, summary).await.context("the restore is incomplete: run it again with --overwrite")
         })?;
     }

@@ -6,6 +6,7 @@
 mod deadlock;
 mod oracle;
 mod placement;
+mod repair;
 mod safe_point;
 
 pub(crate) use placement::Health;
@@ -16,8 +17,12 @@ use crate::rows::{Put, StoreError};
 use deadlock::Detector;
 use leasehold_proto::*;
 use oracle::Oracle;
+use repair::Repair;
 use safe_point::SafePoint;
 use serde::{Deserialize, Serialize};
+
+/// Half of all ticks, which leaves 71 years.
+const FURTHEST_SKIP: Timestamp = Timestamp(u64::MAX / 2);
 
 type Result<T = ()> = std::result::Result<T, StoreError>;
 
@@ -27,18 +32,25 @@ struct State {
     /// No tick at or above this has been issued.
     bound: u64,
     clock: LeaseTime,
+    /// The term of the last repair that `bound` has made up for. It follows the rest in a checkpoint.
+    #[serde(skip)]
+    repaired: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Effect {
     Bound(u64),
     Map(Box<ClusterMap>),
+    Repaired(u64),
 }
 
 struct Leader {
     /// As its own log will leave it.
     map: ClusterMap,
     oracle: Oracle,
+    /// While there is one, the oracle is silent.
+    repair: Option<Repair>,
+    repaired: u64,
     safe_point: SafePoint,
     deadlocks: Detector,
     effects: Vec<Effect>,
@@ -52,7 +64,7 @@ pub struct Meta {
 
 impl Meta {
     pub fn new(map: ClusterMap) -> Meta {
-        Meta { applied: State { map, bound: 1, clock: 0 }, leader: None }
+        Meta { applied: State { map, bound: 1, clock: 0, repaired: 0 }, leader: None }
     }
 
     pub fn map(&self) -> &ClusterMap {
@@ -86,10 +98,28 @@ impl Leader {
         outcome
     }
 
-    fn timestamp(&mut self, micros: u64) -> Timestamp {
-        let (at, bound) = self.oracle.issue(micros);
+    fn timestamp(&mut self, cx: &Context) -> Option<Timestamp> {
+        self.notice_repair(cx);
+        let (at, bound) = self.repair.is_none().then(|| self.oracle.issue(cx.micros))?;
         self.effects.extend(bound.map(Effect::Bound));
-        at
+        Some(at)
+    }
+
+    /// Moves the oracle's clock forward, durably.
+    fn skip_past(&mut self, cx: &Context, past: Timestamp) {
+        self.oracle.set_forward(past, cx.micros);
+        self.effects.extend(self.oracle.issue(cx.micros).1.map(Effect::Bound));
+    }
+
+    fn notice_repair(&mut self, cx: &Context) {
+        if cx.risked > self.repair.as_ref().map_or(self.repaired, |repair| repair.term) {
+            self.repair = Some(Repair::new(cx.risked, self.map.shards.len()));
+        }
+        // A map from the lost entries, which nodes would prefer to any that this leader makes.
+        if cx.map.epoch > self.map.epoch {
+            self.map = cx.map.clone();
+            self.effects.push(Effect::Map(Box::new(cx.map.clone())));
+        }
     }
 }
 
@@ -101,6 +131,7 @@ impl Machine for Meta {
             match effect {
                 Effect::Bound(bound) => self.applied.bound = self.applied.bound.max(bound),
                 Effect::Map(map) if map.is_valid() => self.applied.map = *map,
+                Effect::Repaired(term) => self.applied.repaired = term,
                 Effect::Map(_) => return Err(format::malformed("the cluster map is not valid")),
             }
         }
@@ -108,12 +139,15 @@ impl Machine for Meta {
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        format::encode(&self.applied).into()
+        format::encode(&(&self.applied, self.applied.repaired)).into()
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
         self.follow();
-        self.applied = format::decode(checkpoint)?;
+        let (state, rest) = postcard::take_from_bytes(format::body(checkpoint)?).map_err(format::malformed)?;
+        // One from disk format 1 or 2 ends here.
+        let repaired = if rest.is_empty() { 0 } else { postcard::from_bytes(rest).map_err(format::malformed)? };
+        self.applied = State { repaired, ..state };
         Ok(())
     }
 
@@ -129,10 +163,16 @@ impl Machine for Meta {
         Activity::default()
     }
 
+    fn waiting(&self) -> Option<String> {
+        self.leader.as_ref()?.repair.as_ref().map(Repair::waiting)
+    }
+
     fn lead(&mut self, cx: &Context) {
         self.leader = Some(Leader {
             map: self.applied.map.clone(),
             oracle: Oracle::new(self.applied.bound, cx.micros),
+            repair: None,
+            repaired: self.applied.repaired,
             safe_point: SafePoint::new(cx.micros / 1000),
             deadlocks: Detector::default(),
             effects: Vec::new(),
@@ -147,7 +187,17 @@ impl Machine for Meta {
     fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result {
         let Some(leader) = &mut self.leader else { return Ok(()) };
         let response = match request {
-            Request::Timestamp => Response::Timestamp(leader.timestamp(cx.micros)),
+            Request::Timestamp => match leader.timestamp(cx) {
+                Some(at) => Response::Timestamp(at),
+                None => return Ok(()),
+            },
+            Request::SkipPast(past) if past > FURTHEST_SKIP => {
+                Response::Invalid(format!("{past} is too high a timestamp"))
+            }
+            Request::SkipPast(past) => {
+                leader.skip_past(cx, past);
+                Response::Done
+            }
             Request::Pin { coordinator, oldest } => {
                 if leader.safe_point.pin(coordinator, oldest, cx.micros / 1000) {
                     Response::Done
@@ -176,7 +226,7 @@ impl Machine for Meta {
         match message {
             GroupMessage::Oldest { from, oldest } if (from as usize) < shards => {
                 leader.safe_point.report(from, oldest);
-                let latest = leader.timestamp(cx.micros);
+                let Some(latest) = leader.timestamp(cx) else { return Ok(()) };
                 if let Some(safe_point) = leader.safe_point.safe_point(&self.applied.map, latest, cx.micros / 1000) {
                     leader.batch.after_commit.push(Output::Group(
                         from,
@@ -186,6 +236,15 @@ impl Machine for Meta {
                 }
             }
             GroupMessage::AdvanceOracle(past) => leader.oracle.advance(past),
+            GroupMessage::Highest { from, repair, at } => {
+                if let Some(past) =
+                    leader.repair.as_mut().filter(|it| it.term == repair).and_then(|it| it.answered(from, at))
+                {
+                    leader.skip_past(cx, past);
+                    leader.effects.push(Effect::Repaired(repair));
+                    (leader.repair, leader.repaired) = (None, repair);
+                }
+            }
             GroupMessage::Waits { from, waits } if (from as usize) < shards => {
                 leader.deadlocks.report(from, waits, cx.micros / 1000);
             }
@@ -200,6 +259,10 @@ impl Machine for Meta {
 
     fn tick(&mut self, cx: &Context) -> Result {
         let Some(leader) = &mut self.leader else { return Ok(()) };
+        leader.notice_repair(cx);
+        if let Some(repair) = &mut leader.repair {
+            repair.ask(cx.micros, &mut leader.batch.immediate);
+        }
         for (shard, txn, seq) in leader.deadlocks.victims(cx.micros / 1000) {
             leader.batch.immediate.push(Output::Group(shard, Route::Leader, GroupMessage::Deadlocked { txn, seq }));
         }
@@ -214,6 +277,7 @@ impl Machine for Meta {
 
     fn flush(&mut self, cx: &Context) -> Result<Batch> {
         let Some(leader) = &mut self.leader else { return Ok(Batch::default()) };
+        leader.oracle.end_round();
         let effects = std::mem::take(&mut leader.effects);
         let entry = (!effects.is_empty()).then(|| format::encode(&(cx.now, effects)));
         Ok(Batch { entry, ..std::mem::take(&mut leader.batch) })

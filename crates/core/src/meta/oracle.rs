@@ -1,6 +1,7 @@
 //! Issues timestamps.
 //!
-//! Invariant: each tick is above every tick issued before, by any leader.
+//! Invariant: each timestamp is above every one that has left the oracle before, under any leader, and above
+//! every commit that stepped up from those.
 //!
 //! A leader logs a bound ahead of what it issues, and its successor starts from that bound. Ticks
 //! follow the leader's monotonic clock from there, so no wall clock can move them, or the safe point.
@@ -11,29 +12,50 @@ use leasehold_proto::Timestamp;
 const RESERVE_MICROS: u64 = 500_000;
 
 pub struct Oracle {
-    /// The tick and the monotonic time at which this leader began.
+    /// A tick, and the monotonic time at which the oracle's clock showed it.
     began: (u64, u64),
-    next: u64,
+    /// The next timestamp is above this and all its steps.
+    last: Timestamp,
+    /// `last` has been issued in this round. Nobody has heard of it yet, so it serves the whole round.
+    unsent: bool,
     bound: u64,
 }
 
 impl Oracle {
     pub fn new(bound: u64, micros: u64) -> Oracle {
-        Oracle { began: (bound, micros), next: bound, bound }
+        Oracle { began: (bound, micros), last: Timestamp::from_tick(bound - 1), unsent: false, bound }
     }
 
-    /// Ticks go on above `past`, one for each timestamp, until the clock has caught up.
+    /// Timestamps go on above `past`, as close together as they can be until the clock has caught up.
     pub fn advance(&mut self, past: Timestamp) {
-        self.next = self.next.max(past.tick() + 1);
+        if past >= self.last {
+            (self.last, self.unsent) = (past, false);
+        }
+    }
+
+    /// As [`Oracle::advance`], and the clock goes on from there too.
+    pub fn set_forward(&mut self, past: Timestamp, micros: u64) {
+        self.advance(past);
+        self.began = (self.clock(micros).max(past.tick()), micros);
+    }
+
+    fn clock(&self, micros: u64) -> u64 {
+        self.began.0 + micros.saturating_sub(self.began.1)
     }
 
     /// A timestamp, and perhaps a new bound that must be in the log before the timestamp leaves.
     pub fn issue(&mut self, micros: u64) -> (Timestamp, Option<u64>) {
-        let tick = self.next.max(self.began.0 + micros.saturating_sub(self.began.1));
-        self.next = tick + 1;
-        let raised = (tick >= self.bound).then_some(tick + RESERVE_MICROS);
+        if !std::mem::replace(&mut self.unsent, true) {
+            self.last = Timestamp(self.last.max(Timestamp::from_tick(self.clock(micros))).last_step().0 + 1);
+        }
+        let raised = (self.last.tick() >= self.bound).then_some(self.last.tick() + RESERVE_MICROS);
         self.bound = raised.unwrap_or(self.bound);
-        (Timestamp::from_tick(tick), raised)
+        (self.last, raised)
+    }
+
+    /// What has been issued is on its way out.
+    pub fn end_round(&mut self) {
+        self.unsent = false;
     }
 }
 
@@ -41,13 +63,27 @@ impl Oracle {
 mod tests {
     use super::*;
 
+    fn issue(oracle: &mut Oracle, micros: u64) -> (Timestamp, Option<u64>) {
+        oracle.end_round();
+        oracle.issue(micros)
+    }
+
     #[test]
     fn a_successor_with_an_earlier_clock_goes_on_above() {
         let mut oracle = Oracle::new(1, 9_000_000);
-        let (first, bound) = oracle.issue(9_000_000);
-        let (second, none) = oracle.issue(9_000_000);
-        let (last, _) = oracle.issue(9_499_999);
-        assert!(first < second && second < last && none.is_none());
-        assert!(Oracle::new(bound.unwrap(), 5).issue(5).0 > last);
+        let (first, bound) = issue(&mut oracle, 9_000_000);
+        let (second, none) = issue(&mut oracle, 9_000_000);
+        let (last, _) = issue(&mut oracle, 9_499_900);
+        assert!(first.last_step() < second && second < last && none.is_none());
+        assert!(Oracle::new(bound.unwrap(), 5).issue(5).0 > last.last_step());
+    }
+
+    #[test]
+    fn what_it_skips_for_a_shard_is_not_added_to_its_clock() {
+        let mut oracle = Oracle::new(1, 0);
+        oracle.issue(0);
+        oracle.advance(Timestamp::from_tick(500_000));
+        assert_eq!(oracle.issue(0).0.tick() / 1_000, 500);
+        assert_eq!(issue(&mut oracle, 2_000_000).0.tick() / 1_000, 2_000);
     }
 }

@@ -188,7 +188,15 @@ impl Leader {
                 self.deadlocked(txn, seq);
                 Ok(())
             }
-            GroupMessage::Oldest { .. } | GroupMessage::Waits { .. } | GroupMessage::AdvanceOracle(_) => Ok(()),
+            GroupMessage::AskHighest { repair } => {
+                let at = self.max_read_ts.max(self.tip.read_ceiling);
+                self.out.send(Output::Group(META, Route::Leader, GroupMessage::Highest { from: self.id, repair, at }));
+                Ok(())
+            }
+            GroupMessage::Highest { .. }
+            | GroupMessage::Oldest { .. }
+            | GroupMessage::Waits { .. }
+            | GroupMessage::AdvanceOracle(_) => Ok(()),
         }
     }
 

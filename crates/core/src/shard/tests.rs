@@ -75,7 +75,15 @@ impl Rig {
 
     fn with<T>(&mut self, step: impl FnOnce(&mut Shard, &Context) -> T) -> T {
         let (now, next_index) = (self.now, self.rows.index + 1);
-        let cx = Context { now, micros: now * 1000, next_index, rows: &self.rows, map: &self.map, shed: Shed::NONE };
+        let cx = Context {
+            now,
+            micros: now * 1000,
+            next_index,
+            rows: &self.rows,
+            map: &self.map,
+            shed: Shed::NONE,
+            risked: 0,
+        };
         step(&mut self.shard, &cx)
     }
 

@@ -39,6 +39,10 @@ impl Cluster {
     }
 
     pub fn with_shards(seed: u64, shards: u32) -> Cluster {
+        Cluster::with_nodes(seed, 3, shards)
+    }
+
+    pub fn with_nodes(seed: u64, count: NodeId, shards: u32) -> Cluster {
         let rng = SmallRng::seed_from_u64(seed);
         let (hosts, in_flight, cuts, congested, delayed, events, replies) = Default::default();
         let mut cluster = Cluster {
@@ -54,10 +58,10 @@ impl Cluster {
             reading: 0,
             calls: 0,
         };
-        let nodes = (0..3).map(|_| (cluster.add_host(), String::new())).collect();
-        let starts = (1..=3).map(|id| cluster.node(id).status().start).collect();
+        let nodes = (0..count).map(|_| (cluster.add_host(), String::new())).collect();
+        let starts = (1..=count).map(|id| cluster.node(id).status().start).collect();
         let founding = Founding { map: ClusterMap::new(seed + 1, nodes, shards, 3, 600_000).unwrap(), starts };
-        for id in 1..=3 {
+        for id in 1..=count {
             assert_eq!(cluster.command(id, Command::Init(founding.clone())), Some(Response::Done));
         }
         cluster.wait_for(1_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());

@@ -5,6 +5,7 @@ mod cluster;
 mod garbled;
 mod greetings;
 mod snapshots;
+mod timestamps;
 
 use cluster::{Cluster, SHARD};
 use leasehold_proto::*;

@@ -237,7 +237,7 @@ impl Replica {
             let why = match &self.state {
                 Err(why) => why,
                 _ if self.is_behind() => "it is behind its leader's log",
-                _ => return None,
+                Ok(state) => return state.machine.waiting(),
             };
             Some(format!("{why}; {step}"))
         });

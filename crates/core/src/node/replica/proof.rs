@@ -158,7 +158,7 @@ impl Replica {
         }
         self.proof.floor = Some(best);
         if self.proof.give_up_at.is_some() {
-            (self.risked, self.unsaved) = (term, true);
+            (self.risked, self.unsaved) = (self.risked.max(term), true);
         }
         self.raft.become_follower(term, 0);
         self.notice_changes(io);
@@ -180,6 +180,9 @@ impl Replica {
             return None;
         }
         io.tell(self.group, "an operator has accepted that commits may be lost");
+        // At once, since its next report may let the others elect a leader, which must know.
+        let known = self.proof.reports.values().map(|report| report.term).fold(self.raft.term, u64::max);
+        self.risked = self.risked.max(known + 1);
         self.proof = Proof { give_up_at: Some(io.now + LAST_CALL), ..Proof::new(io, self.trust) };
         self.raft.become_follower(self.raft.term, 0);
         self.notice_changes(io);

@@ -1,0 +1,104 @@
+//! The oracle across repairs and outages, and timestamps that it never issued.
+
+use super::cluster::{Cluster, SHARD};
+use leasehold_proto::*;
+
+fn timestamp(cluster: &mut Cluster, node: NodeId) -> Option<Timestamp> {
+    match cluster.call(node, META, Request::Timestamp)? {
+        Response::Timestamp(at) => Some(at),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn commit(cluster: &mut Cluster, node: NodeId, key: &str) -> Timestamp {
+    let request = cluster.writing(key);
+    match cluster.call(node, SHARD, request) {
+        Some(Response::Decided(Verdict::Committed(at))) => at,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The shard is on nodes 1 to 3, and the meta group on 4 to 6.
+fn apart() -> Cluster {
+    let cluster = Cluster::with_nodes(3, 6, 1);
+    assert!((1..=3).all(|node| cluster.replica(node, META).is_none()));
+    cluster
+}
+
+#[test]
+fn a_repaired_oracle_waits_for_every_shard_and_goes_on_above_them() {
+    let mut cluster = apart();
+    for repair in ["first", "second"] {
+        cluster.kill(6);
+        cluster.pass(5_000);
+        let sold = commit(&mut cluster, 1, repair);
+        let unused = timestamp(&mut cluster, 1).unwrap();
+        cluster.cuts = (1..=3).flat_map(|shard| (4..=6).map(move |meta| (shard, meta))).collect();
+        cluster.wipe(4);
+        cluster.wipe(5);
+        cluster.start(6);
+        cluster.pass(2_000);
+        assert_eq!(cluster.command(4, Command::AcceptRisk { group: None }), Some(Response::Done));
+        cluster.pass(2_000);
+
+        assert_eq!(timestamp(&mut cluster, 6), None);
+        let reasons: Vec<_> = (4..=6).filter_map(|node| cluster.replica(node, META)?.waiting).collect();
+        assert!(matches!(&reasons[..], [why] if why.ends_with("it waits for shard 0")), "{reasons:?}");
+        cluster.cuts.clear();
+        cluster.pass(1_500);
+        assert!(timestamp(&mut cluster, 6).unwrap() > sold.max(unused));
+    }
+
+    // Later leaders do not need the shard.
+    (1..=3).chain(cluster.leader(META)).for_each(|node| cluster.kill(node));
+    cluster.pass(1_000);
+    let leader = cluster.leader(META).unwrap();
+    assert!(timestamp(&mut cluster, leader).is_some());
+}
+
+#[test]
+fn a_repaired_meta_group_goes_on_from_the_newest_map() {
+    let mut cluster = apart();
+    cluster.kill(6);
+    cluster.pass(1_000);
+    cluster.add_node();
+    cluster.pass(100);
+    cluster.wipe(4);
+    cluster.wipe(5);
+    cluster.start(6);
+    cluster.pass(2_000);
+    assert_eq!(cluster.command(4, Command::AcceptRisk { group: None }), Some(Response::Done));
+    cluster.pass(2_000);
+    assert_eq!(cluster.command(6, Command::Drain { node: 7 }), Some(Response::Done));
+    cluster.pass(1_000);
+    assert!(cluster.node(1).map().unwrap().node(7).unwrap().draining);
+}
+
+#[test]
+fn a_skip_outlives_the_leader_that_made_it() {
+    let mut cluster = apart();
+    let (backup, absurd) = (Timestamp::from_tick(86_400_000_000), Timestamp(u64::MAX));
+    assert!(matches!(cluster.call(4, META, Request::SkipPast(absurd)), Some(Response::Invalid(_))));
+    assert_eq!(cluster.call(4, META, Request::SkipPast(backup)), Some(Response::Done));
+    cluster.kill(cluster.leader(META).unwrap());
+    cluster.pass(1_000);
+    assert!(timestamp(&mut cluster, 1).unwrap() > backup);
+}
+
+#[test]
+fn a_sale_nights_open_transactions_all_commit_without_the_oracle() {
+    let mut cluster = apart();
+    cluster.pass(100);
+    (4..=6).for_each(|node| cluster.kill(node));
+    let leader = cluster.leader(SHARD).unwrap();
+    for key in 0..20_000 {
+        let request = cluster.writing(&key.to_string());
+        cluster.send(leader, SHARD, request);
+        if key % 100 == 0 {
+            cluster.step();
+        }
+    }
+    cluster.pass(100);
+    let committed = cluster.replies.values().filter(|it| matches!(it, Response::Decided(Verdict::Committed(_))));
+    assert_eq!(committed.count(), 20_000);
+}
