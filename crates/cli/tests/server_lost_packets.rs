@@ -22,6 +22,6 @@ fn a_node_gives_up_a_client_that_does_not_get_its_answer() {
     eventually("the node has the client", || has_connections(1));
 
     SockRef::from(&stream).attach_filter(&[DEAF]).unwrap();
-    stream.write_all(&frame(&Call { id: 1, group: META, relay: false, request: Request::Map })).unwrap();
+    stream.write_all(&frame(&Call::new(1, META, Request::Map))).unwrap();
     eventually("the node gives up", || has_connections(0));
 }

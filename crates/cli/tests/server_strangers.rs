@@ -156,8 +156,7 @@ fn clients_that_never_read_their_replies_take_bounded_memory() {
     let address = cluster.node(0).address.clone();
     let group = Session::open(&address, None, PATIENCE).unwrap().map().unwrap().unwrap().shard_of(b"poster");
     let request = Request::Get(Get { at: Timestamp::NONE, keys: vec!["poster".into()] });
-    let calls: Vec<u8> =
-        (1..2_000).flat_map(|id| frame(&Call { id, group, relay: false, request: request.clone() })).collect();
+    let calls: Vec<u8> = (1..2_000).flat_map(|id| frame(&Call::new(id, group, request.clone()))).collect();
     let streams: Vec<TcpStream> = (0..8).map(|_| connect(&address)).collect();
     streams.iter().for_each(|mut stream| stream.write_all(&calls).unwrap());
     for _ in 0..100 {

@@ -95,7 +95,7 @@ impl Dialer {
     pub async fn call(&self, address: &str, group: GroupId, request: Request) -> Result<Response> {
         let exchange = async {
             let (mut frames, mut writer) = self.dial(address, Hello::new(0, None, Lane::Work)).await?;
-            send(&mut writer, &Call { id: 1, group, relay: false, request }).await?;
+            send(&mut writer, &Call::new(1, group, request)).await?;
             loop {
                 for notice in frames.notices().await? {
                     if let Notice::Reply(reply) = notice {

@@ -216,7 +216,7 @@ impl Heartbeats {
             for (&id, beat) in ids.iter().zip(&beats) {
                 let request = Request::Heartbeat(beat.clone());
                 router.stats.heartbeats += 1;
-                router.send(node, Lane::Pulse, Call { id, group, relay: false, request });
+                router.send(node, Lane::Pulse, Call::new(id, group, request));
             }
         }
         shard.silent = true;

@@ -43,7 +43,7 @@ fn commit(late: impl Fn(&Request) -> Option<Response>) -> Result<Answer, Error> 
                 request => late(&request),
             };
             if let Some(response) = response {
-                let reply = Reply { id, group, term: 1, clock: 1 + now / 1000, response };
+                let reply = Reply { id, group, term: 1, clock: 1 + now / 1000, issued: Issued::default(), response };
                 coordinator.receive(now, node, Notice::Reply(reply));
             }
         }

@@ -70,7 +70,7 @@ impl Rig {
                 }
                 _ => Response::Done,
             };
-            let reply = Reply { id, group, term: 1, clock: 1 + self.now / 1_000, response };
+            let reply = Reply { id, group, term: 1, clock: 1 + self.now / 1_000, issued: Issued::default(), response };
             self.coordinator.receive(self.now, node, Notice::Reply(reply));
         }
         self.collect();

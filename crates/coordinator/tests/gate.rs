@@ -88,7 +88,7 @@ impl Rig {
                 _ => Response::Done,
             };
             tally.refused_by_shard += u32::from(response == Response::Overloaded);
-            let reply = Reply { id, group, term: 1, clock: 1 + self.now / MS, response };
+            let reply = Reply { id, group, term: 1, clock: 1 + self.now / MS, issued: Issued::default(), response };
             self.coordinator.receive(self.now, node, Notice::Reply(reply));
         }
     }

@@ -41,6 +41,8 @@ pub struct Context<'a> {
     pub map: &'a ClusterMap,
     /// The new transactions and reads to refuse: all of them, if the node is past one of its bounds.
     pub shed: Shed,
+    /// The oracle is known to have issued this.
+    pub issued: Timestamp,
     /// An operator has accepted that entries from before this term may be lost. Usually zero.
     pub risked: u64,
 }

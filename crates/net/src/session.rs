@@ -71,7 +71,7 @@ impl Session {
     /// The first reply to `request`.
     pub fn call(&mut self, group: GroupId, request: Request) -> io::Result<Response> {
         self.last_id += 1;
-        self.send(&Call { id: self.last_id, group, relay: false, request })?;
+        self.send(&Call::new(self.last_id, group, request))?;
         loop {
             match self.receive(|bytes| wire::decode(bytes).map_err(io::Error::other))? {
                 Notice::Reply(reply) if reply.id == self.last_id => return Ok(reply.response),

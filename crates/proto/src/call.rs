@@ -12,7 +12,23 @@ pub struct Call {
     /// Asks a follower to pass the call to its leader, and the replies back, instead of answering
     /// [`Response::NotLeader`]. For a client that cannot reach the leader.
     pub relay: bool,
+    /// The highest that the client has had in a reply.
+    pub issued: Issued,
     pub request: Request,
+}
+
+impl Call {
+    /// Not to be relayed. A timestamp in it that is new to the shard is checked with the oracle.
+    pub fn new(id: u64, group: GroupId, request: Request) -> Call {
+        Call { id, group, relay: false, issued: Issued::default(), request }
+    }
+}
+
+/// A node's word that the oracle has issued timestamps up to this tick. Clients only pass it on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Issued {
+    pub tick: u64,
+    pub checksum: [u8; 4],
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,6 +128,8 @@ pub struct Reply {
     pub term: u64,
     /// The group's lease clock as the reply left.
     pub clock: LeaseTime,
+    /// Covers every timestamp in the response.
+    pub issued: Issued,
     pub response: Response,
 }
 

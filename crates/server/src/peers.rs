@@ -296,7 +296,7 @@ mod tests {
         let addresses = ["own:1".into(), format!("localhost:{}", listener.local_addr().unwrap().port())];
         let map = ClusterMap::new(1, addresses.map(|address| (address, String::new())).into(), 1, 1, 60_000).unwrap();
         let init = Command::Init(Founding { map, starts: vec![node.status().start, 2] });
-        node.call(0, 1, Call { id: 1, group: META, relay: false, request: Request::Command(init.into()) });
+        node.call(0, 1, Call::new(1, META, Request::Command(init.into())));
         let mut outputs = Outputs::default();
         node.poll(0, &mut outputs);
         let (lane, message) = &outputs.peers[0];

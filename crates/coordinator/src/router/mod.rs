@@ -75,6 +75,7 @@ pub(crate) struct Router {
     pub frozen: FxHashSet<Handle>,
     calls: BTreeMap<u64, OpenCall>,
     last_id: u64,
+    issued: Issued,
     /// The shards', then the meta group's.
     routes: Vec<Route>,
     peers: FxHashMap<NodeId, Peer>,
@@ -109,6 +110,7 @@ impl Router {
             calls: BTreeMap::new(),
             // Or every coordinator's first read would draw the same lot.
             last_id: OWN_ID + seed % 64,
+            issued: Issued::default(),
             peers: FxHashMap::default(),
             riders: Riders::default(),
             passed_over: FxHashSet::default(),
@@ -150,7 +152,7 @@ impl Router {
     /// Sends a request once, and wants no reply.
     pub fn tell(&mut self, group: GroupId, request: Request) {
         let Route { via, leader, .. } = *self.route(group);
-        self.send(via, Lane::Work, Call { id: 0, group, relay: via != leader, request });
+        self.send(via, Lane::Work, Call { relay: via != leader, ..Call::new(0, group, request) });
     }
 
     pub fn has_unowned_calls(&self) -> bool {
@@ -161,7 +163,7 @@ impl Router {
         self.stats.messages += 1;
         self.stats.relayed += u64::from(call.relay);
         self.stats.probes += u64::from(matches!(call.request, Request::Probe));
-        self.outputs.push_back(Output::Send { node, lane, call });
+        self.outputs.push_back(Output::Send { node, lane, call: Call { issued: self.issued, ..call } });
     }
 
     fn transmit(&mut self, id: u64, call: &mut OpenCall) {
@@ -175,7 +177,7 @@ impl Router {
         self.stats.resends += u64::from(call.repeated);
         (call.sent_at, call.term) = (self.now, self.route(group).term);
         self.board(node);
-        self.send(node, Lane::Work, Call { id, group, relay, request: call.request.clone() });
+        self.send(node, Lane::Work, Call { relay, ..Call::new(id, group, call.request.clone()) });
     }
 
     /// Sends again, oldest first, the calls for which `due` says so.
@@ -195,6 +197,7 @@ impl Router {
         if !self.has_group(reply.group) {
             return None;
         }
+        self.issued = self.issued.max(reply.issued);
         let reached_leader = self.observe(from, reply);
         let leader = self.route(reply.group).leader;
         let call = self.calls.get_mut(&reply.id)?;

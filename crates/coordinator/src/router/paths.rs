@@ -148,7 +148,7 @@ impl Router {
         self.tried_at = self.now;
         for _ in 0..suspects.len().min(LOOK_AT) {
             self.tried += 1;
-            let probe = Call { id: OWN_ID, group: META, relay: false, request: Request::Probe };
+            let probe = Call::new(OWN_ID, META, Request::Probe);
             self.send(suspects[self.tried % suspects.len()], Lane::Work, probe);
         }
     }
@@ -205,13 +205,13 @@ impl Router {
     }
 
     fn probe(&mut self, node: NodeId, group: GroupId) {
-        self.send(node, Lane::Pulse, Call { id: OWN_ID, group, relay: false, request: Request::Probe });
+        self.send(node, Lane::Pulse, Call::new(OWN_ID, group, Request::Probe));
     }
 
     fn ask_for_map(&mut self, node: NodeId, why: MapAsk) {
         if self.now - self.map_asked_at[why as usize] >= MAP_PACE {
             self.map_asked_at[why as usize] = self.now;
-            self.send(node, Lane::Work, Call { id: OWN_ID, group: META, relay: false, request: Request::Map });
+            self.send(node, Lane::Work, Call::new(OWN_ID, META, Request::Map));
         }
     }
 

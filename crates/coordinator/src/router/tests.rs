@@ -20,7 +20,10 @@ fn run(router: &mut Router, millis: u64, answer: impl Fn(NodeId) -> Option<Respo
             let Output::Send { node, call, .. } = output else { unreachable!() };
             if let Some(response) = answer(node) {
                 router.heard(node);
-                router.reply(node, &Reply { id: call.id, group: call.group, term: 2, clock: 0, response });
+                router.reply(
+                    node,
+                    &Reply { id: call.id, group: call.group, term: 2, clock: 0, issued: Issued::default(), response },
+                );
             }
         }
         router.tick();
@@ -63,7 +66,7 @@ fn told_after_prewrites(took: Micros) -> Router {
         let id = router.open(Owner::Txn(Handle(1)), Target::Leader(SHARD), Request::Probe);
         router.now += took;
         let response = Response::Prewritten { min_commit: Timestamp::NONE };
-        router.reply(1, &Reply { id, group: SHARD, term: 0, clock: 0, response });
+        router.reply(1, &Reply { id, group: SHARD, term: 0, clock: 0, issued: Issued::default(), response });
         router.now += 20 * MS - took;
         router.tick();
     }
@@ -110,7 +113,10 @@ fn asked_for(router: &mut Router, millis: u64, request: &Request, epoch: u64) ->
             if (node, call.request) == (1, Request::Probe) {
                 let response = Response::Leader { leader: None, epoch };
                 router.heard(node);
-                router.reply(node, &Reply { id: call.id, group: call.group, term: 0, clock: 0, response });
+                router.reply(
+                    node,
+                    &Reply { id: call.id, group: call.group, term: 0, clock: 0, issued: Issued::default(), response },
+                );
             }
         }
         router.tick();
@@ -149,7 +155,10 @@ fn a_timestamp_comes_within_a_second_when_only_suspects_can_give_one() {
                 _ => Response::Leader { leader: None, epoch: 1 },
             };
             router.heard(node);
-            router.reply(node, &Reply { id: call.id, group: call.group, term: 0, clock: 0, response });
+            router.reply(
+                node,
+                &Reply { id: call.id, group: call.group, term: 0, clock: 0, issued: Issued::default(), response },
+            );
         }
         router.tick();
     }
@@ -200,7 +209,10 @@ fn relays_used(millis: u64, relayed_answer: Option<Response>) -> Vec<NodeId> {
             let answer = if call.relay { relayed_answer.clone() } else { names_leader };
             if let Some(response) = answer.filter(|_| node != 1) {
                 router.heard(node);
-                router.reply(node, &Reply { id: call.id, group: call.group, term: 2, clock: 0, response });
+                router.reply(
+                    node,
+                    &Reply { id: call.id, group: call.group, term: 2, clock: 0, issued: Issued::default(), response },
+                );
             }
         }
         router.tick();

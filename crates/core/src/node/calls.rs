@@ -10,9 +10,10 @@ use leasehold_proto::*;
 
 impl Node {
     /// A client's call. `connection` is below `1 << 32`, and not used again while the node runs.
-    pub fn call(&mut self, micros: u64, connection: u64, Call { id, group, relay, request }: Call) {
+    pub fn call(&mut self, micros: u64, connection: u64, Call { id, group, relay, issued, request }: Call) {
         self.advance(micros);
         self.io.traffic.calls += 1;
+        self.io.issued.hear(self.io.map.cluster, issued);
         let from = ReplyTo { caller: self.io.caller(connection), id };
         let response = match request {
             Request::Map => Response::Map(self.map().cloned()),
@@ -153,6 +154,7 @@ impl Node {
 
     pub(super) fn serve_timestamps(&mut self) {
         for (waiter, at) in self.io.oracle.take_served() {
+            self.io.issued.raise(self.io.map.cluster, at);
             match waiter {
                 Waiter::Call(to) => self.reply(to, META, Response::Timestamp(at)),
                 Waiter::Stamp { group, term, ticket } => {

@@ -49,6 +49,7 @@ impl Node {
             disk,
             journal: Journal::new(position),
             oracle: Oracle::new(rng.random::<u64>() >> 8),
+            issued: Default::default(),
             rng,
             peers: Default::default(),
             outbox: Default::default(),

@@ -1,5 +1,6 @@
 //! What all the replicas of a node share: its identity, its disk, and the output of this round.
 
+use super::issued::KnownIssued;
 use super::journal::Journal;
 use super::message::{Part, PeerMessage, Work};
 use super::oracle::{Asker, Oracle};
@@ -59,6 +60,7 @@ pub(super) struct Io {
     pub disk: Box<dyn Disk>,
     pub journal: Journal,
     pub oracle: Oracle,
+    pub issued: KnownIssued,
     pub peers: BTreeMap<NodeId, Peer>,
     pub outbox: BTreeMap<(NodeId, Lane), Vec<Part>>,
     /// Parts that the node has sent to itself.
@@ -158,7 +160,10 @@ impl Io {
 
     pub fn reply(&mut self, to: ReplyTo, group: GroupId, (term, clock): (u64, LeaseTime), response: Response) {
         if to.id != 0 {
-            self.notify(to.caller, Notice::Reply(Reply { id: to.id, group, term, clock, response }));
+            self.notify(
+                to.caller,
+                Notice::Reply(Reply { id: to.id, group, term, clock, issued: self.issued.proof(), response }),
+            );
         }
     }
 
@@ -187,7 +192,10 @@ impl Io {
             let echo = self.peers.get(&to).map_or(0, |peer| peer.challenge);
             while !parts.is_empty() {
                 let rest = parts.split_off(fitting(&parts));
-                outputs.peers.push((lane, PeerMessage { cluster, from, to, epoch, challenge, echo, parts }));
+                outputs.peers.push((
+                    lane,
+                    PeerMessage { cluster, from, to, epoch, challenge, echo, issued: self.issued.proof(), parts },
+                ));
                 self.traffic.peer_messages_sent += 1;
                 parts = rest;
             }

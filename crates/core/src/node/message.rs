@@ -24,6 +24,7 @@ pub struct PeerMessage {
     pub(super) challenge: u32,
     /// The last `challenge` that the sender heard from the receiver.
     pub(super) echo: u32,
+    pub(super) issued: Issued,
     pub(super) parts: Vec<Part>,
 }
 
@@ -285,7 +286,16 @@ mod tests {
     fn only_the_chosen_calls_leave_a_message() {
         let from = ReplyTo { caller: Caller { node: 2, connection: 16 }, id: 9 };
         let call = |group| Part::ForLeader { group, hops: 0, work: Work::Call(from, Request::Activity) };
-        let message = |parts| PeerMessage { cluster: 7, from: 2, to: 1, epoch: 3, challenge: 4, echo: 5, parts };
+        let message = |parts| PeerMessage {
+            cluster: 7,
+            from: 2,
+            to: 1,
+            epoch: 3,
+            challenge: 4,
+            echo: 5,
+            issued: Issued::default(),
+            parts,
+        };
         let mut mixed = message(vec![call(0), Part::AskTerm { id: 1 }, call(1), call(2)]);
         assert_eq!(mixed.split_off(|group, _| group != 1), [message(vec![call(0)]), message(vec![call(2)])]);
         assert_eq!(mixed, message(vec![Part::AskTerm { id: 1 }, call(1)]));

@@ -10,6 +10,7 @@ mod config;
 pub mod disk;
 mod identity;
 mod io;
+mod issued;
 mod journal;
 mod log;
 mod message;

@@ -33,7 +33,7 @@ impl Node {
     /// A message from another node, on any lane. One that is for another cluster or node is ignored.
     pub fn peer(&mut self, micros: u64, message: PeerMessage) {
         self.advance(micros);
-        let PeerMessage { cluster, from, to, epoch, challenge, echo, parts } = message;
+        let PeerMessage { cluster, from, to, epoch, challenge, echo, issued, parts } = message;
         if self.io.id == 0 {
             if let Some(Part::Map { map, starts }) = parts.into_iter().find(|part| matches!(part, Part::Map { .. })) {
                 self.join(to, *map, starts);
@@ -43,6 +43,7 @@ impl Node {
         if (cluster, to) != (self.io.map.cluster, self.io.id) || from == to || from == 0 {
             return;
         }
+        self.io.issued.hear(cluster, issued);
         let known = self.io.map.node(from).is_some();
         if known {
             let peer = self.io.peers.entry(from).or_default();
@@ -63,7 +64,16 @@ impl Node {
     pub fn farewell(&self, to: NodeId) -> Option<PeerMessage> {
         let map = self.map().filter(|map| to <= map.last_node && map.node(to).is_none())?;
         let parts = vec![Part::Map { map: Box::new(map.clone()), starts: Vec::new() }];
-        Some(PeerMessage { cluster: map.cluster, from: self.io.id, to, epoch: map.epoch, challenge: 0, echo: 0, parts })
+        Some(PeerMessage {
+            cluster: map.cluster,
+            from: self.io.id,
+            to,
+            epoch: map.epoch,
+            challenge: 0,
+            echo: 0,
+            issued: Issued::default(),
+            parts,
+        })
     }
 
     /// A peer's connection has closed, so its process has probably ended. The groups that it led stand for

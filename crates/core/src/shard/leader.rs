@@ -144,7 +144,7 @@ impl Leader {
         {
             return self.answer(from, Response::Invalid("a transaction cannot change its primary or lease".into()));
         }
-        if self.is_far_ahead(validate::highest_timestamp(&request)) || self.is_unvouched(&request) {
+        if !self.is_issued(cx, validate::highest_timestamp(&request)) {
             return match fresh {
                 None => self.wait_for_stamp(from, request),
                 Some(_) => self.answer(from, Response::Invalid("this cluster never issued that timestamp".into())),
@@ -189,7 +189,7 @@ impl Leader {
                 Ok(())
             }
             GroupMessage::AskHighest { repair } => {
-                let at = self.max_read_ts.max(self.tip.read_ceiling);
+                let at = self.max_read_ts.max(self.tip.read_ceiling).max(cx.issued);
                 self.out.send(Output::Group(META, Route::Leader, GroupMessage::Highest { from: self.id, repair, at }));
                 Ok(())
             }

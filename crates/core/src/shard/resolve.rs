@@ -26,15 +26,6 @@ impl Leader {
         Verdict::RolledBack { reason, floor: self.max_read_ts.max(start_ts) }
     }
 
-    /// A token brings any number that an application typed, or that another cluster issued. As a floor it
-    /// would lift later commits above the timestamps that should see them, so the oracle must vouch for it.
-    pub fn is_unvouched(&self, request: &Request) -> bool {
-        let Request::Rollback { txn, start_ts } = request else { return false };
-        let record = self.tip.txns.get(txn).and_then(|holder| holder.record.as_ref());
-        *start_ts
-            > record.map_or(self.max_read_ts, |record| self.max_read_ts.max(self.tip.read_ceiling).max(record.start_ts))
-    }
-
     pub fn rollback(&mut self, cx: &Context, from: ReplyTo, txn: TxnId, start_ts: Timestamp) -> Result {
         let may_be_collected = start_ts != Timestamp::NONE && start_ts < self.tip.safe_point;
         let reason = match self.check_txn_status(cx, txn)? {

@@ -9,9 +9,6 @@ use std::collections::VecDeque;
 /// New work is refused past this many. Past twice as many, requests are dropped, to be sent again.
 const MAX_PARKED: usize = 20_000;
 
-/// `max_read_ts` is refreshed every few seconds, so a timestamp this far above it must be checked.
-const FAR_AHEAD_MICROS: u64 = 60_000_000;
-
 pub struct Stamps {
     parked: VecDeque<(u64, ReplyTo, Request)>,
     /// The ticket that has not been asked for yet.
@@ -66,7 +63,8 @@ impl Leader {
         Ok(())
     }
 
-    pub fn is_far_ahead(&self, at: Timestamp) -> bool {
-        at.tick() > self.max_read_ts.tick() + FAR_AHEAD_MICROS
+    /// Whether the oracle's next timestamp is known to be above `at`. Only then may a caller raise `max_read_ts` to it.
+    pub fn is_issued(&self, cx: &Context, at: Timestamp) -> bool {
+        at <= self.max_read_ts.max(cx.issued).last_step()
     }
 }

@@ -82,6 +82,7 @@ impl Rig {
             rows: &self.rows,
             map: &self.map,
             shed: Shed::NONE,
+            issued: Timestamp::NONE,
             risked: 0,
         };
         step(&mut self.shard, &cx)

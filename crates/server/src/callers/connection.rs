@@ -115,7 +115,14 @@ impl Connection {
 
     fn forbid(&mut self, call: &Call, why: String) {
         let response = Response::Invalid(why);
-        self.link.push(&Notice::Reply(Reply { id: call.id, group: call.group, term: 0, clock: 0, response }));
+        self.link.push(&Notice::Reply(Reply {
+            id: call.id,
+            group: call.group,
+            term: 0,
+            clock: 0,
+            issued: Default::default(),
+            response,
+        }));
     }
 
     pub fn mark_ready(&mut self, id: u64, ready: &mut [VecDeque<u64>]) {

@@ -119,7 +119,7 @@ impl World {
 
     /// Makes a call of the simulator's own.
     pub fn ask(&mut self, node: NodeId, id: u64, group: GroupId, request: Request) {
-        let (host, call) = (Host::Node(node), Call { id, group, relay: false, request });
+        let (host, call) = (Host::Node(node), Call::new(id, group, request));
         self.deliver(Packet { from: host, to: host, lane: Lane::Work, message: Message::Call(OWN, call) });
     }
 

@@ -29,6 +29,8 @@ pub struct Cluster {
     pub replies: BTreeMap<u64, Response>,
     /// The lease clock in the last reply.
     pub reading: LeaseTime,
+    /// From the last reply too. Calls carry it.
+    pub issued: Issued,
     calls: u64,
 }
 
@@ -56,6 +58,7 @@ impl Cluster {
             events,
             replies,
             reading: 0,
+            issued: Issued::default(),
             calls: 0,
         };
         let nodes = (0..count).map(|_| (cluster.add_host(), String::new())).collect();
@@ -157,7 +160,7 @@ impl Cluster {
         }
         for (_, notice) in outputs.notices {
             if let Notice::Reply(reply) = notice {
-                self.reading = reply.clock;
+                (self.reading, self.issued) = (reply.clock, reply.issued);
                 self.replies.insert(reply.id, reply.response);
             }
         }
@@ -186,7 +189,8 @@ impl Cluster {
     /// A node that does not lead relays it.
     pub fn send(&mut self, id: NodeId, group: GroupId, request: Request) -> u64 {
         self.calls += 1;
-        let (micros, call) = (self.now_ms * 1_000, Call { id: self.calls, group, relay: true, request });
+        let (micros, call) =
+            (self.now_ms * 1_000, Call { relay: true, issued: self.issued, ..Call::new(self.calls, group, request) });
         self.node(id).call(micros, 1, call);
         self.calls
     }

@@ -260,7 +260,7 @@ fn a_disk_with_no_time_for_new_work_still_keeps_a_waiter_in_line() {
 
     let micros = cluster.now_ms * 1_000;
     for (id, request) in [(100, waiter), (101, newcomer)] {
-        let call = Call { id, group: SHARD, relay: false, request };
+        let call = Call::new(id, SHARD, request);
         cluster.node(leader).refusing_new_work(|node| node.call(micros, 1, call));
     }
     cluster.pass(20);

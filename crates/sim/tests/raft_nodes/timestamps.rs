@@ -102,3 +102,60 @@ fn a_sale_nights_open_transactions_all_commit_without_the_oracle() {
     let committed = cluster.replies.values().filter(|it| matches!(it, Response::Decided(Verdict::Committed(_))));
     assert_eq!(committed.count(), 20_000);
 }
+
+#[test]
+fn no_request_from_the_future_hides_a_later_commit() {
+    let mut cluster = apart();
+    let key = Key::from("seat");
+    let txn = |number, primary| Txn { id: TxnId { coordinator: 9, number }, primary, lease_ms: 2_000 };
+    let commit_at = |start_ts, min_commit| {
+        Request::Commit(Commit { txn: txn(1, SHARD), start_ts, min_commit, writes: Vec::new(), one_shot: true })
+    };
+    for ahead_micros in [100_000, 30_000_000] {
+        for kind in 0.. {
+            let now = timestamp(&mut cluster, 1).unwrap();
+            let at = Timestamp::from_tick(now.tick() + ahead_micros);
+            let (open, wait) = (Some(Open { reading: u64::MAX, name: String::new() }), Wait::No);
+            let keys = Vec::new();
+            let requests = [
+                Request::Get(Get { at, keys: vec![key.clone()] }),
+                Request::Scan(Scan { at, start: Key::new(), end: None, limit: 1 }),
+                Request::Lock(Lock {
+                    txn: txn(2, SHARD),
+                    seq: 1,
+                    open,
+                    start_ts: at,
+                    pinned: true,
+                    keys,
+                    wait,
+                    yielding: false,
+                }),
+                Request::Prewrite(Prewrite { txn: txn(3, SHARD), start_ts: at, writes: Vec::new() }),
+                commit_at(at, Timestamp::NONE),
+                commit_at(now, at),
+                Request::Rollback { txn: txn(4, SHARD).id, start_ts: at },
+                Request::Resolve { txn: txn(5, SHARD).id, verdict: Verdict::Committed(at) },
+            ];
+            let Some(request) = requests.get(kind) else { break };
+            // A real proof, with its tick changed.
+            cluster.issued.tick = at.tick();
+            let answer = cluster.call(2, SHARD, request.clone());
+            assert!(matches!(answer, Some(Response::Invalid(_))), "{request:?}: {answer:?}");
+            let committed = commit(&mut cluster, 1, &format!("{kind} {ahead_micros}"));
+            assert!(committed < timestamp(&mut cluster, 1).unwrap(), "{request:?}");
+        }
+    }
+}
+
+#[test]
+fn a_shard_takes_a_timestamp_on_another_nodes_word_while_it_cannot_ask_the_oracle() {
+    let mut cluster = apart();
+    cluster.cuts = (4..=6).flat_map(|meta| (1..=3).map(move |shard| (meta, shard))).collect();
+    cluster.pass(100);
+    let at = timestamp(&mut cluster, 4).unwrap();
+    let (get, proof) = (Request::Get(Get { at, keys: Vec::new() }), std::mem::take(&mut cluster.issued));
+    let follower = cluster.leader(SHARD).unwrap() % 3 + 1;
+    assert_eq!(cluster.call(follower, SHARD, get.clone()), None);
+    cluster.issued = proof;
+    assert_eq!(cluster.call(follower, SHARD, get), Some(Response::Values { at, values: Vec::new() }));
+}

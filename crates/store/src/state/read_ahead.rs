@@ -219,7 +219,7 @@ mod tests {
 
     fn get(id: u64, key_bytes: usize) -> Call {
         let request = Request::Get(Get { at: Timestamp::NONE, keys: vec![vec![0; key_bytes].into()] });
-        Call { id, group: 0, relay: false, request }
+        Call::new(id, 0, request)
     }
 
     #[test]

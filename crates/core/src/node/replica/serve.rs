@@ -145,7 +145,16 @@ impl Replica {
         let (shed, next_index) = (self.shed(io), self.raft.raft_log.last_index() + 1);
         let state = self.state.as_mut().expect("a replica serves only with a store");
         let (now, rows) = (self.clock.now(io.now), &*state.store);
-        let cx = Context { now, micros: io.now, next_index, rows, map: &io.map, shed, risked: self.risked };
+        let cx = Context {
+            now,
+            micros: io.now,
+            next_index,
+            rows,
+            map: &io.map,
+            shed,
+            issued: io.issued.timestamp(),
+            risked: self.risked,
+        };
         act(&mut *state.machine, &cx).map_err(|error| self.fail(io, error)).ok()
     }
 

@@ -1,0 +1,42 @@
+//! The highest timestamp that this node knows the oracle to have issued.
+//!
+//! Invariant: it never passes the oracle, whatever timestamps callers send.
+//!
+//! A shard that read at a made-up timestamp would commit above it, where the oracle's next timestamps see nothing.
+//! Asking the oracle about each would cost a round trip, and make commits need the meta group. So every reply carries
+//! this node's knowledge with a checksum, and coordinators send back the highest that they have heard. The checksum
+//! stops mistakes, such as a typed number or another cluster's. It is no defence against a client that forges it.
+
+use leasehold_proto::{Issued, Timestamp};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+#[derive(Default)]
+pub(super) struct KnownIssued(Issued);
+
+fn checksum(cluster: u64, tick: u64) -> [u8; 4] {
+    (xxh3_64_with_seed(&tick.to_le_bytes(), cluster) as u32).to_le_bytes()
+}
+
+impl KnownIssued {
+    pub fn timestamp(&self) -> Timestamp {
+        Timestamp::from_tick(self.0.tick)
+    }
+
+    pub fn proof(&self) -> Issued {
+        self.0
+    }
+
+    /// For a timestamp that the oracle gave this node.
+    pub fn raise(&mut self, cluster: u64, to: Timestamp) {
+        if to.tick() > self.0.tick {
+            self.0 = Issued { tick: to.tick(), checksum: checksum(cluster, to.tick()) };
+        }
+    }
+
+    /// For what a caller or a peer says.
+    pub fn hear(&mut self, cluster: u64, issued: Issued) {
+        if issued.tick > self.0.tick && issued.checksum == checksum(cluster, issued.tick) {
+            self.0 = issued;
+        }
+    }
+}
