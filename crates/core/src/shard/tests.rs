@@ -82,7 +82,7 @@ impl Rig {
             rows: &self.rows,
             map: &self.map,
             shed: Shed::NONE,
-            issued: Timestamp::NONE,
+            issued: self.timestamp(),
             risked: 0,
         };
         step(&mut self.shard, &cx)
