@@ -5,5 +5,6 @@ mod format;
 pub mod machine;
 pub mod meta;
 pub mod node;
+pub mod retention;
 pub mod rows;
 pub mod shard;

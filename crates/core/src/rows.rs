@@ -38,7 +38,7 @@ pub const ROWS_PER_STEP: usize = 2_048;
 pub const NEWEST: Timestamp = Timestamp(u64::MAX);
 
 /// The only kind of change. A key's versions come in rising order, but for a replay, which begins at an earlier one.
-/// A version may leave the store once it has expired, or once the safe point has passed a newer one.
+/// A version may leave the store once it has expired, or once [`crate::retention::Retention`] no longer needs it.
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Put {
     pub space: Space,

@@ -35,10 +35,12 @@ pub fn write_back(file: &File) -> io::Result<()> {
     use std::os::fd::AsRawFd;
     let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
     // SAFETY: takes no pointer, and the descriptor is open.
-    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
+    let failed = unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } != 0;
+    // It only paces writes, and some sandboxes and file systems lack it. An error of the disk is told only once, here.
+    let is_lacking = |error: &io::Error| {
+        matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EOPNOTSUPP | libc::EINVAL | libc::EPERM))
+    };
+    failed.then(io::Error::last_os_error).filter(|error| !is_lacking(error)).map_or(Ok(()), Err)
 }
 
 #[cfg(not(target_os = "linux"))]

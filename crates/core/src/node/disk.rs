@@ -6,8 +6,9 @@
 //! their format's version. The disk checks that it returns what it was given.
 
 use crate::machine::Checkpoint;
+use crate::retention::Retention;
 use crate::rows::{Put, Rows, StoreError};
-use leasehold_proto::{Bytes, GroupId, NodeId, Timestamp};
+use leasehold_proto::{Bytes, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::sync::mpsc::Receiver;
 use std::task::Poll;
@@ -147,8 +148,8 @@ pub trait Store: Rows + Send {
         false
     }
 
-    /// The store may drop what no read at or above this needs.
-    fn set_safe_point(&mut self, safe_point: Timestamp);
+    /// Called at every tick. The store may drop what this does not keep.
+    fn set_retention(&mut self, retention: &Retention);
 
     /// The bytes of writes that wait for the disk beyond the usual. The node refuses new work above
     /// 32 MiB, and stops applying above 128 MiB.

@@ -5,6 +5,7 @@ use super::{Medium, MemoryDisk};
 use crate::time::Micros;
 use leasehold_core::machine::Checkpoint;
 use leasehold_core::node::disk::{Export, Store, StoreId};
+use leasehold_core::retention::Retention;
 use leasehold_core::rows::{NEWEST, Put, Rows, Space, StoreError, expired};
 use leasehold_proto::{Bytes, Timestamp};
 use rand::{Rng, rngs::SmallRng};
@@ -29,10 +30,12 @@ fn value_at(versions: &Versions, at: Timestamp) -> Option<Bytes> {
     versions.range(..=at).next_back().map(|(_, value)| value.clone())
 }
 
-/// Drops all that no read at the safe point needs.
-fn collect(versions: &mut Versions, safe_point: Timestamp) {
-    let needed = versions.range(..safe_point).next_back().filter(|(_, value)| !expired(value, safe_point));
-    *versions = versions.split_off(&needed.map_or(safe_point, |(&at, _)| at));
+/// Drops all that `retention` lets go.
+fn collect(versions: &mut Versions, space: Space, retention: &Retention) {
+    let mut successors = Vec::from_iter(versions.keys().copied()).into_iter().skip(1);
+    versions.retain(|&at, value| {
+        successors.next().is_none_or(|next| retention.needs(at, next)) && !expired(value, retention.expiry(space))
+    });
 }
 
 #[derive(Clone, Default)]
@@ -181,20 +184,20 @@ impl Store for MemoryStore {
         self.with(|files, _| files.sound().map(|()| files.open.checkpointed))
     }
 
-    fn set_safe_point(&mut self, safe_point: Timestamp) {
+    fn set_retention(&mut self, retention: &Retention) {
         self.with(|files, rng| {
-            if std::mem::replace(&mut files.open.safe_point, safe_point) == safe_point {
+            if std::mem::replace(&mut files.open.safe_point, retention.safe_point) == retention.safe_point {
                 return;
             }
             // Compaction reaches entries in no particular order, and replicas at different times.
             let share = if rng.random() { 1.0 } else { 0.5 };
-            for (rows, durable) in files.open.rows.0.iter_mut().zip(&mut files.durable.0) {
+            for ((rows, durable), space) in files.open.rows.0.iter_mut().zip(&mut files.durable.0).zip(Space::ALL) {
                 rows.retain(|key, versions| {
                     if rng.random_bool(share) {
                         if let Some(durable) = durable.get_mut(key).filter(|durable| *durable == versions) {
-                            collect(durable, safe_point);
+                            collect(durable, space, retention);
                         }
-                        collect(versions, safe_point);
+                        collect(versions, space, retention);
                     }
                     !versions.is_empty()
                 });

@@ -8,6 +8,7 @@ mod shard;
 use clap::Parser;
 use leasehold_core::node::Tuning;
 use leasehold_core::node::disk::{Change, Disk, Entry, LogWrite, Position, StoreId};
+use leasehold_core::retention::Retention;
 use leasehold_proto::{GroupId, Timestamp};
 use leasehold_store::{DataFolder, Event, Options};
 use rand::prelude::*;
@@ -116,7 +117,10 @@ fn main() {
                 replica.shard.store.checkpoint(index, NOISE[..500_000].into());
                 replica.checkpoint_index = index;
             }
-            replica.shard.store.set_safe_point(Timestamp(now.as_secs().saturating_sub(args.history_secs) * 1_000_000));
+            replica
+                .shard
+                .store
+                .set_retention(&Retention::at(Timestamp(now.as_secs().saturating_sub(args.history_secs) * 1_000_000)));
         }
         let mut append = |replicas: &mut [Replica], group: usize, bytes| {
             replicas[group].last_index += 1;

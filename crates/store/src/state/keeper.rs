@@ -9,13 +9,13 @@ use super::ingest;
 use super::manifest::Runs;
 use super::memtable::{Memtable, Writes};
 use super::part::Part;
-use super::run::{Merge, Run};
-use super::table::Probe;
+use super::run::{self, Merge, Run};
 use super::tree::Tree;
 use super::workers::Queue;
 use crate::error::Result;
 use crate::report::Reporter;
 use leasehold_core::machine::Checkpoint;
+use leasehold_core::retention::Retention;
 use leasehold_core::rows::{Put, Space, StoreError};
 use leasehold_proto::Timestamp;
 use lsm_tree::Slice;
@@ -49,9 +49,7 @@ pub struct Keeper {
     /// How many flushes [`Keeper::runs`] includes.
     pub flushed: AtomicU64,
     pub checkpointed: AtomicU64,
-    pub safe_point: AtomicU64,
-    /// Tidying has something new to look at once the safe point passes this.
-    pub next_expiry: AtomicU64,
+    pub retention: Mutex<Retention>,
     /// The bytes that wait to be ingested.
     pub ingesting: AtomicUsize,
     /// How many exports are holding on to tables.
@@ -75,8 +73,7 @@ impl Keeper {
             reporter,
             flushed: AtomicU64::new(0),
             checkpointed: AtomicU64::new(0),
-            safe_point: AtomicU64::new(0),
-            next_expiry: AtomicU64::new(0),
+            retention: Mutex::default(),
             ingesting: AtomicUsize::new(0),
             exports: AtomicU64::new(0),
             closed: AtomicBool::new(false),
@@ -90,8 +87,7 @@ impl Keeper {
 
     /// Reads the tables alone.
     pub fn get(&self, part: Part, key: &[u8], at: Timestamp) -> Result<Option<Slice>> {
-        let probe = Probe::new(key, at);
-        self.runs()[part as usize].iter().find_map(|run| run.get(key, &probe).transpose()).transpose()
+        run::get(&self.runs()[part as usize], key, at)
     }
 
     /// Reads the tables alone, and may run past `end`.
@@ -173,12 +169,11 @@ impl Keeper {
     }
 
     fn tidy(&self, tree: &mut Tree) -> Result<bool> {
-        let safe_point = Timestamp(self.safe_point.load(SeqCst));
-        let changed = tree.tidy(safe_point)?;
+        let retention = self.retention.lock().unwrap().clone();
+        let changed = tree.tidy(&retention)?;
         if changed {
             self.publish(tree);
         }
-        self.next_expiry.store(tree.next_expiry(safe_point).0, SeqCst);
         self.postponed.store(!changed && tree.is_merging(), SeqCst);
         let in_use = tree.remove_retired() && self.exports.load(SeqCst) == 0;
         if in_use && !changed {

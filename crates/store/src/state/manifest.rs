@@ -19,14 +19,14 @@ pub struct Manifest<Listed = ListedRun> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct ListedRun {
+pub struct ListedRun<Line = Summary> {
     pub from: Vec<u8>,
-    pub newest: Vec<Summary>,
-    pub older: Vec<Summary>,
+    pub newest: Vec<Line>,
+    pub older: Vec<Line>,
 }
 
 pub fn path(folder: &Path) -> PathBuf {
-    folder.join("manifest-2")
+    folder.join("manifest-3")
 }
 
 impl Manifest {

@@ -5,7 +5,6 @@
 
 use super::part::Part;
 use super::run::Run;
-use super::table::Summary;
 use leasehold_proto::Timestamp;
 
 /// Past this many runs in one part, merging goes before flushing, which holds writes back.
@@ -25,18 +24,17 @@ pub fn by_size(part: Part, sizes: &[u64]) -> Option<usize> {
     choice.or((sizes.len() > MAX_RUNS).then_some(MAX_RUNS / 2))
 }
 
-pub fn all_expired(table: &Summary, safe_point: Timestamp) -> bool {
-    table.expiring == table.entries && table.last_expiry < safe_point
-}
-
-/// Whether merging every run would free a third of the entries, or of the bytes. It takes a version to be as large as
-/// the one that replaced it.
-pub fn much_garbage(runs: &[Run], safe_point: Timestamp) -> bool {
-    let tables = || runs.iter().flat_map(|run| &run.newest).map(|table| &table.summary);
-    let is_much = |freed: fn(&Summary) -> u64, all: fn(&Summary) -> u64| {
-        tables().filter(|table| table.last_expiry < safe_point).map(freed).sum::<u64>() * 3 > tables().map(all).sum()
-    };
-    is_much(|it| it.expiring + it.replacing, |it| it.entries) || is_much(|it| it.replacing_bytes, |it| it.bytes)
+/// Whether merging every run would free a third of the entries, or of the bytes.
+pub fn much_garbage(runs: &[Run], safe_point: Timestamp, expiry: Timestamp) -> bool {
+    let (mut entries, mut bytes, mut freed_entries, mut freed_bytes) = (0, 0, 0, 0);
+    for table in runs.iter().flat_map(|run| &run.newest).map(|table| &table.summary) {
+        (entries, bytes) = (entries + table.entries, bytes + table.bytes);
+        if table.last_expiry < safe_point {
+            freed_entries += table.replacing + if table.last_expiry < expiry { table.expiring } else { 0 };
+            freed_bytes += table.replaced_bytes;
+        }
+    }
+    freed_entries * 3 > entries || freed_bytes * 3 > bytes
 }
 
 #[cfg(test)]

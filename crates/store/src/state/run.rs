@@ -22,6 +22,12 @@ fn tables_from<'a>(tables: &'a [Arc<Table>], key: &[u8]) -> &'a [Arc<Table>] {
     &tables[tables.partition_point(|table| table.last_key() < key)..]
 }
 
+/// The highest version that is not above `at`.
+pub fn get(runs: &[Run], key: &[u8], at: Timestamp) -> Result<Option<Slice>> {
+    let probe = Probe::new(key, at);
+    runs.iter().find_map(|run| run.get(key, &probe).transpose()).transpose()
+}
+
 impl Run {
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.newest.iter().chain(&self.older)
@@ -36,7 +42,7 @@ impl Run {
         Run { from: key.max(&self.from).to_vec(), newest, older }
     }
 
-    pub fn get(&self, key: &[u8], probe: &Probe) -> Result<Option<Slice>> {
+    fn get(&self, key: &[u8], probe: &Probe) -> Result<Option<Slice>> {
         let older = if probe.wants_newest() { &[][..] } else { &self.older };
         let holding = |tables| tables_from(tables, key).iter().take_while(|table| table.first_key() <= key);
         let mut tables = holding(&self.newest).chain(holding(older)).filter(|_| *self.from <= *key);

@@ -11,7 +11,8 @@ use crate::error::Result;
 use bytes::Bytes;
 use leasehold_core::machine::Checkpoint;
 use leasehold_core::node::disk::{Export, Store};
-use leasehold_core::rows::{Put, Rows, Space, StoreError, expired};
+use leasehold_core::retention::Retention;
+use leasehold_core::rows::{NEWEST, Put, REPLACES, Rows, Space, StoreError, expired, header};
 use leasehold_proto::Timestamp;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -35,7 +36,9 @@ pub struct TableStore {
     sealed_bytes: RefCell<VecDeque<usize>>,
     flushes: u64,
     visible: u64,
-    safe_point: Timestamp,
+    retention: Retention,
+    /// The first write since the last flush that deleted or replaced a row.
+    first_garbage: Timestamp,
     /// The expired rows that scans have stepped over since each part's last sweep.
     waste: [Cell<u64>; 3],
     /// From a snapshot's first batch until the next flush. The backlog bounds what it holds.
@@ -52,14 +55,15 @@ impl TableStore {
             sealed_bytes: RefCell::default(),
             flushes: 0,
             visible: 0,
-            safe_point: Timestamp::NONE,
+            retention: Retention::default(),
+            first_garbage: NEWEST,
             waste: Default::default(),
             ingest: None,
         }
     }
 
     fn flush(&mut self, checkpoint: Option<(u64, Checkpoint)>) {
-        self.ingest = None;
+        (self.ingest, self.first_garbage) = (None, NEWEST);
         let writes = self.memtables.each_mut().map(|memtables| {
             memtables.get_mut().push_front(Memtable::default());
             memtables.get_mut()[1].share()
@@ -138,7 +142,7 @@ impl TableStore {
             if end.is_some_and(|end| key >= end) || !visit(key, value) {
                 return Ok(());
             }
-            if space == Space::Rows && expired(value, self.safe_point) {
+            if space == Space::Rows && expired(value, self.retention.oldest) {
                 self.waste[Part::of(space, key) as usize].update(|waste| waste + 1);
             }
         }
@@ -172,6 +176,9 @@ impl Store for TableStore {
         for put in &puts {
             let part = Part::of(put.space, &put.key);
             self.active_bytes += self.memtables[part as usize].get_mut()[0].put(&put.key, &put.value);
+            if let Some((_, at)) = header(&put.value).filter(|(flags, _)| flags & REPLACES != 0) {
+                self.first_garbage = self.first_garbage.min(at);
+            }
             if self.active_bytes >= limit {
                 self.flush(None);
             }
@@ -209,19 +216,20 @@ impl Store for TableStore {
         }
     }
 
-    fn set_safe_point(&mut self, safe_point: Timestamp) {
+    fn set_retention(&mut self, retention: &Retention) {
         self.free_flushed();
         Part::ALL.into_iter().for_each(|part| self.sweep_if_wasteful(part));
         self.keeper.resume_merging();
-        if safe_point <= self.safe_point {
+        if retention.safe_point <= self.retention.safe_point {
             return;
         }
-        self.safe_point = safe_point;
-        self.keeper.safe_point.store(safe_point.0, SeqCst);
-        if safe_point.0 > self.keeper.next_expiry.load(SeqCst) {
-            self.keeper.next_expiry.store(u64::MAX, SeqCst);
-            self.keeper.order(Order::Tidy);
+        self.retention.clone_from(retention);
+        self.keeper.retention.lock().unwrap().clone_from(retention);
+        // Only what is in a table can free another's space.
+        if self.first_garbage < retention.safe_point {
+            self.flush(None);
         }
+        self.keeper.order(Order::Tidy);
     }
 
     /// Reads see every write, so this counts what waits behind the flush that is running.

@@ -36,12 +36,14 @@ pub struct Summary {
     pub entries: u64,
     /// How many entries will expire.
     pub expiring: u64,
-    /// How many replace a version that may still be in an older run, and their size.
+    /// How many replace a version that may still be in an older run, and about the size of those versions.
     pub replacing: u64,
-    pub replacing_bytes: u64,
+    pub replaced_bytes: u64,
     /// The timestamps of the first and the last of both kinds. Each frees something when the safe point passes it.
     pub first_expiry: Timestamp,
     pub last_expiry: Timestamp,
+    /// No version is lower.
+    pub first_version: Timestamp,
 }
 
 /// One version of a key.
@@ -230,7 +232,7 @@ impl TableWriter {
             Residence::Pinned => writer,
             Residence::Cached => writer.use_partitioned_filter().use_partitioned_index(),
         };
-        let summary = Summary { number, first_expiry: NEWEST, ..Summary::default() };
+        let summary = Summary { number, first_expiry: NEWEST, first_version: NEWEST, ..Summary::default() };
         let file = File::open(&path).writing(&path)?;
         Ok(TableWriter { writer, file, path, summary, written_back: 0 })
     }
@@ -239,15 +241,21 @@ impl TableWriter {
         self.summary.bytes
     }
 
-    /// With when the entry expires, and when it frees a version in an older run.
-    pub fn add(&mut self, entry: Entry, expiry: Option<Timestamp>, replacement: Option<Timestamp>) -> Result<()> {
+    /// With when the entry expires, and when it frees how many bytes in an older run.
+    pub fn add(
+        &mut self,
+        entry: Entry,
+        expiry: Option<Timestamp>,
+        replacement: Option<(Timestamp, u64)>,
+    ) -> Result<()> {
         let summary = &mut self.summary;
         summary.entries += 1;
         summary.bytes += entry.bytes();
         summary.expiring += u64::from(expiry.is_some());
         summary.replacing += u64::from(replacement.is_some());
-        summary.replacing_bytes += replacement.map_or(0, |_| entry.bytes());
-        for at in expiry.into_iter().chain(replacement) {
+        summary.replaced_bytes += replacement.map_or(0, |(_, bytes)| bytes);
+        summary.first_version = summary.first_version.min(entry.version);
+        for at in expiry.into_iter().chain(replacement.map(|(at, _)| at)) {
             summary.first_expiry = summary.first_expiry.min(at);
             summary.last_expiry = summary.last_expiry.max(at);
         }

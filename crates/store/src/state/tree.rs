@@ -13,13 +13,14 @@ use super::manifest::{self, Manifest, Runs};
 use super::memtable::Writes;
 use super::part::Part;
 use super::run::{Merge, Run};
-use super::table::{self, Entry, Lineage, Residence, Table};
+use super::table::{self, Entry, Lineage, Residence, Summary, Table};
 use super::writer::{RunWriter, Site};
 use super::{policy, upgrade};
 use crate::error::{At, Result};
 use crate::file;
 use bytes::Bytes;
-use leasehold_core::rows::{NEWEST, expired};
+use leasehold_core::retention::Retention;
+use leasehold_core::rows::expired;
 use leasehold_proto::Timestamp;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -104,12 +105,6 @@ impl Tree {
         self.runs.iter().any(|runs| runs.len() > policy::MAX_RUNS)
     }
 
-    /// When the safe point will have passed all that another table waits for.
-    pub fn next_expiry(&self, safe_point: Timestamp) -> Timestamp {
-        let expiring = self.tables().map(|table| &table.summary).filter(|table| table.expiring + table.replacing > 0);
-        expiring.map(|table| table.last_expiry).filter(|&at| at >= safe_point).min().unwrap_or(NEWEST)
-    }
-
     /// For a tree that has just been created.
     pub fn begin_ingest(&mut self, start: impl FnOnce(Site) -> Result<Ingesting>) -> Result<()> {
         self.ingesting = Some(start(self.site.clone())?);
@@ -128,7 +123,8 @@ impl Tree {
     pub fn flush(&mut self, writes: &[Arc<Writes>; 3], checkpoint: Option<Bytes>) -> Result<()> {
         self.end_ingest()?;
         for (part, writes) in Part::ALL.into_iter().zip(writes) {
-            let (mut writer, mut run) = (RunWriter::new(&self.site, part, Residence::Pinned, false), Run::default());
+            let mut writer = RunWriter::new(&self.site, part, Residence::Pinned, &self.runs[part as usize]);
+            let mut run = Run::default();
             let mut lineage = Lineage::default();
             for (key, value) in writes.sorted(part.space()) {
                 writer
@@ -158,13 +154,14 @@ impl Tree {
     }
 
     /// Does one bounded piece of tidying in each part. Returns whether there was any to do.
-    pub fn tidy(&mut self, safe_point: Timestamp) -> Result<bool> {
+    pub fn tidy(&mut self, retention: &Retention) -> Result<bool> {
         let mut changed = false;
         for part in Part::ALL {
             let index = part as usize;
             if self.jobs[index].is_empty() {
-                changed |= drop_expired(&mut self.runs[index], safe_point);
-                if policy::much_garbage(&self.runs[index], safe_point) {
+                let expiry = retention.expiry(part.space());
+                changed |= drop_expired(&mut self.runs[index], retention, expiry);
+                if policy::much_garbage(&self.runs[index], retention.safe_point, expiry) {
                     self.sweep(part)?;
                 }
             }
@@ -176,7 +173,7 @@ impl Tree {
             }
             let urgent = self.runs[index].len() > policy::MAX_RUNS / 2;
             if let Some(job) = self.jobs[index].pop_if(|job| !job.large || urgent || self.allowance.is_left()) {
-                self.step(index, job, safe_point)?;
+                self.step(index, job, retention)?;
                 changed = true;
             }
         }
@@ -203,10 +200,14 @@ impl Tree {
         Ok(())
     }
 
-    fn step(&mut self, part: usize, mut job: Job, safe_point: Timestamp) -> Result<()> {
+    fn step(&mut self, part: usize, mut job: Job, retention: &Retention) -> Result<()> {
         // An expired entry may go only if no older run is left for it to uncover.
-        let settled = if job.below == 0 { safe_point } else { Timestamp::NONE };
-        let mut writer = RunWriter::new(&self.site, Part::ALL[part], job.residence, job.below == 0);
+        let (settled, expiry) = match job.below {
+            0 => (retention.safe_point, retention.expiry(Part::ALL[part].space())),
+            _ => (Timestamp::NONE, Timestamp::NONE),
+        };
+        let below = &self.runs[part][self.runs[part].len() - job.below..];
+        let mut writer = RunWriter::new(&self.site, Part::ALL[part], job.residence, below);
         let mut kept = Vec::new();
         let mut read = 0;
         while read < self.site.table_bytes {
@@ -223,7 +224,7 @@ impl Tree {
             }
             let Some(entry) = job.merge.advance()? else { break };
             read += entry.bytes();
-            if entry.replaced.is_none_or(|at| at >= safe_point) && !expired(&entry.value, settled) {
+            if entry.replaced.is_none_or(|at| retention.needs(entry.version, at)) && !expired(&entry.value, expiry) {
                 writer.add(entry, &mut self.last_number)?;
             }
         }
@@ -279,10 +280,12 @@ impl Tree {
 
 /// Drops the tables of old versions that have expired whole, and then the oldest runs that have. Returns whether
 /// there were any.
-fn drop_expired(runs: &mut Vec<Run>, safe_point: Timestamp) -> bool {
-    let is_over = |table: &Arc<Table>| policy::all_expired(&table.summary, safe_point);
-    let mut dropped = runs.iter_mut().flat_map(|run| run.older.extract_if(.., |table| is_over(table))).count() > 0;
-    while runs.pop_if(|oldest| oldest.tables().all(is_over)).is_some() {
+fn drop_expired(runs: &mut Vec<Run>, retention: &Retention, expiry: Timestamp) -> bool {
+    let is_unseen = |table: &mut Arc<Table>| !retention.needs(table.summary.first_version, table.summary.last_expiry);
+    let mut dropped = runs.iter_mut().flat_map(|run| run.older.extract_if(.., is_unseen)).count() > 0;
+    let is_over =
+        |Summary { expiring, entries, last_expiry, .. }: &Summary| expiring == entries && *last_expiry < expiry;
+    while runs.pop_if(|oldest| oldest.tables().all(|table| is_over(&table.summary))).is_some() {
         dropped = true;
     }
     dropped

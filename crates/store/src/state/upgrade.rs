@@ -1,4 +1,5 @@
-//! Rewrites a store of format 1, which kept the newest versions, the replaced ones and the verdicts apart.
+//! Reads the stores of earlier formats. One of format 2 needs only a new manifest. One of format 1 is rewritten: it kept
+//! the newest versions, the replaced ones and the verdicts apart.
 //!
 //! Invariant: the old files stay as they are until a new manifest is durable, so a crash only repeats the work.
 
@@ -7,7 +8,7 @@ use super::manifest::{self, ListedRun, Manifest};
 use super::run::{Merge, Run};
 use super::table::{Entry, Summary};
 use super::writer::Site;
-use crate::error::{At, Result};
+use crate::error::{At, Result, damaged};
 use crate::file;
 use leasehold_core::rows::{EXPIRES, HEADER_BYTES, REPLACES, Space, header};
 use leasehold_proto::Timestamp;
@@ -26,16 +27,46 @@ impl From<OldRun> for ListedRun {
     }
 }
 
+/// Format 2 had the first nine figures of a [`Summary`].
+impl From<ListedRun<[u64; 9]>> for ListedRun {
+    fn from(ListedRun { from, newest, older }: ListedRun<[u64; 9]>) -> ListedRun {
+        let line = |[number, bytes, footer_sum, entries, expiring, replacing, replaced_bytes, first, last]: [u64;
+                        9]| Summary {
+            number,
+            bytes,
+            footer_sum,
+            entries,
+            expiring,
+            replacing,
+            replaced_bytes,
+            first_expiry: Timestamp(first),
+            last_expiry: Timestamp(last),
+            ..Summary::default()
+        };
+        ListedRun { from, newest: newest.into_iter().map(line).collect(), older: older.into_iter().map(line).collect() }
+    }
+}
+
 /// Does nothing to a store of the current format.
 pub fn upgrade(site: &Site) -> Result<()> {
-    let folder = &site.folder;
-    let (old_path, new_path) = (folder.join("manifest"), manifest::path(folder));
-    if new_path.try_exists().reading(&new_path)? || !old_path.try_exists().reading(&old_path)? {
-        return Ok(());
+    let [first, second, current] =
+        [site.folder.join("manifest"), site.folder.join("manifest-2"), manifest::path(&site.folder)];
+    let exists = |path: &PathBuf| path.try_exists().reading(path);
+    if exists(&current)? {
+        Ok(())
+    } else if exists(&second)? {
+        let old: Manifest<ListedRun<[u64; 9]>> = file::read(&second)?;
+        file::write(&current, &Manifest::new(old.last_number, old.checkpoint, &old.open_tables(site)?))
+    } else if exists(&first)? {
+        file::write(&current, &rewrite(site, file::read(&first)?)?)
+    } else {
+        Err(damaged(&current, "it is missing"))
     }
-    let old: Manifest<OldRun> = file::read(&old_path)?;
-    let checkpoint = old.checkpoint;
-    tracing::info!("rewriting {} in disk format 2", folder.display());
+}
+
+fn rewrite(site: &Site, old: Manifest<OldRun>) -> Result<Manifest> {
+    let (folder, checkpoint) = (&site.folder, old.checkpoint);
+    tracing::info!("rewriting {} in the current disk format", folder.display());
     // An attempt that was interrupted has left tables with higher numbers.
     let is_litter =
         |path: &PathBuf| path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()) > Some(old.last_number);
@@ -55,7 +86,7 @@ pub fn upgrade(site: &Site) -> Result<()> {
         }
     }
     let (runs, number) = ingest.finish()?;
-    file::write(&new_path, &Manifest::new(number, checkpoint, &runs))
+    Ok(Manifest::new(number, checkpoint, &runs))
 }
 
 /// The versions that came before a row, newest first.

@@ -1,12 +1,15 @@
 //! Writes entries into the tables of a run.
 
 use super::part::Part;
-use super::run::Run;
+use super::run::{self, Run};
 use super::table::{Caches, Entry, Residence, TableWriter};
 use crate::error::Result;
-use leasehold_core::rows::{EXPIRES, REPLACES, header};
+use leasehold_core::rows::{EXPIRES, NEWEST, REPLACES, header};
 use std::path::PathBuf;
 use std::sync::Arc;
+
+/// How many replaced versions are looked up one by one.
+const SAMPLES: u64 = 8;
 
 /// Where a store's tables go.
 #[derive(Clone)]
@@ -20,15 +23,25 @@ pub struct RunWriter {
     site: Site,
     part: Part,
     residence: Residence,
-    /// No older run has a version for these to replace.
-    oldest: bool,
+    /// The older runs, which hold the versions that these replace.
+    below: Vec<Run>,
+    /// How many overwrites, and how many deletions, have replaced one.
+    replacing: [u64; 2],
     newest: Option<TableWriter>,
     older: Option<TableWriter>,
 }
 
 impl RunWriter {
-    pub fn new(site: &Site, part: Part, residence: Residence, oldest: bool) -> RunWriter {
-        RunWriter { site: site.clone(), part, residence, oldest, newest: None, older: None }
+    pub fn new(site: &Site, part: Part, residence: Residence, below: &[Run]) -> RunWriter {
+        RunWriter {
+            site: site.clone(),
+            part,
+            residence,
+            below: below.to_vec(),
+            replacing: [0; 2],
+            newest: None,
+            older: None,
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -41,8 +54,10 @@ impl RunWriter {
         let (writer, residence, expires, replaces) = match entry.replaced {
             Some(at) => (&mut self.older, Residence::Cached, Some(at), None),
             None => {
-                let replaces = flags & REPLACES != 0 && !self.oldest;
-                (&mut self.newest, self.residence, (flags & EXPIRES != 0).then_some(at), replaces.then_some(at))
+                let expires = flags & EXPIRES != 0;
+                let replaces = flags & REPLACES != 0 && !self.below.is_empty();
+                let replaces = if replaces { Some((at, self.replaced_bytes(entry.key(), expires)?)) } else { None };
+                (&mut self.newest, self.residence, expires.then_some(at), replaces)
             }
         };
         let writer = match writer {
@@ -53,6 +68,16 @@ impl RunWriter {
             }
         };
         writer.add(entry, expires, replaces)
+    }
+
+    /// Estimates the size of what an entry replaces, since a small one may free a large one. It looks up the first few, then
+    /// every second for twice as long, and so on. Each stands for those that it skips.
+    fn replaced_bytes(&mut self, key: &[u8], is_deletion: bool) -> Result<u64> {
+        let count = &mut self.replacing[usize::from(is_deletion)];
+        *count += 1;
+        let stride = (*count / SAMPLES).next_power_of_two();
+        let found = if count.is_multiple_of(stride) { run::get(&self.below, key, NEWEST)? } else { None };
+        Ok(found.map_or(0, |value| (key.len() + value.len()) as u64 * stride))
     }
 
     /// Makes the tables so far durable, and puts them on the end of `run`.

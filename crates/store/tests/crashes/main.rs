@@ -11,6 +11,7 @@ mod read_errors;
 mod system;
 
 use harness::*;
+use leasehold_core::retention::Retention;
 use leasehold_proto::Timestamp;
 use leasehold_store::Event;
 use model::*;
@@ -44,7 +45,7 @@ fn work(root: &Path, seed: u64, mut go_on: impl FnMut(Promised) -> bool) -> Resu
         while applied < promised.synced {
             applied += 1;
             store.write(applied, entry(seed, applied));
-            store.set_safe_point(Timestamp(applied.saturating_sub(WINDOW)));
+            store.set_retention(&Retention::at(Timestamp(applied.saturating_sub(WINDOW))));
             if applied % 50 == 0 {
                 store.checkpoint(applied, applied.to_le_bytes().into());
             }
@@ -66,7 +67,7 @@ fn check(root: &Path, seed: u64, promised: Promised) {
     assert!(checkpointed >= promised.checkpointed);
     (checkpointed + 1..=node.sequence).for_each(|index| store.write(index, entry(seed, index)));
     let mut model = StoreModel::after(seed, node.sequence);
-    model.safe_point = Timestamp(node.sequence.saturating_sub(WINDOW));
+    model.retention = Retention::at(Timestamp(node.sequence.saturating_sub(WINDOW)));
     assert!(model.check_all(&*store));
 }
 

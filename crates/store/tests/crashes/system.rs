@@ -164,3 +164,11 @@ unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut c_void, count: usize
     // SAFETY: the arguments are the caller's, for the same call.
     unsafe { libc::syscall(libc::SYS_pread64, descriptor, bytes, count, offset) as isize }
 }
+
+/// As in sandboxes that lack it. Every test here thus shows that a node does without.
+#[unsafe(no_mangle)]
+extern "C" fn sync_file_range(_: c_int, _: i64, _: i64, _: u32) -> c_int {
+    // SAFETY: the location is this thread's own.
+    unsafe { *libc::__errno_location() = libc::ENOSYS };
+    -1
+}

@@ -85,7 +85,7 @@ pub fn noise(rng: &mut SmallRng, bytes: usize) -> Bytes {
 }
 
 pub fn value(expires: bool, at: u64, rest: &[u8]) -> Bytes {
-    [&[if expires { EXPIRES } else { REPLACES }][..], &at.to_be_bytes(), rest].concat().into()
+    [&[if expires { EXPIRES | REPLACES } else { REPLACES }][..], &at.to_be_bytes(), rest].concat().into()
 }
 
 pub fn scan(

@@ -3,6 +3,7 @@
 use crate::harness::*;
 use bytes::Bytes;
 use leasehold_core::node::disk::{Change, Disk, Entry, Store};
+use leasehold_core::retention::Retention;
 use leasehold_core::rows::{NEWEST, Put, Space, StoreError, expired};
 use leasehold_proto::{GroupId, Timestamp};
 use leasehold_store::DataFolder;
@@ -37,7 +38,7 @@ pub fn entry(seed: u64, index: u64) -> Vec<Put> {
 #[derive(Default)]
 pub struct StoreModel {
     spaces: [BTreeMap<Bytes, BTreeMap<Timestamp, Bytes>>; 2],
-    pub safe_point: Timestamp,
+    pub retention: Retention,
 }
 
 impl StoreModel {
@@ -64,12 +65,14 @@ impl StoreModel {
         for (key, versions) in wanted.take_while(|(key, _)| end.is_none_or(|end| ***key < *end)) {
             let check = |seen: Option<Bytes>, at| {
                 let value = versions.range(..=at).next_back().map(|(_, value)| value);
-                let may_be_gone = seen.is_none() && value.is_some_and(|value| expired(value, self.safe_point));
+                let may_be_gone =
+                    seen.is_none() && value.is_some_and(|value| expired(value, self.retention.expiry(space)));
                 assert!(seen.as_ref() == value || may_be_gone, "{space:?} {key:?} is wrong at {at:?}");
             };
             check(found.next_if(|(other, _)| other == key).map(|(_, value)| value), NEWEST);
             let edges = versions.keys().flat_map(|&at| [Timestamp(at.0.saturating_sub(1)), at]);
-            for at in edges.filter(|&at| at > self.safe_point).chain([self.safe_point, NEWEST]) {
+            let Retention { safe_point, snapshots, .. } = &self.retention;
+            for at in edges.filter(|at| at > safe_point).chain([*safe_point, NEWEST]).chain(snapshots.clone()) {
                 let Ok(got) = store.get(space, key, at) else { return false };
                 check(got, at);
             }

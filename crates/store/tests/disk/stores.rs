@@ -1,6 +1,7 @@
 use crate::harness::*;
 use crate::model::*;
 use leasehold_core::node::disk::{Disk, Store, StoreId};
+use leasehold_core::retention::Retention;
 use leasehold_core::rows::{NEWEST, Put, Space};
 use leasehold_proto::Timestamp;
 use leasehold_store::{DataFolder, Options};
@@ -27,8 +28,13 @@ fn reads_match_a_model_through_merges_expiry_and_restarts() {
                 model.apply(entry(seed, last));
                 write_patiently(&mut *store, last, entry(seed, last));
                 assert_eq!(store.visible(), last);
-                model.safe_point = Timestamp(last.saturating_sub(150));
-                store.set_safe_point(model.safe_point);
+                let mut snapshots = model.retention.snapshots;
+                snapshots.retain(|_| !rng.random_ratio(1, 400));
+                snapshots.extend(rng.random_ratio(1, 200).then_some(model.retention.safe_point));
+                let kept = Retention::at(Timestamp(last.saturating_sub(150)));
+                model.retention =
+                    Retention { oldest: snapshots.first().map_or(kept.oldest, |&at| at), snapshots, ..kept };
+                store.set_retention(&model.retention);
                 if rng.random_ratio(1, 100) {
                     checkpoint(&mut *store, last);
                     checkpointed = last;
@@ -72,13 +78,13 @@ fn disk_use_levels_off_under_steady_updates_and_empties_as_history_expires() {
         let (key, body) = (format!("account/{}", rng.random_range(0..rows)), noise(&mut rng, 200));
         let new = Put { space: Space::Rows, key: key.into(), value: value(false, index, &body) };
         write_patiently(&mut *store, index, vec![new]);
-        store.set_safe_point(Timestamp(index.saturating_sub(window)));
+        store.set_retention(&Retention::at(Timestamp(index.saturating_sub(window))));
         if index % 1_000 == 0 {
             eventually("the garbage has gone", || bytes_in(&stores) < 3 * (rows + window) * row_bytes);
         }
     }
     checkpoint(&mut *store, 6_000);
-    store.set_safe_point(Timestamp(7_000));
+    store.set_retention(&Retention::at(Timestamp(7_000)));
     eventually("the history has gone", || bytes_in(&stores) < 2 * rows * row_bytes);
     assert_eq!(scan(&*store, Space::Rows, b"", None).unwrap().len() as u64, rows);
 }
@@ -94,7 +100,7 @@ fn a_scan_over_deleted_rows_recovers_even_when_they_are_few() {
     checkpoint(&mut *store, 2);
     store.write(3, (0..200).map(|row| put(format!("queue/{row}"), true)).collect());
     eventually("the scan finds nothing to step over", || {
-        store.set_safe_point(Timestamp(2));
+        store.set_retention(&Retention::at(Timestamp(2)));
         scan(&*store, Space::Rows, b"queue/", None).unwrap().is_empty()
     });
     assert_eq!(scan(&*store, Space::Rows, b"", None).unwrap().len(), 5_000);
@@ -129,7 +135,7 @@ fn a_row_with_more_versions_than_fit_in_a_table_stays_deleted() {
         for at in [1, versions / 2, versions] {
             assert_eq!(store.get(Space::Rows, b"hot", Timestamp(at)).unwrap(), Some(put(at == versions, at).value));
         }
-        store.set_safe_point(Timestamp(versions + 1));
+        store.set_retention(&Retention::at(Timestamp(versions + 1)));
         eventually("every version has gone", || {
             let newest = store.get(Space::Rows, b"hot", NEWEST).unwrap();
             assert!(newest.is_none_or(|newest| newest == put(true, versions).value));
@@ -168,8 +174,46 @@ fn a_table_is_not_reused_if_its_first_row_has_been_deleted() {
     let gone = |key: String| Put { space: Space::Rows, key: key.into(), value: value(true, 2, b"") };
     store.write(2, (0..50).map(|row| format!("other/{row}")).chain(["row/00".into()]).map(gone).collect());
     checkpoint(&mut *store, 2);
-    store.set_safe_point(Timestamp(3));
+    store.set_retention(&Retention::at(Timestamp(3)));
     eventually("the deletions have gone", || store.get(Space::Rows, b"other/0", NEWEST).unwrap().is_none());
     assert_eq!(store.get(Space::Rows, b"row/00", NEWEST).unwrap(), None);
     assert_eq!(scan(&*store, Space::Rows, b"", None).unwrap().len(), 14);
+}
+
+#[test]
+fn an_old_snapshot_keeps_only_what_it_sees() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let mut store = node.disk.open(STORE).unwrap().store;
+    let put = |at: u64| Put {
+        space: Space::Rows,
+        key: format!("row/{}", at % 10).into(),
+        value: value(false, at, &[0; 1_000]),
+    };
+    let (snapshot, stores) = (Timestamp(25), root.path().join("data/stores"));
+    for at in 1..=3_000 {
+        write_patiently(&mut *store, at, vec![put(at)]);
+        let kept = Retention::at(Timestamp(at.saturating_sub(30)));
+        store.set_retention(&Retention { snapshots: vec![snapshot], oldest: snapshot.min(kept.oldest), ..kept });
+    }
+    eventually("the versions in between have gone", || bytes_in(&stores) < 200_000);
+    for Put { space, key, value } in (16..=25).map(put) {
+        assert_eq!(store.get(space, &key, snapshot).unwrap(), Some(value));
+    }
+}
+
+#[test]
+fn a_few_large_rows_give_their_space_back_with_no_further_write() {
+    for deleted in [true, false] {
+        let root = tempfile::tempdir().unwrap();
+        let mut node = Node::open(root.path());
+        let mut store = node.disk.open(STORE).unwrap().store;
+        let put = |key: String, value| Put { space: Space::Rows, key: key.into(), value };
+        store.write(1, (0..5).map(|row| put(format!("large/{row}"), vec![0; 200_000].into())).collect());
+        store.write(2, (0..1_000).map(|row| put(format!("small/{row}"), vec![0; 20].into())).collect());
+        checkpoint(&mut *store, 2);
+        store.write(3, (0..5).map(|row| put(format!("large/{row}"), value(deleted, 3, b""))).collect());
+        store.set_retention(&Retention::at(Timestamp(4)));
+        eventually("their space is free", || bytes_in(&root.path().join("data/stores")) < 100_000);
+    }
 }

@@ -139,7 +139,7 @@ impl Replica {
         if state.backlog <= MAX_BACKLOG && (visible >= state.written || visible > state.progress.0) {
             state.progress = (visible, io.now);
         }
-        state.store.set_safe_point(state.machine.safe_point());
+        state.store.set_retention(&crate::retention::Retention::at(state.machine.safe_point()));
         self.checkpoint_if_due(io);
         self.trim(io);
     }
