@@ -3,8 +3,8 @@
 use leasehold_proto::limits::CHUNK_BYTES;
 use leasehold_proto::{Expect, Key, Mutation};
 
-/// What each row costs beyond its bytes. It also bounds the rows, and so the work, of one message.
-pub(crate) const ROW_BYTES: usize = 256;
+/// What each row costs a shard beyond its bytes. It bounds the rows, and so the work, of one message.
+const ROW_BYTES: usize = 1_024;
 
 pub(crate) trait Weigh {
     fn bytes(&self) -> usize;

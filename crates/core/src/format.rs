@@ -1,9 +1,18 @@
 //! How the machines spell their log entries and checkpoints: a version byte, then postcard.
+//!
+//! postcard goes by position. A stored enum may gain variants at its end. Any other change to a stored type needs
+//! its released layout in [`crate::migrate`].
 
 use crate::rows::StoreError;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
+
+/// What follows the version byte.
+pub enum Stored<'a> {
+    V1(&'a [u8]),
+    Current(&'a [u8]),
+}
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = vec![VERSION];
@@ -15,19 +24,37 @@ pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
     postcard::to_io(value, bytes).expect("writing to memory cannot fail");
 }
 
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StoreError> {
-    postcard::from_bytes(body(bytes)?).map_err(malformed)
-}
-
-/// What follows the version byte.
-pub fn body(bytes: &[u8]) -> Result<&[u8], StoreError> {
+pub fn stored(bytes: &[u8]) -> Result<Stored<'_>, StoreError> {
     match bytes.split_first() {
-        Some((&VERSION, body)) => Ok(body),
+        Some((1, body)) => Ok(Stored::V1(body)),
+        Some((&VERSION, body)) => Ok(Stored::Current(body)),
         Some((version, _)) => {
-            Err(StoreError::Fatal(format!("data in format {version}, but this release reads {VERSION}")))
+            Err(StoreError::Fatal(format!("data in format {version}, but this release reads up to {VERSION}")))
         }
         None => Err(malformed("it is empty")),
     }
+}
+
+/// For a type that is the same in every version.
+pub fn body(bytes: &[u8]) -> Result<&[u8], StoreError> {
+    stored(bytes).map(|(Stored::V1(body) | Stored::Current(body))| body)
+}
+
+/// For a type that is the same in every version.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StoreError> {
+    take(&mut body(bytes)?)
+}
+
+/// Takes one value from the front. After an error nothing is left.
+pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, StoreError> {
+    let (value, rest) = postcard::take_from_bytes(std::mem::take(bytes)).map_err(malformed)?;
+    *bytes = rest;
+    Ok(value)
+}
+
+/// Values that follow each other to the end.
+pub fn sequence<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = Result<T, StoreError>> {
+    std::iter::from_fn(move || (!bytes.is_empty()).then(|| take(&mut bytes)))
 }
 
 /// The bytes have passed the disk's checksum, so they are what some build wrote.

@@ -4,6 +4,7 @@
 mod format;
 pub mod machine;
 pub mod meta;
+mod migrate;
 pub mod node;
 pub mod retention;
 pub mod rows;

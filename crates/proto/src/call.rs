@@ -149,6 +149,8 @@ pub enum Response {
     Invalid(String),
     /// A new transaction or read was refused because a bound was reached. It changed nothing.
     Overloaded,
+    /// The caller has its share of the node's memory for locks. The request changed nothing.
+    LockMemoryFull,
     /// The timestamp is below the history that is kept, or the verdict has been collected.
     TooOld,
     /// `None` from a node that is in no cluster yet.

@@ -55,6 +55,9 @@ fn refusal(response: Response) -> Error {
     match response {
         Response::Invalid(why) => Error::Invalid(why),
         Response::Overloaded => Error::Overloaded,
+        Response::LockMemoryFull => Error::Unavailable(
+            "this client's transactions have their share of a node's memory for locks; end some of them".into(),
+        ),
         Response::TooOld => Error::TooOld,
         Response::Blocked { key } => Error::Locked { key },
         Response::Unexpected { key } => Error::Unexpected { key },

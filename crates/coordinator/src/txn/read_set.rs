@@ -6,11 +6,13 @@
 //! It keeps the bytes themselves rather than digests, so a refresh cannot be fooled.
 
 use super::Transaction;
-use crate::chunk::ROW_BYTES;
 use crate::world::World;
 use leasehold_proto::limits::{MAX_CLIENT_READ_SET_BYTES, MAX_READ_SET_BYTES};
 use leasehold_proto::{Key, Value};
 use rustc_hash::FxHashMap;
+
+/// What remembering a row costs beyond its bytes.
+const ROW_BYTES: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct ReadSet {

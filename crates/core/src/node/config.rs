@@ -1,5 +1,7 @@
 //! What a node is told when it starts, and the timings that it keeps.
 
+use crate::shard::TableTuning;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// `host:port`, as others dial it. Only reported: the map decides where a node is dialled.
@@ -21,6 +23,7 @@ pub struct Tuning {
     pub retained_bytes: u64,
     /// How much applied log a replica keeps in memory.
     pub cached_bytes: usize,
+    pub lock_table: TableTuning,
     pub snapshot_chunk_bytes: usize,
     /// For all the snapshots that a node sends, and for what followers that were away gain on its log.
     pub snapshot_bytes_per_sec: u64,
@@ -35,6 +38,7 @@ impl Default for Tuning {
             checkpoint_ms: 300_000,
             retained_bytes: 128 << 20,
             cached_bytes: 1 << 20,
+            lock_table: TableTuning::default(),
             snapshot_chunk_bytes: 128 << 10,
             snapshot_bytes_per_sec: 48 << 20,
             dead_after_ms: 300_000,

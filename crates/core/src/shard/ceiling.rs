@@ -64,7 +64,7 @@ impl Leader {
     /// Logs a new ceiling if the oracle is near the last.
     pub fn renew_ceiling(&mut self, cx: &Context) {
         if let Some(tick) = self.ceiling.oracle_estimate(cx.micros)
-            && tick + HEADROOM_MICROS / 2 > self.tip.read_ceiling.tick()
+            && tick + HEADROOM_MICROS / 2 > self.state.header.read_ceiling.tick()
         {
             self.emit(Effect::ReadCeiling(Timestamp::from_tick(tick + HEADROOM_MICROS)));
         }

@@ -48,7 +48,7 @@ impl Leader {
     /// Keeps the answer to a grant that has just been logged.
     pub fn answer_when_stamped(&mut self, cx: &Context, to: ReplyTo, request: Lock, granted: Granted) {
         self.renew_ceiling(cx);
-        let (ticket, entry, ceiling) = (self.stamps.ask(), self.out.entries(), self.tip.read_ceiling);
+        let (ticket, entry, ceiling) = (self.stamps.ask(), self.out.entries(), self.state.header.read_ceiling);
         self.out.count_granted(&granted);
         self.early.order.push_back((ticket, cx.micros, request.txn.id));
         self.early.unstamped.insert(request.txn.id, Early { ticket, entry, ceiling, to, request, granted });

@@ -21,8 +21,8 @@ pub enum FlushHint {
 
 impl Leader {
     /// Another primary's transaction has prewritten values at this caller's request.
-    pub fn intent_by(&mut self, txn: TxnId, caller: Caller) {
-        let Some(holder) = self.tip.txns.get_mut(&txn) else { return };
+    pub fn prewritten_by(&mut self, txn: TxnId, caller: Caller) {
+        let Some(holder) = self.state.table.get_mut(txn) else { return };
         if let FlushHint::Awaited = std::mem::replace(&mut holder.flush_hint, FlushHint::Tell(caller)) {
             self.flush_hint(txn);
         }
@@ -30,7 +30,7 @@ impl Leader {
 
     /// The transaction is in somebody's way.
     pub fn flush_hint(&mut self, txn: TxnId) {
-        let Some(holder) = self.tip.txns.get_mut(&txn) else { return };
+        let Some(holder) = self.state.table.get_mut(txn) else { return };
         if let FlushHint::Tell(caller) = std::mem::replace(&mut holder.flush_hint, FlushHint::Awaited) {
             self.out.immediate.push(Output::Notice(caller, Notice::Awaited { group: self.id, txn }));
         }

@@ -1,13 +1,16 @@
 //! Shows operators who holds what. Nothing here changes the shard.
 
+use super::Result;
 use super::leader::Leader;
-use super::state::TxnState;
+use super::table::{Blob, Cursor, Held, START, Slot};
+use crate::machine::ReplyTo;
 use leasehold_proto::limits::MAX_FRAME_BYTES;
 use leasehold_proto::*;
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 const WAITERS_SHOWN: usize = 5;
+const MAX_LISTINGS: usize = 16;
 const ROWS_SHOWN: usize = 10;
 /// More than a listed lock takes beside its key.
 const LISTING_BYTES: usize = 160;
@@ -15,66 +18,94 @@ const LISTING_BYTES: usize = 160;
 #[derive(Default)]
 pub struct Handoffs(VecDeque<(LeaseTime, Handoff)>);
 
+/// A listing of locks that is under way.
+pub struct Listing {
+    to: ReplyTo,
+    prefix: Key,
+    limit: usize,
+    next: Cursor,
+    /// The lowest keys so far.
+    keys: BTreeSet<Blob>,
+}
+
 impl Leader {
-    pub fn list_locks(&self, prefix: &[u8], limit: u32) -> Vec<LockInfo> {
-        let mut keys: Vec<_> = self.tip.locks.keys().filter(|key| key.starts_with(prefix)).collect();
-        if keys.len() > limit as usize {
-            keys.select_nth_unstable(limit as usize);
-            keys.truncate(limit as usize);
+    pub fn list_locks(&mut self, to: ReplyTo, prefix: Key, limit: u32) -> Result {
+        if self.listings.len() >= MAX_LISTINGS {
+            return self.refuse_as_overloaded(to);
         }
-        keys.sort_unstable();
+        let limit = (limit as usize).min(MAX_FRAME_BYTES / LISTING_BYTES);
+        self.listings.push_back(Listing { to, prefix, limit, next: START, keys: BTreeSet::new() });
+        self.listing_step();
+        Ok(())
+    }
+
+    pub fn listing_step(&mut self) {
+        let Some(Listing { to, prefix, limit, next, mut keys }) = self.listings.pop_front() else { return };
+        let next = self.state.table.txns().walk(next, |Slot { state, .. }, numbers| {
+            for lock in state.locks.range(numbers).filter(|lock| state.holds(lock) && lock.key.starts_with(&prefix)) {
+                keys.insert(lock.key.clone());
+                if keys.len() > limit {
+                    keys.pop_last();
+                }
+            }
+        });
+        if let Some(next) = next {
+            return self.listings.push_front(Listing { to, prefix, limit, next, keys });
+        }
         let mut bytes = 0;
-        let fits = |key: &&Key| {
+        let fits = |key: &&Blob| {
             bytes += key.len() + LISTING_BYTES;
             bytes < MAX_FRAME_BYTES
         };
-        keys.into_iter().take_while(fits).filter_map(|key| self.lock_info(key)).collect()
+        let locks = keys.iter().take_while(fits).filter_map(|key| self.lock_info(key)).collect();
+        self.out.reply(to, Response::Locks(locks));
     }
 
-    fn lock_info(&self, key: &Key) -> Option<LockInfo> {
-        let lock = self.tip.locks.get(key)?;
-        let line = self.lines.line(key);
+    fn lock_info(&self, key: &[u8]) -> Option<LockInfo> {
+        let Held { holder, lock, .. } = self.state.table.find(key)?;
+        let queue = self.queues.queue(key);
         Some(LockInfo {
-            key: key.clone(),
-            holder: lock.holder,
-            primary: self.tip.txns.get(&lock.holder)?.txn.primary,
+            key: Key::copy_from_slice(key),
+            holder: holder.txn.id,
+            primary: holder.txn.primary,
             prewritten: lock.has_intent(),
-            waiting: line.map_or(0, |line| line.waiters().len() as u32),
-            waiters: line.into_iter().flat_map(|line| line.waiters().take(WAITERS_SHOWN)).collect(),
+            waiting: queue.map_or(0, |queue| queue.waiters().len() as u32),
+            waiters: queue.into_iter().flat_map(|queue| queue.waiters().take(WAITERS_SHOWN)).collect(),
         })
     }
 
     pub fn list_leases(&self, now: LeaseTime, txns: &[TxnId]) -> Vec<LeaseInfo> {
         let lease = |&txn: &TxnId| {
-            let holder = self.tip.txns.get(&txn)?;
-            let record = holder.record.as_ref()?;
-            let left_ms = self.tip.deadlines.of(txn, record).saturating_sub(now);
-            Some(LeaseInfo { txn, name: record.name.clone(), lease_ms: holder.txn.lease_ms, left_ms })
+            let slot = self.state.table.txns().slots.get(&txn)?;
+            let (lease, name) = (slot.lease?, slot.state.record.as_ref()?.name());
+            Some(LeaseInfo { txn, name, lease_ms: lease.ms, left_ms: lease.deadline.saturating_sub(now) })
         };
         txns.iter().filter_map(lease).take(MAX_FRAME_BYTES / (limits::MAX_NAME_BYTES + LISTING_BYTES)).collect()
     }
 
     pub fn activity(&self, now: LeaseTime) -> Activity {
-        let held = self.lines.lines().filter(|(key, _)| self.tip.locks.contains_key(*key));
-        let mut lines: Vec<_> = held.map(|(key, line)| (Reverse(line.waiters().len()), key)).collect();
-        lines.sort_unstable();
+        let held = self.queues.queues().filter(|(key, _)| self.state.table.find(key).is_some());
+        let mut queues: Vec<_> = held.map(|(key, queue)| (Reverse(queue.waiters().len()), key)).collect();
+        queues.sort_unstable();
         let aged =
             |(at, handoff): &(LeaseTime, Handoff)| Handoff { ago_ms: now.saturating_sub(*at), ..handoff.clone() };
         Activity {
             counters: self.counters,
-            open: self.tip.txns.values().filter(|holder| holder.record.is_some()).count() as u64,
-            locks: self.tip.locks.len() as u64,
-            waiters: self.lines.waiting() as u64,
-            hottest: lines.into_iter().take(ROWS_SHOWN).filter_map(|(_, key)| self.lock_info(key)).collect(),
+            open: self.state.table.totals().open as u64,
+            locks: self.state.table.totals().locks as u64,
+            waiters: self.queues.waiting() as u64,
+            hottest: queues.into_iter().take(ROWS_SHOWN).filter_map(|(_, key)| self.lock_info(key)).collect(),
             handoffs: self.handoffs.0.iter().map(aged).collect(),
         }
     }
 
     /// Remembers one of an expired holder's rows: one that somebody waited for, if there is any.
-    pub fn note_handoff(&mut self, now: LeaseTime, holder: &TxnState) {
-        let next = |key: &Key| self.lines.line(key)?.waiters().next();
-        let Some(key) = holder.keys.iter().find(|key| next(key).is_some()).or(holder.keys.first()) else { return };
-        let handoff = Handoff { key: key.clone(), from: holder.txn.id, to: next(key), ago_ms: 0 };
+    pub fn note_handoff(&mut self, now: LeaseTime, txn: TxnId) {
+        let Some(holder) = self.state.table.get(txn) else { return };
+        let locks = holder.locks.from(self.state.table.last_step(holder)).filter(|(_, lock)| holder.holds(lock));
+        let rows = locks.map(|(_, lock)| (&lock.key, self.queues.queue(&lock.key).and_then(|it| it.waiters().next())));
+        let Some((key, to)) = rows.min_by_key(|(_, next)| next.is_none()) else { return };
+        let handoff = Handoff { key: Key::copy_from_slice(key), from: txn, to, ago_ms: 0 };
         if self.handoffs.0.len() == ROWS_SHOWN {
             self.handoffs.0.pop_front();
         }

@@ -3,70 +3,76 @@
 //! The sibling modules each add one job to [`Leader`]. All of it is dropped when the term ends.
 
 use super::Result;
+use super::budget::Charge;
 use super::ceiling::Ceiling;
 use super::early::EarlyGrants;
-use super::effect::{self, Effect, Record};
+use super::effect::{Change, Effect, Record};
 use super::lease::Leases;
-use super::lines::WaitQueues;
 use super::outbox::Outbox;
 use super::overlay::{Overlay, View};
 use super::read::Readers;
 use super::report::Reports;
 use super::stamp::Stamps;
-use super::state::{State, TxnState};
+use super::state::State;
+use super::versions::Puts;
+use super::wait_queue::WaitQueues;
 use super::watch::Watches;
 use super::{inspect, validate};
 use crate::machine::*;
-use crate::rows::Put;
 use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
+use std::collections::VecDeque;
 
-/// Past any of these a shard opens no more transactions.
-const MAX_TXNS: usize = 500_000;
-const MAX_HELD_LOCKS: usize = 4_000_000;
-const MAX_WAITERS: usize = 100_000;
-const MAX_STAGED_TOTAL: usize = 512 << 20;
+/// Past this many, deferred requests are dropped, to be sent again.
+const MAX_DEFERRED: usize = 10_000;
 
 pub struct Leader {
     pub id: GroupId,
-    /// The state once all of this leader's effects are applied.
-    pub tip: State,
+    /// The speculative state: as it will be once all of this leader's effects are applied.
+    pub state: State,
+    pub charge: Charge,
     /// The highest timestamp that has been read at here, or seen in a verdict. Commits land above it.
     pub max_read_ts: Timestamp,
     pub ceiling: Ceiling,
     pub out: Outbox,
     pub early: EarlyGrants,
-    pub lines: WaitQueues,
+    pub queues: WaitQueues,
     pub leases: Leases,
     pub watches: Watches,
     pub readers: Readers,
     pub stamps: Stamps,
     pub reports: Reports,
     pub handoffs: inspect::Handoffs,
+    pub listings: VecDeque<inspect::Listing>,
     pub counters: Counters,
     overlay: Overlay,
-    puts: Vec<Put>,
+    puts: Puts,
+    deferred: Vec<(ReplyTo, Request)>,
 }
 
 impl Leader {
-    pub fn new(cx: &Context, id: GroupId, tip: State, counters: Counters) -> Leader {
+    pub fn new(cx: &Context, id: GroupId, mut state: State, counters: Counters, charge: Charge) -> Leader {
+        state.table.index_step();
         let mut leader = Leader {
             id,
-            max_read_ts: tip.high,
-            ceiling: Ceiling::new(tip.high.max(tip.read_ceiling)),
+            max_read_ts: state.header.high,
+            ceiling: Ceiling::new(state.header.high.max(state.header.read_ceiling)),
             out: Outbox::default(),
             early: EarlyGrants::default(),
-            lines: WaitQueues::default(),
+            queues: WaitQueues::default(),
             leases: Leases::new(cx.now),
             watches: Watches::default(),
-            readers: Readers::new(&tip),
+            readers: Readers::default(),
             stamps: Stamps::new(),
             reports: Reports::new(cx.now),
             handoffs: inspect::Handoffs::default(),
             counters,
             overlay: Overlay::default(),
-            puts: Vec::new(),
-            tip,
+            puts: Puts::default(),
+            deferred: Vec::new(),
+            listings: VecDeque::new(),
+            charge,
+            state,
         };
         leader.advance_oracle();
         leader
@@ -76,13 +82,18 @@ impl Leader {
         self.overlay.over(cx.rows)
     }
 
-    /// Logs an effect and applies it to the tip.
-    pub fn emit(&mut self, effect: Effect) -> Option<Box<TxnState>> {
-        self.out.log(&effect);
-        let cleared = self.tip.apply(effect, &mut self.puts);
-        self.puts.drain(..).for_each(|put| self.overlay.put(put));
+    /// Logs an effect and applies it to the speculative state.
+    pub fn emit(&mut self, effect: Effect) {
+        self.out.log(None, &effect);
+        self.state.apply(&effect, &mut self.puts);
+    }
+
+    /// The same, for a change to one transaction.
+    pub fn change(&mut self, txn: TxnId, change: Change) {
+        self.state.change(txn, &change, &mut self.puts);
+        self.out.log(Some(txn), &Effect::Change(change));
+        self.puts.drain().for_each(|put| self.overlay.put(put));
         self.out.wrote(self.overlay.count());
-        cleared
     }
 
     pub fn raise_max_read_ts(&mut self, to: Timestamp) {
@@ -90,38 +101,49 @@ impl Leader {
     }
 
     /// Makes room for another primary's transaction, unless it is here already.
-    pub fn enter(&mut self, txn: Txn, since: LeaseTime) {
-        if !self.tip.txns.contains_key(&txn.id) {
+    pub fn enter(&mut self, txn @ Txn { id, primary, lease_ms }: Txn, since: LeaseTime) {
+        if self.state.table.get(id).is_none() {
             self.watches.expect(txn, since);
-            self.emit(Effect::Enter { txn, since, oldest: self.max_read_ts, record: None });
+            self.change(id, Change::Enter { primary, lease_ms, since, oldest: self.max_read_ts, record: None });
         }
     }
 
     /// Creates the record of a transaction whose primary this is.
-    pub fn open(&mut self, cx: &Context, txn: Txn, record: Record) {
+    pub fn open(&mut self, cx: &Context, Txn { id, primary, lease_ms }: Txn, record: Record, deadline: LeaseTime) {
         let early = self.ceiling.passed().filter(|_| record.start_ts == Timestamp::NONE);
         let oldest = early.unwrap_or(record.start_ts);
-        self.leases.expect(record.deadline);
-        self.emit(Effect::Enter { txn, since: cx.now, oldest, record: Some(record) });
+        self.leases.expect(deadline);
+        self.change(id, Change::Enter { primary, lease_ms, since: cx.now, oldest, record: Some((record, deadline)) });
     }
 
     /// For a transaction that is new here.
     pub fn turns_away(&self, cx: &Context, txn: TxnId) -> bool {
-        cx.shed.refuses(Priority::of(txn)) || self.is_full()
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.stamps.is_full()
-            || self.tip.txns.len() >= MAX_TXNS
-            || self.tip.locks.len() >= MAX_HELD_LOCKS
-            || self.lines.waiting() >= MAX_WAITERS
-            || self.tip.intent_bytes >= MAX_STAGED_TOTAL
+        cx.shed.refuses(Priority::of(txn)) || self.stamps.is_full()
     }
 
     pub fn refuse_as_overloaded(&mut self, from: ReplyTo) -> Result {
+        self.refuse(from, Response::Overloaded)
+    }
+
+    /// For want of room.
+    pub fn refuse(&mut self, from: ReplyTo, refusal: Response) -> Result {
         self.counters.overloaded += 1;
-        self.out.reply_now(from, Response::Overloaded);
+        self.out.reply_now(from, refusal);
         Ok(())
+    }
+
+    /// Keeps a request that a grace, the building of the index or the applying of a large commit is in the way of.
+    pub fn defer(&mut self, from: ReplyTo, request: Request) -> Result {
+        if self.deferred.len() < MAX_DEFERRED {
+            self.deferred.push((from, request));
+        }
+        Ok(())
+    }
+
+    pub fn serve_deferred(&mut self, cx: &Context) -> Result {
+        std::mem::take(&mut self.deferred)
+            .into_iter()
+            .try_for_each(|(from, request)| self.serve(cx, from, request, None))
     }
 
     pub fn answer(&mut self, from: ReplyTo, response: Response) -> Result {
@@ -140,9 +162,19 @@ impl Leader {
     /// `fresh` is a timestamp that the oracle issued after the request arrived, if it has waited for one.
     pub fn serve(&mut self, cx: &Context, from: ReplyTo, request: Request, fresh: Option<Timestamp>) -> Result {
         if let Some(txn) = validate::txn_of(&request)
-            && self.tip.txns.get(&txn.id).is_some_and(|holder| holder.txn != txn)
+            && let Some(holder) = self.state.table.get(txn.id)
         {
-            return self.answer(from, Response::Invalid("a transaction cannot change its primary or lease".into()));
+            if holder.txn != txn {
+                return self.answer(from, Response::Invalid("a transaction cannot change its primary or lease".into()));
+            }
+            if let Some(verdict) = holder.verdict {
+                let is_primary = txn.primary == self.id;
+                return self.answer(from, if is_primary { Response::Decided(verdict) } else { Response::LockLost });
+            }
+        }
+        let needs_keys = !matches!(request, Request::Heartbeat(_) | Request::Rollback { .. } | Request::Resolve { .. });
+        if needs_keys && (!self.state.table.is_indexed() || self.meets_unapplied_commit(&request)) {
+            return self.defer(from, request);
         }
         if !self.is_issued(cx, validate::highest_timestamp(&request)) {
             return match fresh {
@@ -163,7 +195,7 @@ impl Leader {
             Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now),
             Request::Outcome { txn } => self.outcome(cx, from, txn),
             Request::Get(_) | Request::Scan(_) => self.read(cx, from, request, fresh),
-            Request::Locks { prefix, limit } => self.answer(from, Response::Locks(self.list_locks(&prefix, limit))),
+            Request::Locks { prefix, limit } => self.list_locks(from, prefix, limit),
             Request::Leases { txns } => self.answer(from, Response::Leases(self.list_leases(cx.now, &txns))),
             Request::Activity => self.answer(from, Response::Activity(Box::new(self.activity(cx.now)))),
             _ => self.answer(from, Response::Invalid("a shard does not take this request".into())),
@@ -179,7 +211,7 @@ impl Leader {
             GroupMessage::PushMinCommit { from, txns, at, route } => self.pushed(cx, from, txns, at, route),
             GroupMessage::CommitsAbove { txns, at } => self.commits_above(cx, txns, at),
             GroupMessage::SafePoint(safe_point) => {
-                if safe_point > self.tip.safe_point {
+                if safe_point > self.state.header.safe_point {
                     self.emit(Effect::SafePoint { safe_point, max_read_ts: self.max_read_ts });
                 }
                 Ok(())
@@ -189,7 +221,7 @@ impl Leader {
                 Ok(())
             }
             GroupMessage::AskHighest { repair } => {
-                let at = self.max_read_ts.max(self.tip.read_ceiling).max(cx.issued);
+                let at = self.max_read_ts.max(self.state.header.read_ceiling).max(cx.issued);
                 self.out.send(Output::Group(META, Route::Leader, GroupMessage::Highest { from: self.id, repair, at }));
                 Ok(())
             }
@@ -201,24 +233,45 @@ impl Leader {
     }
 
     pub fn tick(&mut self, cx: &Context) -> Result {
-        self.expire(cx)?;
+        self.tick_leases(cx)?;
         self.watch(cx.now);
         self.push_min_commit(cx.now);
         self.report(cx.now);
         Ok(())
     }
 
+    /// Does one step of each job that is too long to do at once.
+    pub fn background_step(&mut self, cx: &Context) -> Result {
+        if !self.state.table.is_indexed() {
+            self.state.table.index_step();
+            self.serve_deferred(cx)?;
+        }
+        self.expiry_step(cx)?;
+        self.watch_step(cx.now);
+        self.report_step();
+        self.listing_step();
+        if self.out.is_behind() { Ok(()) } else { self.clear_step(cx) }
+    }
+
+    fn has_background_work(&self, now: LeaseTime) -> bool {
+        let table = &self.state.table;
+        let sweeps = self.leases.is_sweeping(now) || self.watches.sweep.is_running() || self.reports.sweep.is_running();
+        sweeps || !table.is_indexed() || table.decided().is_some() || !self.listings.is_empty()
+    }
+
     pub fn flush(&mut self, cx: &Context) -> Batch {
         self.overlay.retire(cx.rows);
         self.log_renewals(cx);
         self.send_verdicts();
-        let (mut draft, more) = self.out.take();
-        if let Some(entry) = &mut draft.entry {
-            effect::set_clock(entry, cx.now);
+        self.update_charge();
+        let (draft, more) = self.out.take();
+        let entry = draft.entry.map(|entry| {
             self.overlay.logged(cx.next_index, draft.writes);
             self.counters.entries += 1;
-        }
-        Batch { entry: draft.entry, after_commit: draft.after_commit, more, ..self.flush_immediate() }
+            entry.finish(cx.now)
+        });
+        let more = more || self.has_background_work(cx.now);
+        Batch { entry, after_commit: draft.after_commit, more, ..self.flush_immediate() }
     }
 
     pub fn flush_immediate(&mut self) -> Batch {

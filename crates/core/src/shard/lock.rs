@@ -1,4 +1,4 @@
-//! Grants and releases row locks.
+//! Grants row locks.
 //!
 //! Invariant: a key has one holder, who hears of it only once the grant is in the log.
 //!
@@ -8,20 +8,21 @@
 //! is cleared by a watch.
 
 use super::Result;
-use super::effect::{Effect, Record};
+use super::check_txn_status::TxnStatus;
+use super::effect::{Change, List, Record, Target};
 use super::leader::Leader;
-use super::lease::{self, TxnStatus};
-use super::validate;
+use super::table::{Held, LOCK_BYTES, TXN_BYTES};
 use super::versions::Row;
+use super::{lease, validate, wait_queue};
 use crate::machine::{Context, Output, ReplyTo};
-use leasehold_proto::limits::{CHUNK_BYTES, MAX_LOCKS, heartbeat_interval_ms};
+use leasehold_proto::limits::{CHUNK_BYTES, MAX_KEYS_BYTES, MAX_LOCKS, heartbeat_interval_ms};
 use leasehold_proto::*;
 
 /// A row that a request is about to get, with its key's position in the request.
 type Taken = (usize, Option<Row>);
 
 enum Attempt {
-    Grant(Vec<Taken>),
+    Grant(List<Taken>),
     Refuse(Response),
     /// By this key first.
     Blocked(Key),
@@ -44,25 +45,27 @@ impl Leader {
         let txn = lock.txn;
         let mut record = None;
         if txn.primary == self.id {
+            // Before the store is asked for a verdict, so that a refusal costs next to nothing.
+            let refuses = self.out.is_full() || fresh.is_none() && self.turns_away(cx, txn.id);
+            if refuses && lock.open.is_some() && self.state.table.get(txn.id).is_none() {
+                return self.refuse_as_overloaded(from);
+            }
             let unstamped = lock.start_ts == Timestamp::NONE;
             match self.check_txn_status(cx, txn.id)? {
                 TxnStatus::Open { start_ts: Timestamp::NONE } if unstamped => {
                     let Some(start_ts) = fresh else { return self.wait_for_stamp(from, Request::Lock(lock)) };
-                    self.emit(Effect::Grant { txn: txn.id, seq: 0, start_ts, keys: Vec::new() });
+                    self.change(txn.id, Change::Start(start_ts));
                     lock.start_ts = start_ts;
                 }
                 // A late copy of the first request may have given the record a later timestamp than the transaction's.
                 TxnStatus::Open { .. } if lock.pinned && !unstamped => {}
                 TxnStatus::Open { start_ts } => lock.start_ts = lock.start_ts.max(start_ts),
-                TxnStatus::Overdue => return self.wait_for_grace(from, Request::Lock(lock)),
+                TxnStatus::Overdue => return self.defer(from, Request::Lock(lock)),
                 TxnStatus::Decided(verdict) => return self.answer(from, Response::Decided(verdict)),
                 TxnStatus::Unknown => {
                     let Some(open) = &lock.open else { return self.answer(from, Response::TooOld) };
                     if cx.now.saturating_sub(open.reading) > 2 * heartbeat_interval_ms(txn.lease_ms) {
                         return self.answer(from, Response::Stale);
-                    }
-                    if self.out.is_full() || fresh.is_none() && self.turns_away(cx, txn.id) {
-                        return self.refuse_as_overloaded(from);
                     }
                     match fresh {
                         _ if !unstamped => {}
@@ -71,8 +74,7 @@ impl Leader {
                         None => return self.wait_for_stamp(from, Request::Lock(lock)),
                     }
                     let deadline = lease::counts_from(txn.lease_ms, open.reading, cx.now) + u64::from(txn.lease_ms);
-                    let (name, ceiling) = (open.name.clone(), Timestamp::NONE);
-                    record = Some(Record { deadline, name, start_ts: lock.start_ts, ceiling });
+                    record = Some((Record { name: open.name.as_bytes().into(), start_ts: lock.start_ts }, deadline));
                 }
             }
         } else if lock.start_ts == Timestamp::NONE
@@ -86,9 +88,8 @@ impl Leader {
             return self.answer(from, Response::TooOld);
         }
 
-        let holder = self.tip.txns.get(&txn.id);
-        let (last_seq, held) = holder.map_or((0, 0), |holder| (holder.seq, holder.keys.len()));
-        let waiting = self.lines.waiter(txn.id).map(|waiter| &waiter.request);
+        let last_seq = self.state.table.get(txn.id).map_or(0, |holder| holder.seq);
+        let waiting = self.queues.waiter(txn.id).map(|waiter| &waiter.request);
         if lock.seq < last_seq.max(waiting.map_or(0, |waiting| waiting.seq)) {
             return Ok(());
         }
@@ -99,26 +100,25 @@ impl Leader {
             && waiting.is_some_and(|waiting| waiting.keys == lock.keys && waiting.pinned == lock.pinned)
         {
             self.say_queued(from, &lock);
-            self.lines.replace(lock, from);
+            self.queues.replace(lock, from);
             return Ok(());
         }
-        if self.lines.leave(txn.id).is_some() {
+        if self.queues.leave(txn.id).is_some() {
             self.hand_off(cx)?;
         }
-        let most =
-            if let Wait::Skip { limit } = lock.wait { lock.keys.len().min(limit as usize) } else { lock.keys.len() };
-        if let Err(problem) = validate::at_most("locks", held + most, MAX_LOCKS) {
-            return self.answer(from, Response::Invalid(problem));
-        }
-
         let attempt = self.attempt(cx, &lock)?;
+        match self.lack_of_room(&lock, &attempt, record.is_some()) {
+            Some(full @ Response::LockMemoryFull) => return self.refuse(from, full),
+            Some(refusal) => return self.answer(from, refusal),
+            None => {}
+        }
         let early = lock.start_ts == Timestamp::NONE && self.may_grant_early(cx);
         match (&attempt, record) {
             // A waiter's timestamp is logged, so that it can be granted while the oracle is away.
             (Attempt::Blocked(_), Some(_)) if early => return self.wait_for_stamp(from, Request::Lock(lock)),
             // A refused first call leaves nothing behind, so the losers of a sale cost no log write.
             (Attempt::Refuse(_), _) | (_, None) => {}
-            (_, Some(record)) => self.open(cx, txn, record),
+            (_, Some((record, deadline))) => self.open(cx, txn, record, deadline),
         }
         match attempt {
             Attempt::Refuse(refusal) => self.out.reply(from, refusal),
@@ -131,20 +131,50 @@ impl Leader {
         Ok(())
     }
 
+    /// Why the transaction cannot have these rows too, or a place in line for them.
+    fn lack_of_room(&mut self, lock: &Lock, attempt: &Attempt, begins: bool) -> Option<Response> {
+        let holder = self.state.table.get(lock.txn.id);
+        let (mut size, held) = holder.map(|it| (it.locks.size(), it.memory())).unwrap_or_default();
+        let mut more = if holder.is_some() { 0 } else { TXN_BYTES };
+        let mut add = |key: &Key| {
+            (size.held, size.key_bytes) = (size.held + 1, size.key_bytes + key.len());
+            more += LOCK_BYTES + key.len();
+        };
+        let is_new = |key: &&Key| held == 0 || self.held_by(lock.txn.id, key).is_none();
+        match attempt {
+            Attempt::Refuse(_) => return None,
+            Attempt::Grant(rows) => {
+                rows.iter().map(|(index, _)| &lock.keys[*index].0).filter(is_new).for_each(&mut add)
+            }
+            Attempt::Blocked(_) => {
+                lock.keys.iter().map(|(key, _)| key).filter(is_new).for_each(&mut add);
+                more += wait_queue::memory(lock);
+            }
+        }
+        let within = validate::at_most("locks", size.held, MAX_LOCKS)
+            .and_then(|()| validate::at_most("bytes of locked keys", size.key_bytes, MAX_KEYS_BYTES));
+        let is_full = more > 0 && !self.has_room(lock.txn.id, held, more, begins);
+        within.err().map(Response::Invalid).or(is_full.then_some(Response::LockMemoryFull))
+    }
+
     fn is_too_old(&self, lock: &Lock) -> bool {
-        lock.start_ts != Timestamp::NONE && lock.start_ts < self.tip.safe_point
+        lock.start_ts != Timestamp::NONE && lock.start_ts < self.state.header.safe_point
     }
 
     /// The holder of the key, or the waiter that it is kept for, unless that is `txn` itself.
     pub fn blocker(&self, key: &[u8], txn: TxnId) -> Option<TxnId> {
-        let holder = self.tip.locks.get(key).map(|lock| lock.holder);
-        holder.or_else(|| self.lines.kept_for(key)).filter(|&other| other != txn)
+        let holder = self.state.table.find(key).map(|held| held.holder.txn.id);
+        holder.or_else(|| self.queues.kept_for(key)).filter(|&other| other != txn)
+    }
+
+    pub fn held_by(&self, txn: TxnId, key: &[u8]) -> Option<Held<'_>> {
+        self.state.table.find(key).filter(|held| held.holder.txn.id == txn)
     }
 
     /// The newest committed row.
     pub fn row(&self, cx: &Context, key: &[u8]) -> Result<Option<Row>> {
-        match self.tip.locks.get(key).filter(|lock| !lock.has_intent()) {
-            Some(lock) if lock.version == Timestamp::NONE => Ok(None),
+        match self.state.table.find(key) {
+            Some(held) if held.lock.version == Timestamp::NONE => Ok(None),
             _ => self.view(cx).newest(key),
         }
     }
@@ -161,7 +191,7 @@ impl Leader {
             Ok(objection(lock, index, value.as_deref(), version).map_or(Ok((index, row)), Err))
         };
         let keys = lock.keys.iter().enumerate();
-        let mut rows = Vec::new();
+        let mut rows = List::new();
         if let Wait::Skip { limit } = lock.wait {
             for (index, _) in keys.filter(|(_, (key, _))| !is_blocked(key)) {
                 if rows.len() >= limit as usize {
@@ -174,7 +204,7 @@ impl Leader {
         let blocked = lock.keys.iter().map(|(key, _)| key).find(|key| is_blocked(key));
         for (index, (key, expect)) in keys {
             // A prewritten value may be committed and acknowledged already, so the stored one proves nothing.
-            let has_intent = || self.tip.locks.get(key).is_some_and(|lock| lock.has_intent());
+            let has_intent = || self.state.table.find(key).is_some_and(|held| held.lock.has_intent());
             if blocked.is_some() && (*expect == Expect::Any && !lock.pinned || has_intent()) {
                 continue;
             }
@@ -192,7 +222,7 @@ impl Leader {
         blockers.dedup();
         for txn in blockers {
             self.suspect(txn, cx.now);
-            if in_line && let Some(caller) = self.tip.txns.get_mut(&txn).and_then(|holder| holder.yields_to.take()) {
+            if in_line && let Some(caller) = self.state.table.get_mut(txn).and_then(|holder| holder.yields_to.take()) {
                 self.out.immediate.push(Output::Notice(caller, Notice::Wanted { group: self.id, txn }));
             }
         }
@@ -201,7 +231,7 @@ impl Leader {
             self.raise_max_read_ts(lock.start_ts);
             self.say_queued(from, &lock);
             self.watches.expect(lock.txn, cx.now);
-            self.lines.join(lock, from, cx.now);
+            self.queues.join(lock, from, cx.now);
         } else if lock.yielding && lock.txn.primary != self.id {
             self.out.reply_now(from, Response::Blocked { key });
         } else {
@@ -220,22 +250,26 @@ impl Leader {
         cx: &Context,
         to: ReplyTo,
         lock: &Lock,
-        rows: Vec<Taken>,
+        rows: List<Taken>,
         waiting_since: Option<LeaseTime>,
     ) -> Granted {
         let txn = lock.txn.id;
-        let mut granted = granted(lock, &rows, self.tip.safe_point);
+        let mut granted = granted(lock, &rows, self.state.header.safe_point);
         granted.waited = waiting_since.is_some();
         self.raise_max_read_ts(granted.start_ts);
         self.enter(lock.txn, waiting_since.unwrap_or(cx.now));
-        let keys = rows.iter().map(|(index, row)| (lock.keys[*index].0.clone(), version(row))).collect();
-        self.emit(Effect::Grant { txn, seq: lock.seq, start_ts: granted.start_ts, keys });
+        let target = |(index, row): &Taken| {
+            let key = &lock.keys[*index].0;
+            self.held_by(txn, key).map_or(Target::Free(key, version(row)), |own| Target::Held(own.number))
+        };
+        let targets = rows.iter().map(target).collect();
+        self.change(txn, Change::Grant { seq: lock.seq, start_ts: granted.start_ts, rows: targets });
         for (index, _) in rows {
-            granted.wanted |= self.lines.taken(&lock.keys[index].0);
+            granted.wanted |= self.queues.taken(&lock.keys[index].0);
         }
         if granted.wanted {
             self.suspect(txn, cx.now);
-        } else if let Some(holder) = self.tip.txns.get_mut(&txn) {
+        } else if let Some(holder) = self.state.table.get_mut(txn) {
             holder.yields_to = lock.yielding.then_some(to.caller);
         }
         self.counters.grants += 1;
@@ -243,39 +277,24 @@ impl Leader {
     }
 
     fn grant_again(&mut self, cx: &Context, from: ReplyTo, lock: Lock) -> Result {
-        let (mut rows, mut wanted) = (Vec::new(), false);
+        let (mut rows, mut wanted) = (List::new(), false);
         for (index, (key, _)) in lock.keys.iter().enumerate() {
-            match self.tip.locks.get(key).filter(|held| held.holder == lock.txn.id) {
-                Some(held) if held.seq >= lock.seq => rows.push((index, self.row(cx, key)?)),
+            match self.held_by(lock.txn.id, key) {
+                Some(own) if own.lock.seq >= lock.seq || own.lock.has_intent() => {
+                    rows.push((index, self.row(cx, key)?))
+                }
                 _ if matches!(lock.wait, Wait::Skip { .. }) => continue,
                 _ => return self.answer(from, Response::LockLost),
             }
-            wanted |= self.lines.line(key).is_some();
+            wanted |= self.queues.queue(key).is_some();
         }
-        self.answer(from, Response::Granted(Granted { wanted, ..granted(&lock, &rows, self.tip.safe_point) }))
-    }
-
-    pub fn release(&mut self, cx: &Context, from: ReplyTo, release: Release) -> Result {
-        let Release { txn, seq, mut keys } = release;
-        if self.lines.waiter(txn.id).is_some_and(|waiter| waiter.request.seq < seq) {
-            self.lines.leave(txn.id);
-        }
-        if txn.primary != self.id {
-            // Even with nothing to release, the number must be kept to turn a late lock request away.
-            self.enter(txn, cx.now);
-        }
-        if self.tip.txns.contains_key(&txn.id) {
-            keys.retain(|key| self.tip.locks.get(key).is_some_and(|lock| lock.holder == txn.id && lock.seq < seq));
-            keys.iter().for_each(|key| self.lines.released(key));
-            self.emit(Effect::Release { txn: txn.id, seq, keys });
-        }
-        self.answer(from, Response::Done)
+        self.answer(from, Response::Granted(Granted { wanted, ..granted(&lock, &rows, self.state.header.safe_point) }))
     }
 
     /// Offers each row that has come free to the head of its line.
     pub fn hand_off(&mut self, cx: &Context) -> Result {
-        while let Some(txn) = self.lines.next_candidate() {
-            let Some(waiter) = self.lines.waiter(txn) else { continue };
+        while let Some(txn) = self.queues.next_candidate() {
+            let Some(waiter) = self.queues.waiter(txn) else { continue };
             if waiter.request.keys.iter().any(|(key, _)| self.blocker(key, txn).is_some()) {
                 continue;
             }
@@ -283,9 +302,9 @@ impl Leader {
             if waiter.request.txn.primary == self.id {
                 self.check_txn_status(cx, txn)?;
             }
-            let Some(waiter) = self.lines.waiter(txn) else { continue };
+            let Some(waiter) = self.queues.waiter(txn) else { continue };
             let attempt = self.attempt(cx, &waiter.request)?;
-            let Some(waiter) = self.lines.leave(txn) else { continue };
+            let Some(waiter) = self.queues.leave(txn) else { continue };
             let response = match attempt {
                 Attempt::Grant(rows) => {
                     Response::Granted(self.grant(cx, waiter.reply, &waiter.request, rows, Some(waiter.since)))

@@ -1,44 +1,72 @@
 //! One shard: its rows, their locks, and the records of the transactions whose primary it is.
 //!
-//! A handoff, from the inside. Ann holds a seat here, and Bob stands in its line ([`lock`], [`lines`]).
+//! A handoff, from the inside. Ann holds a seat here, and Bob stands in its queue ([`lock`], [`wait_queue`]).
 //! Ann's heartbeats stop. Her primary sees the lease run out and logs her rollback ([`lease`]). If that
 //! is another shard, this one has been watching it for Bob's sake ([`watch`]). The verdict clears her
 //! locks, and the same log entry grants the seat to Bob ([`resolve`]).
 //!
-//! Every replica keeps the applied [`State`]. A leader also keeps a copy that runs ahead of the log.
+//! Every replica keeps the applied [`State`]. A leader also keeps a speculative copy, which runs ahead of the log.
 
+mod budget;
 mod ceiling;
-mod deadlines;
+mod check_txn_status;
+mod checkpoint;
+mod commit;
 mod early;
-mod effect;
+pub(crate) mod effect;
 mod flush_hint;
 mod inspect;
 mod leader;
 mod lease;
-mod lines;
 mod lock;
 mod outbox;
 mod overlay;
+mod prewrite;
 mod read;
+mod release;
 mod report;
 mod resolve;
+mod rollback;
 mod stamp;
-mod state;
+pub(crate) mod state;
+mod sweep;
+mod table;
 #[cfg(test)]
 mod tests;
 mod validate;
-mod versions;
+pub(crate) mod versions;
+mod wait_queue;
 mod watch;
-mod write;
 
+use crate::format::{self, Stored};
 use crate::machine::*;
+use crate::migrate;
 use crate::rows::{Put, StoreError};
+use budget::Charge;
+pub use budget::LockBudget;
 use leader::Leader;
 use leasehold_proto::*;
 use state::State;
+use versions::Puts;
 pub use versions::verdict_in;
 
 type Result<T = ()> = std::result::Result<T, StoreError>;
+
+const GARBAGE_STEP: usize = 8_192;
+
+#[derive(Clone, Debug)]
+pub struct TableTuning {
+    /// Shared by all the shards that are given a copy of it.
+    pub budget: LockBudget,
+    /// The work of one step of a long job. The default is about 4,000 locks or transactions, or 1,000 small intents.
+    pub step_bytes: usize,
+}
+
+impl Default for TableTuning {
+    fn default() -> TableTuning {
+        TableTuning { budget: LockBudget::of(0), step_bytes: limits::CHUNK_BYTES }
+    }
+}
 
 pub struct Shard {
     id: GroupId,
@@ -46,11 +74,28 @@ pub struct Shard {
     leader: Option<Box<Leader>>,
     /// As of the end of the last term that this replica led.
     counters: Counters,
+    /// For the applied state.
+    charge: Charge,
+    puts: Puts,
+    /// What is left of past terms' speculative states. Freeing a large one at once would hold up the node.
+    garbage: Vec<Box<dyn Iterator<Item = ()> + Send>>,
 }
 
 impl Shard {
-    pub fn new(id: GroupId) -> Shard {
-        Shard { id, applied: State::default(), leader: None, counters: Counters::default() }
+    pub fn new(id: GroupId, tuning: TableTuning) -> Shard {
+        Shard {
+            id,
+            applied: State::new(tuning.step_bytes),
+            leader: None,
+            counters: Counters::default(),
+            charge: Charge::new(tuning.budget),
+            puts: Puts::default(),
+            garbage: Vec::new(),
+        }
+    }
+
+    fn free_some_garbage(&mut self) {
+        self.garbage.retain_mut(|garbage| garbage.nth(GARBAGE_STEP).is_some());
     }
 
     /// Runs one step of the leader, then hands on the rows that it freed.
@@ -63,33 +108,46 @@ impl Shard {
 
 impl Machine for Shard {
     fn apply(&mut self, entry: &[u8], puts: &mut Vec<Put>) -> Result {
-        let (clock, effects) = effect::decode(entry)?;
-        self.applied.clock = self.applied.clock.max(clock);
-        for effect in effects {
-            self.applied.apply(effect?, puts);
-        }
-        if let Some(leader) = &mut self.leader {
-            leader.early.applied += 1;
-        }
+        let clock = match format::stored(entry)? {
+            Stored::V1(body) => migrate::shard_entry(&mut self.applied, body, &mut self.puts)?,
+            Stored::Current(body) => {
+                let (clock, mut effects) = effect::decode(body)?;
+                effects.try_for_each(|effect| effect.map(|effect| self.applied.apply(&effect, &mut self.puts)))?;
+                match &mut self.leader {
+                    Some(leader) => leader.early.applied += 1,
+                    None => self.applied.table.index_if_large(),
+                }
+                clock
+            }
+        };
+        self.applied.header.clock = self.applied.header.clock.max(clock);
+        puts.extend(self.puts.drain());
+        self.charge.set(self.applied.table.totals().memory.total());
+        self.free_some_garbage();
         Ok(())
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        self.applied.encode().into()
+        Checkpoint(Box::new(checkpoint::write(&self.applied)))
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
         self.follow();
-        self.applied = State::decode(checkpoint)?;
+        let empty = State::new(self.applied.table.txns().step_bytes);
+        self.applied = match format::stored(checkpoint)? {
+            Stored::V1(body) => migrate::shard_checkpoint(empty, body)?,
+            Stored::Current(body) => checkpoint::read(empty, body)?,
+        };
+        self.charge.set(self.applied.table.totals().memory.total());
         Ok(())
     }
 
     fn logged_clock(&self) -> LeaseTime {
-        self.applied.clock
+        self.applied.header.clock
     }
 
     fn safe_point(&self) -> Timestamp {
-        self.applied.safe_point
+        self.applied.header.safe_point
     }
 
     fn activity(&self, now: LeaseTime) -> Activity {
@@ -101,12 +159,15 @@ impl Machine for Shard {
 
     fn lead(&mut self, cx: &Context) {
         self.follow();
-        self.leader = Some(Box::new(Leader::new(cx, self.id, self.applied.clone(), self.counters)));
+        let charge = Charge::new(self.charge.budget.clone());
+        self.leader = Some(Box::new(Leader::new(cx, self.id, self.applied.fork(), self.counters, charge)));
     }
 
     fn follow(&mut self) {
         if let Some(leader) = self.leader.take() {
             self.counters = leader.counters;
+            self.garbage.push(Box::new(leader.state.table.into_garbage()));
+            self.free_some_garbage();
         }
     }
 
@@ -138,13 +199,14 @@ impl Machine for Shard {
 
     fn disconnected(&mut self, cx: &Context, caller: Caller) -> Result {
         self.step(cx, |leader| {
-            leader.lines.leave_all(caller);
+            leader.queues.leave_all(caller);
             leader.stamps.forget(caller);
             Ok(())
         })
     }
 
     fn flush(&mut self, cx: &Context) -> Result<Batch> {
+        self.step(cx, |leader| leader.background_step(cx))?;
         Ok(self.leader.as_mut().map(|leader| leader.flush(cx)).unwrap_or_default())
     }
 

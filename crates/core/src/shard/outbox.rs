@@ -2,10 +2,9 @@
 //!
 //! Invariant: an output is never in an earlier batch than an effect that came before it.
 
-use super::effect::{self, Effect};
-use crate::format;
+use super::effect::{Effect, Entry};
 use crate::machine::{Output, ReplyTo};
-use leasehold_proto::{Granted, Response, limits::CHUNK_BYTES};
+use leasehold_proto::{Granted, Response, TxnId, limits::CHUNK_BYTES};
 use std::collections::VecDeque;
 
 /// A small request can ask for a large answer. Past this many bytes of values in one round, reads and
@@ -14,7 +13,7 @@ const MAX_VALUE_BYTES_A_ROUND: usize = 32 << 20;
 
 #[derive(Default)]
 pub struct Draft {
-    pub entry: Option<Vec<u8>>,
+    pub entry: Option<Entry>,
     pub after_commit: Vec<Output>,
     /// The overlay's count of writes once the entry's effects were applied.
     pub writes: u64,
@@ -30,12 +29,20 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn log(&mut self, effect: &Effect) {
-        if self.open.entry.as_ref().is_some_and(|entry| entry.len() >= CHUNK_BYTES) {
+    /// `txn` is the transaction that the effect changes, if it is a change.
+    pub fn log(&mut self, txn: Option<TxnId>, effect: &Effect) {
+        if self.open.entry.as_ref().is_some_and(|entry| entry.size() >= CHUNK_BYTES) {
             self.full.push_back(std::mem::take(&mut self.open));
         }
         self.entries += u64::from(self.open.entry.is_none());
-        format::append(effect, self.open.entry.get_or_insert_with(effect::new_entry));
+        let entry = self.open.entry.get_or_insert_with(Entry::new);
+        txn.into_iter().for_each(|txn| entry.select(txn));
+        entry.add(effect);
+    }
+
+    /// Whole entries wait to be taken.
+    pub fn is_behind(&self) -> bool {
+        !self.full.is_empty()
     }
 
     pub fn wrote(&mut self, writes: u64) {

@@ -8,11 +8,9 @@
 //! for a promise to commit above the read. No reader waits out a lease, and none aborts a writer.
 
 use super::Result;
-use super::effect::Intent;
+use super::check_txn_status::TxnStatus;
 use super::leader::Leader;
-use super::lease::TxnStatus;
 use super::overlay::{View, bounds};
-use super::state::State;
 use super::versions::Row;
 use crate::machine::{Context, GroupMessage, Output, ReplyTo, Route};
 use crate::rows::{ROWS_PER_STEP, Space};
@@ -27,9 +25,8 @@ const ASK_AGAIN_MS: u64 = 100;
 /// Past this many, blocked reads are dropped, to be sent again.
 const MAX_BLOCKED: usize = 10_000;
 
+#[derive(Default)]
 pub struct Readers {
-    /// The keys that have a value prewritten by another primary's transaction.
-    in_doubt: BTreeSet<Key>,
     /// By the first transaction that each waits for.
     blocked: BTreeMap<TxnId, Vec<Blocked>>,
     count: usize,
@@ -44,22 +41,6 @@ struct Blocked {
     route: Route,
 }
 
-impl Readers {
-    pub fn new(state: &State) -> Readers {
-        let guests = state.txns.values().filter(|holder| holder.record.is_none());
-        let in_doubt = guests.flat_map(|holder| &holder.intent).map(|write| write.key.clone()).collect();
-        Readers { in_doubt, blocked: BTreeMap::new(), count: 0 }
-    }
-
-    pub fn intent(&mut self, writes: &[Intent]) {
-        self.in_doubt.extend(writes.iter().map(|write| write.key.clone()));
-    }
-
-    pub fn cleared(&mut self, writes: &[Intent]) {
-        writes.iter().for_each(|write| _ = self.in_doubt.remove(&write.key));
-    }
-}
-
 impl Leader {
     /// Serves a [`Request::Get`] or a [`Request::Scan`].
     pub fn read(&mut self, cx: &Context, from: ReplyTo, mut request: Request, fresh: Option<Timestamp>) -> Result {
@@ -70,28 +51,29 @@ impl Leader {
         if *at == Timestamp::NONE {
             match fresh {
                 Some(fresh) => *at = fresh,
-                None if cx.shed.refuses(Priority::of_read(from.id)) || self.is_full() => {
+                None if cx.shed.refuses(Priority::of_read(from.id)) || self.stamps.is_full() => {
                     return self.refuse_as_overloaded(from);
                 }
                 None => return self.wait_for_stamp(from, request),
             }
         }
         let at = *at;
-        if at < self.tip.safe_point {
+        if at < self.state.header.safe_point {
             return self.answer(from, Response::TooOld);
         }
         self.raise_max_read_ts(at);
-        let in_doubt = &self.readers.in_doubt;
+        let table = &self.state.table;
         let (response, writers) = match &request {
             Request::Get(get) => {
                 let values = values(&self.view(cx), &get.keys, at)?;
-                let keys = get.keys[..values.len()].iter().filter(|key| in_doubt.contains(*key));
-                (Response::Values { at, values }, self.writers(keys, at))
+                let held = get.keys[..values.len()].iter().filter_map(|key| table.find(key));
+                let holders = held.filter(|held| held.lock.has_intent()).map(|held| held.holder.txn.id);
+                (Response::Values { at, values }, self.writers(holders, at))
             }
             Request::Scan(scan) if scan.end.as_ref().is_none_or(|end| scan.start < end) => {
                 let (rows, resume) = rows(&self.view(cx), scan)?;
                 let covered = bounds(&scan.start, resume.as_deref().or(scan.end.as_deref()));
-                let writers = self.writers(in_doubt.range::<[u8], _>(covered), at);
+                let writers = self.writers(table.in_doubt(covered), at);
                 (Response::Rows { at, rows, resume }, writers)
             }
             _ => (Response::Rows { at, rows: Vec::new(), resume: None }, Vec::new()),
@@ -109,9 +91,10 @@ impl Leader {
         Ok(())
     }
 
-    /// The transactions that have prewritten these keys and may commit at or below `at`.
-    fn writers<'a>(&self, keys: impl Iterator<Item = &'a Key>, at: Timestamp) -> Vec<Txn> {
-        let holders = keys.filter_map(|key| self.tip.txns.get(&self.tip.locks.get(key)?.holder));
+    /// Those of these holders that may commit at or below `at`.
+    fn writers(&self, holders: impl Iterator<Item = TxnId>, at: Timestamp) -> Vec<Txn> {
+        let mut last = None;
+        let holders = holders.filter(|&txn| last.replace(txn) != Some(txn)).filter_map(|txn| self.state.table.get(txn));
         let mut writers: Vec<_> = holders.filter(|holder| holder.may_commit_by(at)).map(|holder| holder.txn).collect();
         writers.sort_unstable_by_key(|txn| txn.id);
         writers.dedup();
@@ -122,7 +105,7 @@ impl Leader {
         for mut blocked in self.readers.blocked.remove(&txn).unwrap_or_default() {
             // The rows are read again only once, when the last of its writers is out of the way.
             let in_the_way =
-                |txn: &Txn| self.tip.txns.get(&txn.id).is_some_and(|holder| holder.may_commit_by(blocked.at));
+                |txn: &Txn| self.state.table.get(txn.id).is_some_and(|holder| holder.may_commit_by(blocked.at));
             while blocked.writers.pop_if(|txn| !in_the_way(txn)).is_some() {}
             if let Some(next) = blocked.writers.last() {
                 self.readers.blocked.entry(next.id).or_default().push(blocked);
@@ -173,7 +156,7 @@ impl Leader {
 
     pub fn commits_above(&mut self, cx: &Context, txns: Vec<TxnId>, at: Timestamp) -> Result {
         for txn in txns {
-            if let Some(holder) = self.tip.txns.get_mut(&txn) {
+            if let Some(holder) = self.state.table.get_mut(txn) {
                 holder.commits_above = holder.commits_above.max(at);
             }
             self.wake_readers(cx, txn)?;

@@ -1,7 +1,8 @@
 //! What a shard tells the meta group: its long waits, and the oldest history that it needs.
 
 use super::leader::Leader;
-use super::lines::Waiter;
+use super::sweep::Sweep;
+use super::wait_queue::Waiter;
 use crate::machine::{GroupMessage, Output, Route, WaitEdge};
 use leasehold_proto::*;
 
@@ -21,12 +22,22 @@ pub struct Reports {
     next_oldest: LeaseTime,
     /// `max_read_ts` one period ago. Holding the safe point under it keeps each new verdict until a delayed
     /// request could no longer open its transaction.
-    earlier_mark: Timestamp,
+    earlier_read_ts: Timestamp,
+    pub sweep: Sweep,
+    /// Of the transactions that the sweep has seen so far.
+    oldest: Timestamp,
 }
 
 impl Reports {
     pub fn new(now: LeaseTime) -> Reports {
-        Reports { next_waits: now, had_waits: false, next_oldest: now, earlier_mark: Timestamp::NONE }
+        Reports {
+            next_waits: now,
+            had_waits: false,
+            next_oldest: now,
+            earlier_read_ts: Timestamp::NONE,
+            sweep: Sweep::default(),
+            oldest: Timestamp::NONE,
+        }
     }
 }
 
@@ -34,7 +45,7 @@ impl Leader {
     pub fn report(&mut self, now: LeaseTime) {
         if now >= self.reports.next_waits {
             self.reports.next_waits = now + WAITS_MS;
-            let long = self.lines.waiters().filter(|waiter| now >= waiter.since + WAITS_MS);
+            let long = self.queues.waiters().filter(|waiter| now >= waiter.since + WAITS_MS);
             let mut named = 0;
             let fits = |edge: &WaitEdge| {
                 named += 1 + edge.blockers.len();
@@ -49,14 +60,22 @@ impl Leader {
                 ));
             }
         }
-        if now >= self.reports.next_oldest {
+        if now >= self.reports.next_oldest && !self.reports.sweep.is_running() {
             self.reports.next_oldest = now + OLDEST_MS;
-            let earlier_mark = std::mem::replace(&mut self.reports.earlier_mark, self.max_read_ts);
-            let oldest = self.tip.txns.values().map(|holder| holder.oldest).fold(earlier_mark, Ord::min);
-            if oldest != Timestamp::NONE {
-                self.out.send(Output::Group(META, Route::Leader, GroupMessage::Oldest { from: self.id, oldest }));
-            }
+            self.reports.oldest = std::mem::replace(&mut self.reports.earlier_read_ts, self.max_read_ts);
+            self.reports.sweep.begin();
             self.stamps.ask();
+        }
+    }
+
+    pub fn report_step(&mut self) {
+        let Reports { sweep, oldest, .. } = &mut self.reports;
+        if !sweep.is_running() {
+            return;
+        }
+        sweep.step(self.state.table.txns(), |_, slot| *oldest = slot.state.oldest.min(*oldest));
+        if !sweep.is_running() && *oldest != Timestamp::NONE {
+            self.out.send(Output::Group(META, Route::Leader, GroupMessage::Oldest { from: self.id, oldest: *oldest }));
         }
     }
 
@@ -65,7 +84,7 @@ impl Leader {
         let Lock { txn, seq, keys, wait, .. } = &waiter.request;
         let in_the_way = match wait {
             Wait::InLine(Holding::InOrder | Holding::Earlier) => true,
-            Wait::InLine(Holding::Nothing) => keys.iter().any(|(key, _)| self.lines.kept_for(key) == Some(txn.id)),
+            Wait::InLine(Holding::Nothing) => keys.iter().any(|(key, _)| self.queues.kept_for(key) == Some(txn.id)),
             _ => false,
         };
         in_the_way.then(|| {
@@ -77,8 +96,8 @@ impl Leader {
     }
 
     pub fn deadlocked(&mut self, txn: TxnId, seq: u32) {
-        if self.lines.waiter(txn).is_some_and(|waiter| waiter.request.seq == seq)
-            && let Some(waiter) = self.lines.leave(txn)
+        if self.queues.waiter(txn).is_some_and(|waiter| waiter.request.seq == seq)
+            && let Some(waiter) = self.queues.leave(txn)
         {
             self.counters.deadlocks += 1;
             self.out.reply(waiter.reply, Response::Deadlock);

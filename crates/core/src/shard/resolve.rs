@@ -1,117 +1,105 @@
-//! Decides a transaction's outcome at its primary, and carries it out on any shard.
+//! Carries out a verdict, on the primary's shard or any other.
 //!
-//! Invariant: a transaction gets one verdict, and no lock is cleared or rolled forward without it.
+//! Invariant: no lock is cleared or rolled forward without the verdict, and no step is longer for a larger transaction.
 //!
-//! Verdicts are written only for a transaction that has none, in the primary's log. A rollback leaves
-//! one even where there was no record, or a delayed request could open the transaction afterwards.
-//! A verdict is collected only once the safe point has passed its timestamp, so a caller whose start
-//! timestamp is below the safe point is told "too old" rather than given a guess.
+//! Most transactions go in the one effect that has their verdict. A large one stays in the table, decided, and
+//! the leader clears a step's worth of it in each entry. Meanwhile only the intents of a commit still hold their
+//! rows. Whoever needs one of those waits for it, so nobody sees that the commit is applied in parts.
 
 use super::Result;
-use super::effect::Effect;
+use super::effect::{Change, List, Write};
 use super::leader::Leader;
-use super::lease::TxnStatus;
-use super::lock::objection;
-use super::state::TxnState;
-use crate::machine::{Context, ReplyTo};
+use super::state::committed;
+use super::validate;
+use crate::machine::Context;
 use leasehold_proto::*;
 
-/// A verdict that was made up for want of a record, and may stand where a real one was collected.
-fn is_stand_in(verdict: Verdict) -> bool {
-    matches!(verdict, Verdict::RolledBack { reason: AbortReason::NeverOpened, .. })
-}
-
 impl Leader {
-    pub fn rollback_verdict(&self, reason: AbortReason, start_ts: Timestamp) -> Verdict {
-        Verdict::RolledBack { reason, floor: self.max_read_ts.max(start_ts) }
-    }
-
-    pub fn rollback(&mut self, cx: &Context, from: ReplyTo, txn: TxnId, start_ts: Timestamp) -> Result {
-        let may_be_collected = start_ts != Timestamp::NONE && start_ts < self.tip.safe_point;
-        let reason = match self.check_txn_status(cx, txn)? {
-            TxnStatus::Decided(verdict) if !(is_stand_in(verdict) && may_be_collected) => {
-                return self.answer(from, Response::Decided(verdict));
-            }
-            TxnStatus::Open { .. } | TxnStatus::Overdue => AbortReason::Requested,
-            TxnStatus::Unknown if self.tip.txns.contains_key(&txn) => {
-                return self.answer(from, Response::Invalid("only the primary takes a rollback".into()));
-            }
-            TxnStatus::Unknown if !may_be_collected => AbortReason::NeverOpened,
-            TxnStatus::Unknown | TxnStatus::Decided(_) => return self.answer(from, Response::TooOld),
-        };
-        let verdict = self.rollback_verdict(reason, start_ts);
-        self.decide(cx, txn, verdict)?;
-        self.answer(from, Response::Decided(verdict))
-    }
-
-    pub fn outcome(&mut self, cx: &Context, from: ReplyTo, txn: TxnId) -> Result {
-        let response = match self.check_txn_status(cx, txn)? {
-            TxnStatus::Open { .. } | TxnStatus::Overdue => Response::Undecided,
-            TxnStatus::Decided(verdict) if !is_stand_in(verdict) => Response::Decided(verdict),
-            TxnStatus::Decided(_) | TxnStatus::Unknown => Response::TooOld,
-        };
-        self.answer(from, response)
-    }
-
     /// Gives its verdict to a transaction of this shard that has none.
     pub fn decide(&mut self, cx: &Context, txn: TxnId, verdict: Verdict) -> Result {
+        self.decide_with(cx, txn, verdict, List::new())
+    }
+
+    pub fn decide_with(&mut self, cx: &Context, txn: TxnId, verdict: Verdict, writes: List<Write>) -> Result {
         match verdict {
             Verdict::Committed(_) => self.counters.commits += 1,
             Verdict::RolledBack { .. } => self.counters.rollbacks += 1,
         }
-        let holder = self.emit(Effect::Finish { txn, verdict, primary: true });
         self.watches.decided(txn, verdict);
-        self.clear_up(cx, txn, verdict, holder, Response::Decided(verdict))
+        self.end_requests(cx, txn, verdict, Response::Decided(verdict));
+        self.finish(cx, txn, verdict, true, writes)
     }
 
     /// Carries out another primary's verdict.
     pub fn resolve(&mut self, cx: &Context, txn: TxnId, verdict: Verdict) -> Result {
-        let holder = match self.tip.txns.get(&txn) {
-            Some(holder) if holder.record.is_some() => return Ok(()),
-            Some(_) => self.emit(Effect::Finish { txn, verdict, primary: false }),
-            None => None,
-        };
+        let awaits_verdict = self.state.table.get(txn).map(|holder| holder.awaits_verdict());
+        if awaits_verdict == Some(false) {
+            return Ok(());
+        }
         self.watches.forget(txn);
-        self.clear_up(cx, txn, verdict, holder, Response::LockLost)
+        self.end_requests(cx, txn, verdict, Response::LockLost);
+        if awaits_verdict.is_some() { self.finish(cx, txn, verdict, false, List::new()) } else { Ok(()) }
     }
 
-    fn clear_up(
+    /// One more step for a transaction that was too large to go with its verdict.
+    pub fn clear_step(&mut self, cx: &Context) -> Result {
+        let Some((txn, Some(verdict))) = self.state.table.decided().map(|it| (it.txn.id, it.verdict)) else {
+            return Ok(());
+        };
+        self.finish(cx, txn, verdict, false, List::new())?;
+        if self.state.table.get(txn).is_none() { self.serve_deferred(cx) } else { Ok(()) }
+    }
+
+    /// Whether the request would find a row held by a commit that is being applied, and would not wait in line for it.
+    pub fn meets_unapplied_commit(&self, request: &Request) -> bool {
+        let is_unapplied = |key: &Key| self.state.table.find(key).is_some_and(|held| held.holder.verdict.is_some());
+        let waits = matches!(request, Request::Lock(Lock { wait: Wait::InLine(_), .. }));
+        self.state.table.decided().is_some() && !waits && validate::keys_to_lock(request).any(is_unapplied)
+    }
+
+    /// Answers what the transaction itself still waits for.
+    fn end_requests(&mut self, cx: &Context, txn: TxnId, verdict: Verdict, answer: Response) {
+        self.raise_max_read_ts(verdict.timestamp());
+        self.refuse_early_grant(txn, &answer);
+        if let Some(waiter) = self.queues.leave(txn) {
+            self.out.reply(waiter.reply, answer);
+        }
+        if let Verdict::RolledBack { reason: AbortReason::Expired, .. } = verdict {
+            self.note_handoff(cx.now, txn);
+        }
+    }
+
+    fn finish(
         &mut self,
         cx: &Context,
         txn: TxnId,
         verdict: Verdict,
-        holder: Option<Box<TxnState>>,
-        to_waiter: Response,
+        store_verdict: bool,
+        writes: List<Write>,
     ) -> Result {
-        self.raise_max_read_ts(verdict.timestamp());
-        self.refuse_early_grant(txn, &to_waiter);
-        if let Some(waiter) = self.lines.leave(txn) {
-            self.out.reply(waiter.reply, to_waiter);
-        }
-        let Some(holder) = holder else { return Ok(()) };
-        match verdict {
-            Verdict::Committed(at) => {
-                holder.intent.iter().for_each(|write| self.turn_away(&write.key, write.value.as_deref(), at));
+        let holder = self.state.table.get(txn);
+        let keep = holder.map_or(0, |holder| self.state.table.last_step(holder)) as u32;
+        if self.queues.waiting() > 0 {
+            if let Verdict::Committed(at) = verdict {
+                for (key, _, value) in committed(holder, &writes, keep) {
+                    for (to, refusal) in self.queues.turn_away(key, value, at) {
+                        self.out.reply(to, refusal);
+                    }
+                    self.queues.released(key);
+                }
             }
-            Verdict::RolledBack { reason: AbortReason::Expired, .. } => self.note_handoff(cx.now, &holder),
-            Verdict::RolledBack { .. } => {}
-        }
-        holder.keys.iter().for_each(|key| self.lines.released(key));
-        if holder.record.is_none() && !holder.intent.is_empty() {
-            self.readers.cleared(&holder.intent);
-            self.wake_readers(cx, txn)?;
-        }
-        Ok(())
-    }
-
-    /// Tells every waiter that does not want the row as it now is.
-    fn turn_away(&mut self, key: &[u8], value: Option<&[u8]>, version: Timestamp) {
-        let Some(line) = self.lines.line(key) else { return };
-        let refuse = |(txn, index)| Some((txn, objection(&self.lines.waiter(txn)?.request, index, value, version)?));
-        for (txn, refusal) in line.picky().filter_map(refuse).collect::<Vec<_>>() {
-            if let Some(waiter) = self.lines.leave(txn) {
-                self.out.reply(waiter.reply, refusal);
+            match holder.filter(|holder| holder.verdict.is_none()) {
+                // Few of a large transaction's keys are wanted.
+                Some(_) if keep > 0 => {
+                    let is_held = |key: &&Key| self.held_by(txn, key).is_some();
+                    let keys: Vec<Key> = self.queues.queues().map(|(key, _)| key).filter(is_held).cloned().collect();
+                    keys.iter().for_each(|key| self.queues.released(key));
+                }
+                Some(holder) => holder.locks.from(0).for_each(|(_, lock)| self.queues.released(&lock.key)),
+                None => {}
             }
         }
+        self.change(txn, Change::Finish { verdict, store_verdict, writes, keep });
+        self.wake_readers(cx, txn)
     }
 }

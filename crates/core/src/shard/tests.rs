@@ -1,6 +1,8 @@
 //! What a shard's work costs, counted in messages and log entries. The simulator checks the promises.
 
 mod edges;
+mod large;
+mod version_1;
 
 use super::*;
 use crate::rows::{Rows, Space};
@@ -44,6 +46,8 @@ struct Rig {
     map: ClusterMap,
     now: LeaseTime,
     entries: usize,
+    /// In one entry.
+    most_puts: usize,
 }
 
 const SEAT: Key = Key::from_static(b"seat");
@@ -63,11 +67,24 @@ fn replies(outputs: &[Output]) -> Vec<(u64, &Response)> {
         .collect()
 }
 
+fn only_reply(rig: &mut Rig) -> Response {
+    let outputs = rig.settle();
+    let [(_, response)] = replies(&outputs)[..] else { panic!("{outputs:?}") };
+    response.clone()
+}
+
 impl Rig {
     fn new() -> Rig {
         let mut map = ClusterMap::new(1, vec![("a:1".to_string(), String::new())], 2, 1, 600_000).unwrap();
         map.slots.fill(0);
-        let mut rig = Rig { shard: Shard::new(0), rows: Memory::default(), map, now: 1_000_000, entries: 0 };
+        let mut rig = Rig {
+            shard: Shard::new(0, TableTuning::default()),
+            rows: Memory::default(),
+            map,
+            now: 1_000_000,
+            entries: 0,
+            most_puts: 0,
+        };
         rig.with(|shard, cx| shard.lead(cx));
         rig.settle();
         rig
@@ -88,20 +105,35 @@ impl Rig {
         step(&mut self.shard, &cx)
     }
 
+    /// One flush, whose entry is committed at once.
+    fn flush(&mut self) -> Batch {
+        let batch = self.with(|shard, cx| shard.flush(cx)).unwrap();
+        batch.entry.iter().for_each(|entry| self.apply(entry));
+        batch
+    }
+
+    fn apply(&mut self, entry: &[u8]) {
+        let mut puts = Vec::new();
+        self.shard.apply(entry, &mut puts).unwrap();
+        self.most_puts = self.most_puts.max(puts.len());
+        puts.into_iter().for_each(|put| self.rows.entries.entry((put.space, put.key)).or_default().push(put.value));
+        self.rows.index += 1;
+        self.entries += 1;
+    }
+
+    /// A new leader, which has only a checkpoint of the old one.
+    fn restart(&mut self) {
+        let checkpoint = self.shard.checkpoint().into_bytes();
+        self.shard.restore(&checkpoint).unwrap();
+        self.with(|shard, cx| shard.lead(cx));
+    }
+
     /// Commits and stamps until the shard is idle, and returns what it sent.
     fn settle(&mut self) -> Vec<Output> {
         let mut outputs = Vec::new();
         loop {
-            let batch = self.with(|shard, cx| shard.flush(cx)).unwrap();
+            let batch = self.flush();
             outputs.extend(batch.immediate.into_iter().chain(batch.after_commit));
-            if let Some(entry) = batch.entry {
-                let mut puts = Vec::new();
-                self.shard.apply(&entry, &mut puts).unwrap();
-                puts.into_iter()
-                    .for_each(|put| self.rows.entries.entry((put.space, put.key)).or_default().push(put.value));
-                self.rows.index += 1;
-                self.entries += 1;
-            }
             if let Some(ticket) = batch.stamp {
                 self.now += 1;
                 self.with(|shard, cx| shard.stamp(cx, ticket, Timestamp::from_tick(cx.micros))).unwrap();
@@ -219,9 +251,7 @@ fn every_snapshot_sees_its_own_version_after_a_restore() {
         rig.advance(10);
         expected.push((rig.timestamp(), value.map(Value::from)));
     }
-    let checkpoint = rig.shard.checkpoint().into_bytes();
-    rig.shard.restore(&checkpoint).unwrap();
-    rig.with(|shard, cx| shard.lead(cx));
+    rig.restart();
     for (at, value) in expected {
         rig.send(1, Request::Get(Get { at, keys: vec![SEAT] }));
         rig.send(2, Request::Scan(Scan { at, start: Key::new(), end: None, limit: 1 }));
@@ -239,29 +269,13 @@ fn a_lease_ends_where_its_last_renewal_put_it_even_after_a_restore() {
         rig.advance(3_000);
         rig.send(9, Request::Heartbeat(beat(rig.now)));
         rig.advance(200);
-        let checkpoint = rig.shard.checkpoint().into_bytes();
-        rig.shard.restore(&checkpoint).unwrap();
-        rig.with(|shard, cx| shard.lead(cx));
+        rig.restart();
         while !rig.advance(100).iter().any(|output| matches!(output, Output::Expired { .. })) {}
-        assert_eq!(crate::format::encode(&rig.shard.applied.deadlines)[1..], [0], "no deadline is left behind");
+        assert_eq!(rig.shard.applied.table.totals().memory.total(), 0, "nothing is left behind");
         (rig.now - opened) / 1_000
     };
     const NONE: Heartbeat = Heartbeat { coordinator: 1, reading: 0, numbers: Vec::new(), capped: Vec::new() };
     assert_eq!(expired_after(|reading| Heartbeat { reading, numbers: vec![2], ..NONE }), 5);
     assert_eq!(expired_after(|reading| Heartbeat { reading, numbers: vec![1], ..NONE }), 8);
     assert_eq!(expired_after(|reading| Heartbeat { reading, capped: vec![(reading - 2_000, vec![1])], ..NONE }), 6);
-}
-
-#[test]
-fn a_checkpoint_of_the_first_release_opens() {
-    let mut rig = Rig::new();
-    rig.lock(txn(1, 0), Expect::Any);
-    rig.advance(1_000);
-    let without_deadlines = crate::format::encode(&rig.shard.applied);
-    rig.shard.restore(&without_deadlines).unwrap();
-    rig.with(|shard, cx| shard.lead(cx));
-    rig.send(1, Request::Leases { txns: vec![txn(1, 0).id] });
-    let outputs = rig.settle();
-    let [(1, Response::Leases(leases))] = replies(&outputs)[..] else { panic!("{outputs:?}") };
-    assert_eq!(leases[0].left_ms.div_ceil(100), 40);
 }

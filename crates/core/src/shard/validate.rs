@@ -2,11 +2,15 @@
 
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
+use rustc_hash::FxHashSet;
 
 type Checked = Result<(), String>;
 
 /// A request's keys and values go into one log entry, which must fit in a frame with all that it follows.
 const MAX_LOGGED_BYTES: usize = 4 * CHUNK_BYTES;
+
+/// Each costs a read of the store, and other requests wait meanwhile.
+const MAX_ROWS: usize = 4_096;
 
 pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
     let key = |key: &Key| {
@@ -16,7 +20,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
     };
     let writes = |start_ts: Timestamp, writes: &[Mutation]| {
         require(start_ts != Timestamp::NONE, "a write needs a start timestamp")?;
-        at_most("writes", writes.len(), MAX_LOCKS)?;
+        all_keys(writes.iter().map(|write| &write.key))?;
         let mut bytes = 0;
         for write in writes {
             key(&write.key)?;
@@ -33,7 +37,6 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
     match request {
         Request::Lock(lock) => {
             sequence(lock.seq)?;
-            at_most("locks", lock.keys.len(), MAX_LOCKS)?;
             all_keys(lock.keys.iter().map(|(key, _)| key))?;
             at_most("bytes in a name", lock.open.as_ref().map_or(0, |open| open.name.len()), MAX_NAME_BYTES)?;
             require(!lock.pinned || lock.start_ts != Timestamp::NONE, "a pinned lock needs a start timestamp")?;
@@ -65,6 +68,16 @@ pub fn txn_of(request: &Request) -> Option<Txn> {
     }
 }
 
+/// The keys that the request locks, unless it holds them already.
+pub fn keys_to_lock(request: &Request) -> impl Iterator<Item = &Key> {
+    let (keys, writes): (&[_], &[_]) = match request {
+        Request::Lock(lock) => (&lock.keys, &[]),
+        Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. }) => (&[], writes),
+        _ => (&[], &[]),
+    };
+    keys.iter().map(|(key, _)| key).chain(writes.iter().map(|write| &write.key))
+}
+
 /// The highest timestamp that the request could raise `max_read_ts` to.
 pub fn highest_timestamp(request: &Request) -> Timestamp {
     match request {
@@ -83,7 +96,11 @@ pub fn at_most(what: &str, count: usize, limit: usize) -> Checked {
     if count <= limit { Ok(()) } else { Err(format!("{count} {what} is over the limit of {limit}")) }
 }
 
-fn all_keys<'a>(keys: impl Iterator<Item = &'a Key>) -> Checked {
+fn all_keys<'a>(keys: impl ExactSizeIterator<Item = &'a Key> + Clone) -> Checked {
+    at_most("keys in one request", keys.len(), MAX_ROWS)?;
+    let distinct =
+        keys.clone().is_sorted_by(|a, b| a < b) || keys.clone().collect::<FxHashSet<_>>().len() == keys.len();
+    require(distinct, "a request cannot name a key twice")?;
     at_most("bytes of keys in one request", keys.map(Key::len).sum(), MAX_LOGGED_BYTES)
 }
 

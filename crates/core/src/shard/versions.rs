@@ -8,10 +8,10 @@
 //! The newest version costs one point read however often the row has changed, and an older one costs a second.
 
 use super::Result;
-use super::effect::Intent;
 use super::overlay::View;
 use crate::format;
 use crate::rows::{self, EXPIRES, HEADER_BYTES, NEWEST, Put, REPLACES, Space, verdict_key};
+use bytes::BytesMut;
 use leasehold_proto::*;
 
 /// A value of the `Rows` space.
@@ -37,29 +37,49 @@ fn header(stored: &[u8]) -> Result<(u8, Timestamp)> {
     rows::header(stored).ok_or_else(|| format::malformed("a value is too short"))
 }
 
-fn with_header(flags: u8, at: Timestamp, rest: &[u8]) -> Bytes {
-    [&[flags][..], &at.0.to_be_bytes(), rest].concat().into()
-}
-
 /// Whether a snapshot at `at` can find a value for this stored row, in it or in an older version.
 pub fn may_show(stored: &[u8], at: Timestamp) -> bool {
     rows::header(stored)
         .is_some_and(|(flags, version)| if version <= at { flags & EXPIRES == 0 } else { flags & REPLACES != 0 })
 }
 
-pub fn commit_put(write: &Intent, at: Timestamp) -> Put {
-    let flags = if write.value.is_some() { 0 } else { EXPIRES } | if write.replaces.is_some() { REPLACES } else { 0 };
-    let value = with_header(flags, at, write.value.as_deref().unwrap_or_default());
-    Put { space: Space::Rows, key: write.key.clone(), value }
+/// Writes for the store. They are cut from one buffer, so that each needs no allocation.
+#[derive(Default)]
+pub struct Puts {
+    puts: Vec<Put>,
+    buffer: BytesMut,
 }
 
-pub fn verdict_put(txn: TxnId, verdict: Verdict) -> Put {
-    let mut reason = Vec::new();
-    if let Verdict::RolledBack { reason: why, .. } = verdict {
-        format::append(&why, &mut reason);
+impl Puts {
+    const BUFFER_BYTES: usize = 16 << 10;
+
+    /// `replaced` is the version that the key had, or `NONE`.
+    pub fn row(&mut self, key: &[u8], replaced: Timestamp, value: Option<&[u8]>, at: Timestamp) {
+        let flags = if value.is_some() { 0 } else { EXPIRES } | if replaced == Timestamp::NONE { 0 } else { REPLACES };
+        self.add(Space::Rows, key, flags, at, value.unwrap_or_default());
     }
-    let value = with_header(EXPIRES, verdict.timestamp(), &reason);
-    Put { space: Space::Verdicts, key: Bytes::copy_from_slice(&verdict_key(txn)), value }
+
+    pub fn verdict(&mut self, txn: TxnId, verdict: Verdict) {
+        let mut reason = Vec::new();
+        if let Verdict::RolledBack { reason: why, .. } = verdict {
+            format::append(&why, &mut reason);
+        }
+        self.add(Space::Verdicts, &verdict_key(txn), EXPIRES, verdict.timestamp(), &reason);
+    }
+
+    fn add(&mut self, space: Space, key: &[u8], flags: u8, at: Timestamp, rest: &[u8]) {
+        let bytes = key.len() + HEADER_BYTES + rest.len();
+        if !self.buffer.try_reclaim(bytes) {
+            self.buffer = BytesMut::with_capacity(bytes.max(Self::BUFFER_BYTES));
+        }
+        [key, &[flags], &at.0.to_be_bytes(), rest].iter().for_each(|part| self.buffer.extend_from_slice(part));
+        let mut value = self.buffer.split().freeze();
+        self.puts.push(Put { space, key: value.split_to(key.len()), value });
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = Put> {
+        self.puts.drain(..)
+    }
 }
 
 fn parse_verdict(stored: &[u8]) -> Result<Verdict> {

@@ -7,8 +7,10 @@
 //! each such transaction however many wait for it, and one message for each pair of shards.
 
 use super::Result;
+use super::check_txn_status::TxnStatus;
 use super::leader::Leader;
-use super::lease::TxnStatus;
+use super::sweep::Sweep;
+use super::table::Slot;
 use crate::machine::{Context, GroupMessage, Output, Route};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
@@ -29,6 +31,7 @@ pub struct Watches {
     /// Transactions that were in somebody's way, and when to look at them again.
     suspects: VecDeque<(LeaseTime, TxnId)>,
     watching: FxHashMap<TxnId, Watch>,
+    pub sweep: Sweep,
     last_sweep: LeaseTime,
     next_sweep: LeaseTime,
     next_repeat: LeaseTime,
@@ -84,6 +87,10 @@ impl Watches {
         watch.due |= due;
     }
 
+    fn start_if_due(&mut self, txn: Txn, since: LeaseTime, now: LeaseTime, asks: &mut Asks) {
+        if now >= due(txn, since) { self.start(txn, true, asks) } else { self.expect(txn, since) }
+    }
+
     fn asks(&self, wanted: impl Fn(Watch) -> bool) -> Asks {
         let mut asks = Asks::new();
         for (&txn, watch) in self.watching.iter().filter(|(_, watch)| wanted(**watch)) {
@@ -96,8 +103,8 @@ impl Watches {
 impl Leader {
     /// The transaction, if it holds or waits here and its primary is another shard.
     fn guest(&self, txn: TxnId) -> Option<Txn> {
-        let holder = self.tip.txns.get(&txn).map(|holder| holder.txn);
-        holder.or_else(|| Some(self.lines.waiter(txn)?.request.txn)).filter(|txn| txn.primary != self.id)
+        let holder = self.state.table.get(txn).filter(|holder| holder.verdict.is_none()).map(|holder| holder.txn);
+        holder.or_else(|| Some(self.queues.waiter(txn)?.request.txn)).filter(|txn| txn.primary != self.id)
     }
 
     /// Notes that a transaction is in somebody's way.
@@ -111,8 +118,8 @@ impl Leader {
     pub fn watch(&mut self, now: LeaseTime) {
         if now >= self.watches.next_repeat {
             self.watches.next_repeat = now + REPEAT_MS;
-            let (txns, lines) = (&self.tip.txns, &self.lines);
-            self.watches.watching.retain(|txn, _| txns.contains_key(txn) || lines.waiter(*txn).is_some());
+            let (table, queues) = (&self.state.table, &self.queues);
+            self.watches.watching.retain(|txn, _| table.get(*txn).is_some() || queues.waiter(*txn).is_some());
             self.ask(self.watches.asks(|watch| watch.due), Route::AllReplicas);
         }
         let mut asks = Asks::new();
@@ -121,18 +128,24 @@ impl Leader {
                 self.watches.start(txn, false, &mut asks);
             }
         }
-        if now >= self.watches.next_sweep {
+        if now >= self.watches.next_sweep && !self.watches.sweep.is_running() {
             (self.watches.last_sweep, self.watches.next_sweep) = (now, LeaseTime::MAX);
-            let holders = self.tip.txns.values().map(|holder| (holder.txn, holder.since));
-            let all = holders.chain(self.lines.waiters().map(|waiter| (waiter.request.txn, waiter.since)));
-            for (txn, since) in all.filter(|(txn, _)| txn.primary != self.id) {
-                if now >= due(txn, since) {
-                    self.watches.start(txn, true, &mut asks);
-                } else {
-                    self.watches.expect(txn, since);
-                }
+            self.watches.sweep.begin();
+            for waiter in self.queues.waiters().filter(|waiter| waiter.request.txn.primary != self.id) {
+                self.watches.start_if_due(waiter.request.txn, waiter.since, now, &mut asks);
             }
         }
+        self.ask(asks, Route::Leader);
+    }
+
+    pub fn watch_step(&mut self, now: LeaseTime) {
+        let (mut sweep, mut asks) = (std::mem::take(&mut self.watches.sweep), Asks::new());
+        sweep.step(self.state.table.txns(), |_, Slot { lease, state }| {
+            if lease.is_none() && state.awaits_verdict() {
+                self.watches.start_if_due(state.txn, state.since, now, &mut asks);
+            }
+        });
+        self.watches.sweep = sweep;
         self.ask(asks, Route::Leader);
     }
 
@@ -164,7 +177,7 @@ impl Leader {
                     watchers.push((from, route));
                     continue;
                 }
-                TxnStatus::Unknown if self.tip.txns.contains_key(&txn) => continue,
+                TxnStatus::Unknown if self.state.table.get(txn).is_some() => continue,
                 TxnStatus::Unknown => {
                     let verdict = self.rollback_verdict(AbortReason::NeverOpened, Timestamp::NONE);
                     self.decide(cx, txn, verdict)?;

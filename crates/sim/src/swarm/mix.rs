@@ -125,7 +125,7 @@ impl Mix {
     fn small(rng: &mut SmallRng) -> Mix {
         let operated = rng.random_ratio(1, 4);
         let large_value = if rng.random_ratio(1, 60) { pick(rng, &[0.1, 0.4]) } else { 0.0 };
-        let tuning = Tuning {
+        let mut tuning = Tuning {
             dead_after_ms: if operated && rng.random() { 2_000 } else { 300_000 },
             checkpoint_bytes: pick(rng, &[200, 2_000, 20_000, 64 << 20]),
             checkpoint_ms: pick(rng, &[1_000, 300_000]),
@@ -134,6 +134,8 @@ impl Mix {
             snapshot_chunk_bytes: pick(rng, &[256, 2_000, 128 << 10]),
             ..Tuning::default()
         };
+        // The smallest makes every lock a step of its own, so that each transaction is a large one.
+        tuning.lock_table.step_bytes = tuning.snapshot_chunk_bytes;
         // History is collected only after some seconds of peace, so some runs are long and sparse.
         let stretch = pick(rng, &[1, 1, 1, 1, 1, 1, 1, 3]);
         let setup = Setup {

@@ -64,7 +64,9 @@ impl World {
             self.entries.entry((*group, entry.term, entry.index)).or_insert_with(|| {
                 // A verdict is stored whatever state it is applied to.
                 let mut puts = Vec::new();
-                Shard::new(*group).apply(&entry.data, &mut puts).expect("a leader logs sound entries");
+                Shard::new(*group, Default::default())
+                    .apply(&entry.data, &mut puts)
+                    .expect("a leader logs sound entries");
                 Logged { decides: puts.iter().filter_map(verdict_in).collect(), first_disk: None }
             });
         }

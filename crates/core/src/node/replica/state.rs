@@ -69,7 +69,7 @@ impl State {
     ) -> Result<(State, LogEnd), StoreError> {
         let mut machine: Box<dyn Replicated> = match group {
             META => Box::new(Meta::new(io.founding.as_ref().map_or(&*io.map, |founding| &founding.map).clone())),
-            _ => Box::new(Shard::new(group)),
+            _ => Box::new(Shard::new(group, io.tuning.lock_table.clone())),
         };
         let mut at = LogEnd::FOUNDING;
         if let Some(checkpoint) = checkpoint {

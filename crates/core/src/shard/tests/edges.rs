@@ -6,12 +6,6 @@ use leasehold_proto::limits::*;
 /// A peer takes a frame apart in 4 million steps at most, and a number costs one for each byte.
 const MOST_MESSAGE_BYTES: usize = 4_000_000;
 
-fn only_reply(rig: &mut Rig) -> Response {
-    let outputs = rig.settle();
-    let [(_, response)] = replies(&outputs)[..] else { panic!("{outputs:?}") };
-    response.clone()
-}
-
 fn open(rig: &mut Rig, txn: Txn, start_ts: Timestamp, keys: Vec<(Key, Expect)>) {
     let open = Some(Open { reading: rig.now, name: String::new() });
     rig.send(

@@ -2,15 +2,29 @@
 //!
 //! Invariant: a waiter is blocked only by a holder or by an earlier waiter.
 //!
-//! A request stands in the line of each of its keys, and all lines are in order of arrival. A released
-//! key is *kept* for the head of its line until that one can take all its keys. A key that has been
-//! free since the line formed is not kept: otherwise buyers of overlapping seats would form one long
+//! A request stands in the queue of each of its keys, and all queues are in order of arrival. A released
+//! key is *kept* for the head of its queue until that one can take all its keys. A key that has been
+//! free since the queue formed is not kept: otherwise buyers of overlapping seats would form one long
 //! chain, each waiting for a neighbour who holds nothing.
 
+use super::budget::Shares;
+use super::lock::objection;
+use super::table::Blob;
 use crate::machine::{Caller, ReplyTo};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
+
+/// What a waiter counts for in the budget. It is more than one takes, since each is looked at ten times a second.
+const WAITER_BYTES: usize = 4 << 10;
+/// What a queue takes, beside its key.
+const QUEUE_BYTES: usize = 1 << 10;
+
+/// What a request counts for while it waits.
+pub fn memory(request: &Lock) -> usize {
+    let expected = |expect: &Expect| if let Expect::Equals(value) = expect { value.len() } else { 0 };
+    WAITER_BYTES + request.keys.iter().map(|(key, expect)| QUEUE_BYTES + key.len() + expected(expect)).sum::<usize>()
+}
 
 pub struct Waiter {
     /// With its start timestamp filled in, at the primary.
@@ -21,35 +35,36 @@ pub struct Waiter {
 }
 
 #[derive(Default)]
-pub struct Line {
+pub struct Queue {
     places: BTreeMap<u64, TxnId>,
     /// Those that a write to the row may turn away, each with the key's position in its request.
     picky: BTreeMap<u64, (TxnId, usize)>,
     kept: bool,
 }
 
-impl Line {
+impl Queue {
     pub fn waiters(&self) -> impl ExactSizeIterator<Item = TxnId> {
         self.places.values().copied()
-    }
-
-    pub fn picky(&self) -> impl Iterator<Item = (TxnId, usize)> {
-        self.picky.values().copied()
     }
 }
 
 #[derive(Default)]
 pub struct WaitQueues {
     waiters: FxHashMap<TxnId, Waiter>,
-    lines: FxHashMap<Key, Line>,
+    queues: FxHashMap<Key, Queue>,
     arrivals: u64,
+    memory: Shares,
     /// Kept keys whose head has not been tried since it became the head.
-    offers: VecDeque<Key>,
+    offers: VecDeque<Blob>,
 }
 
 impl WaitQueues {
     pub fn waiting(&self) -> usize {
         self.waiters.len()
+    }
+
+    pub fn memory(&self) -> &Shares {
+        &self.memory
     }
 
     pub fn waiters(&self) -> impl Iterator<Item = &Waiter> {
@@ -60,16 +75,16 @@ impl WaitQueues {
         self.waiters.get(&txn)
     }
 
-    pub fn lines(&self) -> impl Iterator<Item = (&Key, &Line)> {
-        self.lines.iter()
+    pub fn queues(&self) -> impl Iterator<Item = (&Key, &Queue)> {
+        self.queues.iter()
     }
 
-    pub fn line(&self, key: &[u8]) -> Option<&Line> {
-        self.lines.get(key)
+    pub fn queue(&self, key: &[u8]) -> Option<&Queue> {
+        self.queues.get(key)
     }
 
     pub fn kept_for(&self, key: &[u8]) -> Option<TxnId> {
-        self.line(key).filter(|line| line.kept)?.waiters().next()
+        self.queue(key).filter(|queue| queue.kept)?.waiters().next()
     }
 
     /// The transaction must not be waiting already.
@@ -77,12 +92,13 @@ impl WaitQueues {
         self.arrivals += 1;
         let (place, txn) = (self.arrivals, request.txn.id);
         for (index, (key, expect)) in request.keys.iter().enumerate() {
-            let line = self.lines.entry(key.clone()).or_default();
-            line.places.insert(place, txn);
+            let queue = self.queues.entry(key.clone()).or_default();
+            queue.places.insert(place, txn);
             if request.pinned || *expect != Expect::Any {
-                line.picky.insert(place, (txn, index));
+                queue.picky.insert(place, (txn, index));
             }
         }
+        self.memory.change(txn, 0, memory(&request));
         self.waiters.insert(txn, Waiter { request, reply, since, place });
     }
 
@@ -95,15 +111,16 @@ impl WaitQueues {
 
     pub fn leave(&mut self, txn: TxnId) -> Option<Waiter> {
         let waiter = self.waiters.remove(&txn)?;
+        self.memory.change(txn, memory(&waiter.request), 0);
         for (key, _) in &waiter.request.keys {
-            let Some(line) = self.lines.get_mut(key) else { continue };
-            let was_head = line.waiters().next() == Some(txn);
-            line.places.remove(&waiter.place);
-            line.picky.remove(&waiter.place);
-            if line.places.is_empty() {
-                self.lines.remove(key);
-            } else if line.kept && was_head {
-                self.offers.push_back(key.clone());
+            let Some(queue) = self.queues.get_mut(key) else { continue };
+            let was_head = queue.waiters().next() == Some(txn);
+            queue.places.remove(&waiter.place);
+            queue.picky.remove(&waiter.place);
+            if queue.places.is_empty() {
+                self.queues.remove(key);
+            } else if queue.kept && was_head {
+                self.offers.push_back(Blob::from(&key[..]));
             }
         }
         Some(waiter)
@@ -115,16 +132,24 @@ impl WaitQueues {
         gone.into_iter().for_each(|txn| _ = self.leave(txn));
     }
 
-    pub fn released(&mut self, key: &Key) {
-        if let Some(line) = self.lines.get_mut(key) {
-            line.kept = true;
-            self.offers.push_back(key.clone());
+    /// Takes out every waiter that does not want the row as it now is, and returns their answers.
+    pub fn turn_away(&mut self, key: &[u8], value: Option<&[u8]>, version: Timestamp) -> Vec<(ReplyTo, Response)> {
+        let picky = self.queue(key).into_iter().flat_map(|queue| queue.picky.values());
+        let refuse = |&(txn, index)| Some((txn, objection(&self.waiter(txn)?.request, index, value, version)?));
+        let refused: Vec<_> = picky.filter_map(refuse).collect();
+        refused.into_iter().filter_map(|(txn, refusal)| Some((self.leave(txn)?.reply, refusal))).collect()
+    }
+
+    pub fn released(&mut self, key: &[u8]) {
+        if let Some(queue) = self.queues.get_mut(key) {
+            queue.kept = true;
+            self.offers.push_back(key.into());
         }
     }
 
     /// Returns whether anybody waits for the key.
     pub fn taken(&mut self, key: &[u8]) -> bool {
-        self.lines.get_mut(key).map(|line| line.kept = false).is_some()
+        self.queues.get_mut(key).map(|queue| queue.kept = false).is_some()
     }
 
     /// The next waiter that may be able to take its keys.

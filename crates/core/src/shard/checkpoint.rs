@@ -1,0 +1,51 @@
+//! A shard's state as bytes: the format version, the header, and then each transaction followed by its locks.
+//!
+//! Invariant: a checkpoint is of the moment at which it was begun, however much later its pieces are asked for.
+
+use super::Result;
+use super::state::State;
+use super::table::{Lease, RowLock, START, TxnState};
+use crate::format;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+enum Item<T, L> {
+    Txn(T, Option<Lease>),
+    Lock(L),
+}
+
+/// Each piece is one step's work.
+pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
+    let (txns, mut next) = (state.table.txns().clone(), Some(START));
+    let pieces = std::iter::from_fn(move || {
+        let mut piece = Vec::new();
+        let mut add = |item: Item<&TxnState, &RowLock>| format::append(&item, &mut piece);
+        next = txns.walk(next?, |slot, numbers| {
+            if numbers.start == 0 {
+                add(Item::Txn(&slot.state, slot.lease));
+            }
+            slot.state.locks.range(numbers).for_each(|lock| add(Item::Lock(lock)));
+        });
+        Some(piece)
+    });
+    std::iter::once(format::encode(&state.header)).chain(pieces)
+}
+
+/// Reads a checkpoint, without its version, into an empty state.
+pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
+    let mut txn = None;
+    state.header = format::take(&mut body)?;
+    for item in format::sequence::<Item<TxnState, RowLock>>(body) {
+        match item? {
+            Item::Txn(holder, lease) => {
+                txn = Some(holder.txn.id);
+                state.table.insert(holder, lease);
+            }
+            Item::Lock(lock) => {
+                let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;
+                state.table.edit(txn, |edit| edit.push(lock));
+            }
+        }
+    }
+    Ok(state)
+}

@@ -1,0 +1,258 @@
+//! The lock table: the transactions that have something on a shard, and their locks.
+//!
+//! Invariant: no operation takes time in proportion to the table, or to more of a transaction than it names.
+//!
+//! Transactions lie in a persistent B-tree, so a copy costs nothing: a new leader takes one to run ahead of its log,
+//! and a checkpoint is written from one on another thread. Each transaction has its locks in a flat list. That is all
+//! that a follower keeps, unless the table is so large that a new leader would need long to [`Index`] it.
+
+mod blob;
+mod index;
+mod locks;
+mod txn;
+
+pub use blob::Blob;
+pub use index::Held;
+pub use locks::{Kind, LOCK_BYTES, RowLock};
+pub use txn::{Lease, Slot, TXN_BYTES, TxnState};
+
+use super::budget::Shares;
+use index::Index;
+use leasehold_proto::*;
+use std::collections::VecDeque;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+/// A follower keeps an index once the table's memory is this many steps, about 50,000 locks, and until half is left.
+const INDEXED_STEPS: usize = 8;
+
+#[derive(Clone)]
+pub struct Txns {
+    pub slots: imbl::OrdMap<TxnId, Slot>,
+    /// The work of one step, as a sum of [`RowLock::weight`].
+    pub step_bytes: usize,
+}
+
+/// A transaction, and the number of one of its locks.
+pub type Cursor = (TxnId, usize);
+
+pub const START: Cursor = (TxnId { coordinator: 0, number: 0 }, 0);
+
+impl Txns {
+    /// Visits a step's worth of transactions, each with the numbers of its locks that the step covers. Returns where to go on.
+    pub fn walk(&self, from: Cursor, mut visit: impl FnMut(&Slot, Range<usize>)) -> Option<Cursor> {
+        let mut weight = 0;
+        for (&txn, slot) in self.slots.range(from.0..) {
+            let first = if txn == from.0 { from.1 } else { 0 };
+            if weight >= self.step_bytes {
+                return Some((txn, first));
+            }
+            let mut locks = slot.state.locks.from(first);
+            let last = locks.find(|(_, lock)| {
+                weight += lock.weight();
+                weight >= self.step_bytes
+            });
+            if let Some((last, _)) = last {
+                visit(slot, first..last + 1);
+                return Some((txn, last + 1));
+            }
+            visit(slot, first..slot.state.locks.end());
+            weight += LOCK_BYTES;
+        }
+        None
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Totals {
+    /// The undecided transactions whose primary this shard is.
+    pub open: usize,
+    pub locks: usize,
+    pub memory: Shares,
+}
+
+impl Totals {
+    /// What a transaction counts for.
+    fn of(slot: &Slot) -> [usize; 3] {
+        [slot.lease.is_some().into(), slot.state.locks.size().held, slot.state.memory()]
+    }
+
+    fn change(&mut self, txn: TxnId, from: [usize; 3], to: [usize; 3]) {
+        self.open = self.open + to[0] - from[0];
+        self.locks = self.locks + to[1] - from[1];
+        self.memory.change(txn, from[2], to[2]);
+    }
+}
+
+pub struct LockTable {
+    txns: Txns,
+    totals: Totals,
+    /// Those that have a verdict, in the order in which to clear them: commits first, since they still hold rows.
+    clearing: VecDeque<TxnId>,
+    index: Option<Index>,
+}
+
+impl LockTable {
+    pub fn new(step_bytes: usize) -> LockTable {
+        let txns = Txns { slots: imbl::OrdMap::new(), step_bytes };
+        LockTable { txns, totals: Totals::default(), clearing: VecDeque::new(), index: None }
+    }
+
+    pub fn txns(&self) -> &Txns {
+        &self.txns
+    }
+
+    pub fn totals(&self) -> &Totals {
+        &self.totals
+    }
+
+    pub fn get(&self, txn: TxnId) -> Option<&TxnState> {
+        self.txns.slots.get(&txn).map(|slot| &*slot.state)
+    }
+
+    /// Not for changing its locks or its verdict.
+    pub fn get_mut(&mut self, txn: TxnId) -> Option<&mut TxnState> {
+        self.txns.slots.get_mut(&txn).map(|slot| Arc::make_mut(&mut slot.state))
+    }
+
+    pub fn lease_mut(&mut self, txn: TxnId) -> Option<&mut Lease> {
+        self.txns.slots.get_mut(&txn)?.lease.as_mut()
+    }
+
+    /// The number of the first lock that the next step would clear.
+    pub fn last_step(&self, holder: &TxnState) -> usize {
+        holder.locks.last_step(self.txns.step_bytes)
+    }
+
+    /// The next transaction to clear.
+    pub fn decided(&self) -> Option<&TxnState> {
+        self.get(*self.clearing.front()?)
+    }
+
+    /// The transaction must be new here, and have no locks yet.
+    pub fn insert(&mut self, state: TxnState, lease: Option<Lease>) {
+        let (txn, verdict, slot) = (state.txn.id, state.verdict, Slot { lease, state: Arc::new(state) });
+        self.totals.change(txn, [0; 3], Totals::of(&slot));
+        self.txns.slots.insert(txn, slot);
+        if let Some(verdict) = verdict {
+            self.plan_clearing(txn, verdict);
+        }
+    }
+
+    fn plan_clearing(&mut self, txn: TxnId, verdict: Verdict) {
+        let commits = |txn: &TxnId| matches!(self.get(*txn).and_then(|it| it.verdict), Some(Verdict::Committed(_)));
+        let at = match verdict {
+            Verdict::Committed(_) => self.clearing.partition_point(commits),
+            Verdict::RolledBack { .. } => self.clearing.len(),
+        };
+        self.clearing.insert(at, txn);
+    }
+
+    /// Changes a transaction, if it is here.
+    pub fn edit(&mut self, txn: TxnId, edit: impl FnOnce(&mut Edit)) {
+        let Some(slot) = self.txns.slots.get_mut(&txn) else { return };
+        let before = Totals::of(slot);
+        edit(&mut Edit { txn: Arc::make_mut(&mut slot.state), index: self.index.as_mut() });
+        self.totals.change(txn, before, Totals::of(slot));
+    }
+
+    /// Gives a transaction its verdict, and clears its locks from number `keep` on, once `last_look` has seen them.
+    /// With the last of them it leaves the table.
+    pub fn clear(&mut self, txn: TxnId, verdict: Verdict, keep: usize, last_look: impl FnOnce(Option<&TxnState>)) {
+        let Some(mut slot) = self.txns.slots.remove(&txn) else { return last_look(None) };
+        let (before, was_decided) = (Totals::of(&slot), slot.state.verdict.is_some());
+        last_look(Some(&slot.state));
+        if let Some(index) = &mut self.index {
+            slot.state.locks.from(keep).for_each(|(number, lock)| index.remove(txn, number, lock));
+        }
+        if keep == 0 {
+            self.totals.change(txn, before, [0; 3]);
+            return self.clearing.retain(|&other| other != txn);
+        }
+        let state = Arc::make_mut(&mut slot.state);
+        state.locks.truncate(keep);
+        (state.verdict, slot.lease) = (Some(verdict), None);
+        self.totals.change(txn, before, Totals::of(&slot));
+        self.txns.slots.insert(txn, slot);
+        if !was_decided {
+            self.plan_clearing(txn, verdict);
+        }
+    }
+
+    /// A copy, which takes the index with it.
+    pub fn fork(&mut self) -> LockTable {
+        let (txns, totals, clearing) = (self.txns.clone(), self.totals.clone(), self.clearing.clone());
+        LockTable { txns, totals, clearing, index: self.index.take() }
+    }
+
+    /// Frees a transaction or a key for each item.
+    pub fn into_garbage(self) -> impl Iterator<Item = ()> {
+        self.txns.slots.into_iter().map(drop).chain(self.index.into_iter().flat_map(Index::into_garbage))
+    }
+
+    pub fn is_indexed(&self) -> bool {
+        self.index.as_ref().is_some_and(Index::is_built)
+    }
+
+    pub fn index_step(&mut self) {
+        self.index.get_or_insert_default().build_step(&self.txns);
+    }
+
+    /// On a follower, after each entry.
+    pub fn index_if_large(&mut self) {
+        match self.totals.memory.total() / self.txns.step_bytes {
+            INDEXED_STEPS.. => self.index_step(),
+            steps if steps < INDEXED_STEPS / 2 => self.index = None,
+            _ => {}
+        }
+    }
+
+    fn index(&self) -> &Index {
+        self.index.as_ref().filter(|index| index.is_built()).expect("keys are looked up only once they are indexed")
+    }
+
+    pub fn find(&self, key: &[u8]) -> Option<Held<'_>> {
+        self.index().find(&self.txns, key)
+    }
+
+    /// The holder of each key in the range whose committed value may not be the stored one.
+    pub fn in_doubt(&self, range: (Bound<&[u8]>, Bound<&[u8]>)) -> impl Iterator<Item = TxnId> {
+        self.index().in_doubt(range)
+    }
+}
+
+/// Changes one transaction's locks, and the index with them.
+pub struct Edit<'a> {
+    pub txn: &'a mut TxnState,
+    index: Option<&'a mut Index>,
+}
+
+impl Edit<'_> {
+    pub fn push(&mut self, lock: RowLock) {
+        if let Some(index) = self.index.as_mut().filter(|_| self.txn.holds(&lock)) {
+            index.insert(self.txn.txn.id, self.txn.locks.end(), &lock);
+        }
+        self.txn.locks.push(lock);
+    }
+
+    /// The key stays as it is.
+    pub fn update(&mut self, number: u32, update: impl FnOnce(&mut RowLock)) {
+        let (txn, number) = (self.txn.txn.id, number as usize);
+        self.txn.locks.update(number, |lock| {
+            update(lock);
+            self.index.iter_mut().for_each(|index| index.update(txn, number, lock));
+        });
+    }
+
+    pub fn release(&mut self, numbers: &[u32]) {
+        let (txn, locks) = (self.txn.txn.id, &mut self.txn.locks);
+        for &number in numbers {
+            let released = locks.update(number as usize, |lock| std::mem::replace(lock, RowLock::released()));
+            if let (Some(lock), Some(index)) = (released, &mut self.index) {
+                index.remove(txn, number as usize, &lock);
+            }
+        }
+        let last = locks.from(0).rfind(|(_, lock)| !lock.is_released()).map(|(number, _)| number);
+        locks.truncate(last.map_or(0, |last| last + 1));
+    }
+}

@@ -1,0 +1,97 @@
+//! What the largest transactions cost the others.
+
+use super::*;
+use leasehold_proto::limits::*;
+
+const ROWS: usize = 20_000;
+
+fn key(number: usize) -> Key {
+    format!("row/{number:06}").into()
+}
+
+/// Locks the keys, a thousand at a time, and returns the first refusal.
+fn lock(rig: &mut Rig, txn: Txn, keys: impl Iterator<Item = Key>) -> Option<Response> {
+    let keys: Vec<_> = keys.map(|key| (key, Expect::Any)).collect();
+    (1..).zip(keys.chunks(1_000)).find_map(|(seq, keys)| {
+        let open = (txn.primary == 0).then(|| Open { reading: rig.now, name: String::new() });
+        let (start_ts, keys, wait) = (rig.timestamp(), keys.into(), Wait::No);
+        rig.send(1, Request::Lock(Lock { txn, seq, open, start_ts, pinned: false, keys, wait, yielding: false }));
+        Some(only_reply(rig)).filter(|reply| !matches!(reply, Response::Granted(_)))
+    })
+}
+
+fn prewrite(rig: &mut Rig, txn: Txn) {
+    let write = |number| Mutation { key: key(number), value: Some("new".into()), held: false };
+    for writes in Vec::from_iter((0..ROWS).map(write)).chunks(1_000) {
+        rig.send(1, Request::Prewrite(Prewrite { txn, start_ts: rig.timestamp(), writes: writes.into() }));
+        assert!(matches!(only_reply(rig), Response::Prewritten { .. }));
+    }
+    rig.advance(10);
+}
+
+#[test]
+fn a_large_commit_is_applied_in_steps_and_seen_whole_even_by_a_new_leader() {
+    let (mut rig, large) = (Rig::new(), txn(1, 1));
+    prewrite(&mut rig, large);
+    rig.send(0, Request::Resolve { txn: large.id, verdict: Verdict::Committed(rig.timestamp()) });
+    rig.flush();
+    rig.restart();
+    let (at, keys) = (rig.timestamp(), vec![key(0), key(ROWS - 1)]);
+    rig.send(1, Request::Get(Get { at, keys }));
+    assert_eq!(only_reply(&mut rig), Response::Values { at, values: vec![Some("new".into()); 2] });
+    assert_eq!(rig.rows.entries.len(), ROWS);
+    assert!(rig.most_puts <= 2_500, "{} rows in one entry", rig.most_puts);
+}
+
+#[test]
+fn a_lock_that_would_not_wait_is_not_refused_for_a_commit_that_is_being_applied() {
+    let (mut rig, large) = (Rig::new(), txn(1, 1));
+    prewrite(&mut rig, large);
+    rig.send(0, Request::Resolve { txn: large.id, verdict: Verdict::Committed(rig.timestamp()) });
+    assert_eq!(lock(&mut rig, txn(2, 0), [key(0)].into_iter()), None);
+}
+
+#[test]
+fn a_large_rollback_frees_a_wanted_row_in_its_first_entry() {
+    let (mut rig, large) = (Rig::new(), txn(1, 1));
+    assert_eq!(lock(&mut rig, large, std::iter::once(SEAT).chain((0..ROWS).map(key))), None);
+    rig.lock(txn(2, 0), Expect::Any);
+    rig.settle();
+    let verdict = Verdict::RolledBack { reason: AbortReason::Expired, floor: rig.timestamp() };
+    rig.send(0, Request::Resolve { txn: large.id, verdict });
+    assert!(matches!(replies(&rig.flush().after_commit)[..], [(2, Response::Granted(_))]));
+    assert!(rig.shard.applied.table.totals().locks > ROWS / 2, "the rest is cleared later");
+    rig.settle();
+    rig.send(1, Request::Locks { prefix: Key::new(), limit: 10 });
+    let Response::Locks(locks) = only_reply(&mut rig) else { panic!() };
+    assert_eq!(Vec::from_iter(locks.iter().map(|lock| (&lock.key, lock.holder.number))), [(&SEAT, 2)]);
+}
+
+#[test]
+fn a_checkpoint_comes_in_pieces_and_misses_what_followed_it() {
+    let (mut rig, large) = (Rig::new(), txn(1, 0));
+    assert_eq!(lock(&mut rig, large, (0..ROWS).map(key)), None);
+    let checkpoint = rig.shard.checkpoint();
+    rig.send(1, Request::Rollback { txn: large.id, start_ts: Timestamp::NONE });
+    rig.settle();
+    let pieces: Vec<_> = checkpoint.0.collect();
+    assert!(pieces.len() > 5, "{} pieces", pieces.len());
+    rig.shard.restore(&pieces.concat()).unwrap();
+    rig.with(|shard, cx| shard.lead(cx));
+    assert!(!rig.shard.leader.as_ref().unwrap().state.table.is_indexed(), "it takes office in steps");
+    assert_eq!(lock(&mut rig, txn(2, 0), [key(ROWS - 1)].into_iter()), Some(Response::Blocked { key: key(ROWS - 1) }));
+}
+
+#[test]
+fn a_client_that_takes_all_the_lock_memory_it_can_leaves_room_for_others() {
+    let mut rig = Rig::new();
+    let long_keys = |txn: u64| (0..20_000).map(move |n| Key::from([&key(n)[..], &[txn as u8; 4_000]].concat()));
+    let Some(Response::Invalid(why)) = lock(&mut rig, txn(1, 1), long_keys(1)) else { panic!() };
+    assert!(why.ends_with(&format!("bytes of locked keys is over the limit of {MAX_KEYS_BYTES}")), "{why}");
+    let refusals: Vec<_> = (2..6).map(|number| lock(&mut rig, txn(number, 1), long_keys(number))).collect();
+    assert_eq!(refusals[3], Some(Response::LockMemoryFull));
+    assert!(rig.shard.applied.table.totals().memory.total() < 220 << 20);
+
+    let stranger = Txn { id: TxnId { coordinator: 2, number: 1 }, ..txn(0, 0) };
+    assert_eq!(lock(&mut rig, stranger, (0..ROWS).map(key)), None);
+}
