@@ -6,6 +6,7 @@ use crate::threads::Threads;
 use crate::{http, logging, security};
 use anyhow::{Context, Result, ensure};
 use leasehold_core::node::{Config, Node, Tuning};
+use leasehold_core::shard::{LockBudget, TableTuning};
 use leasehold_flags as flags;
 use leasehold_net::{Role, Routes, Tls};
 use leasehold_store::DataFolder;
@@ -118,6 +119,7 @@ fn config(args: &Args, address: &str) -> Result<Config> {
         snapshot_bytes_per_sec: args.copy_rate_mib << 20,
         checkpoint_bytes: args.checkpoint_kib << 10,
         retained_bytes: args.checkpoint_kib << 11,
+        lock_table: TableTuning { budget: LockBudget::of((args.memory_mib << 20) as usize), ..TableTuning::default() },
         ..Tuning::default()
     };
     Ok(Config {
