@@ -4,23 +4,23 @@
 //! new term or a new path, and otherwise now and then. Calls go out again in the order they were made,
 //! so waiters rejoin a new leader's queues in their old order.
 
-mod delay;
-mod gate;
+mod backlog;
 mod paths;
-mod riders;
+mod piggyback;
 #[cfg(test)]
 mod tests;
+mod throttle;
 
 use crate::{Handle, MS, Micros, Output, Stats};
-use gate::Gate;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 pub(crate) use paths::Reading;
 use paths::{Peer, Route};
-use riders::Riders;
+use piggyback::Piggyback;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use throttle::Throttle;
 
 const TICK: Micros = 50 * MS;
 const FIRST_RESEND: Micros = 500 * MS;
@@ -79,8 +79,8 @@ pub(crate) struct Router {
     /// The shards', then the meta group's.
     routes: Vec<Route>,
     peers: FxHashMap<NodeId, Peer>,
-    riders: Riders,
-    gate: Gate,
+    piggyback: Piggyback,
+    throttle: Throttle,
     /// Moves on when the node that takes [`Target::AnyNode`] calls does not answer.
     any_node: usize,
     /// The nodes that it has moved on from. They come last, until all have had their turn.
@@ -101,18 +101,18 @@ impl Router {
         Router {
             routes: map.groups().map(|group| Route::new(map.replicas(group)[0])).collect(),
             any_node: (seed % map.shards.len() as u64) as usize,
-            gate: Gate::new(map.shards.len()),
+            throttle: Throttle::new(map.shards.len()),
             map,
             now,
             outputs: VecDeque::new(),
             stats: Stats::default(),
             frozen: FxHashSet::default(),
             calls: BTreeMap::new(),
-            // Or every coordinator's first read would draw the same lot.
+            // Or every coordinator's first read would draw the same priority.
             last_id: OWN_ID + seed % 64,
             issued: Issued::default(),
             peers: FxHashMap::default(),
-            riders: Riders::default(),
+            piggyback: Piggyback::default(),
             passed_over: FxHashSet::default(),
             map_asked_at: [0; 2],
             looked_at: 0,
@@ -128,7 +128,7 @@ impl Router {
         self.last_id
     }
 
-    /// The lot that the next call draws, if it is a read.
+    /// The priority that the next call draws, if it is a read.
     pub fn next_priority(&self) -> shed::Priority {
         shed::Priority::of_read(self.last_id + 1)
     }
@@ -136,7 +136,7 @@ impl Router {
     pub fn open(&mut self, owner: Owner, target: Target, request: Request) -> u64 {
         let id = self.next_id();
         let patience = first_patience(&request);
-        let owed_since = gate::is_timed(target, &request).then_some(self.now);
+        let owed_since = throttle::is_timed(target, &request).then_some(self.now);
         let mut call =
             OpenCall { owner, target, request, node: None, term: 0, sent_at: 0, owed_since, repeated: false, patience };
         self.transmit(id, &mut call);
@@ -156,7 +156,7 @@ impl Router {
     }
 
     pub fn has_unowned_calls(&self) -> bool {
-        !self.riders.is_empty() || self.calls.values().any(|call| matches!(call.owner, Owner::Until(_)))
+        !self.piggyback.is_empty() || self.calls.values().any(|call| matches!(call.owner, Owner::Until(_)))
     }
 
     pub fn send(&mut self, node: NodeId, lane: Lane, call: Call) {
@@ -176,7 +176,7 @@ impl Router {
         call.repeated = call.sent_at != 0;
         self.stats.resends += u64::from(call.repeated);
         (call.sent_at, call.term) = (self.now, self.route(group).term);
-        self.board(node);
+        self.pick_up(node);
         self.send(node, Lane::Work, Call { relay, ..Call::new(id, group, call.request.clone()) });
     }
 
@@ -217,9 +217,9 @@ impl Router {
             return None;
         }
         let (owner, target, repeated) = (call.owner, call.target, call.repeated);
-        self.gate.answered(self.now, call, reply, leader);
+        self.throttle.answered(self.now, call, reply, leader);
         if let Response::Prewritten { .. } = reply.response {
-            self.riders.prewritten(self.now - call.sent_at);
+            self.piggyback.prewritten(self.now - call.sent_at);
         }
         if matches!(reply.response, Response::Queued { .. }) {
             call.patience = QUEUED_RESEND;
@@ -248,19 +248,19 @@ impl Router {
             // This process was stalled, and replies may be waiting to be read.
             self.peers.values_mut().for_each(|peer| peer.probed_at = None);
         } else {
-            self.watch_delays();
+            self.watch_backlogs();
             self.resend_overdue();
             self.try_suspects();
         }
         self.watch_nodes();
-        self.send_overdue_riders();
-        if !(self.calls.is_empty() && self.riders.is_empty()) || self.gate.is_strict() {
+        self.send_overdue_piggyback();
+        if !(self.calls.is_empty() && self.piggyback.is_empty()) || self.throttle.is_throttling() {
             self.keep_ticking();
         }
     }
 
     fn resend_overdue(&mut self) {
-        let (now, lag) = (self.now, self.gate.lag);
+        let (now, lag) = (self.now, self.throttle.lag);
         let overdue = |call: &OpenCall| call.node.is_none() || now - call.sent_at >= call.patience + lag;
         if let Some(call) = self.calls.values().find(|call| call.target == Target::AnyNode && overdue(call)) {
             self.change_any_node(call.node);

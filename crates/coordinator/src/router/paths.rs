@@ -141,7 +141,7 @@ impl Router {
     /// Probes a few suspects in turn while a call for any node is stuck. They would otherwise stay suspect, even if the
     /// only node that is trusted is of no use. The probes take the call's own lane, whose connection may be dead too.
     pub(super) fn try_suspects(&mut self) {
-        if self.now - self.tried_at < MAP_PACE + self.gate.lag || !self.calls.values().any(OpenCall::is_stuck) {
+        if self.now - self.tried_at < MAP_PACE + self.throttle.lag || !self.calls.values().any(OpenCall::is_stuck) {
             return;
         }
         let suspects: Vec<_> = self.map.nodes.iter().map(|node| node.id).filter(|&id| self.is_suspect(id)).collect();
@@ -170,7 +170,7 @@ impl Router {
 
     /// Asks every replica who leads, unless they have just been asked.
     pub fn search(&mut self, group: GroupId) {
-        let (now, lag) = (self.now, self.gate.lag);
+        let (now, lag) = (self.now, self.throttle.lag);
         let route = self.route(group);
         let long = route.lost.is_some_and(|since| now - since > LONG_SEARCH);
         let relaying = route.lost.is_none() && route.via != route.leader;
@@ -365,7 +365,7 @@ impl Router {
         for (node, group) in owing {
             let peer = self.peers.entry(node).or_default();
             match peer.probed_at {
-                Some(at) if now - at >= PROBE_PATIENCE + self.gate.lag => self.suspect(node),
+                Some(at) if now - at >= PROBE_PATIENCE + self.throttle.lag => self.suspect(node),
                 None if now - peer.heard_at >= QUIET => {
                     peer.probed_at = Some(now);
                     self.probe(node, group);

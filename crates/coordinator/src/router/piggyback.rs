@@ -1,4 +1,4 @@
-//! Lets the news of a commit ride on the next call to its node.
+//! Piggybacks the resolve of a commit on the next call to its node.
 //!
 //! Invariant: a verdict is held for less than a tenth of a second, and not once its shard says that
 //! somebody waits for it.
@@ -19,7 +19,7 @@ const SLOW_ROUND: Micros = 3 * MS;
 const HOLD: Micros = 40 * MS;
 
 #[derive(Default)]
-pub(super) struct Riders {
+pub(super) struct Piggyback {
     /// A moving average of how long prewrites take.
     round: Micros,
     /// For each node, its last call and a moving average of the time between calls.
@@ -28,7 +28,7 @@ pub(super) struct Riders {
     held: BTreeMap<NodeId, (Micros, Vec<(GroupId, Request)>)>,
 }
 
-impl Riders {
+impl Piggyback {
     pub fn is_empty(&self) -> bool {
         self.held.is_empty()
     }
@@ -42,37 +42,37 @@ impl Router {
     /// Like [`Router::tell`], for a shard that will say so if it cannot wait.
     pub fn tell_soon(&mut self, group: GroupId, request: Request) {
         let via = self.route(group).via;
-        let busy = self.riders.pace.get(&via).is_some_and(|&(_, gap)| gap < HOLD + TICK);
-        if !busy || self.riders.round < SLOW_ROUND {
+        let busy = self.piggyback.pace.get(&via).is_some_and(|&(_, gap)| gap < HOLD + TICK);
+        if !busy || self.piggyback.round < SLOW_ROUND {
             return self.tell(group, request);
         }
-        self.riders.held.entry(via).or_insert((self.now, Vec::new())).1.push((group, request));
+        self.piggyback.held.entry(via).or_insert((self.now, Vec::new())).1.push((group, request));
         self.keep_ticking();
     }
 
     /// Somebody waits at this shard.
     pub fn hurry(&mut self, group: GroupId) {
         let via = self.route(group).via;
-        self.send_riders(via);
+        self.send_piggyback(via);
     }
 
     /// A call is about to leave for `node`.
-    pub(super) fn board(&mut self, node: NodeId) {
-        let (last, gap) = self.riders.pace.entry(node).or_default();
+    pub(super) fn pick_up(&mut self, node: NodeId) {
+        let (last, gap) = self.piggyback.pace.entry(node).or_default();
         // Capped, so that a burst after a quiet time soon counts as busy.
         *gap = (7 * *gap + (self.now - *last).min(4 * (HOLD + TICK))) / 8;
         *last = self.now;
-        self.send_riders(node);
+        self.send_piggyback(node);
     }
 
-    pub(super) fn send_overdue_riders(&mut self) {
+    pub(super) fn send_overdue_piggyback(&mut self) {
         let now = self.now;
-        let overdue: Vec<_> = self.riders.held.extract_if(.., |_, (since, _)| now - *since >= HOLD).collect();
+        let overdue: Vec<_> = self.piggyback.held.extract_if(.., |_, (since, _)| now - *since >= HOLD).collect();
         overdue.into_iter().flat_map(|(_, (_, held))| held).for_each(|(group, request)| self.tell(group, request));
     }
 
-    fn send_riders(&mut self, node: NodeId) {
-        let (_, held) = self.riders.held.remove(&node).unwrap_or_default();
+    fn send_piggyback(&mut self, node: NodeId) {
+        let (_, held) = self.piggyback.held.remove(&node).unwrap_or_default();
         held.into_iter().for_each(|(group, request)| self.tell(group, request));
     }
 }

@@ -149,9 +149,35 @@ fn waiting_in_line_is_not_overload() {
 }
 
 #[test]
+fn a_machine_that_loses_most_of_its_time_in_bursts_is_not_overloaded() {
+    for (starved_ms, capacity) in [(100, 0), (400, 1), (900, 1), (1_500, 2)] {
+        let mut rig = Rig::new();
+        for _ in 0..8 {
+            rig.capacity = capacity;
+            let starved = rig.run(starved_ms, 4);
+            rig.capacity = 8;
+            assert_eq!(starved.refused + rig.run(starved_ms + 100, 4).refused, 0, "{starved_ms} ms at {capacity}");
+        }
+    }
+}
+
+#[test]
+fn a_fixed_number_of_tasks_is_never_refused() {
+    let mut rig = Rig::new();
+    let mut ended = rig.run(1, 5_000).granted;
+    for ms in 0..20_000 {
+        rig.capacity = 8 - (ms / 500).min(7);
+        let tally = rig.run(1, ended);
+        assert_eq!(tally.refused, 0, "after {ms} ms");
+        ended = tally.granted;
+    }
+    assert!(rig.oldest_ms() > 2_000);
+}
+
+#[test]
 fn a_delay_that_refusing_does_not_shorten_is_put_up_with() {
     let mut rig = Rig::new();
-    let slowing = (1..=30).map(|step| {
+    let slowing = (1..=80).map(|step| {
         rig.round_trip = step * 20 * MS;
         rig.run(50, 1).refused
     });
