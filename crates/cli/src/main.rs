@@ -10,10 +10,10 @@ mod inspect;
 mod interrupt;
 mod output;
 mod shell;
-mod spelling;
 mod target;
 
 use clap::{Parser, Subcommand};
+use leasehold_flags::spelling;
 use std::process::ExitCode;
 
 #[global_allocator]
@@ -52,6 +52,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    leasehold_server::security::choose_cryptography();
     let result = match Cli::parse().command {
         Command::Up(args) => leasehold_local::command::run(args),
         Command::Node(args) => leasehold_server::command::node::run(args),

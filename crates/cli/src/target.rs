@@ -46,7 +46,7 @@ impl Target {
 #[derive(Clone)]
 pub struct Dialler {
     pub endpoints: Vec<String>,
-    tls: Option<Tls>,
+    pub tls: Option<Tls>,
     routes: Routes,
 }
 

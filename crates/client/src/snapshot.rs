@@ -16,9 +16,7 @@ impl Range {
     /// Every key that begins with `prefix`.
     pub fn prefix(prefix: impl AsRef<[u8]>) -> Range {
         let start = owned(prefix);
-        let end =
-            start.iter().rposition(|&byte| byte < u8::MAX).map(|last| [&start[..last], &[start[last] + 1]].concat());
-        Range { end: end.map(Key::from), start }
+        Range { end: leasehold_proto::prefix_end(&start), start }
     }
 
     /// What is left of this range after `key`: the next page of a scan.

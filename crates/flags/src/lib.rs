@@ -1,5 +1,7 @@
 //! One parser for each kind of value that a command takes, so that what one command accepts, all do.
 
+pub mod spelling;
+
 use clap::builder::{PossibleValue, StringValueParser, TypedValueParser};
 use std::ffi::OsStr;
 use std::net::SocketAddr;

@@ -3,10 +3,10 @@
 use crate::api::gateway_server::SERVICE_NAME;
 use crate::metrics::Metrics;
 use crate::worker::{Shared, Worker};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use leasehold::Client;
 use leasehold_flags::{self as flags, List};
-use leasehold_net::Tls;
+use leasehold_proto::wire::Purpose;
 use leasehold_server::{http, logging, security};
 use std::io::Write;
 use std::net::SocketAddr;
@@ -16,8 +16,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
@@ -49,25 +49,31 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let _log = logging::start();
-    rlimit::increase_nofile_limit(u64::MAX)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))?;
     Ok(ExitCode::SUCCESS)
 }
 
 async fn serve(args: Args) -> Result<()> {
-    let tls = args.security.for_listener(args.listen)?;
-    let observed =
-        args.metrics.map(|address| args.security.for_listener(address).map(|tls| (address, tls))).transpose()?;
+    // The other half of the descriptors is for the links to nodes.
+    let room = Arc::new(Semaphore::new((rlimit::increase_nofile_limit(u64::MAX)? / 2).min(u32::MAX.into()) as usize));
+    let tls = args.security.for_listeners([args.listen].into_iter().chain(args.metrics))?;
+    let limited = tls.as_ref().is_some_and(|tls| tls.own().access.permissions.is_limited());
+    ensure!(!limited, "--tls must name a gateway's certificate: limit those of its applications instead");
+    security::watch(tls.clone())?;
     let listener = TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
 
-    let (metrics, (health, health_service)) = (Arc::new(Metrics::new()?), health_reporter());
+    let (metrics, (health, health_service)) = (Arc::new(Metrics::new(tls.as_ref())?), health_reporter());
     let (stop, stopping) = tokio::sync::watch::channel(());
     let shared = Shared {
-        client: args.security.tls.into_iter().fold(Client::builder(), |client, folder| client.tls(folder)),
+        client: args
+            .security
+            .tls
+            .into_iter()
+            .fold(Client::builder().purpose(Purpose::Gateway), |client, folder| client.tls(folder)),
         endpoints: args.endpoints.concat(),
-        tls: tls.as_ref().map(acceptor),
+        tls: tls.clone(),
         metrics: metrics.clone(),
-        write_room: Arc::new(tokio::sync::Semaphore::new((args.memory_mib as usize) << 20)),
+        write_room: Arc::new(Semaphore::new((args.memory_mib as usize) << 20)),
         routes: Routes::new(health_service),
         stopping,
     };
@@ -75,7 +81,7 @@ async fn serve(args: Args) -> Result<()> {
     for _ in 0..args.threads.map_or(std::thread::available_parallelism()?.get().min(4), usize::from) {
         workers.push(Worker::start(&shared).await.context("cannot reach the cluster")?);
     }
-    if let Some((address, tls)) = observed {
+    if let Some(address) = args.metrics {
         let (metrics, clients): (_, Vec<_>) =
             (metrics.clone(), workers.iter().map(|worker| worker.db.clone()).collect());
         // It builds a runtime, which may not be dropped inside this one.
@@ -90,7 +96,7 @@ async fn serve(args: Args) -> Result<()> {
     // Whoever started the gateway may wait for this line, or may be gone.
     _ = writeln!(std::io::stdout(), "Listening on {}.", listener.local_addr()?);
     tokio::select! {
-        () = accept(listener, &workers) => {}
+        () = accept(listener, &workers, room) => {}
         () = watch_cluster(&workers[0].db, &metrics, &health) => {}
         () = signalled() => {}
     }
@@ -105,16 +111,18 @@ async fn serve(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn acceptor(tls: &Tls) -> TlsAcceptor {
-    let mut config = (*tls.server_config()).clone();
-    config.alpn_protocols = vec![b"h2".to_vec()];
-    Arc::new(config).into()
-}
-
-async fn accept(listener: TcpListener, workers: &[Worker]) {
+/// `room` has a permit for each connection that applications may have open.
+async fn accept(listener: TcpListener, workers: &[Worker], room: Arc<Semaphore>) {
+    static LIMIT: logging::RateLimit = logging::RateLimit::new();
     for worker in workers.iter().cycle() {
         match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-            Ok(socket) => worker.admit(socket),
+            Ok(socket) => match room.clone().try_acquire_owned() {
+                Ok(place) => worker.admit(socket, place),
+                Err(_) if let Some(left_out) = LIMIT.admit(std::time::Instant::now()) => {
+                    tracing::warn!(left_out, "refused a connection: the gateway has no free one");
+                }
+                Err(_) => {}
+            },
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 sleep(Duration::from_millis(100)).await;

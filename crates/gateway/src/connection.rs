@@ -7,6 +7,7 @@
 //! then come sooner. A user timeout lifts that limit for retransmissions, and not for the probes that it sends while
 //! the peer's window is closed or the route is gone. So the cap grows with the lease.
 
+use leasehold_net::{Access, Credential};
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
@@ -14,17 +15,32 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::OwnedSemaphorePermit;
 use tonic::transport::server::Connected;
+
+/// What a connection's calls know of it.
+#[derive(Clone)]
+pub struct Caller {
+    pub longest: LongestLease,
+    /// `None` without TLS.
+    credential: Option<Arc<Credential>>,
+}
+
+impl Caller {
+    pub fn of<T>(request: &tonic::Request<T>) -> &Caller {
+        request.extensions().get().expect("every request comes on a `Connection`")
+    }
+
+    pub fn access(&self) -> &Access {
+        self.credential.as_ref().map_or(Access::all(), |credential| &credential.access)
+    }
+}
 
 /// In milliseconds, shared by a connection and its streams.
 #[derive(Clone, Default)]
 pub struct LongestLease(Arc<AtomicU32>);
 
 impl LongestLease {
-    pub fn of<T>(request: &tonic::Request<T>) -> LongestLease {
-        request.extensions().get::<Self>().expect("every request comes on a `Connection`").clone()
-    }
-
     /// Takes effect when the connection next writes.
     pub fn raise_to(&self, lease_ms: u32) {
         self.0.fetch_max(lease_ms, Relaxed);
@@ -34,17 +50,23 @@ impl LongestLease {
 /// A TCP stream, with or without TLS.
 pub struct Connection<T> {
     socket: T,
-    longest: LongestLease,
+    caller: Caller,
     tuned_for: u32,
+    _place: OwnedSemaphorePermit,
 }
 
 impl<T: AsRawFd + Unpin> Connection<T> {
-    pub fn new(socket: T) -> Self {
-        Connection { socket, longest: LongestLease::default(), tuned_for: 0 }
+    pub fn new(socket: T, credential: Option<Arc<Credential>>, place: OwnedSemaphorePermit) -> Self {
+        Connection {
+            socket,
+            caller: Caller { longest: LongestLease::default(), credential },
+            tuned_for: 0,
+            _place: place,
+        }
     }
 
     fn tuned(&mut self) -> Pin<&mut T> {
-        let lease_ms = self.longest.0.load(Relaxed);
+        let lease_ms = self.caller.longest.0.load(Relaxed);
         if lease_ms != self.tuned_for {
             self.tuned_for = lease_ms;
             // Without it the connection works, and only recovers later.
@@ -79,15 +101,18 @@ fn cap_backoff(_: &impl AsRawFd, _: u32) -> io::Result<()> {
 }
 
 impl<T> Connected for Connection<T> {
-    type ConnectInfo = LongestLease;
+    type ConnectInfo = Caller;
 
-    fn connect_info(&self) -> LongestLease {
-        self.longest.clone()
+    fn connect_info(&self) -> Caller {
+        self.caller.clone()
     }
 }
 
 impl<T: AsyncRead + Unpin> AsyncRead for Connection<T> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        if self.caller.credential.as_ref().is_some_and(|credential| credential.is_withdrawn()) {
+            return Poll::Ready(Err(io::ErrorKind::PermissionDenied.into()));
+        }
         Pin::new(&mut self.socket).poll_read(cx, buf)
     }
 }

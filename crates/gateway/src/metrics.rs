@@ -2,6 +2,7 @@
 
 use crate::api;
 use leasehold::Client;
+use leasehold_net::Tls;
 use leasehold_server::http::{Page, StatusCode};
 use leasehold_server::logging::RateLimit;
 use prometheus::core::Collector;
@@ -21,11 +22,12 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new() -> prometheus::Result<Metrics> {
+    pub fn new(tls: Option<&Tls>) -> prometheus::Result<Metrics> {
         fn add<T: Collector + Clone + 'static>(registry: &Registry, metric: T) -> prometheus::Result<T> {
             registry.register(Box::new(metric.clone())).map(|()| metric)
         }
         let registry = Registry::new_custom(Some("leasehold_gateway".into()), None)?;
+        leasehold_server::security::register_expiry(&registry, tls)?;
         let counter = |name: &str, help: &str| add(&registry, IntCounter::new(name, help)?);
         let histogram = |name: &str, help: &str| {
             let options = HistogramOpts::new(name, help).buckets(exponential_buckets(25e-5, 2.0, 18)?);

@@ -3,11 +3,12 @@
 use crate::api::gateway_server::{Gateway, GatewayServer};
 use crate::api::outcome::State;
 use crate::api::{self, GetOutcomeRequest, Request, Response};
-use crate::connection::LongestLease;
+use crate::connection::Caller;
 use crate::metrics::Metrics;
 use crate::transact::transact;
 use leasehold::limits::MAX_FRAME_BYTES;
 use leasehold::{Client, Error, Outcome};
+use leasehold_net::Role;
 use std::sync::Arc;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
@@ -27,6 +28,15 @@ impl Service {
     pub fn into_server(self) -> GatewayServer<Service> {
         GatewayServer::new(self).max_decoding_message_size(MAX_FRAME_BYTES)
     }
+
+    /// Every method starts here, and uses only the client that it gets.
+    fn on_behalf_of<T>(&self, request: &tonic::Request<T>) -> Result<Service, Status> {
+        let access = Caller::of(request).access();
+        if access.role < Role::Client || access.permissions.is_limited() {
+            return Err(Status::permission_denied("a monitor's certificate is only for metrics and health"));
+        }
+        Ok(self.clone())
+    }
 }
 
 #[tonic::async_trait]
@@ -41,7 +51,7 @@ impl Gateway for Service {
             return Err(Status::resource_exhausted(format!("the gateway has {MAX_OPEN} transactions open")));
         }
         let (outbox, responses) = mpsc::channel(2);
-        let (service, longest) = (self.clone(), LongestLease::of(&request));
+        let (service, longest) = (self.on_behalf_of(&request)?, Caller::of(&request).longest.clone());
         service.metrics.open.inc();
         tokio::spawn(async move {
             transact(&service, &longest, request.into_inner(), outbox).await;
@@ -54,9 +64,10 @@ impl Gateway for Service {
         &self,
         request: tonic::Request<GetOutcomeRequest>,
     ) -> Result<tonic::Response<api::Outcome>, Status> {
+        let db = self.on_behalf_of(&request)?.db;
         let GetOutcomeRequest { token, settle } = request.into_inner();
         let token = token.parse().map_err(|_| Status::invalid_argument("that is not a transaction's token"))?;
-        let outcome = if settle { self.db.settle(token).await } else { self.db.outcome(token).await };
+        let outcome = if settle { db.settle(token).await } else { db.outcome(token).await };
         let (state, timestamp) = match outcome {
             Ok(Outcome::Committed(at)) => (State::Committed, at.0),
             Ok(Outcome::RolledBack(_)) => (State::RolledBack, 0),

@@ -6,14 +6,16 @@ use crate::metrics::Metrics;
 use crate::service::Service;
 use anyhow::Result;
 use leasehold::{Client, ClientBuilder};
+use leasehold_net::Tls;
 use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_rustls::TlsAcceptor;
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
@@ -31,15 +33,15 @@ pub struct Worker {
 
 #[derive(Clone)]
 enum Door {
-    Plain(mpsc::Sender<TcpStream>),
-    Tls(TlsAcceptor, mpsc::Sender<tokio_rustls::server::TlsStream<TcpStream>>),
+    Plain(mpsc::Sender<Connection<TcpStream>>),
+    Tls(Tls, mpsc::Sender<Connection<tokio_rustls::server::TlsStream<TcpStream>>>),
 }
 
 /// What the workers have in common.
 pub struct Shared {
     pub client: ClientBuilder,
     pub endpoints: Vec<String>,
-    pub tls: Option<TlsAcceptor>,
+    pub tls: Option<Tls>,
     pub metrics: Arc<Metrics>,
     pub write_room: Arc<Semaphore>,
     /// The health service, to which each worker adds the rest.
@@ -69,20 +71,25 @@ impl Worker {
             .add_service(reflection().build_v1alpha()?);
         let door = match &shared.tls {
             None => Door::Plain(serve(&runtime, routes, shared.stopping.clone())),
-            Some(acceptor) => Door::Tls(acceptor.clone(), serve(&runtime, routes, shared.stopping.clone())),
+            Some(tls) => Door::Tls(tls.clone(), serve(&runtime, routes, shared.stopping.clone())),
         };
         Ok(Worker { db, runtime, door })
     }
 
-    pub fn admit(&self, socket: std::net::TcpStream) {
+    pub fn admit(&self, socket: std::net::TcpStream, place: OwnedSemaphorePermit) {
         let door = self.door.clone();
         self.runtime.spawn(async move {
             socket.set_nodelay(true)?;
             let socket = TcpStream::from_std(socket)?;
             match door {
-                Door::Plain(server) => _ = server.send(socket).await,
+                Door::Plain(server) => _ = server.send(Connection::new(socket, None, place)).await,
                 Door::Tls(tls, server) => {
-                    _ = server.send(tokio::time::timeout(HANDSHAKE, tls.accept(socket)).await??).await
+                    let mut config = (*tls.server_config()).clone();
+                    config.alpn_protocols = vec![b"h2".to_vec()];
+                    let handshake = TlsAcceptor::from(Arc::new(config)).accept(socket);
+                    let stream = tokio::time::timeout(HANDSHAKE, handshake).await??;
+                    let credential = tls.credential(stream.get_ref().1).ok_or(ErrorKind::PermissionDenied)?;
+                    _ = server.send(Connection::new(stream, Some(credential), place)).await;
                 }
             }
             std::io::Result::Ok(())
@@ -91,7 +98,7 @@ impl Worker {
 }
 
 /// Serves the connections that are sent to the result.
-fn serve<T>(runtime: &Handle, routes: Routes, mut stopping: watch::Receiver<()>) -> mpsc::Sender<T>
+fn serve<T>(runtime: &Handle, routes: Routes, mut stopping: watch::Receiver<()>) -> mpsc::Sender<Connection<T>>
 where
     T: AsyncRead + AsyncWrite + AsRawFd + Unpin + Send + 'static,
 {
@@ -107,7 +114,7 @@ where
         .http2_keepalive_interval(Some(Duration::from_secs(60)))
         .http2_keepalive_timeout(Some(Duration::from_millis(leasehold::limits::MAX_LEASE_MS.into())))
         .add_routes(routes);
-    let connections = ReceiverStream::new(connections).map(Connection::new).map(Ok::<_, Infallible>);
+    let connections = ReceiverStream::new(connections).map(Ok::<_, Infallible>);
     runtime.spawn(server.serve_with_incoming_shutdown(connections, async move { _ = stopping.changed().await }));
     door
 }

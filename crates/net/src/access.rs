@@ -1,27 +1,109 @@
-//! What the holder of a certificate may do.
+//! What the holder of a certificate may do, and how the certificate says so.
 //!
-//! Invariant: every call from a client passes [`Access::admit`], and every reply to it [`Access::redact`].
+//! Invariant: a process has only the role and permissions that the cluster's authority wrote into its certificate.
+//!
+//! A role is a reserved DNS name in the certificate. Whoever dials a node demands the node's name, so a client's
+//! certificate cannot answer as one. Limits are URIs beside it: `leasehold:read-only` and `leasehold:prefix:seat/`.
 
-use crate::Role;
-use leasehold_proto::{Request, Response};
+use leasehold_proto::{Key, Permissions, Request, Response};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use std::sync::{Arc, LazyLock};
+
+const SCHEME: &str = "leasehold:";
+const READ_ONLY: &str = "read-only";
+const PREFIX: &str = "prefix:";
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
+
+/// Each role may do all that the ones before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// Reads metrics and health over HTTP.
+    Monitor,
+    /// Runs transactions.
+    Client,
+    /// Creates and changes clusters.
+    Operator,
+    /// Takes part in replication.
+    Node,
+}
+
+impl Role {
+    /// Every role's name ends in this, and no real host's does.
+    pub const DOMAIN: &str = "leasehold.invalid";
+
+    pub fn dns_name(self) -> &'static str {
+        match self {
+            Role::Monitor => "monitor.leasehold.invalid",
+            Role::Client => "client.leasehold.invalid",
+            Role::Operator => "operator.leasehold.invalid",
+            Role::Node => "node.leasehold.invalid",
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Access {
     pub role: Role,
+    pub permissions: Arc<Permissions>,
 }
 
 impl Access {
     /// Without TLS nobody can be told apart, so everybody has this.
-    pub const ALL: &Access = &Access { role: Role::Node };
+    pub fn all() -> &'static Access {
+        static ALL: LazyLock<Access> = LazyLock::new(|| Access { role: Role::Node, permissions: Arc::default() });
+        &ALL
+    }
 
-    /// Says why not, if the call must not be made.
+    /// The URIs that put these limits into a certificate.
+    pub fn limit_names(read_only: bool, prefixes: &[Key]) -> Vec<String> {
+        let prefixes = prefixes.iter().map(|prefix| format!("{SCHEME}{PREFIX}{}", percent_encode(prefix, ESCAPED)));
+        prefixes.chain(read_only.then(|| format!("{SCHEME}{READ_ONLY}"))).collect()
+    }
+
+    /// A limit that this build cannot enforce makes the certificate useless, and not unlimited.
+    pub(crate) fn from_names(dns_names: &[&str], uris: &[&str]) -> Result<Access, String> {
+        let named = |role: &Role| dns_names.iter().any(|name| name.eq_ignore_ascii_case(role.dns_name()));
+        let role = [Role::Node, Role::Operator, Role::Client, Role::Monitor].into_iter().find(named);
+        let role = role.ok_or("the certificate names no Leasehold role")?;
+        let (mut read_only, mut prefixes) = (false, Vec::new());
+        for limit in uris.iter().filter_map(|uri| uri.strip_prefix(SCHEME)) {
+            match limit.strip_prefix(PREFIX) {
+                _ if role != Role::Client => return Err("only a client's certificate can have limits".to_owned()),
+                Some(prefix) => prefixes.push(percent_decode_str(prefix).collect()),
+                None if limit == READ_ONLY => read_only = true,
+                None => return Err(format!("the certificate has the unknown limit {limit:?}")),
+            }
+        }
+        Ok(Access { role, permissions: Arc::new(Permissions::new(read_only, prefixes)) })
+    }
+
+    /// Every call from a client passes here. Says why not, if it must not be made.
     pub fn admit(&self, request: &mut Request) -> Result<(), String> {
         if request.needs_operator() && self.role < Role::Operator {
             return Err("this needs an operator's certificate".to_owned());
         }
-        Ok(())
+        self.permissions.confine(request);
+        self.permissions.check(request).map_err(|forbidden| forbidden.to_string())
     }
 
-    /// Takes out of a reply what its receiver must not see.
-    pub fn redact(&self, _response: &mut Response) {}
+    /// Every reply to a client passes here.
+    pub fn redact(&self, response: &mut Response) {
+        self.permissions.redact(response);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_come_back_from_their_names_and_an_unknown_one_is_refused() {
+        let prefixes = vec![Key::from("seat/{a b}%20"), Key::from(&[0, 255][..])];
+        let names = Access::limit_names(true, &prefixes);
+        let uris: Vec<_> = names.iter().map(String::as_str).chain(["spiffe://shop/checkout"]).collect();
+        let access = Access::from_names(&[Role::Client.dns_name()], &uris).unwrap();
+        assert_eq!(*access.permissions, Permissions::new(true, prefixes));
+        assert!(Access::from_names(&[Role::Client.dns_name()], &["leasehold:weekdays"]).is_err());
+        assert!(Access::from_names(&[Role::Node.dns_name()], &uris).is_err());
+    }
 }

@@ -1,21 +1,64 @@
-//! What a verified certificate says about its holder.
+//! What a certificate says about its holder.
 
 use crate::Access;
+use rustls::pki_types::CertificateDer;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::ext::pkix::{SubjectAltName, name::GeneralName};
+
+const DAY: u64 = 24 * 3600;
+/// How long before a certificate's end the warnings begin.
+const NOTICE: Duration = Duration::from_secs(30 * DAY);
 
 #[derive(Debug)]
 pub struct Credential {
+    pub name: String,
     pub access: Access,
+    pub expires: SystemTime,
     withdrawn: AtomicBool,
 }
 
 impl Credential {
-    pub(crate) fn new(access: Access) -> Credential {
-        Credential { access, withdrawn: AtomicBool::new(false) }
+    pub(crate) fn read(certificate: &CertificateDer) -> Result<Credential, Box<dyn std::error::Error>> {
+        let certificate = Certificate::from_der(certificate)?;
+        let certificate = certificate.tbs_certificate();
+        let names = certificate.get_extension::<SubjectAltName>()?.map_or_else(Vec::new, |(_, names)| names.0);
+        let (mut dns_names, mut uris) = (Vec::new(), Vec::new());
+        for name in &names {
+            match name {
+                GeneralName::DnsName(name) => dns_names.push(name.as_str()),
+                GeneralName::UniformResourceIdentifier(uri) => uris.push(uri.as_str()),
+                _ => {}
+            }
+        }
+        Ok(Credential {
+            name: certificate.subject().common_name()?.map(|name| name.value().into_owned()).unwrap_or_default(),
+            access: Access::from_names(&dns_names, &uris)?,
+            expires: certificate.validity().not_after.to_system_time(),
+            withdrawn: AtomicBool::new(false),
+        })
     }
 
     /// Whether it has been revoked, or its authority dropped, since it was verified. Its connections must then close.
     pub fn is_withdrawn(&self) -> bool {
         self.withdrawn.load(Relaxed)
+    }
+
+    pub(crate) fn set_withdrawn(&self, withdrawn: bool) {
+        self.withdrawn.store(withdrawn, Relaxed);
+    }
+
+    /// Such as `certificate "checkout" expires in 3 days`, once it is time to renew it.
+    pub fn expiry_warning(&self) -> Option<String> {
+        let when = match self.expires.duration_since(SystemTime::now()) {
+            Ok(left) if left > NOTICE => return None,
+            Ok(left) if left.as_secs() >= 2 * DAY => format!("expires in {} days", left.as_secs() / DAY),
+            Ok(left) if left.as_secs() >= 2 * 3600 => format!("expires in {} hours", left.as_secs() / 3600),
+            Ok(left) => format!("expires in {} minutes", left.as_secs() / 60),
+            Err(_) => "has expired".to_owned(),
+        };
+        Some(format!("certificate {:?} {when}", self.name))
     }
 }

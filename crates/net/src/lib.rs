@@ -4,15 +4,16 @@ mod access;
 mod address;
 mod clock;
 mod credential;
+mod provider;
 mod routes;
 mod session;
 mod tls;
 
-pub use access::Access;
+pub use access::{Access, Role};
 pub use address::{BadAddress, parse_address};
 pub use clock::BootInstant;
 pub use credential::Credential;
 pub use routes::{BadRoute, ROUTES_VARIABLE, Routes};
 pub use rustls;
 pub use session::{Session, most_telling, wait_until_serving};
-pub use tls::{Role, TLS_VARIABLE, Tls, TlsError};
+pub use tls::{TLS_VARIABLE, Tls, TlsError, explain};

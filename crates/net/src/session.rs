@@ -1,6 +1,6 @@
 //! A blocking connection to one node, one call at a time, for tools that create and watch clusters.
 
-use crate::Tls;
+use crate::{Credential, Tls, explain};
 use leasehold_proto::wire::{self, Hello, Lane, Purpose};
 use leasehold_proto::{
     Call, ClusterMap, GroupId, META, NodeId, NodeStatus, Notice, ReplicaStatus, Request, Response, Role,
@@ -8,6 +8,7 @@ use leasehold_proto::{
 use serde::Serialize;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,8 @@ impl<T: Read + Write + Send> Stream for T {}
 
 pub struct Session {
     stream: Box<dyn Stream>,
+    /// The node's certificate.
+    pub credential: Option<Arc<Credential>>,
     received: Vec<u8>,
     last_id: u64,
 }
@@ -44,7 +47,7 @@ impl Session {
         for attempt in attempts {
             match attempt {
                 Ok(session) => return Ok(session),
-                Err(error) => failure = most_telling(failure, error),
+                Err(error) => failure = most_telling(failure, explain(error)),
             }
         }
         Err(failure)
@@ -55,14 +58,18 @@ impl Session {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(timeout))?;
         stream.set_write_timeout(Some(timeout))?;
-        let stream: Box<dyn Stream> = match tls {
-            None => Box::new(stream),
-            Some(tls) => {
-                let connection = rustls::ClientConnection::new(tls.client_config(), Tls::server_name());
-                Box::new(rustls::StreamOwned::new(connection.map_err(io::Error::other)?, stream))
-            }
-        };
-        let mut session = Session { stream, received: Vec::new(), last_id: 0 };
+        let Some(tls) = tls else { return Session::greet(Box::new(stream), None) };
+        let connection = rustls::ClientConnection::new(tls.client_config(), Tls::server_name());
+        let mut stream = rustls::StreamOwned::new(connection.map_err(io::Error::other)?, stream);
+        stream
+            .flush()
+            .map_err(|error| if error.kind() == ErrorKind::WouldBlock { ErrorKind::TimedOut.into() } else { error })?;
+        let credential = tls.credential(&stream.conn);
+        Session::greet(Box::new(stream), credential)
+    }
+
+    fn greet(stream: Box<dyn Stream>, credential: Option<Arc<Credential>>) -> io::Result<Session> {
+        let mut session = Session { stream, credential, received: Vec::new(), last_id: 0 };
         session.send(&Hello { purpose: Purpose::Operator, ..Hello::new(0, None, Lane::Work) })?;
         session.receive(|bytes| Ok(Hello::decode(bytes)?))?.check(0)?;
         Ok(session)

@@ -1,72 +1,72 @@
-//! Mutual TLS, and the roles that certificates carry.
+//! Mutual TLS, from a folder whose files may be replaced while the process runs.
 //!
-//! Invariant: a process has only the role that the cluster's authority wrote into its certificate.
+//! Invariant: files that cannot be used never replace those that can, and a certificate that the new files refuse loses
+//! its open connections too.
 //!
-//! A role is a reserved DNS name in the certificate. Whoever dials a node demands the node's name, so a client's
-//! certificate cannot answer as one, and a node reads its caller's role from the verified certificate.
+//! A certificate that merely expires keeps them, so that a missed renewal does not stop everything at one instant.
 
-use crate::{Access, Credential};
+use crate::provider::provider;
+use crate::{Credential, Role};
+use leasehold_proto::wire::Refusal;
+use parking_lot::Mutex;
 use rustls::client::WebPkiServerVerifier;
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::{AlertDescription, CertificateError, ClientConfig, CommonState, RootCertStore, ServerConfig};
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+use std::{fmt, fs, io};
 
 /// Names a folder for [`Tls::load`].
 pub const TLS_VARIABLE: &str = "LEASEHOLD_TLS";
 
-/// Each role may do all that the ones before it may.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Role {
-    /// Reads metrics and health over HTTP.
-    Monitor,
-    /// Runs transactions.
-    Client,
-    /// Creates and changes clusters.
-    Operator,
-    /// Takes part in replication.
-    Node,
-}
+type Chain = Vec<CertificateDer<'static>>;
 
-impl Role {
-    /// Every role's name ends in this, and no real host's does.
-    pub const DOMAIN: &str = "leasehold.invalid";
-
-    pub fn dns_name(self) -> &'static str {
-        match self {
-            Role::Monitor => "monitor.leasehold.invalid",
-            Role::Client => "client.leasehold.invalid",
-            Role::Operator => "operator.leasehold.invalid",
-            Role::Node => "node.leasehold.invalid",
-        }
-    }
-
-    fn of(certificate: &CertificateDer) -> Option<Role> {
-        let certificate = ParsedCertificate::try_from(certificate).ok()?;
-        let has = |role: &Role| rustls::client::verify_server_name(&certificate, &role.name()).is_ok();
-        [Role::Node, Role::Operator, Role::Client, Role::Monitor].into_iter().find(has)
-    }
-
-    fn name(self) -> ServerName<'static> {
-        ServerName::try_from(self.dns_name()).expect("it is a DNS name")
-    }
-}
-
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error("cannot use {} for TLS: {reason}", path.display())]
 pub struct TlsError {
     path: PathBuf,
     reason: String,
 }
 
-/// One process's certificate and key, and the authority that it trusts.
-#[derive(Clone, Debug)]
+/// One process's certificate and key, and the authority that it trusts. Clones share them.
+#[derive(Clone)]
 pub struct Tls {
+    dir: Arc<Path>,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    loaded: Arc<Loaded>,
+    /// The certificates that others have shown. Their connections share one credential.
+    seen: HashMap<Chain, Seen>,
+}
+
+struct Seen {
+    credential: Arc<Credential>,
+    /// The log has said that it expires soon.
+    reported: bool,
+}
+
+#[derive(PartialEq)]
+struct Files {
+    authorities: Chain,
+    revoked: Option<CertificateRevocationListDer<'static>>,
+    chain: Chain,
+    key: PrivateKeyDer<'static>,
+}
+
+struct Loaded {
+    files: Files,
+    own: Arc<Credential>,
+    verifier: Arc<dyn ClientCertVerifier>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
-    role: Role,
+    open_server: Arc<ServerConfig>,
 }
 
 impl Tls {
@@ -79,73 +79,179 @@ impl Tls {
     /// Reads a folder that `leasehold certs` wrote.
     pub fn load(dir: impl AsRef<Path>) -> Result<Tls, TlsError> {
         let dir = dir.as_ref();
-        let certificates = |path: &Path| CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>();
-        let authorities = read(dir.join(Tls::AUTHORITY_FILE), certificates)?;
-        let chain = read(dir.join(Tls::CERTIFICATE_FILE), certificates)?;
-        let key = read(dir.join(Tls::KEY_FILE), |path| PrivateKeyDer::from_pem_file(path))?;
-        let revoked = read(dir.join(Tls::REVOKED_FILE), |path| {
-            path.try_exists()
-                .map_err(pem::Error::Io)?
-                .then(|| CertificateRevocationListDer::from_pem_file(path))
-                .transpose()
-        })?;
-        read(dir.to_owned(), |_| Tls::new(authorities, revoked, chain, key))
+        let files = Files::read(dir)?;
+        let loaded = Arc::new(attempt(dir.to_owned(), |_| Loaded::new(files))?);
+        Ok(Tls { dir: dir.into(), state: Arc::new(Mutex::new(State { loaded, seen: HashMap::new() })) })
     }
 
-    fn new(
-        authorities: Vec<CertificateDer<'static>>,
-        revoked: Option<CertificateRevocationListDer<'static>>,
-        chain: Vec<CertificateDer<'static>>,
-        key: PrivateKeyDer<'static>,
-    ) -> Result<Tls, Box<dyn std::error::Error>> {
-        let role = chain.first().and_then(Role::of).ok_or("its certificate names no Leasehold role")?;
-        let mut roots = RootCertStore::empty();
-        authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small and quick to build")]
-        let (roots, provider) = (Arc::new(roots), Arc::new(rustls::crypto::ring::default_provider()));
-
-        let servers =
-            WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).with_crls(revoked.clone());
-        let clients = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).with_crls(revoked);
-        let client = ClientConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?
-            .with_webpki_verifier(servers.build()?)
-            .with_client_auth_cert(chain.clone(), key.clone_key())?;
-        let mut server = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(clients.build()?)
-            .with_single_cert(chain, key)?;
-        // A resumed session would not check again that the certificate is still valid.
-        server.send_tls13_tickets = 0;
-        Ok(Tls { client: Arc::new(client), server: Arc::new(server), role })
+    /// Reads the folder again, and says whether it has changed. After an error all is as before.
+    pub fn reload(&self) -> Result<bool, TlsError> {
+        let (files, old) = (Files::read(&self.dir)?, self.loaded());
+        if files == old.files {
+            return Ok(false);
+        }
+        let loaded = attempt(self.dir.to_path_buf(), |_| match Loaded::new(files)? {
+            loaded if loaded.own.access == old.own.access => Ok(Arc::new(loaded)),
+            _ => Err(Box::<dyn std::error::Error>::from(
+                "the new certificate has another role or other limits, which needs a restart",
+            )),
+        })?;
+        let seen: Vec<_> = {
+            let mut state = self.state.lock();
+            state.loaded = loaded.clone();
+            state.seen.retain(|_, seen| Arc::strong_count(&seen.credential) > 1);
+            state.seen.iter().map(|(chain, seen)| (chain.clone(), seen.credential.clone())).collect()
+        };
+        seen.iter().for_each(|(chain, credential)| loaded.review(chain, credential));
+        Ok(true)
     }
 
     /// For dialling a node, under [`Tls::server_name`].
     pub fn client_config(&self) -> Arc<ClientConfig> {
-        self.client.clone()
+        self.loaded().client.clone()
     }
 
     /// Accepts only callers with a certificate from the authority.
     pub fn server_config(&self) -> Arc<ServerConfig> {
-        self.server.clone()
+        self.loaded().server.clone()
+    }
+
+    /// Also accepts callers with no certificate, who then have no [`Tls::credential`].
+    pub fn open_server_config(&self) -> Arc<ServerConfig> {
+        self.loaded().open_server.clone()
     }
 
     /// The name that every node answers to, whatever its address.
     pub fn server_name() -> ServerName<'static> {
-        Role::Node.name()
+        ServerName::try_from(Role::Node.dns_name()).expect("it is a DNS name")
     }
 
-    /// That of the other side of a connection whose handshake is complete, if its certificate names a role.
+    /// That of the other side of a connection whose handshake is complete, if it has one that is still accepted.
     pub fn credential(&self, connection: &CommonState) -> Option<Arc<Credential>> {
-        let role = Role::of(connection.peer_certificates()?.first()?)?;
-        Some(Arc::new(Credential::new(Access { role })))
+        let (chain, state) = (connection.peer_certificates()?, &mut *self.state.lock());
+        if !state.seen.contains_key(chain) {
+            let credential = Arc::new(Credential::read(chain.first()?).ok()?);
+            // The handshake may have begun under older files.
+            state.loaded.review(chain, &credential);
+            state.seen.retain(|_, seen| {
+                Arc::strong_count(&seen.credential) > 1 || seen.credential.expires > SystemTime::now()
+            });
+            state.seen.insert(chain.to_vec(), Seen { credential, reported: false });
+        }
+        let Seen { credential, reported } = state.seen.get_mut(chain)?;
+        if !*reported && let Some(warning) = credential.expiry_warning() {
+            *reported = true;
+            tracing::warn!("the other side's {warning}");
+        }
+        Some(credential.clone()).filter(|credential| !credential.is_withdrawn())
+    }
+
+    /// This process's own.
+    pub fn own(&self) -> Arc<Credential> {
+        self.loaded().own.clone()
     }
 
     pub fn role(&self) -> Role {
-        self.role
+        self.own().access.role
+    }
+
+    fn loaded(&self) -> Arc<Loaded> {
+        self.state.lock().loaded.clone()
     }
 }
 
-fn read<T, E: ToString>(path: PathBuf, parse: impl FnOnce(&Path) -> Result<T, E>) -> Result<T, TlsError> {
-    parse(&path).map_err(|error| TlsError { reason: error.to_string(), path })
+impl fmt::Debug for Tls {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Tls").field(&self.dir).finish()
+    }
+}
+
+impl Files {
+    fn read(dir: &Path) -> Result<Files, TlsError> {
+        let certificates = |text: &[u8]| CertificateDer::pem_slice_iter(text).collect::<Result<Chain, _>>();
+        let revoked = dir.join(Tls::REVOKED_FILE);
+        Ok(Files {
+            authorities: read_pem(dir.join(Tls::AUTHORITY_FILE), certificates)?,
+            chain: read_pem(dir.join(Tls::CERTIFICATE_FILE), certificates)?,
+            key: read_pem(dir.join(Tls::KEY_FILE), PrivateKeyDer::from_pem_slice)?,
+            revoked: (attempt(revoked.clone(), Path::try_exists)?)
+                .then(|| read_pem(revoked, CertificateRevocationListDer::from_pem_slice))
+                .transpose()?,
+        })
+    }
+}
+
+impl Loaded {
+    fn new(files: Files) -> Result<Loaded, Box<dyn std::error::Error>> {
+        let own = Credential::read(files.chain.first().ok_or("cert.pem holds no certificate")?)?;
+        if own.expires < SystemTime::now() {
+            return Err(format!("certificate {:?} has expired", own.name).into());
+        }
+        let mut roots = RootCertStore::empty();
+        files.authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
+        let (roots, provider) = (Arc::new(roots), provider()?);
+
+        let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_webpki_verifier(servers.with_crls(files.revoked.clone()).build()?)
+            .with_client_auth_cert(files.chain.clone(), files.key.clone_key())?;
+        let server = |verifier| {
+            let mut server = ServerConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(&[&rustls::version::TLS13])?
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(files.chain.clone(), files.key.clone_key())?;
+            // A resumed session would not check again that the certificate is still valid.
+            server.send_tls13_tickets = 0;
+            Ok::<_, rustls::Error>(Arc::new(server))
+        };
+        let clients =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).with_crls(files.revoked.clone());
+        let verifier = clients.clone().build()?;
+        let (server, open_server) = (server(verifier.clone())?, server(clients.allow_unauthenticated().build()?)?);
+        Ok(Loaded { files, own: Arc::new(own), verifier, client: Arc::new(client), server, open_server })
+    }
+
+    /// Withdraws or restores a credential. A node's certificate is a client's too, since nodes dial each other.
+    fn review(&self, chain: &[CertificateDer], credential: &Credential) {
+        let at = SystemTime::now().min(credential.expires).duration_since(UNIX_EPOCH).unwrap_or_default();
+        let verified = self.verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::since_unix_epoch(at));
+        credential.set_withdrawn(verified.is_err());
+    }
+}
+
+/// Turns a dialled connection's TLS error into the [`Refusal`] behind it. Leaves any other error as it is.
+pub fn explain(error: io::Error) -> io::Error {
+    use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
+    let cause = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(InvalidMessage(rustls::InvalidMessage::InvalidContentType)) => return Refusal::NoTls.into(),
+        Some(InvalidCertificate(CertificateError::ExpiredContext { .. })) => "its certificate has expired".into(),
+        Some(InvalidCertificate(CertificateError::Revoked)) => "its certificate has been revoked".into(),
+        Some(InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature)) => {
+            "its certificate is not from the authority in ca.pem".into()
+        }
+        Some(InvalidCertificate(why)) => format!("its certificate is not accepted: {why}"),
+        Some(AlertReceived(AlertDescription::CertificateExpired)) => {
+            "it refuses this side's certificate as expired or not yet valid".into()
+        }
+        Some(AlertReceived(AlertDescription::CertificateRevoked)) => {
+            "it refuses this side's certificate as revoked".into()
+        }
+        Some(AlertReceived(AlertDescription::UnknownCA | AlertDescription::DecryptError)) => {
+            "it does not trust the authority of this side's certificate".into()
+        }
+        _ => return error,
+    };
+    Refusal::Certificate(cause).into()
+}
+
+fn read_pem<T>(path: PathBuf, parse: impl FnOnce(&[u8]) -> Result<T, pem::Error>) -> Result<T, TlsError> {
+    attempt(path, |path| {
+        let text = fs::read(path).map_err(pem::Error::Io)?;
+        parse(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text))
+    })
+}
+
+fn attempt<T, E: ToString>(path: PathBuf, work: impl FnOnce(&Path) -> Result<T, E>) -> Result<T, TlsError> {
+    work(&path).map_err(|error| TlsError { reason: error.to_string(), path })
 }

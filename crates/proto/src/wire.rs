@@ -76,10 +76,14 @@ pub enum Purpose {
 /// Why a connection ends at its hellos. "It" is the other side.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    #[error("it does not speak Leasehold's protocol")]
+    #[error("it does not speak the protocol, so it is not a Leasehold node or client")]
     Protocol,
-    #[error("it uses TLS, and this side has no certificate")]
+    #[error("it uses TLS, and this side does not")]
     Tls,
+    #[error("it does not use TLS, and this side does")]
+    NoTls,
+    #[error("{0}")]
+    Certificate(String),
     #[error("it speaks version {0} of the protocol, and this build version {VERSION}")]
     Version(u16),
     #[error("it belongs to cluster {theirs:016x}, which is another cluster than {ours:016x}")]

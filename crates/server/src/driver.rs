@@ -103,7 +103,7 @@ impl Driver {
     }
 
     /// What the metrics listener needs to ask the loop.
-    pub fn endpoints(&mut self, dir: PathBuf) -> Endpoints {
+    pub fn endpoints(&mut self, dir: PathBuf, tls: Option<Tls>) -> Endpoints {
         let (probes, asked) = sync_channel(64);
         self.probes = Some(asked);
         Endpoints {
@@ -111,6 +111,7 @@ impl Driver {
             doorbell: self.doorbell.clone(),
             histograms: self.callers.stopwatch.histograms.clone(),
             dir,
+            tls,
         }
     }
 

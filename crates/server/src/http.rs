@@ -69,34 +69,61 @@ where
     Ok(bound)
 }
 
+/// What a caller may see.
+#[derive(Clone, Copy, PartialEq)]
+enum Visitor {
+    Trusted,
+    /// On a loopback port without TLS, where it may be a browser.
+    Local,
+    /// Has no certificate, as is usual for an orchestrator's probes.
+    Anonymous,
+}
+
+impl Visitor {
+    fn refusal(self, request: &Request<Incoming>) -> Option<&'static str> {
+        match self {
+            Visitor::Trusted => None,
+            Visitor::Local => (request.headers().get(HOST))
+                .is_some_and(|host| !is_local(host.as_bytes()))
+                .then_some("ask for localhost or an IP address"),
+            Visitor::Anonymous => (!["/health", "/ready"].contains(&request.uri().path()))
+                .then_some("all but /health and /ready need HTTPS and a certificate"),
+        }
+    }
+}
+
 async fn secure<F: Future<Output = Page>>(
     socket: TcpStream,
     tls: Option<Tls>,
     page: Arc<impl Fn(String) -> F>,
 ) -> Result<()> {
-    match tls {
-        Some(tls) => {
-            answer(tokio_rustls::TlsAcceptor::from(tls.server_config()).accept(socket).await?, false, page).await
+    const TLS_HANDSHAKE: u8 = 22;
+    let mut first = [0];
+    socket.peek(&mut first).await?;
+    let visitor = match tls {
+        Some(tls) if first == [TLS_HANDSHAKE] => {
+            let stream = tokio_rustls::TlsAcceptor::from(tls.open_server_config()).accept(socket).await?;
+            let visitor = tls.credential(stream.get_ref().1).map_or(Visitor::Anonymous, |_| Visitor::Trusted);
+            return answer(stream, visitor, page).await;
         }
-        None => {
-            let loopback = socket.local_addr()?.ip().to_canonical().is_loopback();
-            answer(socket, loopback, page).await
-        }
-    }
+        Some(_) => Visitor::Anonymous,
+        None if socket.local_addr()?.ip().to_canonical().is_loopback() => Visitor::Local,
+        None => Visitor::Trusted,
+    };
+    answer(socket, visitor, page).await
 }
 
 async fn answer<F: Future<Output = Page>>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    local_only: bool,
+    visitor: Visitor,
     page: Arc<impl Fn(String) -> F>,
 ) -> Result<()> {
     let service = hyper::service::service_fn(|request: Request<Incoming>| {
-        let host = request.headers().get(HOST).map(|host| host.as_bytes());
-        let page = (!local_only || host.is_none_or(is_local)).then(|| page(request.uri().path().to_owned()));
-        async {
+        let page = visitor.refusal(&request).map_or_else(|| Ok(page(request.uri().path().to_owned())), Err);
+        async move {
             let Page { status, content_type, body } = match page {
-                Some(page) => page.await,
-                None => Page::text(StatusCode::FORBIDDEN, "ask for localhost or an IP address"),
+                Ok(page) => page.await,
+                Err(why) => Page::text(StatusCode::FORBIDDEN, why),
             };
             Response::builder().status(status).header(CONTENT_TYPE, content_type).body(Full::new(Bytes::from(body)))
         }

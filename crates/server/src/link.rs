@@ -60,7 +60,7 @@ impl Link {
 
     /// What the other side may do, once its hello has been taken.
     pub fn access(&self) -> &Access {
-        self.credential.as_ref().map_or(Access::ALL, |credential| &credential.access)
+        self.credential.as_ref().map_or(Access::all(), |credential| &credential.access)
     }
 
     /// Fails once the other side's certificate is no longer accepted.

@@ -3,6 +3,7 @@
 use crate::doorbell::Doorbell;
 use crate::http::{Page, StatusCode};
 use crate::stopwatch::Histograms;
+use leasehold_net::Tls;
 use leasehold_proto::{META, NodeId, NodeStatus, ReplicaStatus, Role};
 use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry};
 use std::path::PathBuf;
@@ -28,6 +29,7 @@ pub struct Endpoints {
     pub doorbell: Arc<Doorbell>,
     pub histograms: Histograms,
     pub dir: PathBuf,
+    pub tls: Option<Tls>,
 }
 
 impl Endpoints {
@@ -56,6 +58,7 @@ impl Endpoints {
         let registry = Registry::new_custom(Some("leasehold".to_owned()), None)?;
         registry.register(Box::new(self.histograms.commits.clone()))?;
         registry.register(Box::new(self.histograms.lock_waits.clone()))?;
+        crate::security::register_expiry(&registry, self.tls.as_ref())?;
 
         let (status, traffic) = (&report.status, report.status.traffic);
         let mut whole = vec![

@@ -1,11 +1,18 @@
-//! Who may connect.
+//! Who may connect, and keeping the certificates current.
 //!
 //! Invariant: a port beyond loopback is never opened without TLS, unless the operator has said `--insecure`.
 
 use anyhow::{Result, ensure};
-use leasehold_net::Tls;
+use leasehold_net::{Tls, TlsError};
+use prometheus::{PullingGauge, Registry};
+use std::io::Read;
 use std::net::SocketAddr;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+const RELOAD_EVERY: Duration = Duration::from_secs(5);
+const WARN_EVERY: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, clap::Args)]
 #[group(id = "security")]
@@ -19,13 +26,74 @@ pub struct Args {
 }
 
 impl Args {
-    /// The TLS to use on `address`. To be asked before binding it.
-    pub fn for_listener(&self, address: SocketAddr) -> Result<Option<Tls>> {
-        ensure!(
-            self.tls.is_some() || self.insecure || address.ip().to_canonical().is_loopback(),
-            "refusing to listen on {address} without TLS: give --tls (see `leasehold certs`), or --insecure"
-        );
+    /// The TLS to use on these addresses. To be asked before binding them.
+    pub fn for_listeners(&self, addresses: impl IntoIterator<Item = SocketAddr>) -> Result<Option<Tls>> {
+        for address in addresses {
+            ensure!(
+                self.tls.is_some() || self.insecure || address.ip().to_canonical().is_loopback(),
+                "refusing to listen on {address} without TLS: give --tls (see `leasehold certs`), or --insecure"
+            );
+        }
         Ok(self.tls.as_ref().map(Tls::load).transpose()?)
+    }
+}
+
+/// For a program, and not a library, to call first. ring runs on every processor.
+pub fn choose_cryptography() {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small and quick to build")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+}
+
+/// From now on SIGHUP does not end the process. The TLS folder is read again at each, and every few seconds.
+pub fn watch(tls: Option<Tls>) -> Result<()> {
+    let (mut hangups, sender) = UnixStream::pair()?;
+    signal_hook::low_level::pipe::register(signal_hook::consts::SIGHUP, sender)?;
+    hangups.set_read_timeout(tls.as_ref().map(|_| RELOAD_EVERY))?;
+    let mut watcher = tls.map(|tls| Watcher { tls, failure: None, warned_at: None });
+    let watch = move || {
+        loop {
+            watcher.iter_mut().for_each(Watcher::look);
+            if hangups.read(&mut [0; 64]).is_ok() {
+                tracing::info!("got SIGHUP");
+                watcher.iter_mut().for_each(|watcher| watcher.failure = None);
+            }
+        }
+    };
+    std::thread::Builder::new().name("certificates".to_owned()).spawn(watch)?;
+    Ok(())
+}
+
+/// Registers when the process's own certificate ends, which is read anew at each scrape.
+pub fn register_expiry(registry: &Registry, tls: Option<&Tls>) -> prometheus::Result<()> {
+    let Some(tls) = tls.cloned() else { return Ok(()) };
+    let expires = move || tls.own().expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+    let (name, help) =
+        ("certificate_expiry_timestamp_seconds", "When this process's certificate expires, in Unix time");
+    registry.register(Box::new(PullingGauge::new(name, help, Box::new(expires))?))
+}
+
+struct Watcher {
+    tls: Tls,
+    /// The last that was logged.
+    failure: Option<TlsError>,
+    warned_at: Option<Instant>,
+}
+
+impl Watcher {
+    fn look(&mut self) {
+        let reloaded = self.tls.reload();
+        match &reloaded {
+            Ok(true) => tracing::info!(certificate = ?self.tls.own().name, "took up new TLS files"),
+            Err(error) if self.failure.as_ref() != Some(error) => tracing::error!(%error, "keeping the old TLS files"),
+            _ => {}
+        }
+        self.failure = reloaded.err();
+        if self.warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY)
+            && let Some(warning) = self.tls.own().expiry_warning()
+        {
+            tracing::warn!("this process's {warning}: renew it");
+            self.warned_at = Some(Instant::now());
+        }
     }
 }
 
@@ -35,8 +103,7 @@ mod tests {
 
     #[test]
     fn only_loopback_needs_no_tls() {
-        let allowed =
-            |address: &str, insecure| Args { tls: None, insecure }.for_listener(address.parse().unwrap()).is_ok();
+        let allowed = |address: &str, insecure| Args { tls: None, insecure }.for_listeners(address.parse()).is_ok();
         assert!(allowed("127.0.0.1:7400", false) && allowed("[::1]:7400", false));
         assert!(!allowed("0.0.0.0:7400", false) && !allowed("[::]:7400", false) && !allowed("192.0.2.1:7400", false));
         assert!(allowed("0.0.0.0:7400", true));

@@ -1,8 +1,9 @@
 //! Turns a survey into a report that says what is wrong and what to do.
 
-use super::survey::Survey;
+use super::survey::{Absence, Survey};
 use crate::output::count;
 use crate::spelling::spell;
+use leasehold_proto::wire::Refusal;
 use leasehold_proto::{GroupId, META, NodeId, NodeInfo, Role};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -35,6 +36,8 @@ pub struct Node {
     pub address: String,
     pub zone: String,
     pub up: bool,
+    /// Why it would not tell its status, although it is up.
+    pub refusal: Option<String>,
     pub draining: bool,
     pub uptime_ms: Option<u64>,
     pub replicas: usize,
@@ -72,6 +75,8 @@ pub enum State {
     CatchingUp,
     Recovering,
     Down,
+    /// Its node is up, and would not tell.
+    Unknown,
 }
 
 impl Group {
@@ -104,6 +109,7 @@ impl Health {
             problems.push(Problem { what: format!("{}: {what}", names(&groups)), advice });
         }
         problems.extend(nodes.iter().filter_map(|node| node_problem(survey, node)));
+        problems.extend(expiry_problems(survey, &nodes));
 
         let serving = groups().all(|group| group.leader.is_some());
         let cluster = format!("{:016x}", survey.map.cluster);
@@ -114,11 +120,16 @@ impl Health {
 fn node(survey: &Survey, info: &NodeInfo) -> Node {
     let groups = || survey.map.groups();
     let status = survey.nodes[&info.id].as_ref().ok();
+    let refusal = match &survey.nodes[&info.id] {
+        Err(Absence::Refused(refusal)) => Some(refusal.to_string()),
+        _ => None,
+    };
     Node {
         id: info.id,
         address: spell(&info.address),
         zone: spell(&info.zone),
-        up: status.is_some(),
+        up: status.is_some() || refusal.is_some(),
+        refusal,
         draining: info.draining,
         uptime_ms: status.map(|status| status.uptime_ms),
         replicas: groups().filter(|&group| survey.map.replicas(group).contains(&info.id)).count(),
@@ -132,6 +143,7 @@ fn group(survey: &Survey, id: GroupId) -> Group {
     let replica = |&node: &NodeId| {
         let status = survey.replica(node, id);
         let state = match status.map(|status| (status.role, committed.saturating_sub(status.applied))) {
+            None if matches!(survey.nodes.get(&node), Some(Err(Absence::Refused(_)))) => State::Unknown,
             None if survey.nodes.get(&node).is_none_or(Result::is_err) => State::Down,
             Some((Role::Recovering, _)) => State::Recovering,
             None | Some((Role::Learner, _) | (_, FAR_BEHIND..)) => State::CatchingUp,
@@ -174,6 +186,10 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
         (Some(_), None) => {
             (format!("serving, while {behind} catches up."), "Wait before you stop another node.".into())
         }
+        (None, _) if group.having(State::Unknown).next().is_some() => (
+            format!("may be serving, but {} would not say.", addresses(State::Unknown)),
+            "See what is said of those nodes below.".into(),
+        ),
         (None, _) if group.ready() * 2 > group.replicas.len() => (
             "not serving, because no leader has been elected.".into(),
             "An election takes under a second. If this lasts, check the network between the nodes.".into(),
@@ -197,7 +213,17 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
 fn node_problem(survey: &Survey, node: &Node) -> Option<Problem> {
     let address = &node.address;
     let (what, advice) = match &survey.nodes[&node.id] {
-        Err(reason) => (
+        Err(Absence::Refused(refusal)) => {
+            let advice = match refusal {
+                Refusal::Version(_) => "Run the same build everywhere: compare `leasehold --version`.",
+                Refusal::Full => {
+                    "Find who holds its connections, or raise its limit on open files. An operator's certificate has room of its own."
+                }
+                _ => "Compare its --tls folder with this command's.",
+            };
+            (format!("is up, but cannot be asked: {refusal}."), advice.into())
+        }
+        Err(Absence::Down(reason)) => (
             format!("is down: {reason}."),
             format!(
                 "Start it again. If it is gone for good, add another node and run `leasehold drain-node {address}`."
@@ -214,6 +240,20 @@ fn node_problem(survey: &Survey, node: &Node) -> Option<Problem> {
         ),
     };
     Some(Problem { what: format!("Node {address} {what}"), advice })
+}
+
+fn expiry_problems(survey: &Survey, nodes: &[Node]) -> impl Iterator<Item = Problem> {
+    let mut holders: BTreeMap<String, Vec<&str>> = BTreeMap::new();
+    let shown = nodes.iter().map(|node| (survey.credential_of(node.id), node.address.as_str()));
+    for (credential, holder) in shown.chain([(survey.credential.as_deref(), "this command")]) {
+        if let Some(warning) = credential.and_then(|credential| credential.expiry_warning()) {
+            holders.entry(warning).or_default().push(holder);
+        }
+    }
+    holders.into_iter().map(|(warning, holders)| Problem {
+        what: format!("The {warning}. It is used by {}.", holders.join(", ")),
+        advice: "Issue another with `leasehold certs`, and copy it over the old one. No restart is needed.".into(),
+    })
 }
 
 /// "Shards 0-3, 7 and the meta group".

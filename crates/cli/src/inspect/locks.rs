@@ -4,7 +4,7 @@ use super::survey::Survey;
 use crate::output;
 use crate::spelling::{self, spell};
 use crate::target::Target;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use leasehold_proto::{GroupId, Key, LeaseInfo, LockInfo, Request, Response, TxnId};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,6 +71,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for shard in shards {
         match answers.remove(&shard) {
             Some(Response::Locks(locks)) => found.extend(locks),
+            Some(Response::Invalid(why)) => bail!(why),
             _ => unavailable_shards.push(shard),
         }
     }

@@ -32,6 +32,7 @@ fn print(health: &Health) -> Result<()> {
     let nodes = health.nodes.iter().map(|node| {
         let state = match (node.up, node.draining) {
             (false, _) => "down",
+            _ if node.refusal.is_some() => "refuses",
             (true, true) => "draining",
             (true, false) => "up",
         };

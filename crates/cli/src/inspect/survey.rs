@@ -2,10 +2,12 @@
 
 use crate::target::Dialler;
 use anyhow::{Result, bail, ensure};
-use leasehold_net::Session;
+use leasehold_net::{Credential, Session, Tls};
+use leasehold_proto::wire::Refusal;
 use leasehold_proto::{ClusterMap, GroupId, META, NodeId, NodeStatus, ReplicaStatus, Request, Response, Role};
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A node that takes longer to answer counts as down.
@@ -15,8 +17,17 @@ pub struct Survey {
     /// The newest that an endpoint has.
     pub map: ClusterMap,
     /// For each node of the map, what it said or why it did not.
-    pub nodes: BTreeMap<NodeId, Result<NodeStatus, String>>,
+    pub nodes: BTreeMap<NodeId, Result<NodeStatus, Absence>>,
+    /// This command's own certificate.
+    pub credential: Option<Arc<Credential>>,
     sessions: BTreeMap<NodeId, Session>,
+}
+
+/// Why a node's status is missing.
+pub enum Absence {
+    Down(String),
+    /// It runs, and would not talk to this command.
+    Refused(Refusal),
 }
 
 struct Contact {
@@ -36,6 +47,7 @@ impl Survey {
             .filter(|node| !contacts.contains_key(&node.address) && !contacts.values().any(|one| is(one, node.id)));
         contacts.extend(contact_all(dialler, unasked.map(|node| node.address.clone()).collect()));
 
+        let down = |why: &str| Absence::Down(why.to_owned());
         let (mut nodes, mut sessions) = (BTreeMap::new(), BTreeMap::new());
         for node in &map.nodes {
             let address = contacts.iter().find(|(_, one)| is(one, node.id)).map_or(&node.address, |(key, _)| key);
@@ -44,13 +56,16 @@ impl Survey {
                     sessions.insert(node.id, contact.session);
                     Ok(contact.status)
                 }
-                Some(Ok(contact)) if contact.status.cluster == 0 => Err("it is empty and has not joined yet".into()),
-                Some(Err(error)) => Err(error.to_string()),
-                _ => Err("another node answers at its address".into()),
+                Some(Ok(contact)) if contact.status.cluster == 0 => Err(down("it is empty and has not joined yet")),
+                Some(Err(error)) => Err(match Refusal::of(&error) {
+                    None | Some(Refusal::Protocol) => down(&error.to_string()),
+                    Some(refusal) => Absence::Refused(refusal.clone()),
+                }),
+                _ => Err(down("another node answers at its address")),
             };
             nodes.insert(node.id, status);
         }
-        Ok(Survey { map, nodes, sessions })
+        Ok(Survey { map, nodes, credential: dialler.tls.as_ref().map(Tls::own), sessions })
     }
 
     pub fn replica(&self, node: NodeId, group: GroupId) -> Option<&ReplicaStatus> {
@@ -61,6 +76,10 @@ impl Survey {
     pub fn leader(&self, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
         let replicas = self.nodes.keys().filter_map(|&node| Some((node, self.replica(node, group)?)));
         replicas.filter(|(_, replica)| replica.role == Role::Leader).max_by_key(|(_, replica)| replica.term)
+    }
+
+    pub fn credential_of(&self, node: NodeId) -> Option<&Credential> {
+        self.sessions.get(&node)?.credential.as_deref()
     }
 
     pub fn address(&self, node: NodeId) -> &str {
@@ -114,10 +133,10 @@ fn newest_map(contacts: &BTreeMap<String, io::Result<Contact>>) -> Result<Cluste
         bail!("the nodes that answer are in no cluster yet: create one with `leasehold init`");
     }
     let reasons = contacts.iter().filter_map(|(address, one)| Some(format!("{address}: {}", one.as_ref().err()?)));
-    bail!(
-        "no node answers ({}). Start a cluster with `leasehold up --dir DIR`, or check --endpoints and --tls",
-        reasons.collect::<Vec<_>>().join("; ")
-    )
+    let reasons = reasons.collect::<Vec<_>>().join("; ");
+    let refuses = |one: &io::Result<Contact>| one.as_ref().is_err_and(|error| Refusal::of(error).is_some());
+    ensure!(!contacts.values().any(refuses), "no node will talk to this command ({reasons})");
+    bail!("no node answers ({reasons}). Start a cluster with `leasehold up --dir DIR`, or check --endpoints and --tls")
 }
 
 /// One thread for each node, so that all the timeouts run together.

@@ -4,11 +4,12 @@
 //! revoked ones, which only grows.
 
 use anyhow::{Context, Result, ensure};
-use leasehold_flags::{self as flags, List};
+use leasehold_flags::{self as flags, List, spelling};
 use leasehold_net::rustls::pki_types::{CertificateDer, pem::PemObject};
-use leasehold_net::{Role, Tls};
+use leasehold_net::{Access, Role, Tls};
+use leasehold_proto::Key;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType};
 use rcgen::{CertificateRevocationListParams, KeyIdMethod, RevokedCertParams};
 use std::fs::{self, File};
 use std::io::Write;
@@ -21,6 +22,9 @@ const AUTHORITY: &str = "authority";
 /// In the authority's folder: every certificate that it has revoked.
 const REVOKED_CERTIFICATES: &str = "revoked-certificates.pem";
 const AUTHORITY_DAYS: u32 = 30 * 365;
+/// So that a certificate fits the handshake of any TLS library.
+const MAX_PREFIXES: usize = 64;
+const MAX_PREFIX_BYTES: usize = 4096;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -55,6 +59,12 @@ pub struct Args {
     /// How long the certificates are valid
     #[arg(long, default_value_t = 730, value_parser = clap::value_parser!(u32).range(1..=i64::from(AUTHORITY_DAYS)))]
     pub days: u32,
+    /// Let this client read, and neither write nor lock
+    #[arg(long, requires = "role")]
+    pub read_only: bool,
+    /// Let this client use only keys that start with this. Repeat it for more prefixes
+    #[arg(long = "prefix", requires = "role", value_name = "PREFIX", value_parser = spelling::parse)]
+    pub prefixes: Vec<Key>,
     /// Issue nothing, and add this certificate to the folder's revoked.pem
     #[arg(long, value_name = "NAME", conflicts_with_all = ["role", "hosts", "days"])]
     pub revoke: Option<String>,
@@ -65,6 +75,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     ensure!(!args.hosts.iter().flatten().any(reserved), "names under {} are reserved for roles", Role::DOMAIN);
     let plain = |name: &String| name.chars().all(|char| char.is_ascii_alphanumeric() || "-_".contains(char));
     ensure!(args.name.iter().all(|name| plain(name) && !name.is_empty()), "a name is letters, digits, - and _");
+    let limited = args.read_only || !args.prefixes.is_empty();
+    ensure!(!limited || args.role == Some(Holder::Client), "--read-only and --prefix are only for --role client");
+    ensure!(!args.prefixes.iter().any(Key::is_empty), "an empty --prefix would allow every key");
+    ensure!(
+        args.prefixes.iter().map(Key::len).sum::<usize>() <= MAX_PREFIX_BYTES && args.prefixes.len() <= MAX_PREFIXES,
+        "a certificate has at most {MAX_PREFIXES} prefixes, of {MAX_PREFIX_BYTES} bytes in all"
+    );
 
     let home = args.dir.join(AUTHORITY);
     if !home.exists() && args.revoke.is_none() {
@@ -120,7 +137,7 @@ fn revoke(dir: &Path, name: &str, issuer: &Issuer<KeyPair>) -> Result<ExitCode> 
     };
     let path = dir.join(Tls::REVOKED_FILE);
     fs::write(&path, list.signed_by(issuer)?.pem()?)?;
-    println!("{}: copy it into the --tls folder of each node and gateway, and restart them in turn.", path.display());
+    println!("{}: copy it into the --tls folder of each node and gateway.", path.display());
     Ok(ExitCode::SUCCESS)
 }
 
@@ -152,6 +169,9 @@ fn leaf(holder: Holder, name: &str, args: &Args) -> Result<CertificateParams> {
     let mut names = vec![role.dns_name().to_owned()];
     names.extend(args.hosts.iter().flatten().filter(|_| listens).cloned());
     let mut params = named(CertificateParams::new(names)?, name, args.days);
+    for limit in Access::limit_names(args.read_only, &args.prefixes) {
+        params.subject_alt_names.push(SanType::URI(limit.try_into()?));
+    }
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = if listens { vec![ClientAuth, ServerAuth] } else { vec![ClientAuth] };
     params.use_authority_key_identifier_extension = true;

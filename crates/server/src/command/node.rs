@@ -62,7 +62,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let tls = args.security.for_listener(args.listen)?;
+    let tls = args.security.for_listeners([args.listen].into_iter().chain(args.metrics))?;
     ensure!(tls.as_ref().is_none_or(|tls| tls.role() == Role::Node), "--tls must name a node's certificate");
     ensure!(
         args.advertise.is_some() || !args.listen.ip().is_unspecified(),
@@ -70,8 +70,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
         args.listen
     );
     ensure!(*args.dead_after >= Duration::from_secs(1), "--dead-after must be at least a second");
-    let metrics =
-        args.metrics.map(|address| args.security.for_listener(address).map(|tls| (address, tls))).transpose()?;
 
     let listener = listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
     let bound = listener.local_addr()?;
@@ -81,12 +79,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let connections = (rlimit::increase_nofile_limit(u64::MAX)? / 2).min(MAX_CONNECTIONS) as usize;
     grow_descriptor_table(&listener, 2 * connections);
     let _log = logging::start();
+    security::watch(tls.clone())?;
     let bounds = Bounds { connections, buffer_bytes: (memory_bytes / 4).max(128 << 20) };
     let threads = Threads::for_cores(args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get());
     let mut driver = Driver::new(
         mio::net::TcpListener::from_std(listener),
         address.clone(),
-        tls,
+        tls.clone(),
         Routes::from_env()?,
         bounds,
         threads,
@@ -101,7 +100,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     driver.syncs.check()?;
     let mut node = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
     check_address(&node, &address, &args)?;
-    if let Some((address, tls)) = metrics {
+    if let Some(address) = args.metrics {
         observe(&mut driver, address, tls, args.dir.clone())?;
     }
 
@@ -161,7 +160,7 @@ fn check_address(node: &Node, address: &str, args: &Args) -> Result<()> {
 }
 
 fn observe(driver: &mut Driver, address: SocketAddr, tls: Option<Tls>, dir: PathBuf) -> Result<()> {
-    let endpoints = Arc::new(driver.endpoints(dir));
+    let endpoints = Arc::new(driver.endpoints(dir, tls.clone()));
     let bound = http::serve(address, tls, move |path| {
         let endpoints = endpoints.clone();
         async move { endpoints.get(&path).await }

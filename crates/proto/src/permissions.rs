@@ -1,0 +1,240 @@
+//! What a certificate that is read-only, or limited to key prefixes, may do.
+//!
+//! Invariant: a request passes only if every key that it names is permitted, and every transaction that it names is
+//! in the certificate's scope.
+//!
+//! Keys alone are not enough. A rollback, a resolve or a commit without writes names no key, yet decides the fate of
+//! all that its transaction has touched. So the top bits of a transaction's number are a hash of the prefixes under
+//! which it runs: its scope. A limited holder can only create transactions in its own scope, and so all of those
+//! touch only its keys. No node has to remember who began a transaction.
+//!
+//! The matches here list every variant and field, so that a new one does not compile until it has been judged.
+
+use crate::*;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The bits of a transaction's number below its scope. They wrap long after the oldest verdict is gone.
+const COUNTER_BITS: u32 = 40;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the certificate {0}")]
+pub struct Forbidden(String);
+
+type Check = Result<(), Forbidden>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Permissions {
+    read_only: bool,
+    /// Sorted. Empty permits every key.
+    prefixes: Vec<Key>,
+    /// Zero without prefixes.
+    scope: u64,
+}
+
+impl Permissions {
+    pub const ALL: Permissions = Permissions { read_only: false, prefixes: Vec::new(), scope: 0 };
+
+    pub fn new(read_only: bool, mut prefixes: Vec<Key>) -> Permissions {
+        prefixes.sort();
+        prefixes.dedup();
+        let hash = xxh3_64(&postcard::to_stdvec(&prefixes).expect("writing to memory cannot fail"));
+        let scope = if prefixes.is_empty() { 0 } else { (hash >> COUNTER_BITS).max(1) };
+        Permissions { read_only, prefixes, scope }
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.read_only || !self.prefixes.is_empty()
+    }
+
+    /// The number of a coordinator's `count`th transaction, if it runs under these permissions.
+    pub fn number(&self, count: u64) -> u64 {
+        self.scope << COUNTER_BITS | count & ((1 << COUNTER_BITS) - 1)
+    }
+
+    pub fn read(&self, key: &[u8]) -> Check {
+        self.require(self.permits(key), || format!("does not cover \"{}\"", key.escape_ascii()))
+    }
+
+    /// The range must lie within one prefix.
+    pub fn read_range(&self, start: &[u8], end: Option<&[u8]>) -> Check {
+        let covers = |prefix: &Key| {
+            let within = |limit: Key| end.is_some_and(|end| end <= &limit[..]);
+            start.starts_with(prefix) && prefix_end(prefix).is_none_or(within)
+        };
+        let permitted =
+            self.prefixes.is_empty() || end.is_some_and(|end| end <= start) || self.prefixes.iter().any(covers);
+        self.require(permitted, || format!("does not cover the whole range from \"{}\"", start.escape_ascii()))
+    }
+
+    /// Locking counts as writing, since it keeps others from it.
+    pub fn write<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) -> Check {
+        if self.read_only {
+            return Err(Forbidden("is read-only".to_owned()));
+        }
+        keys.into_iter().try_for_each(|key| self.read(key))
+    }
+
+    /// Asking what became of a transaction.
+    pub fn observe(&self, txn: TxnId) -> Check {
+        self.require(self.in_scope(txn), || format!("does not cover transaction {txn}, which ran under other prefixes"))
+    }
+
+    /// Acting for a transaction, on these keys.
+    pub fn act<'a>(&self, txn: TxnId, keys: impl IntoIterator<Item = &'a Key>) -> Check {
+        self.write(keys).and_then(|()| self.observe(txn))
+    }
+
+    pub fn check(&self, request: &Request) -> Check {
+        if !self.is_limited() {
+            return Ok(());
+        }
+        match request {
+            Request::Map | Request::Timestamp | Request::Probe => Ok(()),
+            // `confine` deals with the first, and `redact` with the replies to the others.
+            Request::Pin { .. } | Request::Leases { .. } | Request::Activity | Request::Status => Ok(()),
+            Request::Get(Get { at: _, keys }) => keys.iter().try_for_each(|key| self.read(key)),
+            Request::Scan(Scan { at: _, start, end, limit: _ }) => self.read_range(start, end.as_deref()),
+            Request::Locks { prefix, limit: _ } => self.read_range(prefix, prefix_end(prefix).as_deref()),
+            Request::Lock(Lock { txn, keys, seq: _, open: _, start_ts: _, pinned: _, wait: _, yielding: _ }) => {
+                self.act(txn.id, keys.iter().map(|(key, _)| key))
+            }
+            Request::Release(Release { txn, keys, seq: _ }) => self.act(txn.id, keys),
+            Request::Prewrite(Prewrite { txn, writes, start_ts: _ })
+            | Request::Commit(Commit { txn, writes, start_ts: _, min_commit: _, one_shot: _ }) => {
+                self.act(txn.id, writes.iter().map(|write| &write.key))
+            }
+            Request::Rollback { txn, start_ts: _ } | Request::Resolve { txn, verdict: _ } => self.act(*txn, []),
+            Request::Heartbeat(Heartbeat { coordinator, numbers, capped, reading: _ }) => {
+                let mut numbers = numbers.iter().chain(capped.iter().flat_map(|(_, numbers)| numbers));
+                self.write([])?;
+                numbers.try_for_each(|&number| self.observe(TxnId { coordinator: *coordinator, number }))
+            }
+            Request::Outcome { txn } => self.observe(*txn),
+            Request::Command(_) => Err(Forbidden("is not an operator's".to_owned())),
+        }
+    }
+
+    /// A pin replaces its coordinator's last one, so a limited holder's pins are kept under other names.
+    pub fn confine(&self, request: &mut Request) {
+        if let Request::Pin { coordinator, .. } = request {
+            *coordinator ^= self.scope << 1 | u64::from(self.read_only);
+        }
+    }
+
+    /// Takes other keys, and other scopes' leases, out of a reply.
+    pub fn redact(&self, response: &mut Response) {
+        if self.prefixes.is_empty() {
+            return;
+        }
+        match response {
+            Response::Leases(leases) => leases.retain(|lease| self.in_scope(lease.txn)),
+            Response::Activity(activity) => self.redact_activity(activity),
+            Response::Status(status) => {
+                status.replicas.iter_mut().for_each(|replica| self.redact_activity(&mut replica.activity));
+            }
+            // These hold no key or value but those that the request asked for.
+            Response::Done
+            | Response::NotLeader { .. }
+            | Response::Leader { .. }
+            | Response::Invalid(_)
+            | Response::Overloaded
+            | Response::TooOld
+            | Response::Map(_)
+            | Response::Timestamp(_)
+            | Response::Granted(_)
+            | Response::Queued { .. }
+            | Response::Blocked { .. }
+            | Response::Unexpected { .. }
+            | Response::Conflict { .. }
+            | Response::Deadlock
+            | Response::Stale
+            | Response::Prewritten { .. }
+            | Response::LockLost
+            | Response::Decided(_)
+            | Response::Undecided
+            | Response::Noted
+            | Response::Renewed { .. }
+            | Response::Values { .. }
+            | Response::Rows { .. }
+            | Response::Locks(_) => {}
+        }
+    }
+
+    fn redact_activity(
+        &self,
+        Activity { hottest, handoffs, counters: _, open: _, locks: _, waiters: _ }: &mut Activity,
+    ) {
+        hottest.retain(|lock| self.permits(&lock.key));
+        handoffs.retain(|handoff| self.permits(&handoff.key));
+    }
+
+    fn permits(&self, key: &[u8]) -> bool {
+        self.prefixes.is_empty() || self.prefixes.iter().any(|prefix| key.starts_with(prefix))
+    }
+
+    fn in_scope(&self, txn: TxnId) -> bool {
+        self.scope == 0 || txn.number >> COUNTER_BITS == self.scope
+    }
+
+    fn require(&self, permitted: bool, otherwise: impl FnOnce() -> String) -> Check {
+        if permitted {
+            return Ok(());
+        }
+        let prefixes: Vec<_> = self.prefixes.iter().map(|prefix| format!("\"{}\"", prefix.escape_ascii())).collect();
+        Err(Forbidden(format!("is limited to keys under {}, and {}", prefixes.join(", "), otherwise())))
+    }
+}
+
+/// The first key after all that start with `prefix`, if there is one.
+pub fn prefix_end(prefix: &[u8]) -> Option<Key> {
+    let last = prefix.iter().rposition(|&byte| byte < u8::MAX)?;
+    Some([&prefix[..last], &[prefix[last] + 1]].concat().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    fn key() -> impl Strategy<Value = Key> {
+        prop::collection::vec(prop::sample::select(&[0u8, 1, 254, 255][..]), 0..4).prop_map(Key::from)
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+        #[test]
+        fn a_permitted_range_holds_only_permitted_keys(
+            prefixes in prop::collection::vec(key(), 1..3),
+            (start, end) in (key(), prop::option::of(key())),
+            keys in prop::collection::vec(key(), 200),
+        ) {
+            let permissions = Permissions::new(false, prefixes.clone());
+            if permissions.read_range(&start, end.as_deref()).is_ok() {
+                let mut inside = keys.iter().filter(|&key| *key >= start && end.as_ref().is_none_or(|end| key < end));
+                prop_assert!(inside.all(|key| permissions.read(key).is_ok()));
+            }
+            prop_assert!(permissions.read_range(&prefixes[0], prefix_end(&prefixes[0]).as_deref()).is_ok());
+        }
+    }
+
+    #[test]
+    fn the_scope_depends_on_the_set_of_prefixes_alone() {
+        let number = |read_only, prefixes: &[&'static str]| {
+            Permissions::new(read_only, prefixes.iter().copied().map(Key::from).collect()).number(7)
+        };
+        assert_eq!(number(true, &[]), 7);
+        assert_eq!(number(false, &["a", "b"]), number(true, &["b", "a", "b"]));
+        assert_ne!(number(false, &["a", "b"]), number(false, &["ab"]));
+    }
+
+    #[test]
+    fn a_limited_holder_cannot_replace_an_unlimited_coordinators_pin() {
+        for permissions in [Permissions::new(true, Vec::new()), Permissions::new(false, vec!["seat/".into()])] {
+            let theirs = Request::Pin { coordinator: 9, oldest: Timestamp(1) };
+            let mut own = theirs.clone();
+            permissions.confine(&mut own);
+            assert_ne!(own, theirs);
+        }
+    }
+}
