@@ -21,7 +21,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A sharded, replicated, transactional key-value store whose row locks are leases
 #[derive(Parser)]
-#[command(name = "leasehold", version)]
+#[command(name = "leasehold", version = leasehold_server::version())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -19,13 +19,23 @@ impl Drop for Process {
     }
 }
 
-/// A node with room for 128 connections.
-fn node(dir: &Path, listen: &str, more: &[&str]) -> Process {
+/// A node or gateway with room for 128 connections.
+fn start(args: &[&str], listen: &str) -> Process {
     let mut command = Command::new("prlimit");
-    command.args(["--nofile=256:256", BINARY, "node", "--listen", listen, "--dir"]).arg(dir.join(listen)).args(more);
+    command.args(["--nofile=256:256", BINARY]).args(args).args(["--listen", listen]);
     let process = Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-    eventually("the node listens", || TcpStream::connect(listen).is_ok());
+    eventually("it listens", || TcpStream::connect(listen).is_ok());
     process
+}
+
+fn node(dir: &Path, listen: &str, more: &[&str]) -> Process {
+    start(&[&["node", "--dir", dir.join(listen).to_str().unwrap()], more].concat(), listen)
+}
+
+fn alone(dir: &Path, listen: &str) -> Process {
+    let node = node(dir, listen, &[]);
+    assert!(run(&["init", "--nodes", listen, "--shards", "1", "--replicas", "1"]).status.success());
+    node
 }
 
 /// Stands for a name: each new connection to `address` leads where it then points.
@@ -133,4 +143,57 @@ fn a_node_that_hears_its_leaders_but_cannot_answer_them_is_not_ready() {
     eventually("it says why not", || says("cannot connect to its leader"));
     names.iter().zip(&places[1..]).for_each(|(name, place)| name.target.lock().unwrap().clone_from(place));
     eventually("it is ready", || says(" 200 "));
+}
+
+#[test]
+fn a_gateway_that_applications_have_filled_still_reaches_its_nodes_and_outlives_a_hangup() {
+    let (dir, [place, listen, metrics]) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| free_address()));
+    let first = alone(dir.path(), &place);
+    let gateway = start(&["gateway", "--endpoints", &place, "--threads", "1", "--metrics", &metrics], &listen);
+    let says = |code| TcpStream::connect(&metrics).is_ok() && http_get(&metrics, "/ready").contains(code);
+    eventually("it is ready", || says(" 200 "));
+    drop(first);
+    let _applications = [(); 300].map(|()| TcpStream::connect(&listen).unwrap());
+    eventually("it misses the node", || says(" 503 "));
+    let second = node(dir.path(), &place, &[]);
+    [&gateway, &second].into_iter().for_each(|process| hang_up(process.0.id()));
+    eventually("it is ready again", || says(" 200 "));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_says_at_once_that_its_cluster_has_been_replaced() {
+    let (dirs, place) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), free_address());
+    let old = alone(dirs[0].path(), &place);
+    let db = leasehold::Client::builder().timeout(PATIENCE).connect([&place]).await.unwrap();
+    db.timestamp().await.unwrap();
+    drop(old);
+    let _new = alone(dirs[1].path(), &place);
+    let error = db.timestamp().await.unwrap_err();
+    assert!(matches!(&error, leasehold::Error::Incompatible(why) if why.contains("another cluster")), "{error}");
+    assert!(!error.is_transient());
+}
+
+#[test]
+fn status_tells_a_node_that_refuses_from_one_that_is_down() {
+    let (dir, places) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| free_address()));
+    let [_first, _second, third] = places.each_ref().map(|place| node(dir.path(), place, &[]));
+    assert!(run(&["init", "--nodes", &places.join(","), "--shards", "1"]).status.success());
+    drop(third);
+    let older = TcpListener::bind(&places[2]).unwrap();
+    std::thread::spawn(move || {
+        for mut stream in older.incoming().flatten() {
+            // All that a hello of version 3 holds.
+            let _ = stream.write_all(&frame(&(wire::MAGIC, 3u16, 0u64, Some(3u64), Lane::Work)));
+            std::thread::spawn(move || std::io::copy(&mut stream, &mut std::io::sink()));
+        }
+    });
+    let hello = Hello { purpose: Purpose::Operator, ..Hello::new(0, None, Lane::Work) };
+    let _open: Vec<_> = (0..200).map_while(|_| greet(&places[1], &hello).ok()).collect();
+
+    let report = String::from_utf8(run(&["status", "--endpoints", &places[0]]).stdout).unwrap();
+    assert!(report.contains("no free connection") && report.contains("speaks version 3"), "{report}");
+    assert!(!report.contains("down") && !report.contains("drain"), "{report}");
+    assert!(refusal(&["get", "seat", "--endpoints", &places[2]]).contains("incompatible"));
+    let version = String::from_utf8(run(&["--version"]).stdout).unwrap();
+    assert!(version.contains(&format!("wire format {}, disk format", wire::VERSION)), "{version}");
 }

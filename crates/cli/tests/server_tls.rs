@@ -7,12 +7,12 @@ use leasehold_net::{Session, Tls, rustls};
 use leasehold_proto::wire::{Hello, Lane, Refusal};
 use leasehold_proto::{Command, META, Request, Response};
 use server_support::*;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 
 fn issue(dir: PathBuf) -> PathBuf {
-    assert!(run(&["certs", "--dir", dir.to_str().unwrap()]).status.success());
+    server_support::issue(&dir, &[]);
     dir
 }
 
@@ -32,10 +32,12 @@ fn a_cluster_admits_each_certificate_only_in_its_role() {
     assert!(run(&[&["put", "seat", &value][..], &flags].concat()).status.success());
     assert_eq!(run(&[&["get", "seat"][..], &flags].concat()).stdout.trim_ascii_end(), value.as_bytes());
 
-    assert!(Session::open(address, None, PATIENCE).is_err());
+    assert!(Session::open(address, None, PATIENCE).err().unwrap().to_string().contains("it uses TLS"));
+    let distrusted = || Session::open(address, Some(&load(&foreign, "node")), PATIENCE).err().unwrap().to_string();
+    assert!(distrusted().contains("not from the authority"));
     // This caller trusts the cluster, so only the node can be the one that refuses.
     std::fs::copy(client.join("ca.pem"), foreign.join("node/ca.pem")).unwrap();
-    assert!(Session::open(address, Some(&load(&foreign, "node")), PATIENCE).is_err());
+    assert!(distrusted().contains("does not trust the authority"), "{}", distrusted());
 
     let command = |name| {
         let mut session = Session::open(address, Some(&load(&certs, name)), PATIENCE).unwrap();
@@ -137,4 +139,76 @@ fn the_authority_is_replaced_in_three_rounds_of_restarts() {
         admitted()
     });
     assert_eq!(rounds, [[true, true], [true, true], [false, true]]);
+}
+
+fn https_get(address: &str, config: std::sync::Arc<rustls::ClientConfig>, path: &str) -> String {
+    let tls = rustls::ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
+    let (mut stream, mut page) = (rustls::StreamOwned::new(tls, TcpStream::connect(address).unwrap()), String::new());
+    write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+    stream.read_to_string(&mut page).unwrap();
+    page
+}
+
+#[test]
+fn an_ending_certificate_is_reported_and_renewed_without_a_restart() {
+    let (dir, metrics) = (tempfile::tempdir().unwrap(), free_address());
+    let certs = issue(dir.path().join("certs"));
+    server_support::issue(&certs, &["--role", "node", "--name", "brief", "--days", "5"]);
+    server_support::issue(&certs, &["--role", "node", "--name", "renewed"]);
+    server_support::issue(&certs, &["--role", "client", "--name", "checkout", "--days", "3"]);
+    let take = |name: &str, file| std::fs::copy(certs.join(name).join(file), certs.join("node").join(file)).unwrap();
+    _ = ["cert.pem", "key.pem"].map(|file| take("brief", file));
+    let (node_args, data) = (vec!["--metrics".into(), metrics.clone()], dir.path().join("data"));
+    let cluster = Cluster::start(Options { certs: Some(certs.clone()), node_args, ..options(&data, 1) }).unwrap();
+    let logs = |words| eventually(words, || std::fs::read_to_string(&cluster.node(0).log).unwrap().contains(words));
+    let status = |name| {
+        let flags = ["status", "--endpoints", &cluster.node(0).address, "--tls"];
+        String::from_utf8(run(&[&flags[..], &[certs.join(name).to_str().unwrap()]].concat()).stdout).unwrap()
+    };
+    let days_left = || {
+        let page = https_get(&metrics, load(&certs, "monitor").client_config(), "/metrics");
+        let value = page.lines().find_map(|line| line.strip_prefix("leasehold_certificate_expiry_timestamp_seconds "));
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+        ((value.unwrap().parse::<f64>().unwrap() - now) / 86_400.0).round()
+    };
+    let report = status("checkout");
+    for warning in [r#""brief" expires in 4 days"#, r#""checkout" expires in 2 days"#] {
+        assert!(report.contains(warning), "{report}");
+        logs(warning);
+    }
+    assert_eq!(days_left(), 5.0);
+
+    take("renewed", "cert.pem");
+    hang_up(cluster.node(0).pid);
+    logs("keeping the old TLS files");
+    assert_eq!(days_left(), 5.0);
+    take("renewed", "key.pem");
+    eventually("it has looked by itself", || days_left() == 730.0);
+    assert!(status("operator").contains("is healthy"));
+
+    let mut anonymous = (*load(&certs, "monitor").client_config()).clone();
+    anonymous.client_auth_cert_resolver = std::sync::Arc::new(NoCertificate);
+    for (path, code) in [("/health", " 200 "), ("/ready", " 200 "), ("/metrics", " 403 ")] {
+        assert!(
+            http_get(&metrics, path).contains(code)
+                && https_get(&metrics, anonymous.clone().into(), path).contains(code)
+        );
+    }
+}
+
+#[derive(Debug)]
+struct NoCertificate;
+
+impl rustls::client::ResolvesClientCert for NoCertificate {
+    fn resolve(
+        &self,
+        _: &[&[u8]],
+        _: &[rustls::SignatureScheme],
+    ) -> Option<std::sync::Arc<rustls::sign::CertifiedKey>> {
+        None
+    }
+
+    fn has_certs(&self) -> bool {
+        false
+    }
 }

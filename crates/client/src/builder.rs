@@ -97,7 +97,7 @@ async fn first_map(dialer: &Arc<Dialer>, endpoints: Vec<String>, limit: Duration
         return Err(Error::Invalid("no endpoint was given".into()));
     }
     let mut failures: Vec<String> = endpoints.iter().map(|endpoint| format!("{endpoint}: no answer")).collect();
-    let mut asking = JoinSet::new();
+    let (mut asking, mut lasting) = (JoinSet::new(), None);
     let ask = |asking: &mut JoinSet<_>, index: usize, delay: Duration| {
         let (dialer, address) = (dialer.clone(), endpoints[index].clone());
         asking.spawn(async move {
@@ -115,10 +115,11 @@ async fn first_map(dialer: &Arc<Dialer>, endpoints: Vec<String>, limit: Duration
                     ask(&mut asking, index, ASK_AGAIN);
                 }
                 Err(Error::Unavailable(why)) => failures[index] = why,
-                Err(error) => failures[index] = error.to_string(),
+                Err(error) => lasting = Some(error),
             }
         }
         None
     };
-    timeout(limit, search).await.ok().flatten().ok_or_else(|| Error::Unavailable(failures.join("; ")))
+    let found = timeout(limit, search).await.ok().flatten();
+    found.ok_or_else(|| lasting.unwrap_or_else(|| Error::Unavailable(failures.join("; "))))
 }

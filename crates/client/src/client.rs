@@ -4,14 +4,18 @@ use crate::driver::Driver;
 use crate::session::{Session, ask};
 use crate::{ClientBuilder, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions};
 use leasehold_coordinator::{Op, Options};
-use leasehold_proto::{ClusterMap, GroupId, META, Reply, Request};
+use leasehold_proto::{ClusterMap, GroupId, META, Permissions, Reply, Request};
 use std::fmt;
 use std::sync::Arc;
 use tokio::task::JoinSet;
 
 /// One coordinator. Clones share it, with its connections and heartbeats.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client {
+    shared: Arc<Shared>,
+    /// `None` unless they are limited.
+    pub(crate) permissions: Option<Arc<Permissions>>,
+}
 
 struct Shared {
     driver: Arc<Driver>,
@@ -35,15 +39,21 @@ impl Client {
     }
 
     pub(crate) fn new(driver: Arc<Driver>, settings: ClientBuilder) -> Client {
-        Client(Arc::new(Shared { driver, settings }))
+        Client { permissions: driver.dialer.permissions(), shared: Arc::new(Shared { driver, settings }) }
+    }
+
+    /// A clone that may do only this, for a gateway's application. This client's own certificate must have no limits.
+    #[doc(hidden)]
+    pub fn limited_to(&self, permissions: &Arc<Permissions>) -> Client {
+        Client { shared: self.shared.clone(), permissions: permissions.is_limited().then(|| permissions.clone()) }
     }
 
     pub(crate) fn driver(&self) -> &Arc<Driver> {
-        &self.0.driver
+        &self.shared.driver
     }
 
     pub(crate) fn settings(&self) -> &ClientBuilder {
-        &self.0.settings
+        &self.shared.settings
     }
 
     /// Sends nothing: the transaction takes its start timestamp with its first read or lock.

@@ -5,15 +5,17 @@
 //! The address at which a name last answered is tried first, so a slow resolver delays no reconnection. If that fails or
 //! is slow the name is looked up, and its addresses are raced, each with a head start on the next.
 
+use crate::causes::dial_error;
 use crate::socket::Socket;
 use crate::{ClientBuilder, Error, Result};
-use leasehold_net::{Routes, TLS_VARIABLE, Tls, most_telling};
+use leasehold_net::{Routes, TLS_VARIABLE, Tls, explain, most_telling};
 use leasehold_proto::wire::{self, Hello, Lane, Purpose, STALL};
-use leasehold_proto::{Call, GroupId, Notice, Request, Response};
+use leasehold_proto::{Call, GroupId, Notice, Permissions, Request, Response};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::{TcpStream, lookup_host};
@@ -46,7 +48,15 @@ impl Dialer {
         Ok(Dialer { routes, tls, purpose: settings.purpose, last_answered: Mutex::default() })
     }
 
+    /// Those of its certificate, if they are limited.
+    pub fn permissions(&self) -> Option<Arc<Permissions>> {
+        self.tls.as_ref().map(|tls| tls.own().access.permissions.clone()).filter(|permissions| permissions.is_limited())
+    }
+
     pub async fn dial(&self, address: &str, hello: Hello) -> io::Result<Connection> {
+        if let Some(Err(error)) = self.tls.as_ref().map(Tls::reload) {
+            tracing::warn!(%error, "keeping the old TLS files");
+        }
         let name = self.routes.resolve(address);
         self.race(name, lookup_host(name), Hello { purpose: self.purpose, ..hello }).await
     }
@@ -76,7 +86,7 @@ impl Dialer {
                         self.last_answered.lock().insert(name.to_owned(), target);
                         return Ok(connection);
                     }
-                    Err(error) => (failure, due) = (most_telling(failure, error), true),
+                    Err(error) => (failure, due) = (most_telling(failure, explain(error)), true),
                 },
                 found = &mut lookup, if due && !looked_up => {
                     looked_up = true;
@@ -104,7 +114,7 @@ impl Dialer {
                 }
             }
         };
-        exchange.await.map_err(|error| Error::Unavailable(format!("{address}: {error}")))
+        exchange.await.map_err(|error| dial_error(address, &error))
     }
 }
 

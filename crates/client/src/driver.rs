@@ -6,6 +6,7 @@
 //! the mutex, steps the coordinator, and wakes those who have something to do. One timer serves all calls.
 
 use crate::Result;
+use crate::causes::Causes;
 use crate::dial::Dialer;
 use crate::link::{Link, LinkId};
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
@@ -38,6 +39,7 @@ pub(crate) struct Driver {
 pub(crate) struct State {
     pub coordinator: Coordinator,
     pub links: FxHashMap<LinkId, Link>,
+    pub causes: Causes,
     pub slots: FxHashMap<Handle, Slot>,
     pub clock: Clock,
     closed: bool,
@@ -75,6 +77,7 @@ impl Driver {
         let state = State {
             coordinator: Coordinator::new(config, Arc::new(map), clock.now()),
             links: FxHashMap::default(),
+            causes: Causes::default(),
             slots: FxHashMap::default(),
             clock,
             closed: false,
@@ -121,7 +124,7 @@ impl Driver {
             Output::Send { node, lane, call } => self.link(state, (node, lane)).push(&call),
             Output::Done { handle, result } => {
                 let slot = state.slots.get_mut(&handle)?;
-                slot.result = Some(result);
+                slot.result = Some(result.map_err(|error| state.causes.explain(error)));
                 slot.waker.take()
             }
             Output::Stopped { handle, step } => {

@@ -16,6 +16,7 @@
 //! runtime is blocked for a whole lease, its transactions lose their locks.
 
 mod builder;
+mod causes;
 mod client;
 mod dial;
 mod driver;

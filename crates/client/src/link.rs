@@ -3,8 +3,10 @@
 //! Invariant: calls leave in the order in which the coordinator sent them, or the coordinator hears
 //! that the connection broke. All that was queued since the last write goes out in the next one.
 
+use crate::causes::{Causes, dial_error};
 use crate::dial::{Frames, stalled};
-use crate::driver::Driver;
+use crate::driver::{Driver, State};
+use leasehold_coordinator::Micros;
 use leasehold_proto::wire::{self, Hello, Lane, STALL};
 use leasehold_proto::{Call, NodeId};
 use std::future::poll_fn;
@@ -35,10 +37,12 @@ impl Link {
         let task = driver.runtime.spawn({
             let driver = driver.clone();
             async move {
-                if let Err(error) = serve(&driver, id, &address, cluster).await {
-                    tracing::debug!(address, %error, "lost a connection to a node");
-                }
+                let served = serve(&driver, id, &address, cluster).await;
                 driver.update(|state, now| {
+                    note(state, now, |causes| match served {
+                        Ok(()) => causes.disconnected(),
+                        Err(error) => causes.dial_failed(id.0, dial_error(&address, &error)),
+                    });
                     state.links.remove(&id);
                     state.coordinator.disconnected(now, id.0);
                 });
@@ -66,10 +70,21 @@ impl Drop for Link {
     }
 }
 
+/// Fails if no connection is made. Otherwise returns when that breaks.
 async fn serve(driver: &Arc<Driver>, id: LinkId, address: &str, cluster: u64) -> io::Result<()> {
     let hello = Hello { callee: Some((id.0, address.to_owned())), ..Hello::new(cluster, None, id.1) };
     let (frames, writer) = driver.dialer.dial(address, hello).await?;
-    tokio::try_join!(biased; read(driver, id, frames), write(driver, id, writer)).map(drop)
+    driver.update(|state, now| note(state, now, |causes| causes.connected(id.0)));
+    if let Err(error) = tokio::try_join!(biased; read(driver, id, frames), write(driver, id, writer)) {
+        tracing::debug!(address, %error, "lost a connection to a node");
+    }
+    Ok(())
+}
+
+fn note(state: &mut State, now: Micros, change: impl FnOnce(&mut Causes)) {
+    change(&mut state.causes);
+    let cause = state.causes.shut_out(state.coordinator.map().nodes.len());
+    state.coordinator.set_shut_out(now, cause);
 }
 
 async fn read(driver: &Arc<Driver>, id: LinkId, mut frames: Frames) -> io::Result<()> {

@@ -28,7 +28,7 @@ pub(crate) use ask;
 impl Session {
     pub fn begin(client: &Client, options: Options) -> Result<Session> {
         let mut state = client.driver().state.lock();
-        let handle = state.coordinator.begin(options)?;
+        let handle = state.coordinator.begin(Options { permissions: client.permissions.clone(), ..options })?;
         state.slots.insert(handle, Slot::default());
         Ok(Session { client: client.clone(), handle })
     }

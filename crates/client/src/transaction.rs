@@ -46,7 +46,7 @@ impl TxnOptions {
             lease_ms: self.lease.unwrap_or(settings.lease).as_millis().try_into().unwrap_or(u32::MAX),
             name: self.name.as_ref().unwrap_or(&settings.name).clone(),
             pinned: self.pinned,
-            start_ts: Timestamp::NONE,
+            ..Options::default()
         }
     }
 }
@@ -72,6 +72,12 @@ impl Transaction {
         }
         let lock_wait = options.lock_wait.unwrap_or(client.settings().lock_wait);
         Ok(Transaction { session, lock_wait, failure: None, refused: None, ending: false })
+    }
+
+    /// The start timestamp, which is taken now if there is none yet.
+    pub async fn take_start_ts(&mut self) -> Result<Timestamp> {
+        let result = ask!(self.session, Op::Stamp, Timestamp);
+        self.note(result)
     }
 
     /// Reads without a lock. From now on the start timestamp can move only while this row is unchanged.

@@ -3,6 +3,7 @@
 use crate::{Error, Token};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
+use std::sync::Arc;
 
 /// Microseconds on the coordinator's own clock. Safety never rests on it.
 pub type Micros = u64;
@@ -41,15 +42,28 @@ pub struct Options {
     pub pinned: bool,
     /// A start timestamp that the oracle has issued, or `NONE` to take one when it is first needed.
     pub start_ts: Timestamp,
+    /// Those of the certificate that it runs for, if they are limited.
+    pub permissions: Option<Arc<Permissions>>,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { lease_ms: limits::DEFAULT_LEASE_MS, name: String::new(), pinned: false, start_ts: Timestamp::NONE }
+        Options {
+            lease_ms: limits::DEFAULT_LEASE_MS,
+            name: String::new(),
+            pinned: false,
+            start_ts: Timestamp::NONE,
+            permissions: None,
+        }
     }
 }
 
 impl Options {
+    pub(crate) fn permissions(&self) -> &Permissions {
+        static ALL: Permissions = Permissions::ALL;
+        self.permissions.as_deref().unwrap_or(&ALL)
+    }
+
     pub fn check(&self) -> Result<(), Error> {
         let (shortest, longest) = (limits::MIN_LEASE_MS, limits::MAX_LEASE_MS);
         if !(shortest..=longest).contains(&self.lease_ms) {

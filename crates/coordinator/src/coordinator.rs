@@ -43,6 +43,8 @@ pub struct Coordinator {
     /// The last time given. The coordinator's own time follows it forward, and never back.
     given: Micros,
     pin_at: Option<Micros>,
+    /// Why no node will talk to this coordinator.
+    shut_out: Option<Error>,
 }
 
 impl Coordinator {
@@ -65,6 +67,7 @@ impl Coordinator {
             timers: BTreeSet::new(),
             given: now,
             pin_at: None,
+            shut_out: None,
         }
     }
 
@@ -241,6 +244,17 @@ impl Coordinator {
         self.world.router.suspect(node);
     }
 
+    /// While there is a cause, operations fail with it instead of waiting. Their first calls still leave, and so find out
+    /// when it has gone.
+    pub fn set_shut_out(&mut self, now: Micros, cause: Option<Error>) {
+        self.set_time(now);
+        let news = cause.is_some() && self.shut_out.is_none();
+        self.shut_out = cause;
+        if news {
+            Vec::from_iter(self.entries.keys().copied()).into_iter().for_each(|handle| self.advance(handle));
+        }
+    }
+
     fn advance(&mut self, handle: Handle) {
         let world = &mut self.world;
         let Some(entry) = self.entries.get_mut(&handle) else { return };
@@ -253,7 +267,11 @@ impl Coordinator {
                     Err(error) => result = Some(Err(error)),
                 }
             }
-            match entry.running.as_mut().map(|running| running.advance(txn, world)) {
+            let mut progress = entry.running.as_mut().map(|running| running.advance(txn, world));
+            if let (Some(Ok(Progress::Until(_))), Some(cause)) = (&progress, &self.shut_out) {
+                progress = Some(Err(cause.clone()));
+            }
+            match progress {
                 None => {}
                 Some(Ok(Progress::Until(at))) => timer = Some(at).filter(|&at| at != Micros::MAX),
                 Some(Ok(Progress::Done(answer))) => {

@@ -45,12 +45,28 @@ pub enum Error {
     /// This cluster cannot say what became of the transaction. One that was restored from a backup may hold its rows.
     #[error("the token {token} is not known to be from this cluster, so its transaction may have committed")]
     ForeignToken { token: Token },
+    /// The certificate does not allow the call, or is not accepted at all.
+    #[error("forbidden: {0}")]
+    Forbidden(String),
+    /// The nodes belong to another cluster than the one that this client connected to, speak another version of the
+    /// protocol, or differ in their use of TLS.
+    #[error("incompatible: {0}")]
+    Incompatible(String),
+}
+
+impl From<leasehold_proto::Forbidden> for Error {
+    fn from(forbidden: leasehold_proto::Forbidden) -> Error {
+        Error::Forbidden(forbidden.to_string())
+    }
 }
 
 impl Error {
     /// The transaction has not committed, so running it again cannot do its work twice.
     pub fn is_retry_safe(&self) -> bool {
-        !matches!(self, Error::Unknown { .. } | Error::Committed { .. } | Error::ForeignToken { .. } | Error::TooOld)
+        // A question about a token can be refused, and that says nothing of its transaction.
+        let unanswered =
+            matches!(self, Error::ForeignToken { .. } | Error::TooOld | Error::Forbidden(_) | Error::Incompatible(_));
+        !unanswered && !matches!(self, Error::Unknown { .. } | Error::Committed { .. })
     }
 
     /// Running the transaction again is safe, and may well succeed.
@@ -78,6 +94,8 @@ impl Error {
             Error::Unknown { .. } => "unknown",
             Error::Committed { .. } => "committed",
             Error::ForeignToken { .. } => "foreign_token",
+            Error::Forbidden(_) => "forbidden",
+            Error::Incompatible(_) => "incompatible",
         }
     }
 }

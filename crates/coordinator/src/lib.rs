@@ -10,6 +10,7 @@ mod coordinator;
 mod error;
 mod heartbeats;
 mod ops;
+mod permit;
 mod router;
 mod token;
 mod txn;

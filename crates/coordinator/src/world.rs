@@ -3,7 +3,7 @@
 use crate::contention::Contention;
 use crate::heartbeats::Heartbeats;
 use crate::router::Router;
-use crate::{Config, Micros};
+use crate::{Config, Micros, Options};
 use leasehold_proto::{GroupId, TxnId};
 
 pub(crate) struct World {
@@ -22,9 +22,9 @@ impl World {
         self.router.now
     }
 
-    pub fn next_txn(&mut self) -> TxnId {
+    pub fn next_txn(&mut self, options: &Options) -> TxnId {
         self.last_number += 1;
-        TxnId { coordinator: self.config.id, number: self.last_number }
+        TxnId { coordinator: self.config.id, number: options.permissions().number(self.last_number) }
     }
 
     pub fn shard_of(&self, key: &[u8]) -> GroupId {

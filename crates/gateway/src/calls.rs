@@ -42,12 +42,7 @@ pub async fn execute(txn: &mut Transaction, call: Call, outbox: &Outbox) -> Resu
             rows.extend(taken).await;
             Response { token: token.map(|token| token.to_string()).unwrap_or_default(), ..rows.finish() }
         }
-        Call::StartTs(_) => {
-            if txn.start_ts().is_none() {
-                txn.token().await?;
-            }
-            Kind::StartTs(txn.start_ts().unwrap_or_default().0).into()
-        }
+        Call::StartTs(_) => Kind::StartTs(txn.take_start_ts().await?.0).into(),
         Call::Token(_) => Response { token: txn.token().await?.to_string(), ..Kind::Done(Empty {}).into() },
         Call::Commit(_) => Kind::Committed(Committed { timestamp: txn.commit_in_place().await?.0 }).into(),
         Call::Rollback(_) => unreachable!("a rollback takes the transaction, so its owner runs it"),

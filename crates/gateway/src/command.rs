@@ -135,9 +135,13 @@ async fn accept(listener: TcpListener, workers: &[Worker], room: Arc<Semaphore>)
 async fn watch_cluster(db: &Client, metrics: &Metrics, health: &HealthReporter) {
     loop {
         sleep(Duration::from_secs(1)).await;
-        let ready = matches!(timeout(Duration::from_secs(3), db.timestamp()).await, Ok(Ok(_)));
+        let failure = match timeout(Duration::from_secs(3), db.timestamp()).await {
+            Ok(answer) => answer.err().map(|error| error.to_string()),
+            Err(elapsed) => Some(elapsed.to_string()),
+        };
+        let ready = failure.is_none();
         if ready != metrics.ready.load(Ordering::Relaxed) {
-            tracing::warn!(ready, "the gateway's readiness has changed");
+            tracing::warn!(ready, failure, "the gateway's readiness has changed");
             set_ready(metrics, health, ready).await;
         }
     }

@@ -32,10 +32,10 @@ impl Service {
     /// Every method starts here, and uses only the client that it gets.
     fn on_behalf_of<T>(&self, request: &tonic::Request<T>) -> Result<Service, Status> {
         let access = Caller::of(request).access();
-        if access.role < Role::Client || access.permissions.is_limited() {
+        if access.role < Role::Client {
             return Err(Status::permission_denied("a monitor's certificate is only for metrics and health"));
         }
-        Ok(self.clone())
+        Ok(Service { db: self.db.limited_to(&access.permissions), ..self.clone() })
     }
 }
 
@@ -74,6 +74,8 @@ impl Gateway for Service {
             Ok(Outcome::Undecided) => (State::Undecided, 0),
             Err(Error::TooOld) => (State::TooOld, 0),
             Err(error @ Error::ForeignToken { .. }) => return Err(Status::invalid_argument(error.to_string())),
+            Err(Error::Forbidden(why)) => return Err(Status::permission_denied(why)),
+            Err(Error::Incompatible(why)) => return Err(Status::failed_precondition(why)),
             Err(error) => return Err(Status::unavailable(error.to_string())),
         };
         Ok(tonic::Response::new(api::Outcome { state: state.into(), timestamp }))

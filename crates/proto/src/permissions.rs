@@ -110,7 +110,7 @@ impl Permissions {
                 numbers.try_for_each(|&number| self.observe(TxnId { coordinator: *coordinator, number }))
             }
             Request::Outcome { txn } => self.observe(*txn),
-            Request::Command(_) => Err(Forbidden("is not an operator's".to_owned())),
+            Request::Command(_) | Request::SkipPast(_) => Err(Forbidden("may not change the whole cluster".to_owned())),
         }
     }
 

@@ -21,3 +21,9 @@ pub mod security;
 mod stopwatch;
 mod threads;
 mod tripwire;
+
+/// Builds can talk if their wire formats are the same, whatever their versions.
+pub fn version() -> &'static str {
+    let (wire, disk) = (leasehold_proto::wire::VERSION, leasehold_store::FORMAT);
+    format!("{} (wire format {wire}, disk format {disk})", env!("CARGO_PKG_VERSION")).leak()
+}

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 /// The format is in a file's name, where no damage to contents can change it.
 const FORMAT_PREFIX: &str = "leasehold-format-";
-const FORMAT: &str = "3";
+pub const FORMAT: &str = "3";
 /// What they hold is converted as it is read.
 const OLD_FORMATS: [&str; 2] = ["1", "2"];
 

@@ -18,7 +18,7 @@ mod os;
 mod report;
 mod state;
 
-pub use folder::OpenError;
+pub use folder::{FORMAT, OpenError};
 pub use report::Event;
 pub use state::{Held, ReadAhead, Ready};
 

@@ -84,3 +84,25 @@ pub fn write_and_read(cluster: &Cluster, key: &str, value: &[u8]) {
         assert_eq!(db.snapshot().await.unwrap().get(key).await.unwrap().unwrap(), value);
     });
 }
+
+/// Runs `leasehold certs`.
+pub fn issue(dir: &Path, flags: &[&str]) {
+    let output = run(&[&["certs", "--dir", dir.to_str().unwrap()], flags].concat());
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+pub fn hang_up(pid: u32) {
+    assert!(Command::new("sh").args(["-c", &format!("kill -HUP {pid}")]).status().unwrap().success());
+}
+
+/// Like [`eventually`], for a question that is asked of a client.
+pub async fn until<T>(mut look: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = look().await {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "waited in vain");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}

@@ -9,6 +9,7 @@ use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
 
 pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result<(), Error> {
+    crate::permit::check(op, txn.options.permissions())?;
     let (router, map) = (&world.router, &world.router.map);
     if router.admits_all() || txn.phase != Phase::Fresh || txn.start_ts != Timestamp::NONE {
         return Ok(());
@@ -28,7 +29,7 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
     let Some(shed) = shed else { return Ok(()) };
     let lot = match op {
         Op::Get(_) | Op::Scan { .. } | Op::Page { .. } => world.router.next_priority(),
-        _ => Priority::of(*txn.admitted_as.insert(world.next_txn())),
+        _ => Priority::of(*txn.admitted_as.insert(world.next_txn(&txn.options))),
     };
     if !shed.refuses(lot) {
         return Ok(());

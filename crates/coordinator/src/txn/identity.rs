@@ -111,7 +111,7 @@ impl Transaction {
 
     /// Takes a new identity without a lease, for a commit that needs no record.
     pub fn identify(&mut self, world: &mut World, primary: GroupId) {
-        let id = self.admitted_as.take().unwrap_or_else(|| world.next_txn());
+        let id = self.admitted_as.take().unwrap_or_else(|| world.next_txn(&self.options));
         self.identity = Some(Identity {
             txn: Txn { id, primary, lease_ms: self.options.lease_ms },
             cluster: world.router.map.cluster,

@@ -87,6 +87,7 @@ impl Transaction {
     }
 
     pub fn write(&mut self, key: Key, value: Option<Value>) -> Result<(), Error> {
+        self.options.permissions().write([&key])?;
         let length = |value: &Option<Value>| value.as_ref().map_or(0, Value::len);
         self.check_usable()?;
         check_key(&key)?;

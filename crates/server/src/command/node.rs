@@ -104,7 +104,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         observe(&mut driver, address, tls, args.dir.clone())?;
     }
 
-    tracing::info!(%bound, dir = ?args.dir, connections, "started");
+    tracing::info!(%bound, dir = ?args.dir, connections, version = crate::version(), "started");
     // Whoever started the node may wait for this line, or may be gone.
     let _ = writeln!(std::io::stdout(), "Listening on {bound}.");
     driver.run(&mut node, read_ahead)?;

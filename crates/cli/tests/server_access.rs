@@ -1,0 +1,304 @@
+//! A limited certificate is refused on every call that it must not make, by nodes and by gateways.
+
+mod server_support;
+
+use leasehold::{Client, Error, Outcome, Range, Transaction};
+use leasehold_gateway::api::gateway_client::GatewayClient;
+use leasehold_gateway::api::{self, Empty, request::Call as Grpc, response::Kind};
+use leasehold_local::{Cluster, Options, free_ports};
+use leasehold_net::{Session, Tls};
+use leasehold_proto::*;
+use server_support::*;
+use std::path::PathBuf;
+use std::time::Duration;
+use tonic::transport::{Channel, Endpoint};
+
+const ACCOUNT: &str = "account/ann";
+const SEAT: &str = "seat/A1";
+
+/// One node and a gateway. `seats` may use `seat/` and `show/`, `reader` may read everything, and `map` only `seat/`.
+struct Shop {
+    cluster: Cluster,
+    certs: PathBuf,
+    _dir: tempfile::TempDir,
+}
+
+impl Shop {
+    fn open() -> Shop {
+        let dir = tempfile::tempdir().unwrap();
+        let certs = dir.path().join("certs");
+        issue(&certs, &[]);
+        issue(&certs, &["--role", "client", "--name", "seats", "--prefix", "seat/", "--prefix", "show/"]);
+        issue(&certs, &["--role", "client", "--name", "reader", "--read-only"]);
+        issue(&certs, &["--role", "client", "--name", "map", "--read-only", "--prefix", "seat/"]);
+        let (gateway_port, data) = (Some(free_ports(1).unwrap()[0]), dir.path().join("data"));
+        let cluster = Cluster::start(Options { certs: Some(certs.clone()), gateway_port, ..options(&data, 1) });
+        Shop { cluster: cluster.unwrap(), certs, _dir: dir }
+    }
+
+    fn session(&self, name: &str) -> Session {
+        Session::open(&self.cluster.node(0).address, Some(&Tls::load(self.certs.join(name)).unwrap()), PATIENCE)
+            .unwrap()
+    }
+
+    async fn client(&self, name: &str) -> Client {
+        Client::builder().name(name).tls(self.certs.join(name)).connect(self.cluster.endpoints()).await.unwrap()
+    }
+
+    /// An unlimited transaction that holds an account and a seat.
+    async fn checkout(&self) -> Transaction {
+        let mut txn = self.client("client").await.begin().await.unwrap();
+        txn.lock([ACCOUNT, SEAT]).await.unwrap();
+        txn.put(ACCOUNT, "paid");
+        txn
+    }
+
+    async fn gateway(&self, name: &str) -> GatewayClient<Channel> {
+        let mut config = (*Tls::load(self.certs.join(name)).unwrap().client_config()).clone();
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(config));
+        let address = self.cluster.gateway().unwrap().address.clone();
+        let connect = tower::service_fn(move |_| {
+            let (connector, address) = (connector.clone(), address.clone());
+            async move {
+                let socket = tokio::net::TcpStream::connect(address).await?;
+                connector.connect("localhost".try_into().unwrap(), socket).await.map(hyper_util::rt::TokioIo::new)
+            }
+        });
+        GatewayClient::new(Endpoint::from_static("http://localhost").connect_with_connector(connect).await.unwrap())
+    }
+}
+
+fn reads(key: &'static str) -> Vec<Request> {
+    let (at, start) = (Timestamp::NONE, Key::from(key));
+    vec![
+        Request::Get(Get { at, keys: vec![SEAT.into(), start.clone()] }),
+        Request::Scan(Scan { at, start: start.clone(), end: prefix_end(&start), limit: 1 }),
+        Request::Locks { prefix: start, limit: 1 },
+    ]
+}
+
+fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
+    let (start_ts, keys) = (Timestamp::NONE, vec![(Key::from(key), Expect::Any)]);
+    let writes = vec![Mutation { key: key.into(), value: None, held: false }];
+    vec![
+        Request::Lock(Lock {
+            txn,
+            seq: 99,
+            open: None,
+            start_ts,
+            pinned: false,
+            keys,
+            wait: Wait::No,
+            yielding: false,
+        }),
+        Request::Release(Release { txn, seq: 99, keys: vec![key.into()] }),
+        Request::Prewrite(Prewrite { txn, start_ts, writes: writes.clone() }),
+        Request::Commit(Commit { txn, start_ts, min_commit: start_ts, writes, one_shot: true }),
+    ]
+}
+
+/// The calls that act for a transaction and name no key.
+fn keyless(txn: Txn) -> Vec<Request> {
+    let (start_ts, TxnId { coordinator, number }) = (Timestamp::NONE, txn.id);
+    let heartbeat = Heartbeat { coordinator, reading: 1, numbers: Vec::new(), capped: Vec::new() };
+    vec![
+        Request::Rollback { txn: txn.id, start_ts },
+        Request::Resolve { txn: txn.id, verdict: Verdict::Committed(Timestamp(1)) },
+        Request::Release(Release { txn, seq: 99, keys: Vec::new() }),
+        Request::Commit(Commit { txn, start_ts, min_commit: start_ts, writes: Vec::new(), one_shot: false }),
+        Request::Heartbeat(Heartbeat { numbers: vec![number], ..heartbeat.clone() }),
+        Request::Heartbeat(Heartbeat { capped: vec![(1, vec![number])], ..heartbeat }),
+    ]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_refuses_every_call_beyond_a_certificates_limits() {
+    let shop = Shop::open();
+    let checkout = shop.checkout().await;
+    let mut own = shop.client("seats").await.begin().await.unwrap();
+    own.lock(["seat/B2"]).await.unwrap();
+    let (theirs, ours) = (checkout.identity().unwrap(), own.identity().unwrap());
+
+    let beyond_seats = |end: Option<&'static str>| {
+        Request::Scan(Scan { at: Timestamp::NONE, start: SEAT.into(), end: end.map(Key::from), limit: 1 })
+    };
+    let unlimited = vec![Request::SkipPast(Timestamp(1)), Request::Command(Command::Drain { node: 1 }.into())];
+    let outside = [
+        reads(ACCOUNT),
+        reads("seat"),
+        reads(""),
+        vec![beyond_seats(None), beyond_seats(Some("show/z")), Request::Outcome { txn: theirs.id }],
+    ];
+    let on_theirs = [writes(theirs, SEAT), keyless(theirs), writes(ours, ACCOUNT), unlimited].concat();
+    let on_ours = [writes(ours, "seat/B2"), keyless(ours)].concat();
+    for (name, calls) in [
+        ("seats", [outside.concat(), on_theirs.clone()].concat()),
+        ("reader", [on_theirs.clone(), on_ours.clone()].concat()),
+        ("map", [outside.concat(), on_theirs, on_ours].concat()),
+    ] {
+        let mut session = shop.session(name);
+        for (call, group) in calls.iter().flat_map(|call| [0, 1, 2, META].map(|group| (call, group))) {
+            let response = session.call(group, call.clone()).unwrap();
+            assert!(
+                matches!(&response, Response::Invalid(why) if why.contains("certificate")),
+                "{name}: {call:?}: {response:?}"
+            );
+        }
+    }
+    checkout.commit().await.unwrap();
+    own.commit().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn listings_show_a_limited_certificate_no_other_key_or_holder() {
+    let shop = Shop::open();
+    let checkout = shop.checkout().await;
+    let (holder, mut waiter) = (checkout.identity().unwrap(), shop.client("client").await.begin().await.unwrap());
+    tokio::spawn(async move { waiter.lock([ACCOUNT]).await });
+    let shown = |name| {
+        let mut session = shop.session(name);
+        let calls = [Request::Status, Request::Activity, Request::Leases { txns: vec![holder.id] }];
+        let replies = (0..3).flat_map(|group| calls.clone().map(|call| session.call(group, call).unwrap()));
+        let replies = format!("{:?}", Vec::from_iter(replies));
+        [replies.contains(ACCOUNT), replies.contains("LeaseInfo")]
+    };
+    eventually("the wait shows", || shown("reader") == [true, true]);
+    assert_eq!(["seats", "map"].map(shown), [[false, false]; 2]);
+
+    let (folder, backup) = (shop.certs.join("map"), shop.certs.join("backup"));
+    let flags = ["--endpoints", &shop.cluster.node(0).address, "--tls", folder.to_str().unwrap()];
+    assert!(String::from_utf8(run(&[&["locks", "seat/"][..], &flags].concat()).stdout).unwrap().contains(SEAT));
+    for command in [&["locks"][..], &["delete", ACCOUNT], &["put", SEAT, "bob"], &["backup", backup.to_str().unwrap()]]
+    {
+        assert!(refusal(&[command, &flags].concat()).contains("the certificate"), "{command:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limited_client_does_its_own_work_and_is_told_at_once_of_the_rest() {
+    let shop = Shop::open();
+    let (db, seats) = (shop.client("seats").await, Vec::from_iter((0..12).map(|seat| format!("seat/B{seat}"))));
+    let mut txn = db.begin_with(leasehold::TxnOptions::default().lease(Duration::from_secs(2))).await.unwrap();
+    txn.lock(&seats).await.unwrap();
+    assert!(matches!(txn.lock([ACCOUNT]).await, Err(Error::Forbidden(_))));
+    tokio::time::sleep(Duration::from_millis(2_500)).await;
+    seats.iter().for_each(|seat| txn.put(seat, "ann"));
+    let token = txn.token().await.unwrap();
+    let at = txn.commit().await.unwrap();
+    assert_eq!(shop.client("seats").await.settle(token).await, Ok(Outcome::Committed(at)));
+    assert_eq!(shop.client("reader").await.outcome(token).await, Ok(Outcome::Committed(at)));
+
+    let map = shop.client("map").await;
+    assert_eq!(map.snapshot().await.unwrap().scan(Range::prefix("seat/"), 99).await.unwrap().len(), 12);
+    assert!(matches!(map.settle(token).await, Err(error @ Error::Forbidden(_)) if !error.is_retry_safe()));
+    let mut txn = map.begin().await.unwrap();
+    txn.put(SEAT, "bob");
+    assert_eq!(txn.commit().await.unwrap_err().to_string(), "forbidden: the certificate is read-only");
+}
+
+/// The kind of error that a stream of this one request gets, if any, and its token.
+async fn transact(gateway: &mut GatewayClient<Channel>, request: api::Request) -> (Option<String>, String) {
+    use tokio_stream::StreamExt;
+    let requests = tokio_stream::once(request).chain(tokio_stream::pending());
+    let mut responses = gateway.transact(requests).await.unwrap().into_inner();
+    loop {
+        let api::Response { kind, token } = responses.message().await.unwrap().unwrap();
+        match kind.unwrap() {
+            Kind::Ping(_) => {}
+            Kind::Error(error) | Kind::Ended(error) => return (Some(error.kind), token),
+            _ => return (None, token),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_holds_each_application_to_its_certificate() {
+    let shop = Shop::open();
+    let mut checkout = shop.checkout().await;
+    let call = |call| api::Request { call: Some(call), ..Default::default() };
+    let reads = |key: &'static str| {
+        let scan = api::Scan { start: key.into(), end: prefix_end(key.as_bytes()), ..Default::default() };
+        vec![call(Grpc::Get(api::Get { keys: vec![key.into()] })), call(Grpc::Scan(scan))]
+    };
+    let writes = |key: &'static str| {
+        let lock = api::Lock { keys: vec![api::LockKey { key: key.into(), expect: None }], ..Default::default() };
+        let write = |value| api::Request {
+            writes: vec![api::Write { key: key.into(), value }],
+            ..call(Grpc::Commit(Empty {}))
+        };
+        let skip = api::Lock { skip_locked: Some(1), ..lock.clone() };
+        vec![write(Some("bob".into())), write(None), call(Grpc::Lock(lock)), call(Grpc::Lock(skip))]
+    };
+    let (token, start_ts) = (vec![call(Grpc::Token(Empty {}))], vec![call(Grpc::StartTs(Empty {}))]);
+    for (name, allowed, forbidden) in [
+        ("seats", [reads(SEAT), writes("show/1"), token.clone()], [reads(ACCOUNT), reads("s"), writes("account/bob")]),
+        ("reader", [reads(SEAT), reads(ACCOUNT), start_ts.clone()], [writes("show/1"), writes(ACCOUNT), token.clone()]),
+        ("map", [reads(SEAT), reads("seat/"), start_ts], [reads(ACCOUNT), writes("seat/B2"), token.clone()]),
+    ] {
+        let mut gateway = shop.gateway(name).await;
+        for (requests, error) in [(allowed, None), (forbidden, Some("forbidden"))] {
+            for request in requests.concat() {
+                assert_eq!(transact(&mut gateway, request.clone()).await.0.as_deref(), error, "{name}: {request:?}");
+            }
+        }
+    }
+
+    let theirs = checkout.token().await.unwrap().to_string();
+    let ours = transact(&mut shop.gateway("seats").await, token[0].clone()).await.1;
+    for (name, token, denied) in [
+        ("seats", &ours, [false, false]),
+        ("seats", &theirs, [true, true]),
+        ("reader", &theirs, [false, true]),
+        ("map", &theirs, [true, true]),
+        ("monitor", &theirs, [true, true]),
+    ] {
+        for (settle, denied) in [false, true].into_iter().zip(denied) {
+            let answer =
+                shop.gateway(name).await.get_outcome(api::GetOutcomeRequest { token: token.clone(), settle }).await;
+            assert_eq!(
+                answer.err().map(|status| status.code()),
+                denied.then_some(tonic::Code::PermissionDenied),
+                "{name}"
+            );
+        }
+    }
+    let refused = shop.gateway("monitor").await.transact(tokio_stream::iter(reads(SEAT))).await.unwrap_err();
+    assert_eq!(refused.code(), tonic::Code::PermissionDenied);
+    checkout.commit().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_ends_open_connections_at_nodes_and_gateways() {
+    let shop = Shop::open();
+    let (db, mut gateway) = (shop.client("seats").await, shop.gateway("seats").await);
+    db.timestamp().await.unwrap();
+    let start_ts = api::Request { call: Some(Grpc::StartTs(Empty {})), ..Default::default() };
+    assert_eq!(transact(&mut gateway, start_ts.clone()).await.0, None);
+
+    issue(&shop.certs, &["--revoke", "seats"]);
+    let list = |holder: &str| shop.certs.join(holder).join(Tls::REVOKED_FILE);
+    for (holder, entry) in [("node", shop.cluster.node(0)), ("gateway", shop.cluster.gateway().unwrap())] {
+        std::fs::copy(list(""), list(holder)).unwrap();
+        hang_up(entry.pid);
+        eventually("it has read the list", || {
+            std::fs::read_to_string(&entry.log).unwrap().contains("took up new TLS files")
+        });
+    }
+    assert!(gateway.transact(tokio_stream::once(start_ts.clone())).await.is_err());
+    let error = until(async || db.timestamp().await.err()).await;
+    assert!(matches!(&error, Error::Forbidden(why) if why.contains("revoked")), "{error}");
+    assert_eq!(transact(&mut shop.gateway("map").await, start_ts).await.0, None);
+
+    std::fs::remove_file(list("node")).unwrap();
+    hang_up(shop.cluster.node(0).pid);
+    until(async || db.timestamp().await.ok()).await;
+}
+
+#[test]
+fn only_a_client_can_be_limited() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = ["certs", "--dir", dir.path().to_str().unwrap()];
+    assert!(refusal(&[&certs[..], &["--role", "gateway", "--read-only"]].concat()).contains("only for --role client"));
+    assert!(refusal(&[&certs[..], &["--role", "client", "--prefix", ""]].concat()).contains("every key"));
+}

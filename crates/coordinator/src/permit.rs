@@ -1,0 +1,25 @@
+//! Refuses an operation that its certificate does not allow, before anything is sent for it.
+//!
+//! Nodes judge each request for themselves. But a gateway's requests carry its own certificate, so this is what holds
+//! its applications to theirs. The match lists every operation, so that a new one does not compile until it is judged.
+
+use crate::Op;
+use leasehold_proto::{Forbidden, Permissions};
+
+pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden> {
+    match op {
+        // Each write was judged as it was buffered.
+        Op::Stamp | Op::Commit { wait: _ } | Op::Rollback => Ok(()),
+        Op::Get(keys) => keys.iter().try_for_each(|key| permissions.read(key)),
+        Op::Scan { start, end, limit: _ } | Op::Page { start, end, limit: _ } => {
+            permissions.read_range(start, end.as_deref())
+        }
+        Op::Lock { keys, wait: _ } | Op::SkipLocked { keys, limit: _ } => {
+            permissions.write(keys.iter().map(|(key, _)| key))
+        }
+        Op::Token => permissions.write([]),
+        Op::Outcome(token) if token.opened => permissions.observe(token.txn),
+        Op::Outcome(token) | Op::Settle(token) => permissions.act(token.txn, []),
+        Op::Raw { request, group: _ } => permissions.check(request),
+    }
+}
