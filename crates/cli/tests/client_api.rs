@@ -186,7 +186,7 @@ async fn connecting_to_nothing_or_to_a_stranger_says_so() {
     };
     let (connected, _socket) = tokio::join!(Client::connect([&address]), answer);
     assert!(connected.unwrap_err().to_string().contains("not a Leasehold node"));
-    assert_eq!(Client::connect(["no port"]).await.unwrap_err().kind(), "unavailable");
+    assert_eq!(Client::connect(["no port"]).await.unwrap_err().kind(), "invalid");
     assert_eq!(Client::connect([""; 0]).await.unwrap_err().kind(), "invalid");
 }
 

@@ -150,6 +150,7 @@ impl Permissions {
             | Response::Stale
             | Response::Prewritten { .. }
             | Response::LockLost
+            | Response::LockMemoryFull
             | Response::Decided(_)
             | Response::Undecided
             | Response::Noted
