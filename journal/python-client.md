@@ -38,6 +38,30 @@ thread. The decision to retry is shared.
 With both clients in one process, 200 pairs of calls logged `BlockingIOError` about 400 times on grpcio 1.66 and 1.76, and
 never on 1.80, 1.82, 1.84 or 1.86. So the package requires 1.80.
 
+## Forks
+
+Workers that were forked from a parent with a client hung or aborted. With grpcio 1.86.1, there were three causes.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A child that only slept was aborted: 1 of 3 with an idle parent, 1 of 100 with a busy one | gRPC's core has fork handlers on by default, although its Python layer says that they are off. They start threads in the child, on the parent's sockets. | They are switched off at the first call: 0 of 103 |
+| A child's own client hung | The asyncio layer has one poller thread for the process, which the child lacks and never starts again | The call is refused, with the cure |
+| A child hung although the parent had closed its client: 4 of 30 | gRPC's threads end a moment after its last object | A fork waits for them: 0 of 100 |
+
+For the third I first tracked gRPC's Python objects with weak references. All were gone in each of the 30 runs, with up to 19 native
+threads still there. So the threads' names in `/proc` decide, and where there is no `/proc` the child is refused.
+
+Connecting at the first call makes the commonest case work, a client that is created at import and used in forked workers.
+
+A transport in pure Python would work in every child and under gevent. I did not build it: it would replace the best-kept gRPC library
+for cases that have a one-line cure.
+
+## Errors that gRPC does not explain
+
+Missing TLS and a node's port were both "Socket closed", and an expired certificate was `TSI_DATA_CORRUPTED`. The text has too little to
+tell them apart. So after a stream fails unanswered, the client connects once with `ssl` and reads the first bytes or the alert. Calls
+that fail within a second share that.
+
 ## Not tried
 
 Running several transactions, one after another, on one stream would save the set-up of a gRPC call for each. It would also

@@ -15,6 +15,7 @@ class Proxy:
         self.requests, self.replies = threading.Event(), threading.Event()
         """Traffic passes while these are set."""
         self._unstuck: list[threading.Event] = []
+        self.accepted = 0
         self.ended = 0
         """How many connections their clients have closed."""
         self.heal()
@@ -48,6 +49,7 @@ class Proxy:
         with contextlib.suppress(OSError):
             while True:
                 near, _ = self._sockets[0].accept()
+                self.accepted += 1
                 far = socket.create_connection(self._target)
                 self._sockets += [near, far]
                 self._unstuck.append(unstuck := threading.Event())

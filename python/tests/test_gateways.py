@@ -1,5 +1,6 @@
 """Gateways that die, stop or ask for certificates, and what else they serve."""
 
+import asyncio
 import gc
 import signal
 import socket
@@ -18,6 +19,11 @@ from proxy import Proxy
 
 import leasehold
 from leasehold.v1 import gateway_pb2
+
+
+@pytest.fixture(autouse=True)
+def gateways_in_the_order_given(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("leasehold._gateways._shuffle", lambda _: None)
 
 
 @pytest.mark.parametrize("others", [1, 0])
@@ -180,3 +186,52 @@ def test_only_a_certificate_from_the_authority_gets_in(spawn: Spawn, tmp_path: P
     for stranger in None, theirs / "client":
         with leasehold.Client(gateway.address, tls=stranger) as db, pytest.raises(leasehold.Unavailable):
             db.get("seat")
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("then", ["read", "raise"])
+def test_a_retry_does_not_wait_for_its_own_lock_on_a_failed_gateway(
+    cluster: Cluster, spawn: Spawn, key: str, fault: int, then: str
+) -> None:
+    doomed, runs = Gateway(spawn, cluster.endpoints), []
+
+    def work(txn: leasehold.Transaction) -> None:
+        runs.append(txn.lock([key]))
+        if len(runs) == 1:
+            doomed.process.send_signal(fault)
+            if then == "raise":
+                raise leasehold.Unavailable("from the payment")
+        txn.put(key, txn.get(key + "name") or "sold")
+
+    with leasehold.Client([doomed.address, cluster.gateway], lease=600, lock_wait=10, timeout=2) as db:
+        db.run(work)
+        assert (len(runs), db.get(key)) == (2, b"sold")
+
+
+def test_nothing_invites_a_retry_while_a_commit_is_in_doubt(cluster: Cluster, db: leasehold.Client, key: str) -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client(proxy.address, lease=60, timeout=2) as app:
+            txn = app.transaction()
+            await txn.lock([key])
+            txn.put(key, "once")
+            token = await txn.token()
+            proxy.replies.clear()
+            commit = asyncio.create_task(txn.commit())
+            await asyncio.to_thread(eventually, lambda: db.get(key))
+            with pytest.raises(leasehold.CommitUnknown):
+                await txn.get(key)
+            commit.cancel()
+            await asyncio.wait([commit])
+            await txn.rollback()
+            with pytest.raises(leasehold.CommitUnknown):
+                txn.put(key, "twice")
+            with pytest.raises(leasehold.Unavailable) as unanswered:
+                await app.settle(token)
+            assert not unanswered.value.transient
+            proxy.heal()
+            await txn.commit()
+            with pytest.raises(leasehold.Invalid, match="has committed"):
+                await txn.get(key)
+
+    with Proxy(cluster.gateway) as proxy:
+        asyncio.run(main())

@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import gc
+import tracemalloc
 
 import pytest
 from conftest import Cluster, eventually
@@ -11,17 +12,12 @@ import leasehold
 from leasehold import ABSENT, ANY
 
 
-def put(db: leasehold.Client, key: str, value: bytes | str) -> None:
-    with db.transaction() as txn:
-        txn.put(key, value)
-
-
 def test_reads_see_a_snapshot_and_their_own_writes(db: leasehold.Client, key: str) -> None:
-    put(db, key + "a", "old")
-    put(db, key + "b", "doomed")
+    db.put(key + "a", "old")
+    db.put(key + "b", "doomed")
     with db.transaction() as txn:
         start = txn.start_ts()
-        put(db, key + "a", "new")
+        db.put(key + "a", "new")
         txn.delete(key + "b")
         txn.put(key + "c", b"")
         assert txn.batch_get([key + "c", key + "b", key + "a"]) == [b"", None, b"old"]
@@ -60,7 +56,7 @@ def test_a_forgotten_transaction_frees_its_locks(db: leasehold.Client, cluster: 
 
 def test_a_refused_lock_call_leaves_the_transaction_usable(db: leasehold.Client, key: str) -> None:
     held, sold, free = key + "held", key + "sold", key + "free"
-    put(db, sold, "ann")
+    db.put(sold, "ann")
     with db.transaction() as other, db.transaction() as txn:
         other.lock([held])
         with pytest.raises(leasehold.Locked) as locked:
@@ -98,7 +94,7 @@ def test_misuse_is_named(db: leasehold.Client, key: str) -> None:
 def test_a_harmless_read_is_refreshed_unless_pinned(db: leasehold.Client, key: str) -> None:
     with db.transaction() as txn, db.transaction(pinned=True) as pinned:
         assert txn.get(key + "price") is None and pinned.get(key + "price") is None
-        put(db, key + "sold", "1")
+        db.put(key + "sold", "1")
         with pytest.raises(leasehold.Conflict):
             pinned.lock([key + "sold"])
         assert txn.lock([key + "sold"]) == [b"1"]
@@ -159,3 +155,29 @@ def test_a_closed_client_has_freed_its_locks_and_refuses_more(cluster: Cluster, 
     assert txn.lease_lost
     with pytest.raises(leasehold.Invalid, match="closed"):
         db.get(key)
+
+
+def test_scan_iter_keeps_one_page_and_allows_calls_between_rows(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    keys = [f"{key}{index:04}".encode() for index in range(2100)]
+    with db.transaction() as txn:
+        for index, one in enumerate(keys):
+            txn.put(one, bytes(2**20 if index < 40 else 1))
+
+    async def with_asyncio() -> list[bytes]:
+        async with leasehold.aio.Client(cluster.gateway) as db, db.transaction() as txn:
+            return [one async for one, _ in txn.scan_iter(keys[40], keys[-1])]
+
+    assert asyncio.run(with_asyncio()) == keys[40:-1]
+    with db.transaction() as txn:
+        tracemalloc.start()
+        assert [one for one, _ in txn.scan_iter(prefix=key)] == keys
+        peak = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+        assert peak < 25 * 2**20
+        db.delete(keys[1500])
+        for limit in 0, 1024, 1500:
+            assert [one for one, _ in txn.scan_iter(keys[40], prefix=key, limit=limit)] == keys[40 : 40 + limit]
+        assert [txn.get(one) for one, _ in txn.scan_iter(keys[-2], prefix=key)] == [b"\0", b"\0"]
+    assert db.get(keys[1500]) is None

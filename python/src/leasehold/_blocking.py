@@ -4,42 +4,72 @@ So pings are answered while the application's own thread is busy, and an open tr
 """
 
 import asyncio
+import contextlib
 import functools
 import os
+import sys
 import threading
 import time
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from leasehold import aio, errors
+from leasehold import _process, aio, errors
 from leasehold._retry import Retries
 from leasehold._transaction import Transaction as _Inner
-from leasehold._values import Data, Outcome
+from leasehold._values import Data, Outcome, scan_of
+from leasehold.v1 import gateway_pb2 as pb
 
 T = TypeVar("T")
 P = ParamSpec("P")
 
-_starting = threading.Lock()
+_loops: dict[int, tuple[asyncio.AbstractEventLoop, threading.Thread]] = {}
+"""One for each process, since threads do not survive a fork. No lock guards it: a signal could find that held."""
 
 
-@functools.cache
-def _loop(process: int) -> asyncio.AbstractEventLoop:
-    """One for each process, since threads do not survive a fork."""
-    loop = asyncio.new_event_loop()
-    threading.Thread(target=loop.run_forever, name="leasehold", daemon=True).start()
+def _loop() -> asyncio.AbstractEventLoop:
+    _process.check()
+    if sys.is_finalizing():
+        raise errors.Invalid("Python is shutting down, and has stopped the client's thread. Make the call from atexit")
+    if os.getpid() not in _loops:
+        loop = asyncio.new_event_loop()
+        thread = threading.Thread(target=loop.run_forever, name="leasehold", daemon=True)
+        thread.start()
+        if _loops.setdefault(os.getpid(), (loop, thread)) != (loop, thread):
+            loop.call_soon_threadsafe(loop.stop)
+    loop, thread = _loops[os.getpid()]
+    if thread is threading.current_thread():
+        raise errors.Invalid("a finalizer cannot call the client from the client's own thread. Use a `with` block")
     return loop
 
 
 def _finish(coroutine: Coroutine[Any, Any, T]) -> T:
-    with _starting:
-        loop = _loop(os.getpid())
-    future = asyncio.run_coroutine_threadsafe(coroutine, loop)
+    try:
+        future = asyncio.run_coroutine_threadsafe(coroutine, _loop())
+    except errors.Error:
+        coroutine.close()
+        raise
     try:
         return future.result()
     finally:
         # After a KeyboardInterrupt the call would otherwise go on unseen.
         future.cancel()
+        # An error's traceback has this frame. A cycle through it would keep a dropped transaction, and its locks.
+        del future
+
+
+def _clean_up(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Where no call can be made, there is nothing of this process's to end, or dropping it ends it."""
+    with contextlib.suppress(errors.Invalid):
+        _finish(coroutine)
+
+
+def _evaluated(argument: Any) -> Any:
+    """A generator or a query runs on the application's thread, where it may block or call the client."""
+    if isinstance(argument, Mapping):
+        return dict(argument)
+    lazy = isinstance(argument, Iterable) and not isinstance(argument, str | bytes | bytearray | memoryview)
+    return list(argument) if lazy else argument
 
 
 def _blocking(
@@ -47,7 +77,8 @@ def _blocking(
 ) -> Callable[Concatenate["Transaction", P], T]:
     @functools.wraps(method)
     def call(self: "Transaction", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return _finish(method(self._inner, *args, **kwargs))
+        named = {name: _evaluated(value) for name, value in kwargs.items()}
+        return _finish(method(self._inner, *map(_evaluated, args), **named))
 
     return call
 
@@ -67,7 +98,7 @@ class Transaction:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        _finish(self._inner.__aexit__(kind, error, trace))
+        (_finish if error is None else _clean_up)(self._inner.__aexit__(kind, error, trace))
 
     get = _blocking(_Inner.get)
     batch_get = _blocking(_Inner.batch_get)
@@ -78,7 +109,19 @@ class Transaction:
     start_ts = _blocking(_Inner.start_ts)
     token = _blocking(_Inner.token)
     commit = _blocking(_Inner.commit)
-    rollback = _blocking(_Inner.rollback)
+
+    def rollback(self) -> None:
+        """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit."""
+        _clean_up(self._inner.rollback())
+
+    def scan_iter(
+        self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """Like `scan`, but keeps only a page of rows at a time. Other calls may be made between rows."""
+        rest: pb.Scan | None = scan_of(start, end, prefix, limit)
+        while rest is not None:
+            rows, rest = _finish(self._inner._page(rest))
+            yield from rows
 
     def put(self, key: Data, value: Data) -> None:
         """Buffers a write. If it breaks a limit, the next call raises `Invalid` and nothing commits."""
@@ -94,7 +137,7 @@ class Transaction:
 
 
 class Client:
-    """A connection to one or more gateways, which threads may share. Create it after any fork.
+    """A connection to one or more gateways, which threads may share. It connects at its first call.
 
     `gateways` defaults to `LEASEHOLD_GATEWAY`, or else 127.0.0.1:7500. `tls` is a folder from
     `leasehold certs`, and defaults to `LEASEHOLD_TLS`. Operators see `name` beside the locks. Times
@@ -111,10 +154,7 @@ class Client:
         timeout: float = 10.0,
         tls: str | os.PathLike[str] | None = None,
     ) -> None:
-        async def connect() -> aio.Client:
-            return aio.Client(gateways, name=name, lease=lease, lock_wait=lock_wait, timeout=timeout, tls=tls)
-
-        self._inner = _finish(connect())
+        self._inner = aio.Client(gateways, name=name, lease=lease, lock_wait=lock_wait, timeout=timeout, tls=tls)
 
     def __enter__(self) -> Self:
         return self
@@ -142,6 +182,14 @@ class Client:
         """Reads the latest committed value."""
         return _finish(self._inner.get(key))
 
+    def put(self, key: Data, value: Data) -> None:
+        """Writes one row in a transaction of its own."""
+        _finish(self._inner.put(key, value))
+
+    def delete(self, key: Data) -> None:
+        """Deletes one row in a transaction of its own."""
+        _finish(self._inner.delete(key))
+
     def outcome(self, token: str) -> Outcome:
         """What became of a transaction, whichever client ran it."""
         return _finish(self._inner.outcome(token))
@@ -152,4 +200,4 @@ class Client:
 
     def close(self) -> None:
         """Open transactions are rolled back."""
-        _finish(self._inner.close())
+        _clean_up(self._inner.close())

@@ -5,73 +5,92 @@ Invariant: pings are answered whatever the transaction is doing, for as long as 
 
 import asyncio
 import contextlib
-import os
+import functools
 import time
-from collections.abc import AsyncIterator, Callable
-from pathlib import Path
+from collections.abc import AsyncIterator
 from typing import TypeAlias
 
 import grpc
 
-from leasehold import errors
+from leasehold import _process, errors
+from leasehold._endpoint import Endpoint
 from leasehold.v1 import gateway_pb2 as pb
 
 _Transact: TypeAlias = "grpc.aio.StreamStreamMultiCallable[pb.Request, pb.Response]"
+_Call: TypeAlias = "grpc.aio.StreamStreamCall[pb.Request, pb.Response]"
 
-_OPTIONS = [
-    # A gateway that comes back is used again within a second, not gRPC's two minutes.
+_OPTIONS: list[tuple[str, int | str]] = [
+    # A gateway that comes back is used again within a second, not gRPC's two minutes, even at a new IP address.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    ("grpc.dns_min_time_between_resolutions_ms", 1000),
     # Or a new channel would share the connection of the one that it replaces.
     ("grpc.use_local_subchannel_pool", 1),
+    # Clients spread over the addresses of a name.
+    ("grpc.service_config", '{"loadBalancingConfig": [{"pick_first": {"shuffleAddressList": true}}]}'),
+    # Neither http_proxy and its like, nor a DNS record, has a say in where calls go or whether they are repeated.
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.service_config_disable_resolution", 1),
 ]
 _SLICE_SECONDS = 0.25
-# Pings come at least every second.
-_LEAST_PATIENCE = 2.0
+_DIAGNOSIS_SECONDS = 1.0
+
+now = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME) if hasattr(time, "CLOCK_BOOTTIME") else time.monotonic
+"""Counts the time for which the machine was suspended, as leases do."""
 
 
 class Channel:
-    def __init__(self, address: str, secure: grpc.ChannelCredentials | None) -> None:
-        self._address, self._secure = address, secure
-        self._channel = channel = (
-            grpc.aio.secure_channel(address, secure, _OPTIONS)
-            if secure
-            else grpc.aio.insecure_channel(address, _OPTIONS)
-        )
-        self._transact: _Transact = channel.stream_stream(
-            "/leasehold.v1.Gateway/Transact", pb.Request.SerializeToString, pb.Response.FromString
-        )
-        self._get_outcome = channel.unary_unary(
-            "/leasehold.v1.Gateway/GetOutcome", pb.GetOutcomeRequest.SerializeToString, pb.Outcome.FromString
-        )
+    """Connects at its first call."""
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.endpoint = endpoint
+        self.silent = False
+        """A call has timed out on it. After a cut, TCP may wait as long again before it resends."""
+        self._channel: grpc.aio.Channel | None = None
         self._streams: set[Stream] = set()
         self._questions: set[grpc.aio.Call] = set()
-        self._closed = False
-        self._silent = False
-
-    def successor(self) -> "Channel | None":
-        """A new connection, if this one has been silent. After a cut, TCP may wait as long again before it resends."""
-        return Channel(self._address, self._secure) if self._silent and not self._closed else None
+        self._diagnosis: asyncio.Task[str | None] | None = None
+        self._diagnosed_at = 0.0
 
     def open(self) -> "Stream":
-        self._check_open()
-        stream = Stream(self._address, self._transact, self._fell_silent)
+        stream = Stream(self)
         self._streams.add(stream)
         stream.reader.add_done_callback(lambda _: self._streams.discard(stream))
         return stream
 
+    def transact(self, requests: AsyncIterator[pb.Request]) -> _Call:
+        method = "/leasehold.v1.Gateway/Transact"
+        transact: _Transact = self._connect().stream_stream(
+            method, pb.Request.SerializeToString, pb.Response.FromString
+        )
+        return transact(requests)
+
     async def get_outcome(self, request: pb.GetOutcomeRequest, seconds: float) -> pb.Outcome:
-        self._check_open()
-        call = self._get_outcome(request, timeout=seconds)
+        method = "/leasehold.v1.Gateway/GetOutcome"
+        ask = self._connect().unary_unary(method, pb.GetOutcomeRequest.SerializeToString, pb.Outcome.FromString)
+        deadline, call = now() + seconds, ask(request, timeout=seconds)
         self._questions.add(call)
         try:
             return await call
         except grpc.aio.AioRpcError as error:
-            if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
-                self._fell_silent()
-            raise _from_status(self._address, error) from None
+            self.silent |= error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
+            raise await self.explain(error, deadline - now()) from None
         finally:
             self._questions.discard(call)
+
+    async def explain(self, status: grpc.aio.AioRpcError, seconds: float) -> errors.Error:
+        """The error for a call that failed. Takes up to `seconds` to find out why there is no connection."""
+        where, details = f"gateway {self.endpoint.address}", status.details() or status.code().name
+        match status.code():
+            case grpc.StatusCode.INVALID_ARGUMENT | grpc.StatusCode.OUT_OF_RANGE:
+                return errors.Invalid(f"{where}: {details}")
+            case grpc.StatusCode.RESOURCE_EXHAUSTED:
+                return errors.Overloaded(f"{where}: {details}")
+            case grpc.StatusCode.UNIMPLEMENTED:
+                return errors.Unavailable(f"{where}: that gRPC server is not a Leasehold gateway", transient=False)
+            case grpc.StatusCode.UNAVAILABLE if seconds > 0 and (cause := await self._diagnose(seconds)):
+                return errors.Unavailable(f"{where}: {cause}", transient=False)
+        return errors.Unavailable(f"{where}: {details}")
 
     async def close_when_idle(self) -> None:
         """Waits for the calls that are open. No more may be started."""
@@ -80,90 +99,94 @@ class Channel:
         await self.close()
 
     async def close(self) -> None:
-        self._closed = True
+        channel, self._channel = self._channel, None
         for stream in self._streams:
             stream.cancel()
         await asyncio.gather(*(stream.reader for stream in self._streams), return_exceptions=True)
-        await self._channel.close(None)
+        if channel is not None:
+            await _process.close_channel(channel)
 
-    def _fell_silent(self) -> None:
-        self._silent = True
+    def _connect(self) -> grpc.aio.Channel:
+        if self._channel is None:
+            # Without the scheme, a host called `unix` would be taken for one.
+            target, tls = f"dns:///{self.endpoint.address}", self.endpoint.tls
+            self._channel = _process.open_channel(target, tls.credentials() if tls else None, _OPTIONS)
+        return self._channel
 
-    def _check_open(self) -> None:
-        if self._closed:
-            raise errors.Invalid("the client is closed")
+    async def _diagnose(self, seconds: float) -> str | None:
+        """Calls that fail together share one diagnosis."""
+        if self._diagnosis is None or now() - self._diagnosed_at > _DIAGNOSIS_SECONDS:
+            self._diagnosis = asyncio.create_task(self.endpoint.diagnose(_DIAGNOSIS_SECONDS))
+            self._diagnosed_at = now()
+        done, _ = await asyncio.wait([self._diagnosis], timeout=seconds)
+        return done.pop().result() if done else None
 
 
 class Stream:
-    def __init__(self, address: str, transact: _Transact, on_silence: Callable[[], None]) -> None:
-        self._on_silence = on_silence
+    def __init__(self, channel: Channel) -> None:
+        self._channel = channel
         self._outbox: asyncio.Queue[pb.Request | None] = asyncio.Queue()
         self._inbox: asyncio.Queue[pb.Response | errors.Error] = asyncio.Queue()
-        self._call = transact(self._requests())
-        self.reader = asyncio.create_task(self._read(address))
-        self.heard_at = time.monotonic()
+        self._call: _Call | None = channel.transact(self._requests())
+        self.reader = asyncio.create_task(self._read(self._call))
+        self.heard_at = now()
         self.in_doubt = False
+        self._accepted = False
 
     def send(self, request: pb.Request) -> None:
         self._outbox.put_nowait(request)
 
-    async def receive(self, patience: float) -> pb.Response:
-        """The next message that is not a ping. Raises if the stream breaks, or is silent for `patience`."""
+    async def receive(self, patience: float, to_accept: float) -> pb.Response:
+        """The next message that is not a ping.
+
+        Raises if the stream breaks, or is silent for `patience`, or if the gateway has not taken it within `to_accept`.
+        """
         # Silence is counted in slices, so that a pause of this process is not blamed on the gateway.
         silence = 0.0
-        while silence <= max(patience, _LEAST_PATIENCE):
-            heard_at = self.heard_at
+        while (left := (patience if self._accepted else to_accept) - silence) > 0:
+            heard_at, seconds = self.heard_at, min(left, patience / 4, _SLICE_SECONDS)
             try:
-                async with asyncio.timeout(_SLICE_SECONDS):
+                async with asyncio.timeout(seconds):
                     received = await self._inbox.get()
             except TimeoutError:
-                silence = silence + _SLICE_SECONDS if self.heard_at == heard_at else 0.0
+                silence = silence + seconds if self.heard_at == heard_at else min(now() - self.heard_at, seconds)
                 continue
             if isinstance(received, errors.Error):
                 raise received
             return received
-        self._on_silence()
-        raise errors.Unavailable("the gateway has fallen silent")
+        self._channel.silent = True
+        raise errors.Unavailable(f"gateway {self._channel.endpoint.address} has fallen silent")
 
     def cancel(self) -> None:
         """Breaks the stream. Safe from any thread, and more than once."""
-        # A loop that is closed has ended its streams.
-        with contextlib.suppress(RuntimeError):
-            self.reader.get_loop().call_soon_threadsafe(self._call.cancel)
+        if (call := self._call) is not None and not _process.is_forked():
+            # A loop that is closed has ended its streams.
+            with contextlib.suppress(RuntimeError):
+                self.reader.get_loop().call_soon_threadsafe(call.cancel)
 
     async def _requests(self) -> AsyncIterator[pb.Request]:
         while (request := await self._outbox.get()) is not None:
             yield request
 
-    async def _read(self, address: str) -> None:
-        reason: errors.Error = errors.Unavailable(f"the stream to gateway {address} was closed")
+    async def _read(self, call: _Call) -> None:
+        reason: errors.Error = errors.Unavailable(f"the stream to gateway {self._channel.endpoint.address} was closed")
+        answered = False
         try:
-            async for response in self._call:
-                self.heard_at = time.monotonic()
+            await call.initial_metadata()
+            self._accepted = True
+            async for response in call:
+                self.heard_at, answered = now(), True
                 if response.HasField("ping"):
                     self.send(pb.Request(pong=response.ping.number))
                     self.in_doubt = response.ping.lease_in_doubt
                 else:
                     self._inbox.put_nowait(response)
         except grpc.aio.AioRpcError as error:
-            reason = _from_status(address, error)
+            reason = await self._channel.explain(error, 0 if answered else _DIAGNOSIS_SECONDS)
+        except asyncio.CancelledError:
+            # Not raised again: its traceback would keep the call, and so gRPC, alive.
+            call.cancel()
         finally:
-            self.in_doubt = True
+            self._call, self.in_doubt = None, True
             self._inbox.put_nowait(reason)
             self._outbox.put_nowait(None)
-
-
-def _from_status(address: str, error: grpc.aio.AioRpcError) -> errors.Error:
-    message = f"gateway {address}: {error.details() or error.code().name}"
-    match error.code():
-        case grpc.StatusCode.INVALID_ARGUMENT | grpc.StatusCode.OUT_OF_RANGE:
-            return errors.Invalid(message)
-        case grpc.StatusCode.RESOURCE_EXHAUSTED:
-            return errors.Overloaded(message)
-    return errors.Unavailable(message)
-
-
-def credentials(folder: str | os.PathLike[str]) -> grpc.ChannelCredentials:
-    """Reads a folder that `leasehold certs` wrote."""
-    authority, key, certificate = (Path(folder, name).read_bytes() for name in ("ca.pem", "key.pem", "cert.pem"))
-    return grpc.ssl_channel_credentials(authority, key, certificate)

@@ -1,60 +1,84 @@
 """A client's gateways."""
 
 import asyncio
+import contextlib
 import os
-import time
+import random
 from collections.abc import Iterable
 
-from leasehold import errors
-from leasehold._channel import Channel, credentials
+from leasehold import _process, errors
+from leasehold._channel import Channel, now
+from leasehold._endpoint import Endpoint, Tls
 from leasehold._values import Outcome
 from leasehold.v1 import gateway_pb2 as pb
 
+# Not the module's generator, which applications seed alike.
+_shuffle = random.SystemRandom().shuffle
+
 
 class Gateways:
-    """Uses one gateway until it fails, and then the next. A silent connection takes no new work."""
+    """Uses one gateway, drawn at random, until it fails, and then the next. A silent connection takes no new work."""
 
     def __init__(
         self, addresses: str | Iterable[str] | None, tls: str | os.PathLike[str] | None, timeout: float
     ) -> None:
         if addresses is None:
-            addresses = os.environ.get("LEASEHOLD_GATEWAY", "127.0.0.1:7500")
-        listed = [one.strip() for one in (addresses.split(",") if isinstance(addresses, str) else addresses)]
-        if not listed or not all(listed):
+            addresses = os.environ.get("LEASEHOLD_GATEWAY") or "127.0.0.1:7500"
+        listed = (addresses if isinstance(addresses, str) else ",".join(addresses)).replace(",", " ").split()
+        if not listed:
             raise errors.Invalid("a gateway's address is missing")
         if not timeout > 0:
             raise errors.Invalid("the timeout must be above zero")
-        tls = tls or os.environ.get("LEASEHOLD_TLS")
-        secure = credentials(tls) if tls else None
-        self.channels = [Channel(address, secure) for address in listed]
+        folder = tls or os.environ.get("LEASEHOLD_TLS")
+        secure = Tls(folder) if folder else None
+        self._endpoints = [Endpoint(address, secure) for address in listed]
         self.timeout = timeout
-        self._turn = 0
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._channels: list[Channel] = []
+        """The one in use comes first."""
         self._replaced: dict[asyncio.Task[None], Channel] = {}
+        self._settling: set[asyncio.Task[None]] = set()
+        self._closed = False
 
-    @property
+    def __len__(self) -> int:
+        return len(self._endpoints)
+
+    def enter(self) -> None:
+        """Checks that the caller may use the connections. They belong to one event loop, until that is closed."""
+        _process.check()
+        loop = asyncio.get_running_loop()
+        if loop is self._loop:
+            return
+        if self._loop is not None and not self._loop.is_closed():
+            raise errors.Invalid("this client is in use on another event loop. Create one client for each loop")
+        self._loop, self._replaced, self._settling = loop, {}, set()
+        self._channels = [Channel(endpoint) for endpoint in self._endpoints]
+        _shuffle(self._channels)
+
     def current(self) -> Channel:
-        return self.channels[self._turn]
+        if self._closed:
+            raise errors.Invalid("the client is closed")
+        return self._channels[0]
 
     def failed(self, channel: Channel) -> None:
-        if channel is self.current:
-            self._turn = (self._turn + 1) % len(self.channels)
-        if channel in self.channels and (successor := channel.successor()):
-            self.channels[self.channels.index(channel)] = successor
+        if channel is self._channels[0]:
+            self._channels.append(self._channels.pop(0))
+        if channel.silent and channel in self._channels and not self._closed:
+            self._channels[self._channels.index(channel)] = Channel(channel.endpoint)
             closing = asyncio.create_task(channel.close_when_idle())
             self._replaced[closing] = channel
             closing.add_done_callback(self._replaced.pop)
 
     async def outcome(self, token: str, *, settle: bool) -> Outcome:
-        """Asks each gateway in turn until the timeout."""
-        deadline = time.monotonic() + self.timeout
+        """Asks each gateway in turn until the timeout. No error of this is transient: the work may have committed."""
+        self.enter()
+        deadline = now() + self.timeout
         while True:
-            channel = self.current
             try:
-                request = pb.GetOutcomeRequest(token=token, settle=settle)
-                answer = await channel.get_outcome(request, self.timeout / len(self.channels))
+                answer = await self._ask_each(pb.GetOutcomeRequest(token=token, settle=settle), deadline)
             except errors.Error as error:
-                self.failed(channel)
-                if not error.transient or time.monotonic() >= deadline:
+                if not error.transient or now() + 0.05 >= deadline:
+                    error.transient = False
                     raise
                 await asyncio.sleep(0.05)
                 continue
@@ -62,9 +86,41 @@ class Gateways:
                 raise errors.TooOld("the store no longer remembers that transaction")
             return Outcome(answer.state)
 
+    async def roll_back(self, token: str, seconds: float) -> None:
+        """Frees the locks of a transaction whose own stream cannot. After `seconds` it goes on in the background."""
+
+        async def settle() -> None:
+            with contextlib.suppress(errors.Error):
+                await self._ask_each(pb.GetOutcomeRequest(token=token, settle=True), now() + self.timeout)
+
+        self.enter()
+        task = asyncio.create_task(settle())
+        self._settling.add(task)
+        task.add_done_callback(self._settling.discard)
+        await asyncio.wait([task], timeout=seconds)
+
+    async def _ask_each(self, request: pb.GetOutcomeRequest, deadline: float) -> pb.Outcome:
+        for _ in self._endpoints[1:]:
+            with contextlib.suppress(errors.Unavailable, errors.Overloaded):
+                return await self._ask(request, (deadline - now()) / 2)
+        return await self._ask(request, deadline - now())
+
+    async def _ask(self, request: pb.GetOutcomeRequest, seconds: float) -> pb.Outcome:
+        channel = self.current()
+        try:
+            return await channel.get_outcome(request, seconds)
+        except (errors.Unavailable, errors.Overloaded):
+            self.failed(channel)
+            raise
+
     async def close(self) -> None:
-        for channel in self.channels:
+        self._closed = True
+        if _process.is_forked() or self._loop is None:
+            return
+        self.enter()
+        for task in self._settling:
+            task.cancel()
+        await asyncio.gather(*self._settling, return_exceptions=True)
+        for channel in [*self._channels, *self._replaced.values()]:
             await channel.close()
-        for closing, channel in list(self._replaced.items()):
-            await channel.close()
-            await closing
+        await asyncio.gather(*self._replaced)

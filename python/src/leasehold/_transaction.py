@@ -1,25 +1,27 @@
 """A transaction on one stream.
 
-Invariant: an error other than `CommitUnknown` means that the transaction never commits.
+Invariant: from when a commit is sent until its outcome is known, every error is `CommitUnknown`.
 
 No commit is sent without a token. If its answer is lost, any gateway can settle the token: it rolls
 the transaction back unless the commit got there first, and says which.
 """
 
+import asyncio
 import contextlib
-import time
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import AsyncIterator, Iterable, Mapping
 from types import TracebackType
 from typing import Self
 
 from leasehold import errors
-from leasehold._channel import Stream
+from leasehold._channel import Channel, Stream, now
 from leasehold._gateways import Gateways
-from leasehold._values import Data, Expect, Key, Outcome, Row, encode, encode_keys, lock_keys, milliseconds, prefix_end
+from leasehold._values import Data, Expect, Key, Outcome, Row, encode, encode_keys, lock_keys, milliseconds, scan_of
 from leasehold.v1 import gateway_pb2 as pb
 
 _CHUNK_BYTES = 1 << 20
+# How long a rollback waits for its own gateway, and then for the others.
+_ROLLBACK_SECONDS = 1.0
 
 
 class Transaction:
@@ -32,9 +34,12 @@ class Transaction:
         self._gateways = gateways
         # To the gateway, zero would mean the default.
         self._options = pb.Options(name=name, lease_ms=max(milliseconds(lease), 1), pinned=pinned)
+        self._options.ping_ms = milliseconds(gateways.timeout / 2)
+        # It sends nothing ahead of an answer.
+        self._options.commit_despite_errors = True
         self._lease = lease
         self._lock_wait = lock_wait
-        self._channel = gateways.current
+        self._channel: Channel | None = None
         self._stream: Stream | None = None
         self._answered = False
         self._writes: list[pb.Write] = []
@@ -43,6 +48,8 @@ class Transaction:
         self._busy = False
         self._finished = False
         self._may_have_committed = False
+        self._decided = False
+        """A gateway has said how it ended."""
         self._failure: errors.Error | None = None
 
     async def __aenter__(self) -> Self:
@@ -68,12 +75,18 @@ class Transaction:
         self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
     ) -> list[tuple[bytes, bytes]]:
         """The rows from `start` up to, but not including, `end`, that begin with `prefix`, in key order."""
-        ends = [encode(end)] if end is not None else []
-        stem = encode(prefix if prefix is not None else b"")
-        if (after := prefix_end(stem)) is not None:
-            ends.append(after)
-        scan = pb.Scan(start=max(encode(start), stem), end=min(ends, default=None), limit=limit)
-        return [(key, value or b"") for key, value in await self._rows(pb.Request(scan=scan))]
+        rows = await self._rows(pb.Request(scan=scan_of(start, end, prefix, limit)))
+        return [(key, value or b"") for key, value in rows]
+
+    async def scan_iter(
+        self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
+    ) -> AsyncIterator[tuple[bytes, bytes]]:
+        """Like `scan`, but keeps only a page of rows at a time. Other calls may be made between rows."""
+        rest: pb.Scan | None = scan_of(start, end, prefix, limit)
+        while rest is not None:
+            rows, rest = await self._page(rest)
+            for row in rows:
+                yield row
 
     async def lock(self, keys: Iterable[Data], *, wait: float | None = None) -> list[bytes | None]:
         """Locks all the keys or none, and gives their values. `wait` is in seconds, and zero does not wait."""
@@ -110,34 +123,61 @@ class Transaction:
         stream = self._stream
         if self._failure is not None or stream is None:
             return self._failure is not None
-        return stream.in_doubt or time.monotonic() - stream.heard_at > self._lease * 0.8
+        return stream.in_doubt or now() - stream.heard_at > self._lease * 0.8
 
     async def commit(self) -> int | None:
-        """Gives the commit timestamp, or `None` if there was nothing to commit or it was settled afterwards."""
-        if self._busy or self._finished:
+        """Gives the commit timestamp, or `None` if there was nothing to commit or it was settled afterwards.
+
+        After a commit that was interrupted or raised `CommitUnknown`, another only settles that one.
+        """
+        if self._finished and self._in_doubt:
+            return await self._settle(self._token, errors.Unavailable("its commit was not answered"))
+        if self._busy or self._finished or self._in_doubt:
             self._check_open()
         try:
             self._check_open()
             if not self._wrote and not self._token:
                 return None
+            self._gateways.enter()
             token = await self.token()
             self._may_have_committed = True
             return await self._commit(token)
-        except errors.Error as error:
-            self._may_have_committed = isinstance(error, errors.CommitUnknown)
+        except errors.Error:
+            await self.rollback()
             raise
         finally:
             self._finish()
 
     async def rollback(self) -> None:
-        """Frees the locks. It never fails, and does nothing once the transaction has ended."""
+        """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit."""
+        if self._finished or self._may_have_committed:
+            return
+        seconds = min(self._gateways.timeout / 2, _ROLLBACK_SECONDS)
         try:
-            if self._token and not self._finished:
-                self._writes.clear()
-                with contextlib.suppress(errors.Error):
-                    await self._call(pb.Request(rollback=pb.Empty()))
+            if self._token and not self._decided:
+                self._decided = await self._send_rollback(seconds)
         finally:
             self._finish()
+        if self._token and not self._decided:
+            with contextlib.suppress(errors.Error):
+                await self._gateways.roll_back(self._token, seconds)
+
+    @property
+    def _in_doubt(self) -> bool:
+        return self._may_have_committed and not self._decided
+
+    async def _send_rollback(self, seconds: float) -> bool:
+        self._writes.clear()
+        try:
+            async with asyncio.timeout(seconds):
+                await self._call(pb.Request(rollback=pb.Empty()))
+        except (errors.Unavailable, TimeoutError):
+            assert self._channel is not None
+            self._gateways.failed(self._channel)
+            return False
+        except errors.Error:
+            return self._decided
+        return True
 
     async def _commit(self, token: str) -> int | None:
         try:
@@ -146,6 +186,7 @@ class Transaction:
             return await self._settle(token, error)
         if answer.error.kind == "unknown":
             return await self._settle(token, errors.Unavailable(answer.error.message))
+        self._decided, self._may_have_committed = True, answer.HasField("committed")
         return self._accept(answer).committed.timestamp
 
     async def _settle(self, token: str, cause: errors.Error) -> int | None:
@@ -153,11 +194,12 @@ class Transaction:
             outcome = await self._gateways.outcome(token, settle=True)
         except errors.Error as error:
             raise errors.CommitUnknown(token) from error
-        if outcome is Outcome.COMMITTED:
-            return None
+        if outcome is Outcome.UNDECIDED:
+            raise errors.CommitUnknown(token) from cause
+        self._decided, self._may_have_committed = True, outcome is Outcome.COMMITTED
         if outcome is Outcome.ROLLED_BACK:
             raise errors.RolledBack(f"the transaction was rolled back: {cause}")
-        raise errors.CommitUnknown(token) from cause
+        return None
 
     def _write(self, write: pb.Write) -> None:
         self._check_open()
@@ -168,19 +210,30 @@ class Transaction:
         lock = pb.Lock(keys=keys, wait_ms=milliseconds(self._lock_wait if wait is None else wait))
         return [value for _, value in await self._rows(pb.Request(lock=lock))]
 
+    async def _page(self, scan: pb.Scan) -> tuple[list[tuple[bytes, bytes]], pb.Scan | None]:
+        """The scan's first rows, and the scan for the rest."""
+        scan.one_page = True
+        answers = await self._call(pb.Request(scan=scan))
+        rows = [(row.key, row.value) for answer in answers for row in answer.rows.rows]
+        scan.start = answers[-1].rows.rest
+        if scan.HasField("limit"):
+            scan.limit -= len(rows)
+        return rows, scan if answers[-1].rows.HasField("rest") else None
+
     async def _rows(self, request: pb.Request) -> list[Row]:
         rows = (row for answer in await self._call(request) for row in answer.rows.rows)
         return [(row.key, row.value if row.HasField("value") else None) for row in rows]
 
     async def _call(self, request: pb.Request) -> list[pb.Response]:
         self._check_open()
+        self._gateways.enter()
         answers = await self._exchange(request)
         self._accept(answers[-1])
         return answers
 
     def _accept(self, answer: pb.Response) -> pb.Response:
         if answer.HasField("ended"):
-            self._failure = errors._from_message(answer.ended)
+            self._decided, self._failure = True, errors._from_message(answer.ended)
             raise self._failure
         if answer.HasField("error"):
             raise errors._from_message(answer.error)
@@ -193,19 +246,23 @@ class Transaction:
         self._busy = True
         try:
             # Until a gateway has answered, the application has seen nothing, so another can start afresh.
-            for _ in self._gateways.channels[1:] if not self._answered else ():
+            # They share the timeout: each has half of what is left to take the stream.
+            left = self._gateways.timeout
+            for _ in range(0 if self._answered else len(self._gateways) - 1):
+                began = now()
                 with contextlib.suppress(errors.Unavailable):
-                    return await self._attempt(requests)
-            return await self._attempt(requests)
+                    return await self._attempt(requests, left / 2)
+                left -= min(now() - began, left / 2)
+            return await self._attempt(requests, left)
         except BaseException as error:
             self._failure = error if isinstance(error, errors.Error) else errors.RolledBack("a call was interrupted")
             raise
         finally:
             self._busy = False
 
-    async def _attempt(self, requests: list[pb.Request]) -> list[pb.Response]:
-        if self._stream is None:
-            self._channel = self._gateways.current
+    async def _attempt(self, requests: list[pb.Request], to_accept: float) -> list[pb.Response]:
+        if self._stream is None or self._channel is None:
+            self._channel = self._gateways.current()
             self._stream = self._channel.open()
             self._on_drop = weakref.finalize(self, self._stream.cancel)
             requests[0].options.CopyFrom(self._options)
@@ -213,9 +270,9 @@ class Transaction:
         try:
             for request in requests:
                 stream.send(request)
-            answers = [await stream.receive(self._gateways.timeout)]
+            answers = [await stream.receive(self._gateways.timeout, to_accept)]
             while answers[-1].rows.more:
-                answers.append(await stream.receive(self._gateways.timeout))
+                answers.append(await stream.receive(self._gateways.timeout, to_accept))
         except BaseException as error:
             self._on_drop()
             self._stream = None
@@ -227,16 +284,20 @@ class Transaction:
 
     def _with_writes(self, call: pb.Request) -> list[pb.Request]:
         requests, size = [pb.Request()], 0
-        for write in self._writes:
+        writes, self._writes = self._writes, []
+        for write in writes:
             if size >= _CHUNK_BYTES:
                 requests, size = [*requests, pb.Request()], 0
             requests[-1].writes.append(write)
             size += write.ByteSize()
-        self._writes.clear()
         requests[-1].MergeFrom(call)
         return requests
 
     def _check_open(self) -> None:
+        if self._in_doubt:
+            raise errors.CommitUnknown(self._token)
+        if self._may_have_committed:
+            raise errors.Invalid("the transaction has ended: it has committed")
         if self._failure is not None:
             raise self._failure
         if self._finished:

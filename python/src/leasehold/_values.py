@@ -60,7 +60,15 @@ def _lock_key(key: bytes, expect: Data | Expect) -> pb.LockKey:
     return pb.LockKey(key=key, equals=encode(expect))
 
 
-def prefix_end(prefix: bytes) -> bytes | None:
+def scan_of(start: Data, end: Data | None, prefix: Data | None, limit: int | None) -> pb.Scan:
+    ends = [encode(end)] if end is not None else []
+    stem = encode(prefix if prefix is not None else b"")
+    if (after := _prefix_end(stem)) is not None:
+        ends.append(after)
+    return pb.Scan(start=max(encode(start), stem), end=min(ends, default=None), limit=limit)
+
+
+def _prefix_end(prefix: bytes) -> bytes | None:
     """The first key after all that start with `prefix`, if there is one."""
     stem = prefix.rstrip(b"\xff")
     return stem[:-1] + bytes([stem[-1] + 1]) if stem else None

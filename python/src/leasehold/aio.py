@@ -20,7 +20,7 @@ T = TypeVar("T")
 
 
 class Client:
-    """Like `leasehold.Client`. Create it inside the event loop that will use it."""
+    """Like `leasehold.Client`. It belongs to the event loop of its first call, until that loop is closed."""
 
     def __init__(
         self,
@@ -62,6 +62,22 @@ class Client:
         """Reads the latest committed value."""
         async with self.transaction() as txn:
             return await txn.get(key)
+
+    async def put(self, key: Data, value: Data) -> None:
+        """Writes one row in a transaction of its own."""
+
+        async def work(txn: Transaction) -> None:
+            txn.put(key, value)
+
+        await self.run(work)
+
+    async def delete(self, key: Data) -> None:
+        """Deletes one row in a transaction of its own."""
+
+        async def work(txn: Transaction) -> None:
+            txn.delete(key)
+
+        await self.run(work)
 
     async def outcome(self, token: str) -> Outcome:
         """What became of a transaction, whichever client ran it."""

@@ -1,10 +1,9 @@
 """One exception for each way that a call can fail.
 
-Only `CommitUnknown` leaves it open whether a transaction committed.
+Do a transaction's work again only if its error is `transient`, or its commit failed with another than `CommitUnknown`.
 """
 
 from collections.abc import Iterable
-from typing import ClassVar
 
 from leasehold.v1 import gateway_pb2 as pb
 
@@ -12,11 +11,13 @@ from leasehold.v1 import gateway_pb2 as pb
 class Error(Exception):
     """The base of all the others."""
 
-    transient: ClassVar[bool] = False
+    transient = False
     """Running the transaction again is safe, and may well succeed."""
 
-    def __init__(self, message: str, keys: Iterable[bytes] = ()) -> None:
+    def __init__(self, message: str, keys: Iterable[bytes] = (), *, transient: bool | None = None) -> None:
         super().__init__(message)
+        if transient is not None:
+            self.transient = transient
         self.keys = list(keys)
         """The rows that the error is about, for `Locked`, `Unexpected` and `Conflict`."""
 
@@ -66,7 +67,7 @@ class Overloaded(Error):
 
 
 class Unavailable(Error):
-    """A gateway or a shard did not answer."""
+    """A gateway or a shard did not answer. Not transient if the client is set up wrongly, or asked for an outcome."""
 
     transient = True
 

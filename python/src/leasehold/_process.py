@@ -1,0 +1,91 @@
+"""Whether gRPC can run in this process.
+
+Invariant: where it cannot, nothing calls into it, and the application is told why and what to do.
+
+gRPC keeps threads and sockets for the whole process, for as long as any of its objects exists. A forked child has the
+objects and shares the sockets, but has none of the threads: a call would hang there, or write into the parent's
+connection. Green threads would stand still for good while gRPC's own waits for events.
+"""
+
+import _thread
+import contextlib
+import gc
+import inspect
+import os
+import time
+import weakref
+from pathlib import Path
+
+import grpc
+
+from leasehold import errors
+
+_THREAD_NAMES = {"event_engine", "lifeguard", "grpc_global_tim"}
+_STOP_SECONDS = 2.0
+
+_running_in: int | None = None
+"""The process in which a client has started gRPC, until it is seen to have stopped."""
+_channels: weakref.WeakSet[grpc.aio.Channel] = weakref.WeakSet()
+_may_stop = False
+_inherited: list[grpc.aio.Channel] = []
+
+
+def is_forked() -> bool:
+    return _running_in is not None and _running_in != os.getpid()
+
+
+def check() -> None:
+    if is_forked():
+        raise errors.Invalid(
+            "this process was forked while its parent had a Leasehold client in use, and gRPC does not survive a fork."
+            " Fork before the first call or after closing every client, or start workers with 'spawn' or 'forkserver'"
+        )
+    if not inspect.isbuiltin(_thread.get_ident):
+        raise errors.Invalid(
+            "gevent or eventlet has replaced this process's threads, and gRPC needs real ones."
+            " Use threads (gunicorn --worker-class gthread) or asyncio (leasehold.aio)"
+        )
+
+
+def open_channel(
+    address: str, secure: grpc.ChannelCredentials | None, options: list[tuple[str, int | str]]
+) -> grpc.aio.Channel:
+    global _running_in, _may_stop
+    _running_in, _may_stop = os.getpid(), True
+    # By default gRPC starts threads in every forked child, which then abort it even if it never makes a call.
+    os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+    channel = (
+        grpc.aio.secure_channel(address, secure, options) if secure else grpc.aio.insecure_channel(address, options)
+    )
+    _channels.add(channel)
+    return channel
+
+
+async def close_channel(channel: grpc.aio.Channel) -> None:
+    await channel.close(None)
+    _channels.discard(channel)
+
+
+def _has_threads() -> bool:
+    """Where the system does not say, it may have."""
+    with contextlib.suppress(OSError):
+        return any((task / "comm").read_text().strip() in _THREAD_NAMES for task in Path("/proc/self/task").iterdir())
+    return True
+
+
+def _let_grpc_stop() -> None:
+    """Lets a child start afresh once every client is closed. gRPC's threads end a moment after its last object."""
+    global _running_in, _may_stop
+    if _may_stop and not _channels and not is_forked():
+        _may_stop = False
+        gc.collect()
+        deadline = time.monotonic() + _STOP_SECONDS
+        while (running := _has_threads()) and time.monotonic() < deadline:
+            time.sleep(0.005)
+        if not running and not _may_stop:
+            _running_in = None
+
+
+if hasattr(os, "register_at_fork"):
+    # Collecting a channel in the child would close the parent's connection.
+    os.register_at_fork(before=_let_grpc_stop, after_in_child=lambda: _inherited.extend(_channels))

@@ -1,0 +1,101 @@
+"""Under any process or concurrency model the client works, or fails at once with the cause and the cure."""
+
+import asyncio
+import gc
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from conftest import Cluster, eventually
+from proxy import Proxy
+
+import leasehold
+
+
+def host(name: str, cluster: Cluster, key: str) -> list[str]:
+    argv = [sys.executable, str(Path(__file__).with_name("hosts.py")), name, cluster.gateway, key]
+    ended = subprocess.run(argv, capture_output=True, text=True, timeout=60)
+    assert (ended.returncode, ended.stderr) == (0, "")
+    return ended.stdout.splitlines()
+
+
+@pytest.mark.parametrize("name", ["fork_before_the_first_call", "fork_after_closing", "signal_handlers"])
+def test_it_works(cluster: Cluster, key: str, name: str) -> None:
+    assert set(host(name, cluster, key)) == {"works"}
+
+
+def test_a_forked_child_is_told_and_costs_its_parent_nothing(cluster: Cluster, db: leasehold.Client, key: str) -> None:
+    said = host("fork_in_a_transaction", cluster, key)
+    assert ["forkserver" in line for line in said[:3]] == [True] * 3
+    assert said[3:] == ["works"] * 3
+    assert db.get(key) == b"parent"
+
+
+@pytest.mark.parametrize(("name", "cure"), [("green_threads", "gthread"), ("finalizer_at_exit", "atexit")])
+def test_it_names_the_cure(cluster: Cluster, key: str, name: str, cure: str) -> None:
+    [said] = host(name, cluster, key)
+    assert cure in said
+
+
+def test_a_generator_of_keys_may_call_the_client(db: leasehold.Client, key: str) -> None:
+    db.put(key, key + "target")
+    with db.transaction() as txn:
+        assert txn.lock(db.get(one) or b"" for one in [key]) == [None]
+
+
+def test_an_asyncio_client_serves_one_loop_at_a_time(cluster: Cluster, key: str) -> None:
+    async def use() -> None:
+        await db.put(key, "1")
+        with pytest.raises(leasehold.Invalid, match="one client for each loop"):
+            await asyncio.to_thread(asyncio.run, db.get(key))
+        await db.delete(key)
+        assert await db.get(key) is None
+
+    db = leasehold.aio.Client(cluster.gateway)
+    asyncio.run(use())
+    asyncio.run(use())
+    asyncio.run(db.close())
+
+
+def test_silent_gateways_share_one_timeout(cluster: Cluster, key: str) -> None:
+    with Proxy(cluster.gateway) as proxy, leasehold.Client([proxy.address] * 8, timeout=0.5) as db:
+        proxy.replies.clear()
+        began = time.monotonic()
+        with pytest.raises(leasehold.Unavailable, match="silent"):
+            db.get(key)
+        assert time.monotonic() - began < 1.9
+
+
+def test_a_short_timeout_does_not_cut_a_wait_in_line_short(cluster: Cluster, db: leasehold.Client, key: str) -> None:
+    with db.transaction() as holder, leasehold.Client(cluster.gateway, timeout=0.9) as hasty:
+        holder.lock([key])
+        with pytest.raises(leasehold.LockTimeout):
+            hasty.transaction().lock([key], wait=2)
+
+
+@pytest.mark.parametrize("style", ["threads", "asyncio"])
+def test_a_transaction_dropped_after_an_error_needs_no_collection(cluster: Cluster, key: str, style: str) -> None:
+    def with_threads(txn: leasehold.Transaction) -> None:
+        txn.lock([key])
+        txn.lock_if({key + "voucher": "unused"})
+
+    async def with_asyncio(txn: leasehold.aio.Transaction) -> None:
+        await txn.lock([key])
+        await txn.lock_if({key + "voucher": "unused"})
+
+    async def main() -> None:
+        with leasehold.Client(cluster.gateway, lease=600) as blocking:
+            async with leasehold.aio.Client(cluster.gateway, lease=600) as db:
+                try:
+                    with_threads(blocking.transaction()) if style == "threads" else await with_asyncio(db.transaction())
+                except leasehold.Unexpected:
+                    assert cluster.locks(key)
+                await asyncio.to_thread(eventually, lambda: cluster.locks(key) == [])
+
+    gc.disable()
+    try:
+        asyncio.run(main())
+    finally:
+        gc.enable()

@@ -1,0 +1,90 @@
+"""A client that is set up wrongly says what is wrong, and its environment has no say."""
+
+import contextlib
+import datetime
+import shutil
+import socket
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import BINARY, Cluster, Gateway, Spawn, read_line
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
+from proxy import Proxy
+
+import leasehold
+
+
+def refusal(address: str, tls: Path | None = None) -> str:
+    with leasehold.Client(address, tls=tls) as db, pytest.raises(leasehold.Unavailable) as refused:
+        db.get("seat")
+    assert not refused.value.transient, refused.value
+    return str(refused.value)
+
+
+def expired_copy(certs: Path, name: str) -> Path:
+    folder = Path(shutil.copytree(certs / name, certs / f"expired-{name}"))
+    old = x509.load_pem_x509_certificate((folder / "cert.pem").read_bytes())
+    key = serialization.load_pem_private_key((certs / "authority/key.pem").read_bytes(), None)
+    assert isinstance(key, EllipticCurvePrivateKey)
+    dates = datetime.datetime(2020, 1, 1), datetime.datetime(2021, 1, 1)
+    new = x509.CertificateBuilder(old.issuer, old.subject, old.public_key(), 1, *dates, list(old.extensions))
+    (folder / "cert.pem").write_bytes(new.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
+    return folder
+
+
+def test_tls_mistakes_are_named(cluster: Cluster, spawn: Spawn, tmp_path: Path) -> None:
+    ours, theirs = tmp_path / "ours", tmp_path / "theirs"
+    for folder in ours, theirs:
+        subprocess.check_call([BINARY, "certs", "--dir", folder, "--host", "127.0.0.1"])
+    process = spawn(BINARY, "node", "--dir", f"{tmp_path}/node", "--listen", "127.0.0.1:0", "--tls", f"{ours}/node")
+    node = read_line(process).removeprefix("Listening on ").removesuffix(".")
+    subprocess.check_call([BINARY, "init", "--nodes", node, "--replicas", "1", "--tls", ours / "operator"])
+    gateway = Gateway(spawn, node, "--tls", f"{ours}/gateway").address
+
+    assert "it asks for TLS" in refusal(gateway)
+    assert "it does not use TLS" in refusal(cluster.gateway, ours / "client")
+    assert "expired-client: certificate expired" in refusal(gateway, expired_copy(ours, "client"))
+    assert "its certificate is not accepted" in refusal(gateway, theirs / "client")
+    assert "not valid for 'localhost'" in refusal(gateway.replace("127.0.0.1", "localhost"), ours / "client")
+    assert "node's port" in refusal(node, ours / "client")
+
+    (theirs / "client/ca.pem").write_text("")
+    with pytest.raises(leasehold.Invalid, match=r"ca\.pem"):
+        leasehold.Client(gateway, tls=theirs / "client")
+    with pytest.raises(leasehold.Invalid, match="No such file"):
+        leasehold.Client(gateway, tls=ours)
+
+
+def test_a_nodes_port_is_named(cluster: Cluster) -> None:
+    assert "node's port" in refusal(cluster.endpoints.split(",")[0])
+
+
+@pytest.mark.parametrize("address", ["localhost", "http://localhost:7500", "::1:7500", "localhost:75000"])
+def test_a_malformed_address_is_refused_at_once(address: str) -> None:
+    with pytest.raises(leasehold.Invalid, match="host:7500"):
+        leasehold.Client(address)
+
+
+@pytest.fixture
+def closed_port() -> Iterator[str]:
+    with socket.socket() as bound:
+        bound.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{bound.getsockname()[1]}"
+
+
+def test_a_web_proxy_is_not_used(cluster: Cluster, closed_port: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("grpc_proxy", f"http://{closed_port}")
+    monkeypatch.setenv("no_grpc_proxy", "")
+    with leasehold.Client(f" {cluster.gateway}, ") as db:
+        assert db.get("nothing") is None
+
+
+def test_clients_spread_over_their_gateways(cluster: Cluster) -> None:
+    with Proxy(cluster.gateway) as first, Proxy(cluster.gateway) as second, contextlib.ExitStack() as clients:
+        for _ in range(40):
+            clients.enter_context(leasehold.Client([first.address, second.address])).get("nothing")
+        assert first.accepted and second.accepted
