@@ -289,7 +289,7 @@ mod tests {
     #[test]
     fn the_message_that_starts_a_lookup_is_delivered() {
         let (dir, listener) = (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("localhost:0").unwrap());
-        let options = Options { marks: dir.path().into(), ..Options::default() };
+        let options = Options { markers: dir.path().into(), ..Options::default() };
         let disk = DataFolder::open(&dir.path().join("data"), options, drop).unwrap();
         let config = Config { address: "own:1".into(), zone: String::new(), seed: 1, tuning: Tuning::default() };
         let mut node = Node::start(config, Box::new(disk), 0).unwrap();

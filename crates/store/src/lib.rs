@@ -1,4 +1,4 @@
-//! A node's data folder: the log that its replicas share, and a state store for each.
+//! A node's data folder: the WAL that its replicas share, and a state store for each.
 //!
 //! ```no_run
 //! use leasehold_store::{DataFolder, Options};
@@ -12,15 +12,15 @@
 mod error;
 mod file;
 mod folder;
-mod log;
-mod mark;
+mod lsm;
+mod marker;
 mod os;
 mod report;
-mod state;
+mod wal;
 
 pub use folder::{FORMAT, OpenError};
+pub use lsm::{Held, ReadAhead, Ready};
 pub use report::Event;
-pub use state::{Held, ReadAhead, Ready};
 
 use leasehold_core::node::disk::{Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
 use leasehold_core::rows::StoreError;
@@ -34,15 +34,15 @@ use std::sync::mpsc::Receiver;
 pub struct Options {
     /// For all the stores together: half for cached blocks, half for writes not yet flushed.
     pub memory_bytes: usize,
-    /// The threads that flush and merge.
+    /// The threads that flush and compact.
     pub background_threads: usize,
-    /// Where marks are kept. It must be the same at every start of a node on this machine.
-    pub marks: PathBuf,
+    /// Where markers are kept. It must be the same at every start of a node on this machine.
+    pub markers: PathBuf,
     /// A store flushes at this size, or at its share of the memory if that is less.
     pub memtable_bytes: usize,
-    /// The size of the tables that merges write.
+    /// The size of the tables that compactions write.
     pub table_bytes: usize,
-    /// The size of the log's files.
+    /// The size of the WAL's files.
     pub segment_bytes: usize,
 }
 
@@ -51,7 +51,7 @@ impl Default for Options {
         Options {
             memory_bytes: 1 << 30,
             background_threads: 2,
-            marks: if cfg!(target_os = "linux") { "/dev/shm" } else { "/tmp" }.into(),
+            markers: if cfg!(target_os = "linux") { "/dev/shm" } else { "/tmp" }.into(),
             memtable_bytes: 16 << 20,
             table_bytes: 32 << 20,
             segment_bytes: 8 << 20,
@@ -59,11 +59,11 @@ impl Default for Options {
     }
 }
 
-/// The real [`Disk`]. Dropping it finishes the queued log writes and releases the folder.
+/// The real [`Disk`]. Dropping it finishes the queued WAL writes and releases the folder.
 pub struct DataFolder {
-    log: log::Log,
-    stores: state::Stores,
-    marks: mark::Marks,
+    wal: wal::Wal,
+    stores: lsm::Stores,
+    markers: marker::Markers,
     recovered: Recovered,
     reporter: Arc<Reporter>,
     /// Last, so that the lock outlasts the threads.
@@ -79,12 +79,12 @@ impl DataFolder {
     ) -> Result<DataFolder, OpenError> {
         let folder = folder::Folder::claim(path)?;
         let reporter = Arc::new(Reporter::new(notify));
-        let marks = mark::Marks::open(&options.marks, &folder.path)?;
-        let (log, mut recovered) = log::Log::open(&folder.path.join("log"), &options, reporter.clone())?;
+        let markers = marker::Markers::open(&options.markers, &folder.path)?;
+        let (wal, mut recovered) = wal::Wal::open(&folder.path.join("log"), &options, reporter.clone())?;
         folder.upgrade()?;
-        let stores = state::Stores::open(folder.path.join("stores"), &options, reporter.clone())?;
+        let stores = lsm::Stores::open(folder.path.join("stores"), &options, reporter.clone())?;
         recovered.stores = stores.list()?;
-        Ok(DataFolder { log, stores, marks, recovered, reporter, _folder: folder })
+        Ok(DataFolder { wal, stores, markers, recovered, reporter, _folder: folder })
     }
 
     /// To be called on the event loop's thread. `wake` is called from others when a call is ready, and must not block.
@@ -99,26 +99,26 @@ impl Disk for DataFolder {
     }
 
     fn write(&mut self, write: LogWrite) {
-        self.log.write(write);
+        self.wal.write(write);
     }
 
     fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
-        self.reporter.check(self.log.entries(group, low, high, max_bytes))
+        self.reporter.check(self.wal.entries(group, low, high, max_bytes))
     }
 
     fn entries_later(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Receiver<Vec<Entry>> {
-        self.log.entries_later(group, low, high, max_bytes)
+        self.wal.entries_later(group, low, high, max_bytes)
     }
 
     fn mark(&mut self, cluster: u64, node: NodeId) -> Option<Position> {
-        self.reporter.check(self.marks.get(cluster, node)).ok().flatten()
+        self.reporter.check(self.markers.get(cluster, node)).ok().flatten()
     }
 
     fn set_mark(&mut self, cluster: u64, node: NodeId, position: Position) {
-        if let Err(fault) = self.marks.set(cluster, node, position) {
-            // The caller goes on to acknowledge, which an older mark must not outlive.
+        if let Err(fault) = self.markers.set(cluster, node, position) {
+            // The caller goes on to acknowledge, which an older marker must not outlive.
             self.reporter.fail(&fault);
-            self.marks.forget(cluster, node);
+            self.markers.forget(cluster, node);
         }
     }
 

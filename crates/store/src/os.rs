@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io;
 use std::thread::{Builder, JoinHandle};
 
-/// Gives this thread half the share of a core that the event loop and the log get. No less, since they wait for it whenever
+/// Gives this thread half the share of a core that the event loop and the WAL get. No less, since they wait for it whenever
 /// it loses its core while it holds a lock, and the allocator and the kernel have locks that all threads share.
 pub fn lower_thread_priority() {
     // SAFETY: takes no pointer. On Linux it affects the calling thread alone, and raising the value cannot fail.
@@ -29,7 +29,7 @@ pub fn spawn_in_background<T: Send + 'static>(
 }
 
 /// Waits for the writes started by the last call, and starts those made since. A file written this
-/// way never has more than a little waiting for the disk, so a log write never queues behind much.
+/// way never has more than a little waiting for the disk, so a WAL write never queues behind much.
 #[cfg(target_os = "linux")]
 pub fn write_back(file: &File) -> io::Result<()> {
     use std::os::fd::AsRawFd;

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// Every log write up to this sequence number is durable.
+    /// Every WAL write up to this sequence number is durable.
     Synced(u64),
     /// The node must stop, with this message. Nothing more will be synced.
     Failed(String),

@@ -32,10 +32,10 @@ struct Promised {
 }
 
 /// Carries on the seed's traffic from where the folder is, until `go_on` says no or the disk fails.
-/// As in a node, the store gets only what the log has synced.
+/// As in a node, the store gets only what the WAL has synced.
 fn work(root: &Path, seed: u64, mut go_on: impl FnMut(Promised) -> bool) -> Result<(), String> {
     let mut node = Node::try_open(root).map_err(|error| error.to_string())?;
-    let (mut log, mut rng) = LogModel::after(seed, node.sequence);
+    let (mut log, mut rng) = WalModel::after(seed, node.sequence);
     let (mut store, mut applied) = node.open_store().map_err(|error| error.to_string())?;
     let mut promised = Promised { synced: node.sequence, checkpointed: applied };
     while go_on(promised) {
@@ -62,7 +62,7 @@ fn check(root: &Path, seed: u64, promised: Promised) {
     let mut node = Node::open(root);
     assert!(node.sequence >= promised.synced, "the log has {} of {} writes", node.sequence, promised.synced);
     assert!(!root.join("data/log.damaged").exists());
-    LogModel::after(seed, node.sequence).0.check_recovered(&node).unwrap();
+    WalModel::after(seed, node.sequence).0.check_recovered(&node).unwrap();
     let (mut store, checkpointed) = node.open_store().unwrap();
     assert!(checkpointed >= promised.checkpointed);
     (checkpointed + 1..=node.sequence).for_each(|index| store.write(index, entry(seed, index)));

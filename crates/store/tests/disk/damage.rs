@@ -13,7 +13,7 @@ const WRITES: u64 = 400;
 /// Every file of a folder that has seen some use, with the last write in a sync of its own.
 fn used_folder() -> Vec<(PathBuf, Vec<u8>)> {
     let root = tempfile::tempdir().unwrap();
-    let (mut node, (mut log, mut rng)) = (Node::open(root.path()), LogModel::after(SEED, 0));
+    let (mut node, (mut log, mut rng)) = (Node::open(root.path()), WalModel::after(SEED, 0));
     let (mut store, _) = node.open_store().unwrap();
     for index in 1..=WRITES {
         node.write(log.draw(&mut rng));
@@ -59,7 +59,7 @@ fn a_harmed_log_comes_back_whole_or_says_that_it_is_behind() {
         let root = harmed_copy(&folder, "data/log", &mut rng);
         let mut node = Node::open(root.path());
         assert!([0, WRITES - 1, WRITES].contains(&node.sequence), "the log stops at {}", node.sequence);
-        LogModel::after(SEED, node.sequence).0.check_recovered(&node).unwrap();
+        WalModel::after(SEED, node.sequence).0.check_recovered(&node).unwrap();
         assert_eq!(root.path().join("data/log.damaged").exists(), node.sequence == 0);
         assert_eq!(node.recovered.stores, [STORE]);
         set_aside += u32::from(node.sequence == 0);
@@ -105,7 +105,7 @@ fn flip_every_hundredth_byte(folder: &Path) {
 #[test]
 fn entries_harmed_while_the_node_runs_are_refused() {
     let root = tempfile::tempdir().unwrap();
-    let (mut node, (mut log, mut rng)) = (Node::open(root.path()), LogModel::after(SEED, 0));
+    let (mut node, (mut log, mut rng)) = (Node::open(root.path()), WalModel::after(SEED, 0));
     (0..30).for_each(|_| node.write(log.draw(&mut rng)));
     node.sync().unwrap();
     log.check_entries(&node.disk).unwrap();

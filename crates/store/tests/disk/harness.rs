@@ -20,14 +20,14 @@ pub struct Node {
 }
 
 impl Node {
-    /// The data folder is `root/data`, and the marks are beside it.
+    /// The data folder is `root/data`, and the markers are beside it.
     pub fn try_open(root: &Path) -> Result<Node, OpenError> {
         Node::try_open_named(root, "data")
     }
 
     pub fn try_open_named(root: &Path, name: &str) -> Result<Node, OpenError> {
         let options = Options {
-            marks: root.into(),
+            markers: root.into(),
             memtable_bytes: 24 << 10,
             table_bytes: 16 << 10,
             segment_bytes: 64 << 10,

@@ -4,6 +4,6 @@ mod damage;
 mod export;
 mod folder;
 mod harness;
-mod log;
 mod model;
 mod stores;
+mod wal;

@@ -86,17 +86,17 @@ impl StoreModel {
     }
 }
 
-/// What a log should hold after the changes that [`LogModel::draw`] has made up.
+/// What a WAL should hold after the changes that [`WalModel::draw`] has made up.
 #[derive(Clone, Default)]
-pub struct LogModel {
+pub struct WalModel {
     node: Option<Bytes>,
     groups: BTreeMap<GroupId, (Bytes, Vec<Entry>)>,
 }
 
-impl LogModel {
+impl WalModel {
     /// The model after this many writes from a seed, and the generator for the next.
-    pub fn after(seed: u64, writes: u64) -> (LogModel, SmallRng) {
-        let (mut model, mut rng) = (LogModel::default(), SmallRng::seed_from_u64(seed));
+    pub fn after(seed: u64, writes: u64) -> (WalModel, SmallRng) {
+        let (mut model, mut rng) = (WalModel::default(), SmallRng::seed_from_u64(seed));
         (0..writes).for_each(|_| drop(model.draw(&mut rng)));
         (model, rng)
     }

@@ -147,7 +147,7 @@ fn a_row_with_more_versions_than_fit_in_a_table_stays_deleted() {
 #[test]
 fn every_version_is_found_in_a_table_whose_index_and_filter_have_many_partitions() {
     let root = tempfile::tempdir().unwrap();
-    let options = Options { marks: root.path().into(), ..Options::default() };
+    let options = Options { markers: root.path().into(), ..Options::default() };
     let mut disk = DataFolder::open(&root.path().join("data"), options, drop).unwrap();
     let mut store = disk.open(STORE).unwrap().store;
     let put = |at: u64| {

@@ -1,4 +1,4 @@
-//! The log's files.
+//! The WAL's files.
 //!
 //! Invariant: a file has a segment's name only once it is durable at its full length with a fresh
 //! salt. So appending a record changes no metadata, and its sync is one write and one flush.

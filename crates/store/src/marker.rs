@@ -1,10 +1,10 @@
-//! Remembers a log's last synced position outside its data folder, until the machine boots.
+//! The synced-position marker: a WAL's last synced position, kept outside its data folder, until the machine boots.
 //!
-//! Invariant: a mark that can be read is the last one set for that node during this boot. So a
+//! Invariant: a marker that can be read is the last one set for that node during this boot. So a
 //! folder whose log has reached it has lost nothing that the node acknowledged.
 //!
-//! A mark is named for the node and not for the folder, so swapping or restoring the folder leaves
-//! it alone. Losing a mark is always safe: the node then asks its peers.
+//! A marker is named for the node and not for the folder, so swapping or restoring the folder leaves
+//! it alone. Losing a marker is always safe: the node then asks its peers.
 
 use crate::error::{At, Result};
 use leasehold_core::node::disk::Position;
@@ -20,12 +20,12 @@ use std::time::Duration;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A lineage, a sequence number and a checksum. The data folder's path follows.
-const MARK_BYTES: usize = 24;
+const MARKER_BYTES: usize = 24;
 
-/// How long a mark outlives its data folder, which may only have been moved for a moment.
+/// How long a marker outlives its data folder, which may only have been moved for a moment.
 const GRACE: Duration = Duration::from_secs(600);
 
-pub struct Marks {
+pub struct Markers {
     folder: PathBuf,
     data_folder: PathBuf,
     /// Seeds the checksums, so that none holds after a boot, whatever `folder` is stored on.
@@ -33,8 +33,8 @@ pub struct Marks {
     held: Option<((u64, NodeId), File)>,
 }
 
-impl Marks {
-    pub fn open(parent: &Path, data_folder: &Path) -> Result<Marks> {
+impl Markers {
+    pub fn open(parent: &Path, data_folder: &Path) -> Result<Markers> {
         let user = crate::os::user();
         let folder = parent.join(format!("leasehold-{user}"));
         DirBuilder::new().recursive(true).mode(0o700).create(&folder).writing(&folder)?;
@@ -45,17 +45,17 @@ impl Marks {
                 folder.display()
             )));
         }
-        // A system that does not name its boots gets marks that last as long as the process.
+        // A system that does not name its boots gets markers that last as long as the process.
         let boot = fs::read("/proc/sys/kernel/random/boot_id").map_or_else(|_| rand::random(), |id| xxh3_64(&id));
         for path in crate::file::list(&folder)? {
             // Another starting node may get there first.
             let _ = remove_if_abandoned(&path);
         }
-        Ok(Marks { folder, data_folder: data_folder.into(), boot, held: None })
+        Ok(Markers { folder, data_folder: data_folder.into(), boot, held: None })
     }
 
     pub fn get(&mut self, cluster: u64, node: NodeId) -> Result<Option<Position>> {
-        let mut bytes = [0; MARK_BYTES];
+        let mut bytes = [0; MARKER_BYTES];
         let read = self.hold(cluster, node)?.read_exact_at(&mut bytes, 0);
         let word = |at: usize| u64::from_le_bytes(bytes[at..at + 8].try_into().unwrap());
         let position = Position { lineage: word(0), sequence: word(8) };
@@ -67,7 +67,7 @@ impl Marks {
         self.hold(cluster, node)?.write_all_at(&bytes, 0).writing(&self.folder)
     }
 
-    /// Panics if the mark stays, because going on would be unsafe.
+    /// Panics if the marker stays, because going on would be unsafe.
     pub fn forget(&mut self, cluster: u64, node: NodeId) {
         let path = self.path(cluster, node);
         let removed = fs::remove_file(&path);
@@ -78,8 +78,8 @@ impl Marks {
         self.folder.join(format!("{cluster:016x}-{node}"))
     }
 
-    fn encode(&self, position: Position) -> [u8; MARK_BYTES] {
-        let mut bytes = [0; MARK_BYTES];
+    fn encode(&self, position: Position) -> [u8; MARKER_BYTES] {
+        let mut bytes = [0; MARKER_BYTES];
         bytes[..8].copy_from_slice(&position.lineage.to_le_bytes());
         bytes[8..16].copy_from_slice(&position.sequence.to_le_bytes());
         let sum = xxh3_64_with_seed(&bytes[..16], self.boot);
@@ -96,8 +96,8 @@ impl Marks {
                 return Err(StoreError::Fatal(format!("another process is running node {node} of this cluster")));
             }
             let name = self.data_folder.as_os_str().as_bytes();
-            let named = file.write_all_at(name, MARK_BYTES as u64);
-            named.and_then(|()| file.set_len((MARK_BYTES + name.len()) as u64)).writing(&path)?;
+            let named = file.write_all_at(name, MARKER_BYTES as u64);
+            named.and_then(|()| file.set_len((MARKER_BYTES + name.len()) as u64)).writing(&path)?;
             self.held = Some(((cluster, node), file));
         }
         Ok(&self.held.as_ref().expect("it was set above").1)
@@ -107,7 +107,7 @@ impl Marks {
 fn remove_if_abandoned(path: &Path) -> io::Result<()> {
     if fs::metadata(path)?.modified()?.elapsed().is_ok_and(|age| age > GRACE) {
         let bytes = fs::read(path)?;
-        let data_folder = Path::new(OsStr::from_bytes(bytes.get(MARK_BYTES..).unwrap_or_default()));
+        let data_folder = Path::new(OsStr::from_bytes(bytes.get(MARKER_BYTES..).unwrap_or_default()));
         if !data_folder.try_exists()? && File::open(path)?.try_lock().is_ok() {
             fs::remove_file(path)?;
         }

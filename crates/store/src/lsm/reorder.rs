@@ -8,19 +8,19 @@ pub struct Ticket {
     number: usize,
 }
 
-pub struct Lines<T> {
+pub struct Reorder<T> {
     /// Only those that somebody stands in: the number of the first, and what has finished.
     lines: HashMap<u64, (usize, VecDeque<Option<T>>)>,
     due: VecDeque<T>,
 }
 
-impl<T> Default for Lines<T> {
+impl<T> Default for Reorder<T> {
     fn default() -> Self {
-        Lines { lines: HashMap::new(), due: VecDeque::new() }
+        Reorder { lines: HashMap::new(), due: VecDeque::new() }
     }
 }
 
-impl<T> Lines<T> {
+impl<T> Reorder<T> {
     pub fn join(&mut self, line: u64) -> Ticket {
         let (first, places) = self.lines.entry(line).or_default();
         places.push_back(None);
@@ -50,7 +50,7 @@ mod tests {
 
     #[test]
     fn each_waits_for_those_before_it_in_its_own_line() {
-        let mut lines = Lines::default();
+        let mut lines = Reorder::default();
         let [ann, bob, cy] = [1, 1, 2].map(|line| lines.join(line));
         lines.finish(bob, "bob");
         lines.finish(cy, "cy");

@@ -1,16 +1,16 @@
-//! Chooses which runs to merge.
+//! Chooses which runs to compact.
 //!
-//! Runs are merged in tiers: the newest ones, once together they are a few times the size of the
+//! Runs are compacted in tiers: the newest ones, once together they are a few times the size of the
 //! next. So a byte is rewritten, and a read visits a run, a logarithmic number of times.
 
 use super::part::Part;
 use super::run::Run;
 use leasehold_proto::Timestamp;
 
-/// Past this many runs in one part, merging goes before flushing, which holds writes back.
+/// Past this many runs in one part, compaction goes before flushing, which holds writes back.
 pub const MAX_RUNS: usize = 64;
 
-/// How many of the newest runs to merge, given their sizes, newest first.
+/// How many of the newest runs to compact, given their sizes, newest first.
 pub fn by_size(part: Part, sizes: &[u64]) -> Option<usize> {
     let width: u64 = if part == Part::Plain { 8 } else { 4 };
     let mut newer = 0;
@@ -24,7 +24,7 @@ pub fn by_size(part: Part, sizes: &[u64]) -> Option<usize> {
     choice.or((sizes.len() > MAX_RUNS).then_some(MAX_RUNS / 2))
 }
 
-/// Whether merging every run would free a third of the entries, or of the bytes.
+/// Whether compacting every run would free a third of the entries, or of the bytes.
 pub fn much_garbage(runs: &[Run], safe_point: Timestamp, expiry: Timestamp) -> bool {
     let (mut entries, mut bytes, mut freed_entries, mut freed_bytes) = (0, 0, 0, 0);
     for table in runs.iter().flat_map(|run| &run.newest).map(|table| &table.summary) {

@@ -1,4 +1,4 @@
-//! What the log holds, and where.
+//! What the WAL holds, and where.
 //!
 //! Invariant: applying the records of any run of segments that includes [`Index::oldest`] and
 //! ends at the newest gives the same index. Segments go oldest first, so whatever undid an item

@@ -1,8 +1,8 @@
-//! Reads the log when the node starts.
+//! Reads the WAL when the node starts.
 //!
-//! Invariant: what comes back is the log as it was after some sync, or an error. Segments are
+//! Invariant: what comes back is the WAL as it was after some sync, or an error. Segments are
 //! numbered, records are numbered, and the last record names the oldest segment that it needs, so
-//! nothing can go missing unnoticed except from the very end. The node's mark notices that.
+//! nothing can go missing unnoticed except from the very end. The node's marker notices that.
 
 use super::index::Index;
 use super::record::Head;

@@ -3,11 +3,11 @@
 //! Invariant: the batches end without an error only if every row was in one of them.
 //!
 //! The thread starts after a flush, so it needs the tables alone. It reads past the block cache, which stays with the
-//! rows that transactions use, and it keeps a few batches ahead of the event loop. Tables that are merged meanwhile
+//! rows that transactions use, and it keeps a few batches ahead of the event loop. Tables that are compacted meanwhile
 //! stay on the disk until it has passed them.
 
-use super::keeper::{Keeper, Order};
 use super::run::Merge;
+use super::scheduler::{Scheduler, Task};
 use crate::error::Result;
 use crate::os;
 use bytes::BytesMut;
@@ -37,21 +37,21 @@ pub fn pair(batch_bytes: usize) -> (Reader, Batches) {
 }
 
 impl Reader {
-    pub fn start(self, keeper: Arc<Keeper>) -> Result<()> {
+    pub fn start(self, scheduler: Arc<Scheduler>) -> Result<()> {
         let run = move || {
-            keeper.exports.fetch_add(1, SeqCst);
-            let end = keeper.reporter.check(self.read(&keeper));
-            keeper.exports.fetch_sub(1, SeqCst);
-            keeper.order(Order::Tidy);
+            scheduler.exports.fetch_add(1, SeqCst);
+            let end = scheduler.reporter.check(self.read(&scheduler));
+            scheduler.exports.fetch_sub(1, SeqCst);
+            scheduler.submit(Task::Compact);
             let _ = self.batches.send(end.map(|()| None));
         };
         os::spawn_in_background("export", run).map(drop)
     }
 
     /// Also returns once nobody wants the batches.
-    fn read(&self, keeper: &Keeper) -> Result<()> {
+    fn read(&self, scheduler: &Scheduler) -> Result<()> {
         for space in Space::ALL {
-            let mut rows = keeper.stream(space)?;
+            let mut rows = scheduler.stream(space)?;
             while rows.key().is_some() {
                 if self.batches.send(Ok(Some(self.batch(space, &mut rows)?))).is_err() {
                     return Ok(());

@@ -1,22 +1,22 @@
-//! The log that a node's replicas share.
+//! The WAL that a node's replicas share.
 
 mod index;
-mod janitor;
 mod record;
 mod recovery;
+mod recycler;
 mod segment;
 mod writer;
 
 use crate::Options;
 use crate::error::{At, Result, damaged, unknown};
+use crate::lsm::{Priority, Workers};
 use crate::report::Reporter;
-use crate::state::{Priority, Workers};
 use index::{Chunk, Index};
-use janitor::Janitor;
 use leasehold_core::node::disk::{Entry, LogWrite, Recovered, RecoveredReplica};
 use leasehold_core::rows::StoreError;
 use leasehold_proto::GroupId;
 use recovery::Found;
+use recycler::Recycler;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -37,16 +37,16 @@ struct Shared {
     newest: AtomicU64,
 }
 
-pub struct Log {
+pub struct Wal {
     shared: Arc<Shared>,
     writer: mpsc::Sender<Message>,
     threads: Vec<JoinHandle<()>>,
     reader: Workers,
 }
 
-impl Log {
-    /// A damaged log is set aside, and an empty one takes its place.
-    pub fn open(folder: &Path, options: &Options, reporter: Arc<Reporter>) -> Result<(Log, Recovered)> {
+impl Wal {
+    /// A damaged WAL is set aside, and an empty one takes its place.
+    pub fn open(folder: &Path, options: &Options, reporter: Arc<Reporter>) -> Result<(Wal, Recovered)> {
         let segment_bytes = options.segment_bytes.next_multiple_of(segment::BLOCK_BYTES).max(4 * segment::BLOCK_BYTES);
         let Found { index, files, tail, spares } = match recovery::recover(folder, segment_bytes) {
             Err(StoreError::Damaged(why)) => {
@@ -82,7 +82,7 @@ impl Log {
             (mpsc::channel(), mpsc::channel(), mpsc::sync_channel(1));
         spares.into_iter().for_each(|spare| drop(prepared.send(spare)));
         let writer = Writer { shared: shared.clone(), tail, inbox, spares: ready, nudge };
-        let mut janitor = Janitor {
+        let mut recycler = Recycler {
             shared: shared.clone(),
             segment_bytes,
             files,
@@ -90,11 +90,11 @@ impl Log {
             writer: messages.clone(),
             nudges,
         };
-        let reader = Workers::start("log-reader", 1, Priority::Normal).writing(folder)?;
-        let mut log = Log { shared, writer: messages, threads: Vec::new(), reader };
-        log.spawn("janitor", move |reporter| janitor.run().unwrap_or_else(|fault| reporter.fail(&fault)))?;
-        log.spawn("log", move |reporter| writer.run().unwrap_or_else(|fault| reporter.fail(&fault)))?;
-        Ok((log, recovered))
+        let reader = Workers::start("wal-reader", 1, Priority::Normal).writing(folder)?;
+        let mut wal = Wal { shared, writer: messages, threads: Vec::new(), reader };
+        wal.spawn("recycler", move |reporter| recycler.run().unwrap_or_else(|fault| reporter.fail(&fault)))?;
+        wal.spawn("wal", move |reporter| writer.run().unwrap_or_else(|fault| reporter.fail(&fault)))?;
+        Ok((wal, recovered))
     }
 
     fn spawn(&mut self, name: &str, run: impl FnOnce(&Reporter) + Send + 'static) -> Result<()> {
@@ -165,7 +165,7 @@ impl Shared {
     }
 }
 
-impl Drop for Log {
+impl Drop for Wal {
     fn drop(&mut self) {
         let _ = self.writer.send(Message::Stop);
         for thread in self.threads.drain(..) {

@@ -1,7 +1,7 @@
-//! Spreads a node's large merges over time.
+//! Spreads a node's large compactions over time.
 //!
-//! Evenly loaded shards grow alike, so their large merges fall due together. At the disk's full speed those would hold
-//! up every sync of the log for seconds. The allowance grows with what is flushed, so it follows the load.
+//! Evenly loaded shards grow alike, so their large compactions fall due together. At the disk's full speed those would hold
+//! up every sync of the WAL for seconds. The rate grows with what is flushed, so it follows the load.
 
 use std::sync::Mutex;
 use std::time::Instant;
@@ -12,16 +12,16 @@ const BYTES_PER_SEC: f64 = (32 << 20) as f64;
 /// No more than this is saved up.
 const MOST_BYTES: f64 = (16 << 20) as f64;
 
-/// What may be merged now, or is overdrawn, and when that was worked out.
-pub struct Allowance(Mutex<(f64, Instant)>);
+/// What may be compacted now, or is overdrawn, and when that was worked out.
+pub struct RateLimiter(Mutex<(f64, Instant)>);
 
-impl Default for Allowance {
-    fn default() -> Allowance {
-        Allowance(Mutex::new((MOST_BYTES, Instant::now())))
+impl Default for RateLimiter {
+    fn default() -> RateLimiter {
+        RateLimiter(Mutex::new((MOST_BYTES, Instant::now())))
     }
 }
 
-impl Allowance {
+impl RateLimiter {
     pub fn flushed(&self, bytes: u64) {
         self.add(bytes as f64);
     }

@@ -2,13 +2,13 @@
 //!
 //! Invariant: the entries arrive in the order of an export, so each part becomes one run.
 //!
-//! Nothing waits in a memtable and nothing is merged. The disk writes each byte once, as evenly as it arrives. No
+//! Nothing waits in a memtable and nothing is compacted. The disk writes each byte once, as evenly as it arrives. No
 //! manifest names the tables before the next flush, which waits for the thread.
 
-use super::keeper::Keeper;
 use super::manifest::Runs;
 use super::part::Part;
 use super::run::Run;
+use super::scheduler::Scheduler;
 use super::table::{Entry, Lineage, Residence};
 use super::writer::{RunWriter, Site};
 use crate::error::Result;
@@ -27,14 +27,14 @@ pub fn bytes(puts: &[Put]) -> usize {
     puts.iter().map(|put| put.key.len() + put.value.len()).sum()
 }
 
-pub fn start(site: Site, keeper: Arc<Keeper>, batches: Receiver<Vec<Put>>) -> Result<Ingesting> {
+pub fn start(site: Site, scheduler: Arc<Scheduler>, batches: Receiver<Vec<Put>>) -> Result<Ingesting> {
     os::spawn_in_background("ingest", move || {
-        let wanted = batches.iter().take_while(|_| !keeper.closed.load(SeqCst));
-        let mut puts = wanted.inspect(|puts| _ = keeper.ingesting.fetch_sub(bytes(puts), SeqCst)).flatten();
+        let wanted = batches.iter().take_while(|_| !scheduler.closed.load(SeqCst));
+        let mut puts = wanted.inspect(|puts| _ = scheduler.ingesting.fetch_sub(bytes(puts), SeqCst)).flatten();
         let mut filling = Filling::new(&site, 0);
         let added = puts.try_for_each(|put| filling.add(put.space, &put.key, &put.value));
-        let runs = added.and_then(|()| filling.finish()).inspect_err(|fault| keeper.fail(fault.clone()))?;
-        if keeper.closed.load(SeqCst) {
+        let runs = added.and_then(|()| filling.finish()).inspect_err(|fault| scheduler.fail(fault.clone()))?;
+        if scheduler.closed.load(SeqCst) {
             Err(StoreError::Damaged("it was closed before its end".into()))
         } else {
             Ok(runs)

@@ -3,9 +3,9 @@
 //! Invariant: a write is visible as soon as it is made. It stays in a memtable until the runs that
 //! include it are published, and reads look at memtables first, newest first.
 
-use super::keeper::{Keeper, Order};
 use super::memtable::Memtable;
 use super::part::Part;
+use super::scheduler::{Scheduler, Task};
 use super::{disk_waits, export, ingest};
 use crate::error::Result;
 use bytes::Bytes;
@@ -27,7 +27,7 @@ const MIN_WASTE: u64 = 10_000;
 pub type MemtableLimit = Arc<AtomicUsize>;
 
 pub struct TableStore {
-    keeper: Arc<Keeper>,
+    scheduler: Arc<Scheduler>,
     /// For each part, newest first. The first takes the writes, and the others are being flushed.
     memtables: [RefCell<VecDeque<Memtable>>; 3],
     limit: MemtableLimit,
@@ -46,9 +46,9 @@ pub struct TableStore {
 }
 
 impl TableStore {
-    pub fn new(keeper: Arc<Keeper>, limit: MemtableLimit) -> TableStore {
+    pub fn new(scheduler: Arc<Scheduler>, limit: MemtableLimit) -> TableStore {
         TableStore {
-            keeper,
+            scheduler,
             memtables: std::array::from_fn(|_| RefCell::new([Memtable::default()].into())),
             limit,
             active_bytes: 0,
@@ -70,15 +70,15 @@ impl TableStore {
         });
         self.sealed_bytes.get_mut().push_back(std::mem::take(&mut self.active_bytes));
         self.flushes += 1;
-        self.keeper.order(Order::Flush(writes, checkpoint));
+        self.scheduler.submit(Task::Flush(writes, checkpoint));
     }
 
     fn free_flushed(&self) {
         let mut sealed = self.sealed_bytes.borrow_mut();
-        while sealed.len() as u64 > self.flushes - self.keeper.flushed.load(SeqCst) {
+        while sealed.len() as u64 > self.flushes - self.scheduler.flushed.load(SeqCst) {
             sealed.pop_front();
             let flushed = self.memtables.iter().filter_map(|memtables| memtables.borrow_mut().pop_back());
-            self.keeper.order(Order::Free(flushed.collect()));
+            self.scheduler.submit(Task::Free(flushed.collect()));
         }
     }
 
@@ -88,12 +88,12 @@ impl TableStore {
         if waste.get() < MIN_WASTE {
             return;
         }
-        let runs = self.keeper.runs();
+        let runs = self.scheduler.runs();
         let tables = runs[part as usize].iter().flat_map(|run| &run.newest);
         if waste.get() * 4 > tables.map(|table| table.summary.entries).sum() {
             waste.set(0);
             self.flush(None);
-            self.keeper.order(Order::Sweep(part));
+            self.scheduler.submit(Task::Sweep(part));
         }
     }
 
@@ -103,7 +103,7 @@ impl TableStore {
             return Ok(Some(Bytes::copy_from_slice(value)));
         }
         // A copy, so that a value that is kept does not keep its whole block.
-        Ok(self.keeper.get(part, key, at)?.map(|value| Bytes::copy_from_slice(&value)))
+        Ok(self.scheduler.get(part, key, at)?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     fn try_scan(
@@ -118,7 +118,7 @@ impl TableStore {
         let ordered: Vec<_> =
             memtables.iter().flat_map(|it| it.iter()).filter_map(|memtable| memtable.ordered(start, end)).collect();
         let mut fresh: Vec<_> = ordered.iter().map(|writes| writes.from(start).peekable()).collect();
-        let mut stored = self.keeper.seek(space, start, end)?;
+        let mut stored = self.scheduler.seek(space, start, end)?;
         loop {
             // Of equal keys this takes the first, which is the newest.
             let newest = fresh.iter_mut().filter_map(|entries| entries.peek().copied()).min_by_key(|&(key, _)| key);
@@ -151,7 +151,7 @@ impl TableStore {
 
 impl Rows for TableStore {
     fn get(&self, space: Space, key: &[u8], at: Timestamp) -> std::result::Result<Option<Bytes>, StoreError> {
-        self.keeper.reporter.check(disk_waits::timed(|| self.try_get(space, key, at)))
+        self.scheduler.reporter.check(disk_waits::timed(|| self.try_get(space, key, at)))
     }
 
     fn scan(
@@ -161,7 +161,7 @@ impl Rows for TableStore {
         end: Option<&[u8]>,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> std::result::Result<(), StoreError> {
-        self.keeper.reporter.check(disk_waits::timed(|| self.try_scan(space, start, end, visit)))
+        self.scheduler.reporter.check(disk_waits::timed(|| self.try_scan(space, start, end, visit)))
     }
 
     fn visible(&self) -> u64 {
@@ -189,10 +189,10 @@ impl Store for TableStore {
     fn ingest(&mut self, puts: Vec<Put>) {
         let batches = self.ingest.get_or_insert_with(|| {
             let (batches, receiver) = channel();
-            self.keeper.order(Order::Ingest(receiver));
+            self.scheduler.submit(Task::Ingest(receiver));
             batches
         });
-        self.keeper.ingesting.fetch_add(ingest::bytes(&puts), SeqCst);
+        self.scheduler.ingesting.fetch_add(ingest::bytes(&puts), SeqCst);
         // The thread leaves early only after a fault.
         let _ = batches.send(puts);
     }
@@ -200,7 +200,7 @@ impl Store for TableStore {
     fn export(&mut self, batch_bytes: usize) -> Box<dyn Export> {
         let (reader, batches) = export::pair(batch_bytes);
         self.flush(None);
-        self.keeper.order(Order::Export(reader));
+        self.scheduler.submit(Task::Export(reader));
         Box::new(batches)
     }
 
@@ -210,38 +210,38 @@ impl Store for TableStore {
 
     fn checkpointed(&self) -> std::result::Result<u64, StoreError> {
         self.free_flushed();
-        match self.keeper.fault.get() {
+        match self.scheduler.fault.get() {
             Some(fault) => Err(fault.clone()),
-            None => Ok(self.keeper.checkpointed.load(SeqCst)),
+            None => Ok(self.scheduler.checkpointed.load(SeqCst)),
         }
     }
 
     fn set_retention(&mut self, retention: &Retention) {
         self.free_flushed();
         Part::ALL.into_iter().for_each(|part| self.sweep_if_wasteful(part));
-        self.keeper.resume_merging();
+        self.scheduler.resume_compaction();
         if retention.safe_point <= self.retention.safe_point {
             return;
         }
         self.retention.clone_from(retention);
-        self.keeper.retention.lock().unwrap().clone_from(retention);
+        self.scheduler.retention.lock().unwrap().clone_from(retention);
         // Only what is in a table can free another's space.
         if self.first_garbage < retention.safe_point {
             self.flush(None);
         }
-        self.keeper.order(Order::Tidy);
+        self.scheduler.submit(Task::Compact);
     }
 
     /// Reads see every write, so this counts what waits behind the flush that is running.
     fn backlog(&self) -> usize {
-        let waiting = (self.flushes - self.keeper.flushed.load(SeqCst)).saturating_sub(1);
+        let waiting = (self.flushes - self.scheduler.flushed.load(SeqCst)).saturating_sub(1);
         let sealed: usize = self.sealed_bytes.borrow().iter().rev().take(waiting as usize).sum();
-        sealed + self.keeper.ingesting.load(SeqCst)
+        sealed + self.scheduler.ingesting.load(SeqCst)
     }
 }
 
 impl Drop for TableStore {
     fn drop(&mut self) {
-        self.keeper.closed.store(true, SeqCst);
+        self.scheduler.closed.store(true, SeqCst);
     }
 }

@@ -15,7 +15,7 @@ const COLD_MICROS_EACH: u64 = 30;
 const FIRST_PROOFS: u32 = 3;
 const PROOFS: u32 = 10;
 
-pub struct Weather {
+pub struct MissDetector {
     next_period: u64,
     waited: u64,
     /// The calls that have been read ahead in this period.
@@ -23,13 +23,13 @@ pub struct Weather {
     proofs_owed: u32,
 }
 
-impl Default for Weather {
-    fn default() -> Weather {
-        Weather { next_period: 0, waited: 0, returned: 0, proofs_owed: FIRST_PROOFS }
+impl Default for MissDetector {
+    fn default() -> MissDetector {
+        MissDetector { next_period: 0, waited: 0, returned: 0, proofs_owed: FIRST_PROOFS }
     }
 }
 
-impl Weather {
+impl MissDetector {
     pub fn note_return(&mut self) {
         self.returned += 1;
     }
@@ -56,12 +56,12 @@ mod tests {
 
     #[test]
     fn only_calls_that_need_no_disk_end_the_cold() {
-        let (mut weather, mut now, mut total) = (Weather::default(), 0, 0);
+        let (mut misses, mut now, mut total) = (MissDetector::default(), 0, 0);
         let mut cold_periods = |returned: u64, waited: u64| {
             let is_cold = |_: &u32| {
                 (now, total) = (now + PERIOD_MICROS, total + waited);
-                (0..returned).for_each(|_| weather.note_return());
-                weather.is_cold(now, total)
+                (0..returned).for_each(|_| misses.note_return());
+                misses.is_cold(now, total)
             };
             (0..100).filter(is_cold).count() as u32
         };

@@ -1,32 +1,32 @@
-//! The replicas' state stores: log-structured merge trees with no journal of their own.
+//! The replicas' state stores: log-structured merge trees with no WAL of their own.
 
-mod allowance;
 mod disk_waits;
 mod export;
 mod ingest;
-mod keeper;
-mod lines;
 mod manifest;
 mod memtable;
+mod migrate;
+mod miss_detector;
 mod part;
 mod policy;
+mod rate_limiter;
 mod read_ahead;
+mod reorder;
 mod run;
+mod scheduler;
 mod store;
 mod table;
 mod tree;
-mod upgrade;
-mod weather;
 mod workers;
 mod writer;
 
 use crate::error::{At, Result};
 use crate::report::Reporter;
 use crate::{Options, file, os};
-use allowance::Allowance;
-use keeper::{Keeper, Order};
 use leasehold_core::node::disk::{Opened, StoreId};
 use lsm_tree::{Cache, DescriptorTable};
+use rate_limiter::RateLimiter;
+use scheduler::{Scheduler, Task};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
@@ -40,7 +40,7 @@ pub use read_ahead::{Held, ReadAhead, Ready};
 pub(crate) use workers::{Priority, Workers};
 
 /// Of the stores that have been opened and not destroyed.
-type Keepers = Arc<Mutex<BTreeMap<StoreId, Weak<Keeper>>>>;
+type Schedulers = Arc<Mutex<BTreeMap<StoreId, Weak<Scheduler>>>>;
 
 /// However many stores share the memory.
 const MIN_MEMTABLE_BYTES: usize = 256 << 10;
@@ -51,9 +51,9 @@ pub struct Stores {
     options: Options,
     caches: Arc<Caches>,
     limit: MemtableLimit,
-    keepers: Keepers,
+    schedulers: Schedulers,
     reporter: Arc<Reporter>,
-    allowance: Arc<Allowance>,
+    limiter: Arc<RateLimiter>,
     workers: Workers,
 }
 
@@ -68,9 +68,9 @@ impl Stores {
             options: options.clone(),
             caches: Arc::new(Caches { blocks, files }),
             limit: MemtableLimit::default(),
-            keepers: Keepers::default(),
+            schedulers: Schedulers::default(),
             reporter,
-            allowance: Arc::default(),
+            limiter: Arc::default(),
             workers,
         };
         for path in file::list(&stores.folder)?.iter().filter(|path| path.extension() == Some("old".as_ref())) {
@@ -90,31 +90,32 @@ impl Stores {
     }
 
     pub fn open_store(&mut self, id: StoreId) -> Result<Opened> {
-        let earlier = self.keepers.lock().unwrap().get(&id).and_then(Weak::upgrade);
+        let earlier = self.schedulers.lock().unwrap().get(&id).and_then(Weak::upgrade);
         if let Some(earlier) = earlier {
             earlier.wait_until_still();
         }
         let site =
             Site { folder: self.path(id), caches: self.caches.clone(), table_bytes: self.options.table_bytes as u64 };
-        let mut tree = Tree::new(site, self.allowance.clone());
-        let (checkpoint, order) = if tree.exists()? { (tree.load()?, Order::Tidy) } else { (None, Order::Create) };
-        let keeper = Arc::new(Keeper::new(tree, self.workers.queue.clone(), self.reporter.clone()));
-        keeper.order(order);
-        self.keepers.lock().unwrap().insert(id, Arc::downgrade(&keeper));
+        let mut tree = Tree::new(site, self.limiter.clone());
+        let (checkpoint, task) = if tree.exists()? { (tree.load()?, Task::Compact) } else { (None, Task::Create) };
+        let scheduler = Arc::new(Scheduler::new(tree, self.workers.queue.clone(), self.reporter.clone()));
+        scheduler.submit(task);
+        self.schedulers.lock().unwrap().insert(id, Arc::downgrade(&scheduler));
         self.share_memory();
-        Ok(Opened { store: Box::new(TableStore::new(keeper, self.limit.clone())), checkpoint })
+        Ok(Opened { store: Box::new(TableStore::new(scheduler, self.limit.clone())), checkpoint })
     }
 
     pub fn read_ahead(&self, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
-        ReadAhead::start(self.keepers.clone(), wake)
+        ReadAhead::start(self.schedulers.clone(), wake)
     }
 
     pub fn destroy(&mut self, id: StoreId) {
-        let (keeper, path, reporter) = (self.keepers.lock().unwrap().remove(&id), self.path(id), self.reporter.clone());
+        let (scheduler, path, reporter) =
+            (self.schedulers.lock().unwrap().remove(&id), self.path(id), self.reporter.clone());
         self.share_memory();
         self.workers.queue.push(Box::new(move || {
-            if let Some(keeper) = keeper.as_ref().and_then(Weak::upgrade) {
-                keeper.wait_until_still();
+            if let Some(scheduler) = scheduler.as_ref().and_then(Weak::upgrade) {
+                scheduler.wait_until_still();
             }
             // A node that is stopping changes no file.
             if !reporter.has_failed() && path.exists() {
@@ -129,7 +130,8 @@ impl Stores {
 
     /// A quarter of the memory is for the memtables that take writes, and as much for those being flushed.
     fn share_memory(&self) {
-        let share = (self.options.memory_bytes / 4 / self.keepers.lock().unwrap().len().max(1)).max(MIN_MEMTABLE_BYTES);
+        let share =
+            (self.options.memory_bytes / 4 / self.schedulers.lock().unwrap().len().max(1)).max(MIN_MEMTABLE_BYTES);
         self.limit.store(share.min(self.options.memtable_bytes), Ordering::Relaxed);
     }
 

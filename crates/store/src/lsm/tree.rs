@@ -1,21 +1,21 @@
-//! One replica's files: flushes, merges and the manifest. Runs on a background thread.
+//! One replica's files: flushes, compactions and the manifest. Runs on a background thread.
 //!
 //! Invariant: the manifest names only durable files, and a file is removed only after a manifest
 //! without it is durable. So after a crash the folder holds the last manifest's state, and litter.
 //!
-//! A merge goes one output table at a time. After each, the keys done so far belong to the output
-//! run and no longer to the inputs. So a merge of any size needs little spare disk, lets flushes and
-//! smaller merges go in between, and leaves a valid list of runs wherever it is interrupted.
+//! A compaction goes one output table at a time. After each, the keys done so far belong to the output
+//! run and no longer to the inputs. So a compaction of any size needs little spare disk, lets flushes and
+//! smaller compactions go in between, and leaves a valid list of runs wherever it is interrupted.
 
-use super::allowance::Allowance;
 use super::ingest::Ingesting;
 use super::manifest::{self, Manifest, Runs};
 use super::memtable::Writes;
 use super::part::Part;
+use super::rate_limiter::RateLimiter;
 use super::run::{Merge, Run};
 use super::table::{self, Entry, Lineage, Residence, Summary, Table};
 use super::writer::{RunWriter, Site};
-use super::{policy, upgrade};
+use super::{migrate, policy};
 use crate::error::{At, Result};
 use crate::file;
 use bytes::Bytes;
@@ -29,26 +29,26 @@ use std::sync::Arc;
 /// Runs of up to this many tables' worth keep their filters and indexes in memory.
 const PINNED_TABLES: u64 = 8;
 
-/// A merge under way. Runs are counted from the oldest, because new ones arrive meanwhile.
-struct Job {
+/// A compaction under way. Runs are counted from the oldest, because new ones arrive meanwhile.
+struct Compaction {
     /// How many runs are older than the inputs.
     below: usize,
     /// The output run is just newer than these.
     inputs: usize,
     merge: Merge,
     residence: Residence,
-    /// It takes more than one step, and waits for the allowance.
+    /// It takes more than one step, and waits for the rate limiter.
     large: bool,
 }
 
 pub struct Tree {
     site: Site,
-    pub allowance: Arc<Allowance>,
+    pub limiter: Arc<RateLimiter>,
     last_number: u64,
     checkpoint: Option<u64>,
     runs: Runs,
-    /// In each part, a later job works on newer runs than an earlier one, and ends first.
-    jobs: [Vec<Job>; 3],
+    /// In each part, a later compaction works on newer runs than an earlier one, and ends first.
+    compactions: [Vec<Compaction>; 3],
     /// The tables in the durable manifest.
     named: Vec<Arc<Table>>,
     /// Tables that it no longer names, but that a reader may still be using.
@@ -62,21 +62,21 @@ fn checkpoint_path(folder: &Path, number: u64) -> PathBuf {
 
 impl Tree {
     /// An empty tree. [`Tree::load`] or [`Tree::create`] must come next.
-    pub fn new(site: Site, allowance: Arc<Allowance>) -> Tree {
-        let (runs, jobs, named, retired) = Default::default();
-        Tree { site, allowance, last_number: 0, checkpoint: None, runs, jobs, named, retired, ingesting: None }
+    pub fn new(site: Site, limiter: Arc<RateLimiter>) -> Tree {
+        let (runs, compactions, named, retired) = Default::default();
+        Tree { site, limiter, last_number: 0, checkpoint: None, runs, compactions, named, retired, ingesting: None }
     }
 
     /// Reads the folder, and returns its checkpoint.
     pub fn load(&mut self) -> Result<Option<Bytes>> {
-        upgrade::upgrade(&self.site)?;
+        migrate::upgrade(&self.site)?;
         let manifest: Manifest = file::read(&manifest::path(&self.site.folder))?;
         let checkpoint =
             manifest.checkpoint.map(|number| file::read(&checkpoint_path(&self.site.folder, number))).transpose()?;
         (self.last_number, self.checkpoint) = (manifest.last_number, manifest.checkpoint);
         self.runs = manifest.open_tables(&self.site)?;
         self.named = self.tables().cloned().collect();
-        // The last process may have died before the manifest's name was durable, and the log is trimmed by it.
+        // The last process may have died before the manifest's name was durable, and the WAL is trimmed by it.
         file::sync_parent(&manifest::path(&self.site.folder))?;
         self.remove_litter()?;
         Ok(checkpoint)
@@ -97,8 +97,8 @@ impl Tree {
         &self.runs
     }
 
-    pub fn is_merging(&self) -> bool {
-        self.jobs.iter().any(|jobs| !jobs.is_empty())
+    pub fn is_compacting(&self) -> bool {
+        self.compactions.iter().any(|compactions| !compactions.is_empty())
     }
 
     pub fn crowded(&self) -> bool {
@@ -132,7 +132,7 @@ impl Tree {
             }
             writer.end_tables(&mut run)?;
             if run.bytes() > 0 {
-                self.allowance.flushed(run.bytes());
+                self.limiter.flushed(run.bytes());
                 self.runs[part as usize].insert(0, run);
             }
         }
@@ -145,20 +145,22 @@ impl Tree {
         replaced.map_or(Ok(()), |path| std::fs::remove_file(&path).writing(&path))
     }
 
-    /// Starts merging all the runs of a part, unless it is being merged already.
+    /// Starts compacting all the runs of a part, unless it is being compacted already.
     pub fn sweep(&mut self, part: Part) -> Result<()> {
         match self.runs[part as usize].len() {
-            count if count > 0 && self.jobs[part as usize].is_empty() => self.start_job(part as usize, count),
+            count if count > 0 && self.compactions[part as usize].is_empty() => {
+                self.start_compaction(part as usize, count)
+            }
             _ => Ok(()),
         }
     }
 
-    /// Does one bounded piece of tidying in each part. Returns whether there was any to do.
-    pub fn tidy(&mut self, retention: &Retention) -> Result<bool> {
+    /// Does one bounded piece of compaction in each part. Returns whether there was any to do.
+    pub fn compact(&mut self, retention: &Retention) -> Result<bool> {
         let mut changed = false;
         for part in Part::ALL {
             let index = part as usize;
-            if self.jobs[index].is_empty() {
+            if self.compactions[index].is_empty() {
                 let expiry = retention.expiry(part.space());
                 changed |= drop_expired(&mut self.runs[index], retention, expiry);
                 if policy::much_garbage(&self.runs[index], retention.safe_point, expiry) {
@@ -166,14 +168,16 @@ impl Tree {
                 }
             }
             let runs = &self.runs[index];
-            let taken = self.jobs[index].last().map_or(0, |job| job.below + job.inputs + 1);
+            let taken = self.compactions[index].last().map_or(0, |compaction| compaction.below + compaction.inputs + 1);
             let sizes: Vec<u64> = runs[..runs.len() - taken].iter().map(Run::bytes).collect();
             if let Some(count) = policy::by_size(part, &sizes) {
-                self.start_job(index, count)?;
+                self.start_compaction(index, count)?;
             }
             let urgent = self.runs[index].len() > policy::MAX_RUNS / 2;
-            if let Some(job) = self.jobs[index].pop_if(|job| !job.large || urgent || self.allowance.is_left()) {
-                self.step(index, job, retention)?;
+            if let Some(compaction) =
+                self.compactions[index].pop_if(|compaction| !compaction.large || urgent || self.limiter.is_left())
+            {
+                self.step(index, compaction, retention)?;
                 changed = true;
             }
         }
@@ -189,57 +193,57 @@ impl Tree {
         !self.retired.is_empty()
     }
 
-    fn start_job(&mut self, part: usize, inputs: usize) -> Result<()> {
+    fn start_compaction(&mut self, part: usize, inputs: usize) -> Result<()> {
         let runs = &mut self.runs[part];
         let bytes: u64 = runs[..inputs].iter().map(Run::bytes).sum();
         let (small, large) = (bytes <= PINNED_TABLES * self.site.table_bytes, bytes > self.site.table_bytes);
         let residence = if small { Residence::Pinned } else { Residence::Cached };
         let merge = Merge::new(runs[..inputs].iter().flat_map(Run::stream))?;
-        self.jobs[part].push(Job { below: runs.len() - inputs, inputs, merge, residence, large });
+        self.compactions[part].push(Compaction { below: runs.len() - inputs, inputs, merge, residence, large });
         runs.insert(0, Run::default());
         Ok(())
     }
 
-    fn step(&mut self, part: usize, mut job: Job, retention: &Retention) -> Result<()> {
+    fn step(&mut self, part: usize, mut compaction: Compaction, retention: &Retention) -> Result<()> {
         // An expired entry may go only if no older run is left for it to uncover.
-        let (settled, expiry) = match job.below {
+        let (settled, expiry) = match compaction.below {
             0 => (retention.safe_point, retention.expiry(Part::ALL[part].space())),
             _ => (Timestamp::NONE, Timestamp::NONE),
         };
-        let below = &self.runs[part][self.runs[part].len() - job.below..];
-        let mut writer = RunWriter::new(&self.site, Part::ALL[part], job.residence, below);
+        let below = &self.runs[part][self.runs[part].len() - compaction.below..];
+        let mut writer = RunWriter::new(&self.site, Part::ALL[part], compaction.residence, below);
         let mut kept = Vec::new();
         let mut read = 0;
         while read < self.site.table_bytes {
             let keeps = |table: &&Arc<Table>| {
                 table.summary.bytes >= self.site.table_bytes / 2 && table.summary.first_expiry >= settled
             };
-            if let Some(table) = job.merge.whole_table().filter(keeps) {
+            if let Some(table) = compaction.merge.whole_table().filter(keeps) {
                 kept.push(table.clone());
-                job.merge.skip_table()?;
+                compaction.merge.skip_table()?;
                 continue;
             }
             if !kept.is_empty() {
                 break;
             }
-            let Some(entry) = job.merge.advance()? else { break };
+            let Some(entry) = compaction.merge.advance()? else { break };
             read += entry.bytes();
             if entry.replaced.is_none_or(|at| retention.needs(entry.version, at)) && !expired(&entry.value, expiry) {
                 writer.add(entry, &mut self.last_number)?;
             }
         }
-        if job.large {
-            self.allowance.merged(read);
+        if compaction.large {
+            self.limiter.merged(read);
         }
 
         let runs = &mut self.runs[part];
-        let output = runs.len() - job.below - job.inputs - 1;
-        let inputs = output + 1..=output + job.inputs;
+        let output = runs.len() - compaction.below - compaction.inputs - 1;
+        let inputs = output + 1..=output + compaction.inputs;
         writer.end_tables(&mut runs[output])?;
         runs[output].newest.extend(kept);
-        if let Some(key) = job.merge.key() {
+        if let Some(key) = compaction.merge.key() {
             runs[inputs].iter_mut().for_each(|run| *run = run.rest_from(key));
-            self.jobs[part].push(job);
+            self.compactions[part].push(compaction);
         } else {
             runs.drain(inputs);
             if runs[output].bytes() == 0 {

@@ -7,7 +7,7 @@ use rand::prelude::*;
 fn the_log_returns_what_was_written_across_restarts() {
     for seed in 0..4 {
         let root = tempfile::tempdir().unwrap();
-        let (mut rng, mut model, mut sequence) = (SmallRng::seed_from_u64(seed), LogModel::default(), 0);
+        let (mut rng, mut model, mut sequence) = (SmallRng::seed_from_u64(seed), WalModel::default(), 0);
         for _ in 0..8 {
             let mut node = Node::open(root.path());
             assert_eq!(node.sequence, sequence);

@@ -1,5 +1,5 @@
 //! A run has two sequences of tables in key order: one with its newest version of each key, and one with the others,
-//! newest first. So a scan never steps over old versions, and those can go without a merge. A part is a list of runs,
+//! newest first. So a scan never steps over old versions, and those can go without a compaction. A part is a list of runs,
 //! newest first, and a read takes the first that has a version for it.
 
 use super::table::{Entries, Entry, Lineage, Probe, Table};

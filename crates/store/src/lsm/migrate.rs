@@ -15,7 +15,7 @@ use leasehold_proto::Timestamp;
 use serde::Deserialize;
 use std::path::PathBuf;
 
-/// Each table has its number, size and footer's checksum, and then four figures for choosing merges.
+/// Each table has its number, size and footer's checksum, and then four figures for choosing compactions.
 #[derive(Deserialize)]
 struct OldRun(Vec<u8>, Vec<[u64; 7]>);
 

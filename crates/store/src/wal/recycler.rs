@@ -1,4 +1,4 @@
-//! The thread that does the log's slow work, so that the writer only ever overwrites and syncs.
+//! The thread that does the WAL's slow work, so that the writer only ever overwrites and syncs.
 //!
 //! Invariant: a segment is reused or removed only after a durable record has said that it is not
 //! needed, and only after all older ones.
@@ -19,7 +19,7 @@ use std::time::Duration;
 /// Segments that are ready before the writer wants them.
 const SPARES: u64 = 3;
 
-/// The log may be this many segments longer than three times what is needed of it.
+/// The WAL may be this many segments longer than three times what is needed of it.
 const SLACK: u64 = 16;
 
 /// Unneeded segments that are kept for reuse, since trimming frees them in bursts.
@@ -32,7 +32,7 @@ const CHUNKS_AT_ONCE: usize = 256;
 const MOVE_BYTES: usize = 64 << 10;
 const MOVE_PAUSE: Duration = Duration::from_millis(1);
 
-pub struct Janitor {
+pub struct Recycler {
     pub shared: Arc<Shared>,
     pub segment_bytes: usize,
     /// The numbers of the files that exist.
@@ -42,7 +42,7 @@ pub struct Janitor {
     pub nudges: Receiver<()>,
 }
 
-impl Janitor {
+impl Recycler {
     /// Returns when the writer has.
     pub fn run(&mut self) -> Result<()> {
         let mut moved = None;
@@ -78,7 +78,7 @@ impl Janitor {
         self.files.next()
     }
 
-    /// The oldest needed segment, if very little of it is needed, or little of the whole log. A busy group that holds
+    /// The oldest needed segment, if very little of it is needed, or little of the whole WAL. A busy group that holds
     /// it back is about to take a checkpoint.
     fn worth_moving(&self) -> Option<u64> {
         let index = self.shared.index.lock().unwrap();

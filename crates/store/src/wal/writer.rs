@@ -1,4 +1,4 @@
-//! The one thread that appends to the log.
+//! The one thread that appends to the WAL.
 //!
 //! Invariant: a write is reported only after the sync that covers it, and after the index shows it.
 //!
@@ -65,7 +65,7 @@ pub struct Writer {
     pub tail: Tail,
     pub inbox: Receiver<Message>,
     pub spares: Receiver<Segment>,
-    /// Tells the janitor that a spare was taken, or that a segment is no longer needed.
+    /// Tells the recycler that a spare was taken, or that a segment is no longer needed.
     pub nudge: SyncSender<()>,
 }
 
@@ -100,7 +100,7 @@ impl Writer {
     fn commit(&mut self, writes: &[LogWrite], moves: &[Move]) -> Result<()> {
         // A record that does not fit in the room left makes the file longer, which is only slower.
         if self.tail.block >= self.tail.segment.bytes - self.tail.segment.bytes / 64 {
-            // The janitor leaves only after it has reported a failure.
+            // The recycler leaves only after it has reported a failure.
             let Ok(segment) = self.spares.recv() else { return Ok(()) };
             self.tail = Tail { last: self.tail.last, ..Tail::empty(segment) };
             self.shared.newest.store(self.tail.segment.number, SeqCst);
@@ -139,7 +139,7 @@ impl Writer {
             index.node.iter().for_each(|node| record.add(Item::Node(node)));
             index.replicas.iter().for_each(|(&group, replica)| record.add(Item::Replica(group, replica)));
         }
-        // Moves go first, so that the index says exactly what is needed at their place in the log.
+        // Moves go first, so that the index says exactly what is needed at their place in the WAL.
         for Move { group, indexes, encoded, segment, end } in moves {
             let entries = Entries { group: *group, first: indexes.start, last: indexes.end - 1, encoded };
             index.live_part(entries, *segment, *end).into_iter().for_each(|live| record.add(Item::Moved(live)));

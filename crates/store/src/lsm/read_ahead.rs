@@ -7,11 +7,11 @@
 //! While the rows are in memory, a call passes straight through. New work that has stood in line for long is
 //! not read for, or a slow disk would spend itself on calls that have timed out.
 
-use super::lines::{Lines, Ticket};
+use super::miss_detector::MissDetector;
 use super::part::Part;
-use super::weather::Weather;
+use super::reorder::{Reorder, Ticket};
 use super::workers::{Priority, Workers};
-use super::{Keepers, disk_waits};
+use super::{Schedulers, disk_waits};
 use leasehold_core::node::PeerMessage;
 use leasehold_core::rows::{NEWEST, ROWS_PER_STEP, Space, verdict_key};
 use leasehold_proto::limits::CHUNK_BYTES;
@@ -65,7 +65,7 @@ pub enum Ready {
 }
 
 struct Shared {
-    keepers: Keepers,
+    schedulers: Schedulers,
     done: mpsc::Sender<(Ticket, Ready)>,
     wake: Box<dyn Fn() + Send + Sync>,
 }
@@ -74,21 +74,21 @@ struct Shared {
 pub struct ReadAhead {
     shared: Arc<Shared>,
     done: mpsc::Receiver<(Ticket, Ready)>,
-    lines: Lines<Ready>,
+    lines: Reorder<Ready>,
     held_bytes: usize,
-    weather: Weather,
+    misses: MissDetector,
     workers: Workers,
 }
 
 impl ReadAhead {
-    pub(super) fn start(keepers: Keepers, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
+    pub(super) fn start(schedulers: Schedulers, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
         let (sender, done) = mpsc::channel();
         Ok(ReadAhead {
-            shared: Arc::new(Shared { keepers, done: sender, wake: Box::new(wake) }),
+            shared: Arc::new(Shared { schedulers, done: sender, wake: Box::new(wake) }),
             done,
-            lines: Lines::default(),
+            lines: Reorder::default(),
             held_bytes: 0,
-            weather: Weather::default(),
+            misses: MissDetector::default(),
             workers: Workers::start("read-ahead", THREADS, Priority::Normal)?,
         })
     }
@@ -117,12 +117,12 @@ impl ReadAhead {
         let ready = self.lines.next_due()?;
         let (Ready::Read(held) | Ready::GivenUp(held)) = &ready;
         self.held_bytes -= held.bytes();
-        self.weather.note_return();
+        self.misses.note_return();
         Some(ready)
     }
 
     fn takes_more(&mut self, micros: u64) -> bool {
-        self.weather.is_cold(micros, disk_waits::total_micros()) && self.held_bytes < MAX_HELD_BYTES
+        self.misses.is_cold(micros, disk_waits::total_micros()) && self.held_bytes < MAX_HELD_BYTES
     }
 
     fn hold(&mut self, held: Held) {
@@ -131,7 +131,7 @@ impl ReadAhead {
         let (shared, mut held, waited_before) = (self.shared.clone(), Some(held), disk_waits::total_micros());
         self.workers.queue.push(Box::new(move || {
             let held = held.take().expect("the task runs once");
-            let ready = take_up(&shared.keepers, held, disk_waits::total_micros() - waited_before);
+            let ready = take_up(&shared.schedulers, held, disk_waits::total_micros() - waited_before);
             let _ = shared.done.send((ticket, ready));
             (shared.wake)();
             false
@@ -139,13 +139,13 @@ impl ReadAhead {
     }
 }
 
-fn take_up(keepers: &Keepers, held: Held, waited: u64) -> Ready {
+fn take_up(schedulers: &Schedulers, held: Held, waited: u64) -> Ready {
     let (group, request) = held.request();
     if waited > PATIENCE_MICROS && is_new_work(request) {
         return Ready::GivenUp(held);
     }
     // The loop meets any fault again, and deals with it.
-    let _ = disk_waits::timed(|| read(keepers, group, request));
+    let _ = disk_waits::timed(|| read(schedulers, group, request));
     Ready::Read(held)
 }
 
@@ -188,18 +188,19 @@ fn is_worth_holding(request: &Request) -> bool {
     (matches!(request, Request::Scan(_)) || !keys(request).is_empty()) && wire_bytes(request) <= MAX_CALL_BYTES
 }
 
-fn read(keepers: &Keepers, group: GroupId, request: &Request) -> crate::error::Result<()> {
+fn read(schedulers: &Schedulers, group: GroupId, request: &Request) -> crate::error::Result<()> {
     // A group has two stores only around a snapshot's arrival, when its calls are served elsewhere.
-    let stores = keepers.lock().unwrap();
-    let keeper = stores.iter().filter(|(id, _)| id.group == group).find_map(|(_, keeper)| Weak::upgrade(keeper));
+    let stores = schedulers.lock().unwrap();
+    let scheduler =
+        stores.iter().filter(|(id, _)| id.group == group).find_map(|(_, scheduler)| Weak::upgrade(scheduler));
     drop(stores);
-    let Some(keeper) = keeper else { return Ok(()) };
+    let Some(scheduler) = scheduler else { return Ok(()) };
     if let Some(txn) = newcomer(request) {
-        keeper.get(Part::Verdicts, &verdict_key(txn), NEWEST)?;
+        scheduler.get(Part::Verdicts, &verdict_key(txn), NEWEST)?;
     }
     if let Request::Scan(scan) = request {
         let end = scan.end.as_deref();
-        let mut rows = keeper.seek(Space::Rows, &scan.start, end)?;
+        let mut rows = scheduler.seek(Space::Rows, &scan.start, end)?;
         // A page, and the row that the next one starts at.
         let mut bytes = 0;
         for _ in 0..=ROWS_PER_STEP.min(scan.limit as usize) {
@@ -210,7 +211,7 @@ fn read(keepers: &Keepers, group: GroupId, request: &Request) -> crate::error::R
             bytes += row.bytes();
         }
     }
-    keys(request).into_iter().try_for_each(|key| keeper.get(Part::of(Space::Rows, key), key, NEWEST).map(drop))
+    keys(request).into_iter().try_for_each(|key| scheduler.get(Part::of(Space::Rows, key), key, NEWEST).map(drop))
 }
 
 #[cfg(test)]
@@ -225,7 +226,7 @@ mod tests {
     #[test]
     fn only_new_work_is_given_up_and_only_after_long_waits_for_the_disk() {
         let is_given_up =
-            |call, waited| matches!(take_up(&Keepers::default(), Held::Call(1, call), waited), Ready::GivenUp(_));
+            |call, waited| matches!(take_up(&Schedulers::default(), Held::Call(1, call), waited), Ready::GivenUp(_));
         let admitted = Call { request: Request::Get(Get { at: Timestamp(1), keys: Vec::new() }), ..get(0, 0) };
         assert!(!is_given_up(get(0, 1), PATIENCE_MICROS));
         assert!(is_given_up(get(0, 1), PATIENCE_MICROS + 1));
@@ -235,7 +236,7 @@ mod tests {
     #[test]
     fn calls_are_held_within_bounds_and_all_come_back_in_order() {
         let (wake, woken) = mpsc::channel();
-        let mut ahead = ReadAhead::start(Keepers::default(), move || wake.send(()).unwrap()).unwrap();
+        let mut ahead = ReadAhead::start(Schedulers::default(), move || wake.send(()).unwrap()).unwrap();
         assert!(ahead.admit(0, 1, get(0, MAX_CALL_BYTES)).is_some());
         assert!(ahead.admit(0, 1, Call { request: Request::Probe, ..get(0, 0) }).is_some());
         let held = (0..1_000).take_while(|&id| ahead.admit(0, 1, get(id, 63 << 10)).is_none()).count();

@@ -1,14 +1,14 @@
-//! Where a store's event loop and its background work meet.
+//! Schedules one store's flushes and compactions, and publishes their tables to the event loop.
 //!
 //! Invariant: the event loop never waits for the disk here. The locks that it takes are held only
 //! to move a pointer, and the tree has a lock of its own.
 
-use super::allowance::Allowance;
 use super::export::Reader;
 use super::ingest;
 use super::manifest::Runs;
 use super::memtable::{Memtable, Writes};
 use super::part::Part;
+use super::rate_limiter::RateLimiter;
 use super::run::{self, Merge, Run};
 use super::tree::Tree;
 use super::workers::Queue;
@@ -25,7 +25,7 @@ use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-pub enum Order {
+pub enum Task {
     Create,
     /// With the checkpoint's log index and contents, if there is one.
     Flush([Arc<Writes>; 3], Option<(u64, Checkpoint)>),
@@ -35,18 +35,18 @@ pub enum Order {
     Export(Reader),
     /// Freeing a large index takes a while.
     Free(#[expect(dead_code, reason = "it is here to be dropped")] Vec<Memtable>),
-    /// Look for something to merge or drop.
-    Tidy,
+    /// Look for something to compact or drop.
+    Compact,
 }
 
-pub struct Keeper {
+pub struct Scheduler {
     tree: Mutex<Tree>,
-    /// The orders, and whether a task is queued or running for them.
-    orders: Mutex<(VecDeque<Order>, bool)>,
+    /// The tasks, and whether a turn is queued or running for them.
+    tasks: Mutex<(VecDeque<Task>, bool)>,
     runs: Mutex<Arc<Runs>>,
     queue: Arc<Queue>,
     pub reporter: Arc<Reporter>,
-    /// How many flushes [`Keeper::runs`] includes.
+    /// How many flushes [`Scheduler::runs`] includes.
     pub flushed: AtomicU64,
     pub checkpointed: AtomicU64,
     pub retention: Mutex<Retention>,
@@ -54,21 +54,21 @@ pub struct Keeper {
     pub ingesting: AtomicUsize,
     /// How many exports are holding on to tables.
     pub exports: AtomicU64,
-    /// A merge is waiting for the allowance.
+    /// A compaction is waiting for the rate limiter.
     postponed: AtomicBool,
-    allowance: Arc<Allowance>,
+    limiter: Arc<RateLimiter>,
     pub closed: AtomicBool,
     pub fault: OnceLock<StoreError>,
 }
 
-impl Keeper {
-    pub fn new(tree: Tree, queue: Arc<Queue>, reporter: Arc<Reporter>) -> Keeper {
-        Keeper {
+impl Scheduler {
+    pub fn new(tree: Tree, queue: Arc<Queue>, reporter: Arc<Reporter>) -> Scheduler {
+        Scheduler {
             runs: Mutex::new(Arc::new(tree.runs().clone())),
-            allowance: tree.allowance.clone(),
+            limiter: tree.limiter.clone(),
             postponed: AtomicBool::new(false),
             tree: Mutex::new(tree),
-            orders: Mutex::default(),
+            tasks: Mutex::default(),
             queue,
             reporter,
             flushed: AtomicU64::new(0),
@@ -104,21 +104,21 @@ impl Keeper {
         Merge::new(runs.flat_map(Run::stream))
     }
 
-    pub fn order(self: &Arc<Self>, order: Order) {
-        let mut orders = self.orders.lock().unwrap();
-        orders.0.push_back(order);
-        let running = std::mem::replace(&mut orders.1, true);
-        drop(orders);
+    pub fn submit(self: &Arc<Self>, task: Task) {
+        let mut tasks = self.tasks.lock().unwrap();
+        tasks.0.push_back(task);
+        let running = std::mem::replace(&mut tasks.1, true);
+        drop(tasks);
         if !running {
-            let keeper = self.clone();
-            self.queue.push(Box::new(move || keeper.take_turn()));
+            let scheduler = self.clone();
+            self.queue.push(Box::new(move || scheduler.take_turn()));
         }
     }
 
-    pub fn resume_merging(self: &Arc<Self>) {
-        if self.postponed.load(SeqCst) && self.allowance.is_left() {
+    pub fn resume_compaction(self: &Arc<Self>) {
+        if self.postponed.load(SeqCst) && self.limiter.is_left() {
             self.postponed.store(false, SeqCst);
-            self.order(Order::Tidy);
+            self.submit(Task::Compact);
         }
     }
 
@@ -140,41 +140,41 @@ impl Keeper {
                 self.fail(fault);
                 false
             });
-        let mut orders = self.orders.lock().unwrap();
+        let mut tasks = self.tasks.lock().unwrap();
         if stopped {
-            orders.0.clear();
+            tasks.0.clear();
         }
-        orders.1 = more || !orders.0.is_empty();
-        orders.1
+        tasks.1 = more || !tasks.0.is_empty();
+        tasks.1
     }
 
     fn work(self: &Arc<Self>, tree: &mut Tree) -> Result<bool> {
-        let order = if tree.crowded() { None } else { self.orders.lock().unwrap().0.pop_front() };
-        match order {
-            Some(Order::Create) => tree.create()?,
-            Some(Order::Flush(writes, checkpoint)) => {
+        let task = if tree.crowded() { None } else { self.tasks.lock().unwrap().0.pop_front() };
+        match task {
+            Some(Task::Create) => tree.create()?,
+            Some(Task::Flush(writes, checkpoint)) => {
                 let (index, contents) = checkpoint.unzip();
                 tree.flush(&writes, contents.map(Checkpoint::into_bytes))?;
                 self.publish(tree);
                 self.flushed.fetch_add(1, SeqCst);
                 self.checkpointed.fetch_max(index.unwrap_or(0), SeqCst);
             }
-            Some(Order::Ingest(batches)) => tree.begin_ingest(|site| ingest::start(site, self.clone(), batches))?,
-            Some(Order::Sweep(part)) => tree.sweep(part)?,
-            Some(Order::Export(reader)) => reader.start(self.clone())?,
-            Some(Order::Free(_) | Order::Tidy) => {}
-            None => return self.tidy(tree),
+            Some(Task::Ingest(batches)) => tree.begin_ingest(|site| ingest::start(site, self.clone(), batches))?,
+            Some(Task::Sweep(part)) => tree.sweep(part)?,
+            Some(Task::Export(reader)) => reader.start(self.clone())?,
+            Some(Task::Free(_) | Task::Compact) => {}
+            None => return self.compact(tree),
         }
         Ok(true)
     }
 
-    fn tidy(&self, tree: &mut Tree) -> Result<bool> {
+    fn compact(&self, tree: &mut Tree) -> Result<bool> {
         let retention = self.retention.lock().unwrap().clone();
-        let changed = tree.tidy(&retention)?;
+        let changed = tree.compact(&retention)?;
         if changed {
             self.publish(tree);
         }
-        self.postponed.store(!changed && tree.is_merging(), SeqCst);
+        self.postponed.store(!changed && tree.is_compacting(), SeqCst);
         let in_use = tree.remove_retired() && self.exports.load(SeqCst) == 0;
         if in_use && !changed {
             // Only a read in progress can be using them.

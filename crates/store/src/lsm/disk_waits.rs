@@ -1,4 +1,4 @@
-//! How long the threads that serve calls have waited for the disk. Merges and copies do not count.
+//! How long the threads that serve calls have waited for the disk. Compactions and copies do not count.
 //!
 //! Time alone would take a preempted thread for a slow disk. Bytes alone would miss the slowest disks, which give the fewest.
 
