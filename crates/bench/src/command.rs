@@ -36,11 +36,11 @@ enum Command {
     /// Checkouts, payments and seat maps at a fixed rate, with a hot sale and coordinators being cut off
     SaleNight(With<sale_night::Args>),
     /// Move money between two of a million accounts
-    Payment(With<comparison::Args>),
+    Payment(With<comparison::PaymentArgs>),
     /// Buy up to four adjacent seats, with no wait for the payment
     Checkout(With<comparison::Args>),
     /// Every client increments the same row
-    HotRow(With<comparison::Args>),
+    HotRow(With<comparison::HotRowArgs>),
     /// 3,000 buyers want 300 seats at once
     OnSale(With<comparison::Args>),
     /// Keep 150,000 transactions open beside a payment load
@@ -95,6 +95,9 @@ struct Common {
     /// Machines will be cut off or lose power from outside, so a lost lease or a late handoff is no violation
     #[arg(long, requires = "endpoints")]
     outside_faults: bool,
+    /// Also lock the key of the order or ledger row, expected absent, as an idempotent checkout does
+    #[arg(long)]
+    lock_receipt: bool,
     /// Decides the transactions and the data [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
@@ -105,15 +108,20 @@ struct Common {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let compare = |name, mix, With { workload, common }| {
-        lead(name, common, Shape::USUAL, async |leader| comparison::run(leader, mix, workload).await)
+        lead(name, common, Shape::USUAL, async |leader| comparison::run(leader, mix, workload, 0).await)
     };
     match args.command {
         Command::SaleNight(With { workload, common }) => {
             lead("sale-night", common, Shape::USUAL, async |leader| sale_night::run(leader, workload).await)
         }
-        Command::Payment(with) => compare("payment", Mix::Payment { skew: 0.8 }, with),
+        Command::Payment(With { workload, common }) => {
+            lead("payment", common, Shape::USUAL, async |leader| comparison::payment(leader, workload).await)
+        }
         Command::Checkout(with) => compare("checkout", Mix::Checkout, with),
-        Command::HotRow(with) => compare("hot-row", Mix::HotRow, with),
+        Command::HotRow(With { workload: comparison::HotRowArgs { private_key, args }, common }) => {
+            let mix = if private_key { Mix::HotAndPrivateRow } else { Mix::HotRow };
+            compare("hot-row", mix, With { workload: args, common })
+        }
         Command::OnSale(with) => compare("on-sale", Mix::OnSale, with),
         Command::Heartbeats(With { workload, common }) => {
             lead("heartbeats", common, Shape::WIDE, async |leader| heartbeats::run(leader, workload).await)
@@ -221,7 +229,7 @@ fn lead(
 
     let interrupted = futures_util::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv())));
     let measure = async {
-        let leader = Leader::start(endpoints, cluster, &common.workers.concat(), seed).await?;
+        let leader = Leader::start(endpoints, cluster, &common.workers.concat(), seed, common.lock_receipt).await?;
         leader.set("workload", name);
         workload(&leader).await?;
         anyhow::Ok(leader)

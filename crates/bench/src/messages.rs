@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// Changes whenever these messages do.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// From the leader to a worker.
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,6 +68,7 @@ pub struct Setup {
     pub clock: Clock,
     pub run: Run,
     pub seed: u64,
+    pub lock_receipt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -202,9 +203,17 @@ pub struct Clients {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Mix {
-    Payment { skew: f64 },
+    Payment {
+        skew: f64,
+    },
     Checkout,
     HotRow,
+    /// Each client also has an account to itself.
+    HotAndPrivateRow,
+    /// Each reads one account at a new snapshot.
+    Reads {
+        skew: f64,
+    },
     OnSale,
 }
 
@@ -302,6 +311,7 @@ pub enum Kind {
     Main,
     Payment,
     SeatMap,
+    Read,
     Hot,
 }
 
@@ -327,6 +337,13 @@ pub struct Sample {
     pub began: Micros,
     pub ended: Micros,
     pub held: Micros,
+}
+
+impl Sample {
+    /// Of work that has no seats and no hold.
+    pub fn plain(kind: Kind, end: End, began: Micros, ended: Micros) -> Sample {
+        Sample { kind, end, apart: false, seats: 0, began, ended, held: 0 }
+    }
 }
 
 /// A hot buyer who was granted her seats, or waited for them.

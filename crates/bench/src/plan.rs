@@ -78,8 +78,8 @@ impl Plan {
         }
     }
 
-    pub fn increment(row: u64) -> Plan {
-        let moves = vec![Move { table: Table::Accounts, row, amount: 1 }];
+    pub fn increment(rows: &[u64]) -> Plan {
+        let moves = rows.iter().map(|&row| Move { table: Table::Accounts, row, amount: 1 }).collect();
         Plan::at_once(Writes { seats: None, moves, receipt: None })
     }
 
@@ -96,7 +96,7 @@ impl Plan {
 }
 
 /// Spreads consecutive numbers over `0..n`, so that neighbours do not share a page.
-fn scatter(i: u64, n: u64) -> u64 {
+pub fn scatter(i: u64, n: u64) -> u64 {
     i * 15_485_863 % n
 }
 

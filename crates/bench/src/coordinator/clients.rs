@@ -2,8 +2,10 @@
 
 use super::Coordinator;
 use crate::clock::{self, MILLISECOND, Micros, SECOND};
-use crate::messages::{Clients, End, Kind, Mix, Window};
+use crate::messages::{Clients, End, Kind, Mix, Sample, Window};
 use crate::plan::{self, Plan};
+use crate::rows::{self, Table};
+use anyhow::Context;
 use rand::{Rng, rngs::SmallRng};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -28,7 +30,7 @@ async fn run(coordinator: Arc<Coordinator>, clients: Clients, client: u32, next_
         coordinator.clock.sleep_until(window.opens).await;
         return coordinator.answer(&plan, window.opens, &mut rng).await;
     }
-    let ranks = plan::zipf(accounts, if let Mix::Payment { skew } = mix { skew } else { 0.0 });
+    let ranks = plan::zipf(accounts, if let Mix::Payment { skew } | Mix::Reads { skew } = mix { skew } else { 0.0 });
     coordinator.clock.sleep_until(window.opens).await;
     while coordinator.clock.now() < window.to {
         let plan = match mix {
@@ -38,13 +40,28 @@ async fn run(coordinator: Arc<Coordinator>, clients: Clients, client: u32, next_
                 let block = next_block.fetch_add(if rng.random_ratio(19, 20) { step } else { 0 }, Relaxed);
                 Plan::block_purchase(block, accounts, &mut rng)
             }
-            Mix::HotRow | Mix::OnSale => Plan::increment(0),
+            Mix::HotRow | Mix::OnSale => Plan::increment(&[0]),
+            Mix::HotAndPrivateRow => Plan::increment(&[0, 1 + u64::from(client)]),
+            Mix::Reads { .. } => {
+                coordinator.read(plan::scatter(rng.sample(ranks) as u64, accounts)).await;
+                continue;
+            }
         };
         coordinator.answer(&plan, coordinator.clock.now(), &mut rng).await;
     }
 }
 
 impl Coordinator {
+    async fn read(&self, account: u64) {
+        let began = self.clock.now();
+        let read = async {
+            let value = self.db.snapshot().await?.get(Table::Accounts.key(account)).await?;
+            rows::number(&value.with_context(|| format!("account {account} is missing"))?)
+        };
+        let end = read.await.map_err(|error| self.note_failure(began, error)).map_or(End::Refused, |_| End::Committed);
+        self.tick.lock().samples.push(Sample::plain(Kind::Read, end, began, self.clock.now()));
+    }
+
     /// The sample includes retries.
     async fn answer(&self, plan: &Plan, began: Micros, rng: &mut SmallRng) {
         let mut backoff = MILLISECOND;

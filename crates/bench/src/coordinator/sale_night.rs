@@ -51,7 +51,7 @@ async fn arrivals(coordinator: Arc<Coordinator>, night: Arc<Night>, window: Wind
             coordinator.tasks.spawn(serve(coordinator.clone(), arrival, due, rng.random()));
         } else {
             coordinator.tick.lock().refusals.note("too many open transactions");
-            coordinator.note(plain_sample(Kind::Main, End::Refused, due, due), false);
+            coordinator.note(Sample::plain(Kind::Main, End::Refused, due, due), false);
         }
     }
 }
@@ -64,7 +64,7 @@ async fn serve(coordinator: Arc<Coordinator>, arrival: Arrival, due: Micros, see
             let result = coordinator.seat_map(seats).await;
             let end =
                 result.map_err(|error| coordinator.note_failure(due, error)).map_or(End::Refused, |()| End::Committed);
-            return coordinator.note(plain_sample(Kind::SeatMap, end, due, coordinator.clock.now()), false);
+            return coordinator.note(Sample::plain(Kind::SeatMap, end, due, coordinator.clock.now()), false);
         }
     };
     let (mut rng, mut met_holder) = (SmallRng::seed_from_u64(seed), false);
@@ -76,10 +76,6 @@ async fn serve(coordinator: Arc<Coordinator>, arrival: Arrival, due: Micros, see
             _ => return coordinator.note(attempt.sample(kind, &plan, due, coordinator.clock.now()), met_holder),
         }
     }
-}
-
-fn plain_sample(kind: Kind, end: End, began: Micros, ended: Micros) -> Sample {
-    Sample { kind, end, apart: false, seats: 0, began, ended, held: 0 }
 }
 
 async fn hot_buyer(coordinator: Arc<Coordinator>, night: Arc<Night>, window: Window) {

@@ -72,7 +72,10 @@ impl Coordinator {
     async fn transact(&self, plan: &Plan, wait: Micros, attempt: &mut Attempt) -> Result<End> {
         let seats = plan.writes.seats.into_iter().flat_map(|seats| self.run.seat_keys(seats));
         let balances = plan.writes.moves.iter().map(|change| (change.table.key(change.row), Expect::Any));
-        let keys: Vec<(Key, Expect)> = seats.map(|seat| (seat, Expect::Absent)).chain(balances).collect();
+        let id = ReceiptId { life: self.life, serial: self.last_serial.fetch_add(1, Relaxed) };
+        let receipt = plan.writes.receipt.filter(|_| self.lock_receipt).map(|kind| self.run.receipt(kind, id));
+        let absent = |key| (key, Expect::Absent);
+        let keys: Vec<(Key, Expect)> = seats.map(absent).chain(balances).chain(receipt.map(absent)).collect();
 
         let mut txn = self.db.begin().await?;
         let grant =
@@ -90,7 +93,6 @@ impl Coordinator {
         if plan.hold > 0 {
             attempt.held = (released - attempt.answered).min(plan.hold + TIMER_SLACK);
         }
-        let id = ReceiptId { life: self.life, serial: self.last_serial.fetch_add(1, Relaxed) };
         self.write(&mut txn, &plan.writes, id, &keys, &values)?;
         if plan.declined {
             txn.rollback().await?;

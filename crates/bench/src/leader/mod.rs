@@ -69,14 +69,16 @@ impl Leader {
         cluster: Option<Arc<Mutex<Cluster>>>,
         workers: &[String],
         seed: u64,
+        lock_receipt: bool,
     ) -> Result<Leader> {
         let db = Client::builder().name("bench-leader").connect(&endpoints).await?;
         db.warm_up().await;
-        let setup = Setup { endpoints, clock: Clock::starting_now(), run: Run(rand::random()), seed };
+        let setup = Setup { endpoints, clock: Clock::starting_now(), run: Run(rand::random()), seed, lock_receipt };
         let tally = Arc::<Mutex<Tally>>::default();
         let (workers, clock_error) = crew::join(workers, &setup, &tally).await?;
         let mut report = Report::default();
         report.set("seed", seed);
+        report.set("lock_receipt", lock_receipt);
         report.set("nodes", db.map().nodes.len());
         report.set("shards", db.map().shards.len());
         report.set("workers", workers.len());

@@ -19,7 +19,7 @@ pub struct Totals {
     pub apart: Latencies,
 }
 
-/// Transactions that ended within some span, the hot sale's excepted.
+/// Transactions that ended within some span, but for the hot sale's and plain reads.
 #[derive(Clone, Default)]
 pub struct Span {
     pub committed: u64,
@@ -72,7 +72,7 @@ impl Tally {
     fn add_sample(&mut self, sample: Sample) {
         let (committed, refused) = (sample.end == End::Committed, sample.end == End::Refused);
         let took = if refused { REFUSAL } else { sample.ended - sample.began - sample.held };
-        if sample.kind != Kind::Hot {
+        if !matches!(sample.kind, Kind::Hot | Kind::Read) {
             let second = self.seconds.entry(self.second_of(sample.ended)).or_default();
             second.committed += u64::from(committed);
             second.refused += u64::from(refused && !sample.apart);

@@ -3,11 +3,12 @@
 use super::Load;
 use crate::clock::in_secs;
 use crate::leader::{Actor, Leader, Stock};
-use crate::messages::{Clients, Job, Mix, Order, Window};
+use crate::messages::{Clients, Job, Kind, Mix, Order, Window};
 use anyhow::Result;
 use futures_util::future::try_join_all;
 
 pub const ACCOUNTS: u64 = 1_000_000;
+const PAYMENT_SKEW: f64 = 0.8;
 const ON_SALE_BUYERS: u32 = 3_000;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -22,6 +23,24 @@ pub struct Args {
     pub load: Load,
 }
 
+#[derive(Clone, Debug, clap::Args)]
+pub struct PaymentArgs {
+    /// More clients, which only read one account at a time, picked as the payments pick theirs
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
+    readers: u32,
+    #[command(flatten)]
+    args: Args,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct HotRowArgs {
+    /// Each client also locks and increments a row of its own
+    #[arg(long, conflicts_with = "accounts")]
+    pub private_key: bool,
+    #[command(flatten)]
+    pub args: Args,
+}
+
 /// An account is only its balance.
 pub fn stock(accounts: u64) -> Stock {
     Stock { accounts, bytes: size_of::<i64>() as u32, ..Stock::default() }
@@ -33,9 +52,17 @@ pub async fn start(actors: &[Actor], mix: Mix, accounts: u64, total: u32, window
     Ok(())
 }
 
-pub async fn run(leader: &Leader, mix: Mix, args: Args) -> Result<()> {
+pub async fn payment(leader: &Leader, PaymentArgs { readers, args }: PaymentArgs) -> Result<()> {
+    run(leader, Mix::Payment { skew: PAYMENT_SKEW }, args, readers).await
+}
+
+pub async fn run(leader: &Leader, mix: Mix, args: Args, readers: u32) -> Result<()> {
     let clients = args.clients.unwrap_or(if mix == Mix::OnSale { ON_SALE_BUYERS } else { 256 });
-    let stock = stock(args.load.accounts.unwrap_or(if mix == Mix::HotRow { 1 } else { ACCOUNTS }));
+    let stock = stock(args.load.accounts.unwrap_or(match mix {
+        Mix::HotRow => 1,
+        Mix::HotAndPrivateRow => 1 + u64::from(clients),
+        _ => ACCOUNTS,
+    }));
     let opening = leader.stock_up(stock, args.load.loaded).await?;
     let actors = leader.spawn_many(args.coordinators.min(clients) as usize, |_| false).await?;
     leader.set("coordinators", actors.len());
@@ -43,6 +70,7 @@ pub async fn run(leader: &Leader, mix: Mix, args: Args) -> Result<()> {
 
     let window = if mix == Mix::OnSale { leader.open_window(0, 1) } else { args.load.open_window(leader, 10) };
     start(&actors, mix, stock.accounts, clients, window).await?;
+    start(&actors, Mix::Reads { skew: PAYMENT_SKEW }, stock.accounts, readers, window).await?;
     let finish = || Actor::tell_all(&actors, Order::Finish);
     let cpu = if mix == Mix::OnSale {
         let before = leader.cpu().await?;
@@ -64,6 +92,11 @@ pub async fn run(leader: &Leader, mix: Mix, args: Args) -> Result<()> {
     } else {
         leader.set("committed_per_sec", committed as f64 / in_secs(window.to - window.from));
         leader.set("series", leader.tally.lock().series());
+    }
+    if readers > 0 {
+        let reads = leader.tally.lock().totals(Kind::Read);
+        leader.set("reads_per_sec", reads.committed as f64 / in_secs(window.to - window.from));
+        leader.report.lock().set_latencies("read_", &reads.store_time);
     }
     leader.report.lock().set_latencies("", &totals.store_time);
     leader.set("refused", totals.refused);
