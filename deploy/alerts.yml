@@ -1,0 +1,72 @@
+# Prometheus rules for one cluster, whose nodes and gateways are scraped by jobs named leasehold*.
+groups:
+  - name: leasehold
+    rules:
+      - alert: LeaseholdProcessDown
+        expr: up{job=~"leasehold.*"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Run leasehold status."
+
+      - alert: LeaseholdGroupWithoutLeader
+        expr: max by (group) (leasehold_leader) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Group {{ $labels.group }} has no leader, and does not serve. Run leasehold status."
+
+      - alert: LeaseholdFrequentElections
+        expr: max by (group) (increase(leasehold_elections_total[10m])) > 10
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} keeps changing its leader. Check its nodes' disks and network."
+
+      - alert: LeaseholdReplicaRecovering
+        expr: max by (instance) (leasehold_recovering) == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up. Run leasehold status."
+
+      - alert: LeaseholdOverloaded
+        expr: avg_over_time(leasehold_overloaded[5m]) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses new transactions. Send less, or add nodes."
+
+      - alert: LeaseholdSlowCommits
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(leasehold_commit_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One commit in a hundred takes over 250 ms at {{ $labels.instance }}."
+
+      - alert: LeaseholdLeasesExpiring
+        expr: sum(rate(leasehold_expiries_total[5m]) or rate(leasehold_gateway_expiries_total[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Leases keep running out, so clients are dying, paused or cut off. The logs name them."
+
+      - alert: LeaseholdDiskFilling
+        expr: leasehold_disk_free_bytes / leasehold_disk_size_bytes < 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Under a quarter of the disk of {{ $labels.instance }} is free."
+
+      - alert: LeaseholdDiskAlmostFull
+        expr: leasehold_disk_free_bytes / leasehold_disk_size_bytes < 0.05
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} stops when its disk is full, and under a twentieth is free."
+
+      - alert: LeaseholdCertificateExpiring
+        expr: |
+          (leasehold_certificate_expiry_timestamp_seconds or leasehold_gateway_certificate_expiry_timestamp_seconds)
+            - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Renew it."
