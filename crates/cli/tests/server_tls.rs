@@ -90,11 +90,15 @@ fn certs_replaces_nothing_and_sells_no_role_as_a_host() {
 }
 
 /// A cluster of one node, which reads its certificates again at each call of the function that comes with it.
-fn restartable(dir: &Path, certs: &Path) -> (String, impl FnMut() + use<>) {
-    let mut cluster = Cluster::start(Options { certs: Some(certs.into()), ..options(&dir.join("data"), 1) }).unwrap();
+fn reloadable(dir: &Path, certs: &Path) -> (String, impl FnMut() + use<>) {
+    let cluster = Cluster::start(Options { certs: Some(certs.into()), ..options(&dir.join("data"), 1) }).unwrap();
     (cluster.node(0).address.clone(), move || {
-        cluster.kill(0);
-        cluster.restart(0).unwrap();
+        let hangups = || std::fs::read_to_string(&cluster.node(0).log).unwrap().matches("got SIGHUP").count();
+        // It takes the second once it has dealt with the first.
+        for count in [hangups() + 1, hangups() + 2] {
+            hang_up(cluster.node(0).pid);
+            eventually("it has got the signal", || hangups() == count);
+        }
     })
 }
 
@@ -102,12 +106,12 @@ fn restartable(dir: &Path, certs: &Path) -> (String, impl FnMut() + use<>) {
 fn a_revoked_certificate_is_shut_out_and_the_others_are_not() {
     let dir = tempfile::tempdir().unwrap();
     let certs = issue(dir.path().join("certs"));
-    let (address, mut restart) = restartable(dir.path(), &certs);
+    let (address, mut reload) = reloadable(dir.path(), &certs);
     let admits = |name| Session::open(&address, Some(&load(&certs, name)), PATIENCE).is_ok();
     let mut revoke = |name, reader: &str| {
         assert!(run(&["certs", "--dir", certs.to_str().unwrap(), "--revoke", name]).status.success());
         std::fs::copy(certs.join("revoked.pem"), certs.join(reader).join("revoked.pem")).unwrap();
-        restart();
+        reload();
     };
     revoke("client", "node");
     assert_eq!(["client", "gateway", "operator"].map(admits), [false, true, true]);
@@ -122,10 +126,10 @@ fn a_revoked_certificate_is_shut_out_and_the_others_are_not() {
 }
 
 #[test]
-fn the_authority_is_replaced_in_three_rounds_of_restarts() {
+fn the_authority_is_replaced_in_three_rounds() {
     let dir = tempfile::tempdir().unwrap();
     let (old, new) = (issue(dir.path().join("old")), issue(dir.path().join("new")));
-    let (address, mut restart) = restartable(dir.path(), &old);
+    let (address, mut reload) = reloadable(dir.path(), &old);
     let admitted = || [&old, &new].map(|certs| Session::open(&address, Some(&load(certs, "client")), PATIENCE).is_ok());
     let both = [&old, &new].map(|certs| std::fs::read(certs.join("authority/ca.pem")).unwrap()).concat();
     for folder in [old.join("node"), old.join("client"), new.join("client")] {
@@ -135,7 +139,7 @@ fn the_authority_is_replaced_in_three_rounds_of_restarts() {
         files
             .iter()
             .for_each(|file| _ = std::fs::copy(new.join("node").join(file), old.join("node").join(file)).unwrap());
-        restart();
+        reload();
         admitted()
     });
     assert_eq!(rounds, [[true, true], [true, true], [false, true]]);
