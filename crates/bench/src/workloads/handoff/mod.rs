@@ -1,6 +1,7 @@
 //! `handoff`: staged cases of locks changing hands, or rightly not doing so.
 
 mod dead;
+mod deadlocks;
 mod live;
 mod nodes;
 mod queues;
@@ -46,6 +47,8 @@ enum Case {
     HotRow,
     /// Transactions wait for each other across shards
     Deadlock,
+    /// Eight clients lock two rows, one time in a hundred in the reverse order
+    ReverseOrder,
 }
 
 /// The variants that were `chosen`, or all of them.
@@ -66,7 +69,8 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
             Case::Reader => dead::reader(leader).await?,
             Case::Seat => queues::seat(leader).await?,
             Case::HotRow => queues::hot_row(leader, &bystanders, args.secs / 12).await?,
-            Case::Deadlock => queues::deadlock(leader).await?,
+            Case::Deadlock => deadlocks::deadlock(leader).await?,
+            Case::ReverseOrder => deadlocks::reverse_order(leader, args.secs / 12).await?,
         }
     }
     bystanders.audit().await

@@ -6,7 +6,6 @@ use crate::messages::Mix;
 use crate::rows::STAGED;
 use crate::workloads::bystanders::Bystanders;
 use anyhow::{Result, bail};
-use futures_util::future::try_join_all;
 use leasehold::{Client, Error, Expect, Key, Transaction};
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -102,44 +101,4 @@ pub async fn hot_row(leader: &Leader, bystanders: &Bystanders<'_>, secs: u32) ->
     leader.aim("hot_row_rate_ratio", middle.iter().copied().fold(f64::MAX, f64::min) * 2.0 / (first + last), 0.9..);
     leader.aim("hot_row_longest_over_median_wait", unfairness, ..2.0);
     Ok(())
-}
-
-pub async fn deadlock(leader: &Leader) -> Result<()> {
-    let mut slowest = 0;
-    for round in 0..12 {
-        slowest = slowest.max(cycle(leader, round, 2 + round % 3).await?);
-    }
-    leader.say(format!("the slowest of 12 cycles was broken after {:.0} ms", in_ms(slowest)));
-    leader.aim("deadlock_broken_ms", in_ms(slowest), ..=500.0);
-    Ok(())
-}
-
-/// Each transaction holds a row and asks for the next one's. All then commit, which shows that none lost a lock.
-async fn cycle(leader: &Leader, first_shard: u32, length: u32) -> Result<Micros> {
-    let scene = leader.new_scene();
-    let row = |place: u32| leader.rows_on(scene, (first_shard + place) % leader.shards()).nth(place as usize);
-    let keys: Vec<Key> = (0..length).filter_map(row).map(|row| leader.run.prop(scene, row)).collect();
-    let mut txns = Vec::new();
-    for key in &keys {
-        let mut txn = leader.db.begin().await?;
-        txn.lock([key]).await?;
-        txns.push(txn);
-    }
-    let began = leader.clock.now();
-    let close = async |(place, mut txn): (usize, Transaction)| {
-        let failed = match txn.lock([&keys[(place + 1) % keys.len()]]).await {
-            Err(Error::Deadlock) => Some(leader.clock.now() - began),
-            grant => grant.map(|_| None)?,
-        };
-        txn.put(&keys[place], STAGED);
-        txn.commit().await?;
-        anyhow::Ok(failed)
-    };
-    let failures: Vec<Micros> =
-        try_join_all(txns.into_iter().enumerate().map(close)).await?.into_iter().flatten().collect();
-    if failures.len() != 1 {
-        leader.violation(format!("{} requests of one cycle failed, not one", failures.len()));
-    }
-    leader.expect_staged(scene, length.into()).await?;
-    Ok(failures.into_iter().max().unwrap_or(0))
 }
