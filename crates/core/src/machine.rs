@@ -87,25 +87,8 @@ pub enum GroupMessage {
     },
     /// From the meta group: history below this may go.
     SafePoint(Timestamp),
-    /// To the meta group: all the long waits on shard `from`.
-    Waits {
-        from: GroupId,
-        waits: Vec<WaitEdge>,
-    },
-    /// From the meta group: fail this waiting request.
-    Deadlocked {
-        txn: TxnId,
-        seq: u32,
-    },
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct WaitEdge {
-    pub txn: TxnId,
-    pub seq: u32,
-    /// It holds locks from an earlier call, so failing it can break a cycle.
-    pub may_fail: bool,
-    pub blockers: Vec<TxnId>,
+    /// Steps of searches for deadlocks.
+    Probes(Vec<crate::shard::Probe>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,9 +1,8 @@
-//! The meta group: timestamps, the cluster map, the GC safe point and deadlock detection.
+//! The meta group: timestamps, the cluster map and the GC safe point.
 //!
 //! Only the map and the oracle's bound are replicated. The rest is rebuilt by each leader from what
 //! the shards and coordinators keep telling it.
 
-mod deadlock;
 mod oracle;
 mod placement;
 mod repair;
@@ -14,7 +13,6 @@ pub(crate) use placement::Health;
 use crate::format;
 use crate::machine::*;
 use crate::rows::{Put, StoreError};
-use deadlock::Detector;
 use leasehold_proto::*;
 use oracle::Oracle;
 use repair::Repair;
@@ -52,7 +50,6 @@ struct Leader {
     repair: Option<Repair>,
     repaired: u64,
     safe_point: SafePoint,
-    deadlocks: Detector,
     effects: Vec<Effect>,
     batch: Batch,
 }
@@ -174,7 +171,6 @@ impl Machine for Meta {
             repair: None,
             repaired: self.applied.repaired,
             safe_point: SafePoint::new(cx.micros / 1000),
-            deadlocks: Detector::default(),
             effects: Vec::new(),
             batch: Batch::default(),
         });
@@ -245,9 +241,6 @@ impl Machine for Meta {
                     (leader.repair, leader.repaired) = (None, repair);
                 }
             }
-            GroupMessage::Waits { from, waits } if (from as usize) < shards => {
-                leader.deadlocks.report(from, waits, cx.micros / 1000);
-            }
             _ => {}
         }
         Ok(())
@@ -262,9 +255,6 @@ impl Machine for Meta {
         leader.notice_repair(cx);
         if let Some(repair) = &mut leader.repair {
             repair.ask(cx.micros, &mut leader.batch.immediate);
-        }
-        for (shard, txn, seq) in leader.deadlocks.victims(cx.micros / 1000) {
-            leader.batch.immediate.push(Output::Group(shard, Route::Leader, GroupMessage::Deadlocked { txn, seq }));
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 use super::Result;
 use super::budget::Charge;
 use super::ceiling::Ceiling;
+use super::deadlock::Detector;
 use super::early::EarlyGrants;
 use super::effect::{Change, Effect, Record};
 use super::lease::Leases;
@@ -37,6 +38,7 @@ pub struct Leader {
     pub out: Outbox,
     pub early: EarlyGrants,
     pub queues: WaitQueues,
+    pub deadlocks: Detector,
     pub leases: Leases,
     pub watches: Watches,
     pub readers: Readers,
@@ -60,6 +62,7 @@ impl Leader {
             out: Outbox::default(),
             early: EarlyGrants::default(),
             queues: WaitQueues::default(),
+            deadlocks: Detector::default(),
             leases: Leases::new(cx.now),
             watches: Watches::default(),
             readers: Readers::default(),
@@ -216,8 +219,8 @@ impl Leader {
                 }
                 Ok(())
             }
-            GroupMessage::Deadlocked { txn, seq } => {
-                self.deadlocked(txn, seq);
+            GroupMessage::Probes(probes) => {
+                probes.into_iter().for_each(|probe| self.probed(probe));
                 Ok(())
             }
             GroupMessage::AskHighest { repair } => {
@@ -225,10 +228,7 @@ impl Leader {
                 self.out.send(Output::Group(META, Route::Leader, GroupMessage::Highest { from: self.id, repair, at }));
                 Ok(())
             }
-            GroupMessage::Highest { .. }
-            | GroupMessage::Oldest { .. }
-            | GroupMessage::Waits { .. }
-            | GroupMessage::AdvanceOracle(_) => Ok(()),
+            GroupMessage::Highest { .. } | GroupMessage::Oldest { .. } | GroupMessage::AdvanceOracle(_) => Ok(()),
         }
     }
 
@@ -236,6 +236,7 @@ impl Leader {
         self.tick_leases(cx)?;
         self.watch(cx.now);
         self.push_min_commit(cx.now);
+        self.repeat_probes(cx.now);
         self.report(cx.now);
         Ok(())
     }
@@ -276,6 +277,7 @@ impl Leader {
 
     pub fn flush_immediate(&mut self) -> Batch {
         self.send_early_grants();
+        self.send_probes();
         let immediate = std::mem::take(&mut self.out.immediate);
         Batch { immediate, stamp: self.stamps.take_request(), more: !self.out.is_empty(), ..Batch::default() }
     }

@@ -12,6 +12,7 @@ mod ceiling;
 mod check_txn_status;
 mod checkpoint;
 mod commit;
+mod deadlock;
 mod early;
 pub(crate) mod effect;
 mod flush_hint;
@@ -44,6 +45,7 @@ use crate::migrate;
 use crate::rows::{Put, StoreError};
 use budget::Charge;
 pub use budget::LockBudget;
+pub use deadlock::Probe;
 use leader::Leader;
 use leasehold_proto::*;
 use state::State;
@@ -98,10 +100,12 @@ impl Shard {
         self.garbage.retain_mut(|garbage| garbage.nth(GARBAGE_STEP).is_some());
     }
 
-    /// Runs one step of the leader, then hands on the rows that it freed.
+    /// Runs one step of the leader, then hands on the rows that it freed and breaks the cycles that it closed.
     fn step(&mut self, cx: &Context, step: impl FnOnce(&mut Leader) -> Result) -> Result {
         let Some(leader) = &mut self.leader else { return Ok(()) };
         step(leader)?;
+        leader.hand_off(cx)?;
+        leader.probe_new_waits(cx.now);
         leader.hand_off(cx)
     }
 }
@@ -194,6 +198,7 @@ impl Machine for Shard {
     fn leader_changed(&mut self, group: GroupId) {
         if let Some(leader) = &mut self.leader {
             leader.watch_again(group);
+            leader.probe_again(group);
         }
     }
 

@@ -31,6 +31,10 @@ pub struct Waiter {
     pub request: Lock,
     pub reply: ReplyTo,
     pub since: LeaseTime,
+    /// The length of its longest line when it joined.
+    pub ahead: u32,
+    /// When [`WaitQueues::next_changed`] last gave it.
+    pub changed: LeaseTime,
     place: u64,
 }
 
@@ -56,6 +60,8 @@ pub struct WaitQueues {
     memory: Shares,
     /// Kept keys whose head has not been tried since it became the head.
     offers: VecDeque<Blob>,
+    /// Waiters that may have closed a cycle.
+    changed: VecDeque<TxnId>,
 }
 
 impl WaitQueues {
@@ -91,20 +97,26 @@ impl WaitQueues {
     pub fn join(&mut self, request: Lock, reply: ReplyTo, since: LeaseTime) {
         self.arrivals += 1;
         let (place, txn) = (self.arrivals, request.txn.id);
+        let mut ahead = 0;
         for (index, (key, expect)) in request.keys.iter().enumerate() {
             let queue = self.queues.entry(key.clone()).or_default();
+            ahead = ahead.max(queue.places.len() as u32);
             queue.places.insert(place, txn);
             if request.pinned || *expect != Expect::Any {
                 queue.picky.insert(place, (txn, index));
             }
         }
         self.memory.change(txn, 0, memory(&request));
-        self.waiters.insert(txn, Waiter { request, reply, since, place });
+        self.waiters.insert(txn, Waiter { request, reply, since, ahead, changed: since, place });
+        self.note_change(txn);
     }
 
     /// Swaps a waiting request for one with the same keys, which keeps its place.
     pub fn replace(&mut self, request: Lock, reply: ReplyTo) {
         if let Some(waiter) = self.waiters.get_mut(&request.txn.id) {
+            if request.seq > waiter.request.seq {
+                self.changed.push_back(request.txn.id);
+            }
             (waiter.request, waiter.reply) = (request, reply);
         }
     }
@@ -152,10 +164,21 @@ impl WaitQueues {
         self.queues.get_mut(key).map(|queue| queue.kept = false).is_some()
     }
 
+    pub fn note_change(&mut self, txn: TxnId) {
+        self.changed.push_back(txn);
+    }
+
+    pub fn next_changed(&mut self, now: LeaseTime) -> Option<TxnId> {
+        let txn = self.changed.pop_front()?;
+        self.waiters.entry(txn).and_modify(|waiter| waiter.changed = now);
+        Some(txn)
+    }
+
     /// The next waiter that may be able to take its keys.
     pub fn next_candidate(&mut self) -> Option<TxnId> {
         while let Some(key) = self.offers.pop_front() {
             if let Some(head) = self.kept_for(&key) {
+                self.note_change(head);
                 return Some(head);
             }
         }

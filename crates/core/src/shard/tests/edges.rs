@@ -122,20 +122,42 @@ fn watches_and_verdicts_of_a_storm_come_in_messages_that_a_peer_accepts() {
 }
 
 #[test]
-fn so_does_the_report_of_many_waits_for_many_holders() {
+fn so_do_the_probes_of_many_waits_for_many_holders() {
     let mut rig = Rig::new();
     let stranger = |number| Txn { id: TxnId { coordinator: u64::MAX, number }, ..txn(0, 1) };
     let keys: Vec<_> = (0..4_000).map(|number| (Key::from(format!("seat{number}")), Expect::Any)).collect();
     let asked = keys.chunks(1).chain(std::iter::repeat_n(&keys[..], 100));
     for (number, keys) in (0..).zip(asked) {
-        let (txn, start_ts, wait) = (stranger(number), rig.timestamp(), Wait::InLine(Holding::Earlier));
-        let lock = Lock { txn, seq: 1, open: None, start_ts, pinned: false, keys: keys.into(), wait, yielding: false };
-        rig.send(0, Request::Lock(lock));
+        wait_holding(&mut rig, stranger(number), keys);
     }
-    let reports = rig.advance(250).into_iter().filter_map(|output| match output {
-        Output::Group(META, _, waits @ GroupMessage::Waits { .. }) => Some(crate::format::encode(&waits).len()),
-        _ => None,
+    rig.advance(110);
+    let txns = (4_000..4_100).map(|number| stranger(number).id);
+    let starts = txns.map(|txn| Probe::Start(deadlock::WaitId { txn, seq: 1, shard: 0 })).collect();
+    rig.with(|shard, cx| shard.message(cx, GroupMessage::Probes(starts))).unwrap();
+    let sizes: Vec<_> = probes(rig.advance(250)).map(|probes| crate::format::encode(&probes).len()).collect();
+    assert!(sizes.len() > 50 && sizes.iter().all(|&bytes| bytes < MOST_MESSAGE_BYTES), "{sizes:?}");
+}
+
+#[test]
+fn a_long_queue_costs_no_more_probes_than_a_short_one() {
+    let [short, long] = [3, 3_000].map(|waiters| {
+        let mut rig = Rig::new();
+        (0..=waiters).for_each(|number| wait_holding(&mut rig, txn(number, 1), &[(SEAT, Expect::Any)]));
+        assert_eq!(probes(rig.settle()).flatten().count() as u64, waiters);
+        probes(rig.advance(2_000)).flatten().count()
     });
-    let bytes = reports.max().unwrap();
-    assert!(bytes < MOST_MESSAGE_BYTES, "{bytes} bytes");
+    assert!(long == short && (1..=20).contains(&long), "{short} and {long}");
+}
+
+fn wait_holding(rig: &mut Rig, txn: Txn, keys: &[(Key, Expect)]) {
+    let (start_ts, wait) = (rig.timestamp(), Wait::InLine(Holding::Earlier));
+    let lock = Lock { txn, seq: 1, open: None, start_ts, pinned: false, keys: keys.into(), wait, yielding: false };
+    rig.send(0, Request::Lock(lock));
+}
+
+fn probes(outputs: Vec<Output>) -> impl Iterator<Item = Vec<Probe>> {
+    outputs.into_iter().filter_map(|output| match output {
+        Output::Group(_, _, GroupMessage::Probes(probes)) => Some(probes),
+        _ => None,
+    })
 }
