@@ -68,5 +68,5 @@ fn her_follower_has_no_link_to_the_leader() {
 
 #[test]
 fn a_commit_that_waited_too_long_for_a_row_does_not_blame_her_lease() {
-    assert_eq!(commit(Flow::Hold, Flow::Pass, true), Err(Error::LockTimeout));
+    assert!(matches!(commit(Flow::Hold, Flow::Pass, true), Err(Error::LockTimeout { .. })));
 }

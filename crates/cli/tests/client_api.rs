@@ -226,7 +226,7 @@ async fn run_does_not_repeat_work_whose_commit_was_cut_short() {
         tokio::select! {
             biased;
             _ = txn.commit_in_place() => unreachable!("a commit takes a round trip"),
-            () = std::future::ready(()) => Err::<(), _>(Error::LockTimeout),
+            () = std::future::ready(()) => Err::<(), _>(Error::Deadlock),
         }
     });
     let result = result.await;

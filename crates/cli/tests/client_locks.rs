@@ -4,7 +4,8 @@ mod client_support;
 
 use client_support::{SHARDS, Store, some};
 use leasehold::Expect::{Absent, Any, Equals};
-use leasehold::{Error, Transaction, TxnOptions};
+use leasehold::proto::Txn;
+use leasehold::{Error, Holder, Key, Transaction, TxnOptions};
 use std::time::Duration;
 use tokio::task::JoinSet;
 
@@ -51,15 +52,21 @@ async fn a_pinned_transaction_never_moves() {
 async fn a_call_that_fails_or_is_cancelled_keeps_nothing_and_loses_nothing() {
     let store = Store::small().await;
     let [mine, low, taken, high] = [0, 1, 2, 3].map(|shard| store.key("row", shard));
-    let _holder = holding(&store, &[&taken]).await;
+    let other = holding(&store, &[&taken]).await;
+    let Txn { id, primary, .. } = other.identity().unwrap();
+    let (key, holder) =
+        (Key::from(taken.clone()), Some(Box::new(Holder { txn: id, primary, name: Some(String::new()) })));
     let brief = Duration::from_millis(50);
     for (mut txn, held) in
         [(store.db.begin().await.unwrap(), 1), (holding(&store, &[&mine]).await, 2)].into_iter().rev()
     {
         let keys = [&low, &taken, &high];
-        assert_eq!(txn.lock(keys).no_wait().await, Err(Error::Locked { key: taken.clone().into() }));
+        assert_eq!(txn.lock(keys).no_wait().await, Err(Error::Locked { key: key.clone(), holder: holder.clone() }));
         store.until(held, 0).await;
-        assert_eq!(txn.lock(keys).wait(brief).await, Err(Error::LockTimeout));
+        assert_eq!(
+            txn.lock(keys).wait(brief).await,
+            Err(Error::LockTimeout { key: key.clone(), holder: holder.clone() })
+        );
         store.until(held, 0).await;
         assert!(tokio::time::timeout(brief, txn.lock(keys)).await.is_err());
         store.until(held, 0).await;

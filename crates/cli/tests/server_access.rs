@@ -74,6 +74,7 @@ fn reads(key: &'static str) -> Vec<Request> {
     vec![
         Request::Get(Get { at, keys: vec![SEAT.into(), start.clone()] }),
         Request::Scan(Scan { at, start: start.clone(), end: prefix_end(&start), limit: 1 }),
+        Request::Held { start: start.clone(), end: prefix_end(&start), limit: 1 },
         Request::Locks { prefix: start, limit: 1 },
     ]
 }
@@ -101,13 +102,17 @@ fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
 /// The calls that act for a transaction and name no key.
 fn keyless(txn: Txn) -> Vec<Request> {
     let (start_ts, TxnId { coordinator, number }) = (Timestamp::NONE, txn.id);
-    let heartbeat = Heartbeat { coordinator, reading: 1, numbers: Vec::new(), capped: Vec::new() };
+    let heartbeat = Heartbeat { coordinator, reading: 1, ..Heartbeat::default() };
     vec![
         Request::Rollback { txn: txn.id, start_ts },
         Request::Resolve { txn: txn.id, verdict: Verdict::Committed(Timestamp(1)) },
         Request::Release(Release { txn, seq: 99, keys: Vec::new() }),
         Request::Commit(Commit { txn, start_ts, min_commit: start_ts, writes: Vec::new(), one_shot: false }),
         Request::Heartbeat(Heartbeat { numbers: vec![number], ..heartbeat.clone() }),
+        Request::Abort { txn: txn.id },
+        Request::Detach(Detach { txn, seq: 99, reading: 1, ttl_ms: 1, part: 0, saved: Bytes::new(), secret: Some(1) }),
+        Request::Resume(Resume { txn: txn.id, secret: 1, nonce: txn.id, reading: 1, part: 0, address: None }),
+        Request::Heartbeat(Heartbeat { resumed: vec![(1, txn.id)], ..heartbeat.clone() }),
         Request::Heartbeat(Heartbeat { capped: vec![(1, vec![number])], ..heartbeat }),
     ]
 }

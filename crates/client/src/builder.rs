@@ -20,6 +20,7 @@ pub struct ClientBuilder {
     pub(crate) name: String,
     pub(crate) lease: Duration,
     pub(crate) lock_wait: Duration,
+    pub(crate) max_hold: Option<Duration>,
     pub(crate) timeout: Duration,
     pub(crate) check_lease: bool,
     pub(crate) routes: Vec<(String, String)>,
@@ -33,6 +34,7 @@ impl Default for ClientBuilder {
             name: String::new(),
             lease: Duration::from_millis(limits::DEFAULT_LEASE_MS.into()),
             lock_wait: Duration::from_secs(30),
+            max_hold: None,
             timeout: Duration::from_secs(10),
             check_lease: true,
             routes: Vec::new(),
@@ -56,6 +58,11 @@ impl ClientBuilder {
     /// How long a lock call waits in line: 30 s by default.
     pub fn lock_wait(self, lock_wait: Duration) -> Self {
         ClientBuilder { lock_wait, ..self }
+    }
+
+    /// A transaction is rolled back this long after its first lock request, however alive it is. There is no limit by default.
+    pub fn max_hold(self, max_hold: Duration) -> Self {
+        ClientBuilder { max_hold: Some(max_hold), ..self }
     }
 
     /// How long connecting, or any call, may go without an answer: 10 s by default.

@@ -2,7 +2,7 @@
 
 use crate::driver::Driver;
 use crate::session::{Session, ask};
-use crate::{ClientBuilder, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions};
+use crate::{ClientBuilder, HoldHandle, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions};
 use leasehold_coordinator::{Op, Options};
 use leasehold_proto::{ClusterMap, GroupId, META, Permissions, Reply, Request};
 use std::fmt;
@@ -63,6 +63,17 @@ impl Client {
 
     pub async fn begin_with(&self, options: TxnOptions) -> Result<Transaction> {
         Transaction::begin(self, options).await
+    }
+
+    /// Takes over a transaction that was detached, in any process. Of several that try, one succeeds and the others get
+    /// [`Error::AlreadyResumed`](crate::Error::AlreadyResumed), or the verdict as an error once there is one.
+    pub async fn resume(&self, handle: HoldHandle) -> Result<Transaction> {
+        self.resume_with(handle, TxnOptions::default()).await
+    }
+
+    /// The transaction keeps its name, its lease and its `max_hold`, whatever the options say.
+    pub async fn resume_with(&self, handle: HoldHandle, options: TxnOptions) -> Result<Transaction> {
+        Transaction::resume(self, handle, options).await
     }
 
     /// A read-only view that shows every commit acknowledged before this call.

@@ -42,7 +42,8 @@ impl Client {
     /// Runs `work` in a transaction and commits it, trying up to ten times after transient errors.
     ///
     /// After a conflict the next attempt locks the contested keys first. Each attempt repeats the
-    /// closure's side effects. An unknown commit is returned, never repeated.
+    /// closure's side effects. An unknown commit is returned, never repeated. A transaction that the closure
+    /// has detached is left as it is.
     pub async fn run<T, E, F>(&self, work: impl FnMut(Attempt) -> F) -> Result<T, E>
     where
         E: From<Error>,
@@ -96,7 +97,9 @@ impl Client {
             return Err(failed(commit_error().unwrap_or(kept)));
         };
         let value = result.map_err(|error| commit_error().map_or((error, txn.failure.take()), failed))?;
-        txn.commit().await.map_err(failed)?;
-        Ok(value)
+        match txn.commit().await {
+            Ok(_) | Err(Error::Detached) => Ok(value),
+            Err(error) => Err(failed(error)),
+        }
     }
 }

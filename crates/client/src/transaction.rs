@@ -2,9 +2,12 @@
 
 use crate::driver::micros;
 use crate::session::{Session, ask, owned, owned_keys};
-use crate::{Client, ClientBuilder, Error, Expect, Key, Lease, Page, Range, Result, Timestamp, Token, Value};
+use crate::{
+    Client, ClientBuilder, Error, Expect, HoldHandle, Key, Lease, Page, Range, Result, Timestamp, Token, Value,
+};
 use leasehold_coordinator::{Op, Options};
 use leasehold_proto::Txn;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::time::Duration;
 
@@ -14,6 +17,8 @@ pub struct TxnOptions {
     name: Option<String>,
     lease: Option<Duration>,
     lock_wait: Option<Duration>,
+    max_hold: Option<Duration>,
+    address: Option<SocketAddr>,
     pinned: bool,
     start_now: bool,
 }
@@ -31,6 +36,15 @@ impl TxnOptions {
         TxnOptions { lock_wait: Some(lock_wait), ..self }
     }
 
+    pub fn max_hold(self, max_hold: Duration) -> Self {
+        TxnOptions { max_hold: Some(max_hold), ..self }
+    }
+
+    /// The address that operators see in place of this client's, for a transaction that is run for somebody else.
+    pub fn address(self, address: SocketAddr) -> Self {
+        TxnOptions { address: Some(address), ..self }
+    }
+
     /// The start timestamp never moves, so locking a row that changed after it is a conflict.
     pub fn pinned(self) -> Self {
         TxnOptions { pinned: true, ..self }
@@ -45,6 +59,8 @@ impl TxnOptions {
         Options {
             lease_ms: self.lease.unwrap_or(settings.lease).as_millis().try_into().unwrap_or(u32::MAX),
             name: self.name.as_ref().unwrap_or(&settings.name).clone(),
+            max_hold_ms: self.max_hold.or(settings.max_hold).map(|max_hold| micros(max_hold) / 1_000),
+            address: self.address,
             pinned: self.pinned,
             ..Options::default()
         }
@@ -72,6 +88,12 @@ impl Transaction {
         }
         let lock_wait = options.lock_wait.unwrap_or(client.settings().lock_wait);
         Ok(Transaction { session, lock_wait, failure: None, refused: None, ending: false })
+    }
+
+    pub(crate) async fn resume(client: &Client, handle: HoldHandle, options: TxnOptions) -> Result<Transaction> {
+        let mut txn = Transaction::begin(client, TxnOptions { start_now: false, ..options }).await?;
+        txn.session.run(Op::Resume(handle)).await?;
+        Ok(txn)
     }
 
     /// The start timestamp, which is taken now if there is none yet.
@@ -162,6 +184,20 @@ impl Transaction {
         }
         let op = Op::Commit { wait: micros(self.lock_wait) };
         let result = ask!(self.session, op, Timestamp);
+        let result = self.session.client.name_holder(result).await;
+        self.note(result)
+    }
+
+    /// Keeps the locks and the buffered writes for `ttl`, at most 10 min, with no process to renew them. The handle is
+    /// for [`Client::resume`]. From then on every call here fails with [`Error::Detached`], and dropping this does nothing.
+    ///
+    /// After [`Error::Invalid`] the transaction is as it was. After any other error it may have been rolled back.
+    pub async fn detach(&mut self, ttl: Duration) -> Result<HoldHandle> {
+        if let Some(refused) = &self.refused {
+            return Err(refused.clone());
+        }
+        self.token().await?;
+        let result = ask!(self.session, Op::Detach { ttl: micros(ttl), secret: rand::random() }, Detached);
         self.note(result)
     }
 
@@ -261,6 +297,7 @@ impl<'a> IntoFuture for Locking<'a> {
         let Locking { txn, keys, wait } = self;
         Box::pin(async move {
             let result = ask!(txn.session, Op::Lock { keys, wait: micros(wait) }, Values);
+            let result = txn.session.client.name_holder(result).await;
             txn.note(result)
         })
     }

@@ -1,6 +1,6 @@
 //! What goes into a [`crate::Coordinator`], and what comes out.
 
-use crate::{Error, Token};
+use crate::{Error, HoldHandle, Token};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use std::sync::Arc;
@@ -42,6 +42,10 @@ pub struct Options {
     pub pinned: bool,
     /// A start timestamp that the oracle has issued, or `NONE` to take one when it is first needed.
     pub start_ts: Timestamp,
+    /// Its primary rolls it back this long after its first lock request.
+    pub max_hold_ms: Option<u64>,
+    /// Of the application, if it is not this process. Shown to operators.
+    pub address: Option<std::net::SocketAddr>,
     /// Those of the certificate that it runs for, if they are limited.
     pub permissions: Option<Arc<Permissions>>,
 }
@@ -53,6 +57,8 @@ impl Default for Options {
             name: String::new(),
             pinned: false,
             start_ts: Timestamp::NONE,
+            max_hold_ms: None,
+            address: None,
             permissions: None,
         }
     }
@@ -68,6 +74,9 @@ impl Options {
         let (shortest, longest) = (limits::MIN_LEASE_MS, limits::MAX_LEASE_MS);
         if !(shortest..=longest).contains(&self.lease_ms) {
             return Err(Error::Invalid(format!("a lease must be from {} to {} s", shortest / 1000, longest / 1000)));
+        }
+        if self.max_hold_ms == Some(0) {
+            return Err(Error::Invalid("max_hold must be at least 1 ms".into()));
         }
         within("a name", self.name.len(), limits::MAX_NAME_BYTES)
     }
@@ -109,6 +118,10 @@ pub enum Op {
     Commit { wait: Micros },
     /// [`Answer::Done`] once the verdict is durable. After an error that is safe to retry it never commits either.
     Rollback,
+    /// Leaves a transaction that has a record to its primary for `ttl`: [`Answer::Detached`]. `secret` must be random.
+    Detach { ttl: Micros, secret: u128 },
+    /// As its first operation, makes this the detached transaction: [`Answer::Done`].
+    Resume(HoldHandle),
     /// Asks about any transaction: [`Answer::Outcome`].
     Outcome(Token),
     /// Rolls any transaction back unless it has a verdict: [`Answer::Outcome`], never undecided.
@@ -127,6 +140,7 @@ pub enum Answer {
     /// In the order offered.
     Taken(Vec<(Key, Option<Value>)>),
     Token(Token),
+    Detached(HoldHandle),
     Outcome(Outcome),
     Reply(Box<Reply>),
 }

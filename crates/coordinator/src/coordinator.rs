@@ -191,20 +191,20 @@ impl Coordinator {
             Notice::Leader { group, term, leader } if world.router.has_group(group) => {
                 world.router.hint(from, group, term, leader);
             }
-            Notice::Wanted { group, txn } if txn.coordinator == world.config.id => {
-                let Some(handle) = world.heartbeats.find(txn.number) else { return };
+            Notice::Wanted { group, txn } => {
+                let Some(handle) = world.heartbeats.find(txn) else { return };
                 if let Some(running) = self.entries.get_mut(&handle).and_then(|entry| entry.running.as_mut()) {
                     running.wanted(world, group);
                     self.advance(handle);
                 }
             }
-            Notice::Awaited { group, txn } if txn.coordinator == world.config.id && world.router.has_group(group) => {
-                match world.heartbeats.find(txn.number).and_then(|handle| self.entries.get_mut(&handle)) {
+            Notice::Awaited { group, txn } if world.router.has_group(group) => {
+                match world.heartbeats.find(txn).and_then(|handle| self.entries.get_mut(&handle)) {
                     Some(entry) => entry.txn.identity().patient.retain(|&shard| shard != group),
                     None => world.router.hurry(group),
                 }
             }
-            Notice::Leader { .. } | Notice::Wanted { .. } | Notice::Awaited { .. } => {}
+            Notice::Leader { .. } | Notice::Awaited { .. } => {}
         }
     }
 
@@ -219,13 +219,13 @@ impl Coordinator {
         } else if let Response::Noted | Response::Renewed { .. } = reply.response {
             world.heartbeats.reply(&mut world.router, &reply);
             if let Response::Renewed { ended } = reply.response {
-                ended.into_iter().for_each(|(number, verdict)| self.lease_ended(reply.group, number, verdict));
+                ended.into_iter().for_each(|(txn, verdict)| self.lease_ended(reply.group, txn, verdict));
             }
         }
     }
 
-    fn lease_ended(&mut self, primary: GroupId, number: u64, verdict: Verdict) {
-        let Some(handle) = self.world.heartbeats.member(primary, number) else { return };
+    fn lease_ended(&mut self, primary: GroupId, txn: TxnId, verdict: Verdict) {
+        let Some(handle) = self.world.heartbeats.member(primary, txn) else { return };
         let Some(Entry { txn, .. }) = self.entries.get_mut(&handle).map(Box::as_mut) else { return };
         if !txn.identity().believes(verdict) {
             return;

@@ -1,7 +1,7 @@
 //! Why an operation failed, and what is safe to do next.
 
 use crate::Token;
-use leasehold_proto::{AbortReason, Key, Timestamp};
+use leasehold_proto::{AbortReason, Holder, Key, Timestamp};
 
 /// Do a transaction's work again only if [`Error::is_retry_safe`].
 ///
@@ -13,10 +13,11 @@ pub enum Error {
     #[error("{0}")]
     Invalid(String),
     /// A call that would not wait met another transaction's lock.
-    #[error("\"{}\" is locked by another transaction", .key.escape_ascii())]
-    Locked { key: Key },
-    #[error("the wait for a lock timed out")]
-    LockTimeout,
+    #[error("\"{}\" is locked by {}", .key.escape_ascii(), name(.holder))]
+    Locked { key: Key, holder: Option<Box<Holder>> },
+    /// `holder` is who was in the way at the end. It is `None` if the row's shard did not say in time.
+    #[error("the wait for \"{}\" timed out: it is locked by {}", .key.escape_ascii(), name(.holder))]
+    LockTimeout { key: Key, holder: Option<Box<Holder>> },
     /// The row is not what `lock_if` expected.
     #[error("\"{}\" does not have the expected value", .key.escape_ascii())]
     Unexpected { key: Key },
@@ -39,6 +40,12 @@ pub enum Error {
     /// The commit may or may not have happened. Ask for the token's outcome before doing the work again.
     #[error("the commit's outcome is unknown; ask for the outcome of {token}")]
     Unknown { token: Token },
+    /// The transaction has been detached, and is no longer this owner's.
+    #[error("the transaction has been detached, and only its handle can resume it")]
+    Detached,
+    /// Another has resumed the transaction, and may yet commit it. Or the handle is not that of its latest detach.
+    #[error("the handle has been resumed already, or is not the transaction's")]
+    AlreadyResumed,
     /// The call came after the transaction's commit, which took effect.
     #[error("the transaction has already committed")]
     Committed { at: Timestamp },
@@ -66,15 +73,29 @@ impl Error {
         // A question about a token can be refused, and that says nothing of its transaction.
         let unanswered =
             matches!(self, Error::ForeignToken { .. } | Error::TooOld | Error::Forbidden(_) | Error::Incompatible(_));
-        !unanswered && !matches!(self, Error::Unknown { .. } | Error::Committed { .. })
+        !unanswered
+            && !matches!(
+                self,
+                Error::Unknown { .. } | Error::Committed { .. } | Error::Detached | Error::AlreadyResumed
+            )
     }
 
     /// Running the transaction again is safe, and may well succeed.
     pub fn is_transient(&self) -> bool {
-        matches!(
-            self,
-            Error::Conflict { .. } | Error::Deadlock | Error::RolledBack(_) | Error::Overloaded | Error::Unavailable(_)
-        )
+        !self.is_deliberate()
+            && matches!(
+                self,
+                Error::Conflict { .. }
+                    | Error::Deadlock
+                    | Error::RolledBack(_)
+                    | Error::Overloaded
+                    | Error::Unavailable(_)
+            )
+    }
+
+    /// Somebody wanted the transaction to end, so it must not take its locks again by itself.
+    pub(crate) fn is_deliberate(&self) -> bool {
+        matches!(self, Error::RolledBack(AbortReason::Aborted | AbortReason::MaxHold))
     }
 
     /// A stable name for reports and scripts.
@@ -82,16 +103,18 @@ impl Error {
         match self {
             Error::Invalid(_) => "invalid",
             Error::Locked { .. } => "locked",
-            Error::LockTimeout => "lock_timeout",
+            Error::LockTimeout { .. } => "lock_timeout",
             Error::Unexpected { .. } => "unexpected",
             Error::Conflict { .. } => "conflict",
             Error::Deadlock => "deadlock",
-            Error::RolledBack(AbortReason::Expired) => "expired",
+            Error::RolledBack(AbortReason::Expired | AbortReason::MaxHold) => "expired",
             Error::RolledBack(_) => "rolled_back",
             Error::Overloaded => "overloaded",
             Error::Unavailable(_) => "unavailable",
             Error::TooOld => "too_old",
             Error::Unknown { .. } => "unknown",
+            Error::Detached => "detached",
+            Error::AlreadyResumed => "already_resumed",
             Error::Committed { .. } => "committed",
             Error::ForeignToken { .. } => "foreign_token",
             Error::Forbidden(_) => "forbidden",
@@ -100,12 +123,18 @@ impl Error {
     }
 }
 
+fn name(holder: &Option<Box<Holder>>) -> String {
+    holder.as_ref().map_or("another transaction".into(), ToString::to_string)
+}
+
 fn explain(reason: AbortReason) -> &'static str {
     match reason {
         AbortReason::Requested => "a rollback was requested",
         AbortReason::Expired => "its lease expired",
         AbortReason::NeverOpened => "its primary had no record of it",
         AbortReason::Conflict => "a row that it wrote had changed",
+        AbortReason::Aborted => "an operator aborted it",
+        AbortReason::MaxHold => "it was open for longer than its max_hold",
         AbortReason::Blocked => "a row that it wrote was locked",
     }
 }

@@ -67,7 +67,7 @@ struct Beat {
 
 #[derive(Default)]
 struct Shard {
-    members: FxHashMap<u64, Member>,
+    members: FxHashMap<TxnId, Member>,
     due: Option<Micros>,
     /// As of its last heartbeat.
     interval: Micros,
@@ -84,17 +84,22 @@ impl Shard {
         let mut listed = self.members.iter_mut().filter(|(_, member)| member.listed_from <= now).peekable();
         let mut beats = Vec::new();
         while listed.peek().is_some() {
-            let (mut numbers, mut capped) = (Vec::new(), BTreeMap::<LeaseTime, Vec<u64>>::new());
-            for (&number, member) in listed.by_ref().take(LISTED_IN_MESSAGE) {
-                let Some(owner) = &mut member.owner else {
-                    numbers.push(number);
-                    continue;
-                };
-                owner.told = owner.told.max(owner.alive_at);
-                let clock = reading.clock.saturating_add(owner.alive_at / MS).saturating_sub(reading.heard_at / MS);
-                capped.entry(clock.saturating_add(SIGN_MS - 1) / SIGN_MS * SIGN_MS).or_default().push(number);
+            let (mut numbers, mut capped, mut resumed) =
+                (Vec::new(), BTreeMap::<LeaseTime, Vec<u64>>::new(), Vec::new());
+            for (&txn, member) in listed.by_ref().take(LISTED_IN_MESSAGE) {
+                let cap = member.owner.as_mut().map(|owner| {
+                    owner.told = owner.told.max(owner.alive_at);
+                    let clock = reading.clock.saturating_add(owner.alive_at / MS).saturating_sub(reading.heard_at / MS);
+                    clock.saturating_add(SIGN_MS - 1) / SIGN_MS * SIGN_MS
+                });
+                match cap {
+                    _ if txn.coordinator != coordinator => resumed.push((cap.unwrap_or(LeaseTime::MAX), txn)),
+                    Some(cap) => capped.entry(cap).or_default().push(txn.number),
+                    None => numbers.push(txn.number),
+                }
             }
-            beats.push(Heartbeat { coordinator, reading: reading.clock, numbers, capped: Vec::from_iter(capped) });
+            let capped = Vec::from_iter(capped);
+            beats.push(Heartbeat { coordinator, reading: reading.clock, numbers, capped, resumed });
         }
         beats
     }
@@ -118,7 +123,7 @@ impl Heartbeats {
         let shard = &mut self.shards[txn.primary as usize];
         let listed_from = now.max(since + interval / 2);
         let owner = alive_at.map(|alive_at| Owner { alive_at, told: since });
-        shard.members.insert(txn.id.number, Member { handle, interval, since, listed_from, owner });
+        shard.members.insert(txn.id, Member { handle, interval, since, listed_from, owner });
         self.beat_by(txn.primary, now.max(since + interval));
     }
 
@@ -131,7 +136,7 @@ impl Heartbeats {
     /// Renews the lease from no later than `alive_at`. After a long silence that cannot wait for its turn.
     pub fn vouch(&mut self, now: Micros, txn: Txn, alive_at: Micros) {
         let shard = &mut self.shards[txn.primary as usize];
-        let Some(Member { interval, since, owner, .. }) = shard.members.get_mut(&txn.id.number) else { return };
+        let Some(Member { interval, since, owner, .. }) = shard.members.get_mut(&txn.id) else { return };
         let told = owner.map_or(*since, |owner| owner.told);
         *owner = Some(Owner { alive_at, told });
         if alive_at > told && now + *interval * 5 / 2 > told + Micros::from(txn.lease_ms) * MS {
@@ -141,21 +146,21 @@ impl Heartbeats {
     }
 
     pub fn leave(&mut self, txn: Txn) {
-        self.shards[txn.primary as usize].members.remove(&txn.id.number);
+        self.shards[txn.primary as usize].members.remove(&txn.id);
     }
 
-    pub fn member(&self, primary: GroupId, number: u64) -> Option<Handle> {
-        Some(self.shards.get(primary as usize)?.members.get(&number)?.handle)
+    pub fn member(&self, primary: GroupId, txn: TxnId) -> Option<Handle> {
+        Some(self.shards.get(primary as usize)?.members.get(&txn)?.handle)
     }
 
-    pub fn find(&self, number: u64) -> Option<Handle> {
-        (0..self.shards.len() as GroupId).find_map(|primary| self.member(primary, number))
+    pub fn find(&self, txn: TxnId) -> Option<Handle> {
+        (0..self.shards.len() as GroupId).find_map(|primary| self.member(primary, txn))
     }
 
     /// The time from which the lease is known to count, if it is being renewed.
     pub fn counts_from(&self, txn: Txn) -> Option<Micros> {
         let Shard { members, renewed, .. } = &self.shards[txn.primary as usize];
-        let member = members.get(&txn.id.number)?;
+        let member = members.get(&txn.id)?;
         let from = member.owner.map_or(renewed.counts_from, |owner| owner.told.min(renewed.counts_from));
         Some(if renewed.sent_at >= member.listed_from { member.since.max(from) } else { member.since })
     }

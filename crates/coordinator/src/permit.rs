@@ -17,7 +17,8 @@ pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden>
         Op::Lock { keys, wait: _ } | Op::SkipLocked { keys, limit: _ } => {
             permissions.write(keys.iter().map(|(key, _)| key))
         }
-        Op::Token => permissions.write([]),
+        Op::Resume(handle) => permissions.act(handle.txn, []),
+        Op::Token | Op::Detach { ttl: _, secret: _ } => permissions.write([]),
         Op::Outcome(token) if token.opened => permissions.observe(token.txn),
         Op::Outcome(token) | Op::Settle(token) => permissions.act(token.txn, []),
         Op::Raw { request, group: _ } => permissions.check(request),

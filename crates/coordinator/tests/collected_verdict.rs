@@ -54,7 +54,9 @@ fn commit(late: impl Fn(&Request) -> Option<Response>) -> Result<Answer, Error> 
 #[test]
 fn a_heartbeat_does_not_turn_it_into_a_rollback() {
     let result = commit(|request| match request {
-        Request::Heartbeat(beat) => Some(Response::Renewed { ended: vec![(beat.numbers[0], STAND_IN)] }),
+        Request::Heartbeat(beat) => {
+            Some(Response::Renewed { ended: vec![(beat.listed().next().unwrap().1, STAND_IN)] })
+        }
         _ => None,
     });
     assert!(matches!(result, Err(Error::Unknown { .. })), "{result:?}");
@@ -63,7 +65,10 @@ fn a_heartbeat_does_not_turn_it_into_a_rollback() {
 #[test]
 fn nor_does_the_lock_call_that_follows_a_blocked_copy_of_the_commit() {
     let result = commit(|request| match request {
-        Request::Commit(_) => Some(Response::Blocked { key: "order".into() }),
+        Request::Commit(_) => {
+            let holder = Holder { txn: TxnId { coordinator: 9, number: 9 }, primary: 0, name: None };
+            Some(Response::Blocked { key: "order".into(), holder: holder.into() })
+        }
         Request::Lock(_) => Some(Response::Decided(STAND_IN)),
         _ => None,
     });

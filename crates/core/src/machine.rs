@@ -105,8 +105,9 @@ pub enum Output {
     Reply(ReplyTo, Response),
     Notice(Caller, Notice),
     Group(GroupId, Route, GroupMessage),
-    /// For the operator's log.
-    Expired {
+    /// For the operator's log: the primary has rolled back a transaction that did not ask for it.
+    Ended {
+        reason: AbortReason,
         txn: TxnId,
         name: String,
         lease_ms: u32,

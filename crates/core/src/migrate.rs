@@ -121,7 +121,7 @@ fn apply(state: &mut State, effect: EffectV1, puts: &mut Puts) {
         }
         EffectV1::Enter { txn: Txn { id, primary, lease_ms }, since, oldest, record } => {
             state.apply(&Effect::ReadCeiling(record.as_ref().map_or(Timestamp::NONE, |it| it.ceiling)), puts);
-            let record = record.map(|it| (Record { name: it.name.into(), start_ts: it.start_ts }, it.deadline));
+            let record = record.map(|it| (Record::new(it.name, it.start_ts), it.deadline));
             (id, Change::Enter { primary, lease_ms, since, oldest, record })
         }
         EffectV1::Grant { txn, seq: 0, start_ts, .. } => (txn, Change::Start(start_ts)),

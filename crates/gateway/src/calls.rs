@@ -98,7 +98,7 @@ impl From<Error> for api::Error {
         /// A conflict's keys are a hint, so a long list may be cut to fit a message.
         const MAX_KEYS: usize = 256;
         let keys = match &error {
-            Error::Locked { key } | Error::Unexpected { key } => vec![key.clone()],
+            Error::Locked { key, .. } | Error::LockTimeout { key, .. } | Error::Unexpected { key } => vec![key.clone()],
             Error::Conflict { keys } => keys.iter().take(MAX_KEYS).cloned().collect(),
             _ => Vec::new(),
         };

@@ -67,11 +67,24 @@ pub enum Request {
     Outcome {
         txn: TxnId,
     },
+    /// To any shard. The primary rolls the transaction back as [`AbortReason::Aborted`] unless it has a verdict, and
+    /// answers [`Response::Decided`]. A shard that has no record of it answers [`Response::TooOld`].
+    Abort {
+        txn: TxnId,
+    },
+    Detach(Detach),
+    Resume(Resume),
     Get(Get),
     Scan(Scan),
     /// [`Response::Locks`]: the shard's first `limit` locks under `prefix`.
     Locks {
         prefix: Key,
+        limit: u32,
+    },
+    /// [`Response::Held`]: the first `limit` keys of `start..end` that are locked on the shard.
+    Held {
+        start: Key,
+        end: Option<Key>,
         limit: u32,
     },
     /// To a primary: [`Response::Leases`] for those of these transactions that are open.
@@ -90,7 +103,16 @@ pub enum Request {
 impl Request {
     /// Whether only an operator may send it. The server checks this, since it knows who is connected.
     pub fn needs_operator(&self) -> bool {
-        matches!(self, Request::Command(_))
+        matches!(self, Request::Command(_) | Request::Abort { .. })
+    }
+
+    /// Notes where a request that starts a lease has come from, unless it says for whom it was sent.
+    pub fn sent_from(&mut self, caller: std::net::SocketAddr) {
+        if let Request::Lock(Lock { open: Some(Open { address, .. }), .. }) | Request::Resume(Resume { address, .. }) =
+            self
+        {
+            address.get_or_insert(caller);
+        }
     }
 }
 
@@ -167,6 +189,7 @@ pub enum Response {
     /// the primary it also says that the record is durable, unless the request was a one-shot commit.
     Blocked {
         key: Key,
+        holder: Box<Holder>,
     },
     /// The key's committed value is not the expected one. The request took no key.
     Unexpected {
@@ -178,7 +201,7 @@ pub enum Response {
     },
     /// The waiting request was part of a cycle, and has been dropped.
     Deadlock,
-    /// [`Open::reading`] is too old to start a lease from. Go on under a new identity.
+    /// The reading is too old to start a lease from. After an [`Open`], go on under a new identity.
     Stale,
     /// Durable. The commit must land at or above `min_commit`.
     Prewritten {
@@ -189,12 +212,15 @@ pub enum Response {
     /// The transaction's durable verdict. Any request to the primary may get this.
     Decided(Verdict),
     Undecided,
+    Resumed(Resumed),
+    /// Another has resumed the transaction, or the secret is not that of its latest detach.
+    NotDetached,
 
     /// A follower has noted the heartbeat and passes it on. The leader's reply may follow.
     Noted,
     /// The renewal is durable, except for these transactions, which have these verdicts.
     Renewed {
-        ended: Vec<(u64, Verdict)>,
+        ended: Vec<(TxnId, Verdict)>,
     },
 
     /// The values of the first keys asked for: fewer than all if they fill a chunk.
@@ -209,6 +235,11 @@ pub enum Response {
         resume: Option<Key>,
     },
 
+    /// Keys in order, with `resume` as in [`Response::Rows`].
+    Held {
+        keys: Vec<Key>,
+        resume: Option<Key>,
+    },
     Locks(Vec<LockInfo>),
     Leases(Vec<LeaseInfo>),
     Activity(Box<Activity>),

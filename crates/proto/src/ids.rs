@@ -70,3 +70,11 @@ impl fmt::Display for TxnId {
         write!(f, "{:016x}-{}", self.coordinator, self.number)
     }
 }
+
+impl TxnId {
+    /// Reads what it prints as.
+    pub fn parse(text: &str) -> Option<TxnId> {
+        let (coordinator, number) = text.split_once('-').filter(|(coordinator, _)| coordinator.len() == 16)?;
+        Some(TxnId { coordinator: u64::from_str_radix(coordinator, 16).ok()?, number: number.parse().ok()? })
+    }
+}

@@ -2,6 +2,24 @@
 
 use crate::{GroupId, Key, TxnId};
 use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::net::SocketAddr;
+
+/// A transaction that is in another's way: it holds the row, or the row is kept for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub txn: TxnId,
+    pub primary: GroupId,
+    /// Only its primary knows this.
+    pub name: Option<String>,
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "transaction {}", self.txn)?;
+        self.name.iter().filter(|name| !name.is_empty()).try_for_each(|name| write!(f, " of {name:?}"))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LockInfo {
@@ -20,6 +38,10 @@ pub struct LeaseInfo {
     pub name: String,
     pub lease_ms: u32,
     pub left_ms: u64,
+    /// Since the transaction was opened.
+    pub age_ms: u64,
+    pub address: Option<SocketAddr>,
+    pub detached: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

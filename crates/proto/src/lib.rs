@@ -5,6 +5,7 @@
 
 mod admin;
 mod call;
+mod hold;
 mod ids;
 mod inspect;
 pub mod limits;
@@ -19,6 +20,7 @@ pub mod wire;
 pub use admin::*;
 pub use bytes::Bytes;
 pub use call::*;
+pub use hold::*;
 pub use ids::*;
 pub use inspect::*;
 pub use map::*;

@@ -12,6 +12,8 @@ pub const MAX_CLIENT_LOCKED_BYTES: usize = 1 << 30;
 /// A coordinator keeps what was read without a lock, to refresh it: this much for one transaction, and for all of them.
 pub const MAX_READ_SET_BYTES: usize = 4 << 20;
 pub const MAX_CLIENT_READ_SET_BYTES: usize = 256 << 20;
+/// A detached transaction's writes, with the rows that it has locked and read.
+pub const MAX_DETACHED_BYTES: usize = 128 << 20;
 pub const MAX_NAME_BYTES: usize = 128;
 
 pub const MIN_LEASE_MS: u32 = 2_000;

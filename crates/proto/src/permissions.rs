@@ -94,6 +94,7 @@ impl Permissions {
             Request::Pin { .. } | Request::Leases { .. } | Request::Activity | Request::Status => Ok(()),
             Request::Get(Get { at: _, keys }) => keys.iter().try_for_each(|key| self.read(key)),
             Request::Scan(Scan { at: _, start, end, limit: _ }) => self.read_range(start, end.as_deref()),
+            Request::Held { start, end, limit: _ } => self.read_range(start, end.as_deref()),
             Request::Locks { prefix, limit: _ } => self.read_range(prefix, prefix_end(prefix).as_deref()),
             Request::Lock(Lock { txn, keys, seq: _, open: _, start_ts: _, pinned: _, wait: _, yielding: _ }) => {
                 self.act(txn.id, keys.iter().map(|(key, _)| key))
@@ -104,13 +105,17 @@ impl Permissions {
                 self.act(txn.id, writes.iter().map(|write| &write.key))
             }
             Request::Rollback { txn, start_ts: _ } | Request::Resolve { txn, verdict: _ } => self.act(*txn, []),
-            Request::Heartbeat(Heartbeat { coordinator, numbers, capped, reading: _ }) => {
-                let mut numbers = numbers.iter().chain(capped.iter().flat_map(|(_, numbers)| numbers));
-                self.write([])?;
-                numbers.try_for_each(|&number| self.observe(TxnId { coordinator: *coordinator, number }))
+            Request::Heartbeat(beat) => {
+                self.write([]).and_then(|()| beat.listed().try_for_each(|(_, txn)| self.observe(txn)))
             }
+            Request::Detach(Detach { txn, seq: _, reading: _, ttl_ms: _, part: _, saved: _, secret: _ }) => {
+                self.act(txn.id, [])
+            }
+            Request::Resume(Resume { txn, secret: _, nonce: _, reading: _, part: _, address: _ }) => self.act(*txn, []),
             Request::Outcome { txn } => self.observe(*txn),
-            Request::Command(_) | Request::SkipPast(_) => Err(Forbidden("may not change the whole cluster".to_owned())),
+            Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_) => {
+                Err(Forbidden("may not change the whole cluster".to_owned()))
+            }
         }
     }
 
@@ -128,6 +133,9 @@ impl Permissions {
         }
         match response {
             Response::Leases(leases) => leases.retain(|lease| self.in_scope(lease.txn)),
+            Response::Blocked { holder, key: _ } => {
+                holder.name = holder.name.take().filter(|_| self.in_scope(holder.txn))
+            }
             Response::Activity(activity) => self.redact_activity(activity),
             Response::Status(status) => {
                 status.replicas.iter_mut().for_each(|replica| self.redact_activity(&mut replica.activity));
@@ -143,7 +151,9 @@ impl Permissions {
             | Response::Timestamp(_)
             | Response::Granted(_)
             | Response::Queued { .. }
-            | Response::Blocked { .. }
+            | Response::Resumed(_)
+            | Response::NotDetached
+            | Response::Held { .. }
             | Response::Unexpected { .. }
             | Response::Conflict { .. }
             | Response::Deadlock

@@ -2,6 +2,7 @@
 
 use crate::{GroupId, Key, LeaseTime, Timestamp, TxnId, Value};
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 
 /// What every shard needs to know of a transaction that holds something there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,10 +42,14 @@ pub enum AbortReason {
     Conflict,
     /// A one-shot commit met another transaction's lock. Lock the keys under a new identity.
     Blocked,
+    /// An operator ended it.
+    Aborted,
+    /// It was open for longer than [`Open::max_hold_ms`].
+    MaxHold,
 }
 
 /// Creates the primary's record, and starts the lease.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Open {
     /// The last reading heard from the primary when this identity was chosen. It is the identity's
     /// birth, so every request that opens it carries the same one. Refused as stale after two
@@ -52,6 +57,10 @@ pub struct Open {
     pub reading: LeaseTime,
     /// Shown to operators.
     pub name: String,
+    /// Of the application, for operators. Only a gateway gives it: otherwise the node puts in its caller's.
+    pub address: Option<SocketAddr>,
+    /// The transaction is rolled back this long after it was opened, however it is renewed.
+    pub max_hold_ms: Option<u64>,
 }
 
 /// Takes keys of one shard: all of them at one instant, or none.
@@ -199,7 +208,7 @@ pub struct Commit {
 }
 
 /// Renews the listed transactions of one coordinator at their primary.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub coordinator: u64,
     /// The last reading heard from this shard. A lease counts from the earlier of the heartbeat's
@@ -209,6 +218,19 @@ pub struct Heartbeat {
     /// More numbers, of transactions that are run for somebody else. Their leases count from no later than
     /// the reading at which that one was last known to be alive.
     pub capped: Vec<(LeaseTime, Vec<u64>)>,
+    /// Transactions that other coordinators began, each with such a reading or the highest there is.
+    pub resumed: Vec<(LeaseTime, TxnId)>,
+}
+
+impl Heartbeat {
+    /// Each transaction, with the latest that its lease may count from.
+    pub fn listed(&self) -> impl Iterator<Item = (LeaseTime, TxnId)> {
+        let capped = self.capped.iter().map(|(cap, numbers)| (*cap, numbers));
+        let own = std::iter::once((LeaseTime::MAX, &self.numbers)).chain(capped).flat_map(move |(cap, numbers)| {
+            numbers.iter().map(move |&number| (cap, TxnId { coordinator: self.coordinator, number }))
+        });
+        own.chain(self.resumed.iter().copied())
+    }
 }
 
 /// Reads at `at`, or at a new timestamp from the oracle if that is `NONE`.

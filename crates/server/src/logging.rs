@@ -3,6 +3,7 @@
 //! Invariant: logging never makes the loop wait, and nobody outside can make the log grow fast.
 
 use leasehold_core::node::Event;
+use leasehold_proto::AbortReason;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -30,9 +31,11 @@ pub(crate) use limited;
 pub(crate) fn event(event: &Event) {
     match event {
         // The name is the application's text, so it is quoted and escaped.
-        Event::Expired { group, txn, name, lease_ms } => {
-            limited!(info, shard = group, %txn, ?name, lease_ms, "lease expired");
-        }
+        Event::Ended { group, txn, name, lease_ms, reason } => match reason {
+            AbortReason::Aborted => tracing::warn!(shard = group, %txn, ?name, "aborted by an operator"),
+            AbortReason::MaxHold => limited!(info, shard = group, %txn, ?name, "held past its max_hold"),
+            _ => limited!(info, shard = group, %txn, ?name, lease_ms, "lease expired"),
+        },
         Event::Damaged { .. } => tracing::error!("{event}"),
         _ => tracing::info!("{event}"),
     }

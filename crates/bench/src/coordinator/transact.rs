@@ -83,7 +83,7 @@ impl Coordinator {
         (attempt.answered, attempt.met_holder) = (self.clock.now(), txn.met_holder());
         let values = match grant {
             Err(Error::Unexpected { .. }) if plan.writes.seats.is_some() => return Ok(End::SoldOut),
-            Err(Error::LockTimeout) if attempt.met_holder => return Ok(End::GaveUp),
+            Err(Error::LockTimeout { .. }) if attempt.met_holder => return Ok(End::GaveUp),
             grant => grant?,
         };
 

@@ -130,7 +130,7 @@ impl Leader {
             Ok(self.clock.now())
         };
         match patiently(queue).await {
-            Err(Error::LockTimeout) => Ok(None),
+            Err(Error::LockTimeout { .. }) => Ok(None),
             granted => Ok(Some(granted?)),
         }
     }

@@ -270,7 +270,7 @@ impl Recorded<'_> {
             Err(error) => error,
         };
         let failure = match error {
-            Error::Locked { .. } | Error::LockTimeout => Failure::Busy,
+            Error::Locked { .. } | Error::LockTimeout { .. } => Failure::Busy,
             Error::Unexpected { .. } => Failure::Condition,
             Error::Conflict { .. } => Failure::Conflict,
             Error::Deadlock => Failure::Deadlock,

@@ -55,7 +55,7 @@ async fn shop(db: Client, name: String, tally: Arc<Tally>) -> Result<()> {
         sleep(Duration::from_millis(rand::random_range(0..600))).await;
         if let Err(error) = checkout(&db, &name, &tally).await {
             match error.downcast_ref() {
-                Some(Error::Unexpected { .. } | Error::LockTimeout) => {}
+                Some(Error::Unexpected { .. } | Error::LockTimeout { .. }) => {}
                 Some(cause) if Error::is_transient(cause) => {}
                 _ => return Err(error),
             }

@@ -198,10 +198,11 @@ impl Acquire {
                 txn.met_holder = true;
                 plan.queued(world, reply.group);
             }
-            (Response::Blocked { key }, Plan::InOrder(plan)) => {
+            (Response::Blocked { key, holder }, Plan::InOrder(plan)) => {
                 txn.met_holder = true;
                 self.reading.give_up_at = world.give_up_at();
-                self.reading.failure = self.reading.failure.take().or(plan.missed(world, reply.group, key).err());
+                self.reading.failure =
+                    self.reading.failure.take().or(plan.missed(world, reply.group, key, holder).err());
             }
             (response, _) => self.reading.other(txn, world, response),
         }
@@ -221,7 +222,7 @@ impl Acquire {
 
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<()> {
         match txn.verdict().map(ended).or(self.reading.failure.take()) {
-            Some(Error::RolledBack(_)) if self.first => self.start_over(txn, world),
+            Some(error @ Error::RolledBack(_)) if self.first && !error.is_deliberate() => self.start_over(txn, world),
             Some(error) => {
                 if let (&Error::RolledBack(reason), false) = (&error, txn.commit_sent()) {
                     txn.abort(world);

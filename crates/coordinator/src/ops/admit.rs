@@ -24,7 +24,13 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         Op::Lock { keys, .. } => keys.iter().map(|(key, _)| at(key)).max(),
         Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).max(),
         Op::Token | Op::Commit { .. } => txn.writes.keys().map(at).max(),
-        Op::Stamp | Op::Rollback | Op::Outcome(_) | Op::Settle(_) | Op::Raw { .. } => None,
+        Op::Stamp
+        | Op::Rollback
+        | Op::Detach { .. }
+        | Op::Resume(_)
+        | Op::Outcome(_)
+        | Op::Settle(_)
+        | Op::Raw { .. } => None,
     };
     let Some(shed) = shed else { return Ok(()) };
     let lot = match op {

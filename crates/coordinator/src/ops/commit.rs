@@ -72,11 +72,11 @@ impl Committing {
             (_, Response::Leader { .. } | Response::Decided(_)) => return,
             (Stage::Prewriting, Response::Granted(_)) => {}
             (Stage::Prewriting, Response::Prewritten { min_commit }) => self.staging.prewritten(reply.id, min_commit),
-            (stage @ (Stage::Prewriting | Stage::Committing), Response::Blocked { key }) => {
+            (stage @ (Stage::Prewriting | Stage::Committing), Response::Blocked { key, holder }) => {
                 txn.met_holder = true;
                 world.contention.note(&key);
                 match stage {
-                    _ if self.may_restart => self.reading.failure = Some(Error::Locked { key }),
+                    _ if self.may_restart => self.reading.failure = Some(Error::Locked { key, holder: Some(holder) }),
                     Stage::Prewriting => self.staging.blocked(reply.id),
                     _ => *stage = Stage::Blocked,
                 }

@@ -19,6 +19,9 @@ use leasehold_proto::*;
 /// can be lost. The new grant says whether they are.
 const RECHECK: Micros = 500 * MS;
 
+/// A wait that has run out ends with one more try, whose refusal names the key and its holder. It gets this long.
+const LAST_TRY: Micros = 200 * MS;
+
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Idle,
@@ -83,6 +86,8 @@ pub(super) struct InOrder {
     prefix: usize,
     /// `None` for a call that does not wait.
     wait_until: Option<Micros>,
+    /// Once the wait has run out: when the last try is given up, and a key that was waited for.
+    last_try: Option<(Micros, Key)>,
     /// The transaction holds keys from before this call.
     earlier: bool,
     /// Set once the first part after the prefix is found to be held by another.
@@ -103,7 +108,7 @@ impl InOrder {
         };
         let parts = by_shard(world, keys.into_iter(), |(key, _)| key).into_iter().map(part).collect();
         let wait_until = (wait > 0).then(|| world.now().saturating_add(wait));
-        InOrder { parts, prefix: 0, wait_until, earlier, recheck_at: None }
+        InOrder { parts, prefix: 0, wait_until, last_try: None, earlier, recheck_at: None }
     }
 
     pub fn primary(&self, world: &World) -> Option<GroupId> {
@@ -154,12 +159,17 @@ impl InOrder {
         }
     }
 
-    pub fn missed(&mut self, world: &mut World, shard: GroupId, key: Key) -> Result<(), Error> {
+    pub fn missed(&mut self, world: &mut World, shard: GroupId, key: Key, holder: Box<Holder>) -> Result<(), Error> {
         world.contention.note(&key);
         if let Some(part) = self.part(shard) {
             part.state = State::Missed;
         }
-        self.wait_until.map(drop).ok_or(Error::Locked { key })
+        let holder = Some(holder);
+        match (self.wait_until, &self.last_try) {
+            (Some(_), _) => Ok(()),
+            (None, Some(_)) => Err(Error::LockTimeout { key, holder }),
+            (None, None) => Err(Error::Locked { key, holder }),
+        }
     }
 
     /// Forgets every grant, to start again. Returns whether the call was standing in line.
@@ -191,11 +201,14 @@ impl InOrder {
             let missed = self.parts[prefix + 1..].iter_mut().filter(|part| part.state == State::Missed);
             missed.for_each(|part| part.state = State::Idle);
         }
-        let blocked = self.parts.iter().any(Part::is_blocked);
-        if blocked && self.wait_until.is_some_and(|end| now >= end) {
-            return Err(Error::LockTimeout);
+        if self.wait_until.is_some_and(|end| now >= end) {
+            self.stop_waiting(txn, world);
         }
-        let mut wake = self.wait_until.filter(|_| blocked).unwrap_or(Micros::MAX);
+        let mut wake = match &self.last_try {
+            Some((end, key)) if now >= *end => return Err(Error::LockTimeout { key: key.clone(), holder: None }),
+            Some((end, _)) => *end,
+            None => self.wait_until.filter(|_| self.parts.iter().any(Part::is_blocked)).unwrap_or(Micros::MAX),
+        };
         if self.parts[prefix].is_blocked() && txn.identity().opened {
             self.recheck_at.get_or_insert(now + RECHECK);
         }
@@ -210,6 +223,17 @@ impl InOrder {
             return Ok(Progress::Until(wake));
         }
         pending::<()>(world, give_up_at).map(|_| Progress::Until(wake.min(give_up_at)))
+    }
+
+    /// Asks again, without waiting, wherever the call is blocked.
+    fn stop_waiting(&mut self, txn: &mut Transaction, world: &mut World) {
+        for part in self.parts.iter_mut().filter(|part| part.is_blocked()) {
+            if let State::Asking { call, .. } = std::mem::replace(&mut part.state, State::Idle) {
+                txn.close_call(world, call);
+            }
+            self.last_try.get_or_insert((world.now() + LAST_TRY, part.keys[part.found.len()].0.clone()));
+            (self.wait_until, self.recheck_at) = (None, None);
+        }
     }
 
     /// Before waiting at the lowest missing shard: leaves any other line, and gives back what should

@@ -8,6 +8,7 @@ mod acquire;
 mod admit;
 mod ask;
 mod commit;
+mod detach;
 mod in_order;
 mod read;
 mod refresh;
@@ -15,12 +16,14 @@ mod scan;
 mod skip;
 mod stage;
 
-use crate::txn::Transaction;
+use crate::router::Target;
+use crate::txn::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
 use acquire::Acquire;
 use ask::Ask;
 use commit::Committing;
+use detach::{Detaching, Resuming};
 use leasehold_proto::*;
 use read::Read;
 use scan::Merge;
@@ -59,7 +62,8 @@ fn refusal(response: Response) -> Error {
             "this client's transactions have their share of a node's memory for locks; end some of them".into(),
         ),
         Response::TooOld => Error::TooOld,
-        Response::Blocked { key } => Error::Locked { key },
+        Response::Blocked { key, holder } => Error::Locked { key, holder: Some(holder) },
+        Response::NotDetached => Error::AlreadyResumed,
         Response::Unexpected { key } => Error::Unexpected { key },
         Response::Conflict { key } => Error::Conflict { keys: vec![key] },
         Response::Deadlock => Error::Deadlock,
@@ -99,11 +103,13 @@ pub(crate) enum Running {
     Skip(Acquire),
     Token(Acquire),
     Commit(Committing),
+    Detach(Box<Detaching>),
+    Resume(Box<Resuming>),
 }
 
 impl Running {
     pub fn start(op: Op, txn: &mut Transaction, world: &mut World) -> Result<Running, Error> {
-        if !matches!(op, Op::Commit { .. } | Op::Rollback) {
+        if !matches!(op, Op::Commit { .. } | Op::Rollback) || txn.phase == Phase::Detached {
             if let Some(verdict) = txn.verdict() {
                 return Err(ended(verdict));
             }
@@ -122,6 +128,8 @@ impl Running {
             Op::SkipLocked { keys, limit } => Running::Skip(Acquire::skip(txn, world, keys, limit)?),
             Op::Token => Running::Token(Acquire::open(txn, world)),
             Op::Commit { wait } => Running::Commit(Committing::new(txn, world, wait)),
+            Op::Detach { ttl, secret } => Running::Detach(Detaching::new(txn, world, ttl, secret)?.into()),
+            Op::Resume(handle) => Running::Resume(Resuming::new(txn, world, handle)?.into()),
             Op::Rollback => Running::Ask(Ask::rollback(txn, world)),
             Op::Outcome(token) => Running::Ask(Ask::outcome(txn, world, token, !token.opened)?),
             Op::Settle(token) => Running::Ask(Ask::outcome(txn, world, token, true)?),
@@ -130,6 +138,20 @@ impl Running {
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, mut reply: Reply) {
+        if !matches!(self, Running::Ask(_))
+            && let Some(identity) = txn.identity.as_ref().filter(|it| it.opened)
+        {
+            let Txn { id, primary, .. } = identity.txn;
+            match reply.response {
+                // Only the primary knows why, and that decides whether to try again.
+                Response::LockLost if reply.group != primary => {
+                    txn.call(world, Target::Leader(primary), Request::Outcome { txn: id });
+                    return;
+                }
+                Response::Undecided => reply.response = Response::LockLost,
+                _ => {}
+            }
+        }
         // An `Ask` may be about another transaction.
         if !matches!(self, Running::Ask(_))
             && let (Response::Decided(verdict), Some(identity)) = (&reply.response, &mut txn.identity)
@@ -148,6 +170,8 @@ impl Running {
                 acquire.reply(txn, world, reply)
             }
             Running::Commit(commit) => commit.reply(txn, world, reply),
+            Running::Detach(detach) => detach.reply(txn, world, reply),
+            Running::Resume(resume) => resume.reply(txn, world, reply),
         }
     }
 
@@ -180,6 +204,8 @@ impl Running {
                 .map(|()| Answer::Taken(acquire.granted().map(|(key, _)| (key.clone(), value(txn, key))).collect())),
             Running::Token(acquire) => acquire.advance(txn, world)?.map(|()| Answer::Token(txn.token())),
             Running::Commit(commit) => commit.advance(txn, world)?.map(Answer::Timestamp),
+            Running::Detach(detach) => detach.advance(txn, world)?.map(Answer::Detached),
+            Running::Resume(resume) => resume.advance(txn, world)?.map(|()| Answer::Done),
         })
     }
 
@@ -189,8 +215,16 @@ impl Running {
         match self {
             Running::Lock(acquire, _) | Running::Skip(acquire) | Running::Token(acquire) => acquire.undo(txn, world),
             Running::Commit(_) => txn.abort(world),
+            Running::Detach(detach) => detach.undo(txn, world),
+            Running::Resume(resume) => resume.undo(txn, world),
             Running::Ask(ask) if ask.is_rollback() => txn.abort(world),
             Running::Ask(_) | Running::Read(_) | Running::Scan(_) => {}
         }
+    }
+}
+
+impl From<Response> for Error {
+    fn from(response: Response) -> Error {
+        refusal(response)
     }
 }

@@ -15,19 +15,19 @@ use leasehold_proto::*;
 
 pub(crate) struct Identity {
     pub txn: Txn,
-    cluster: u64,
-    reading: LeaseTime,
+    pub(super) cluster: u64,
+    pub(super) reading: LeaseTime,
     /// The primary's record is durable.
     pub opened: bool,
     /// The primary refused the only request that would have opened it, so there is nothing to roll back.
-    refused: bool,
-    seq: u32,
+    pub(super) refused: bool,
+    pub(super) seq: u32,
     /// The other shards that may hold something of it.
-    secondaries: Vec<GroupId>,
+    pub secondaries: Vec<GroupId>,
     /// Those that have had a prewrite, and have not said since that somebody waits.
     pub patient: Vec<GroupId>,
     /// Unacknowledged releases. Nothing else is sent to their shards meanwhile.
-    releases: Vec<(u64, GroupId)>,
+    pub releases: Vec<(u64, GroupId)>,
     pub commit_sent: bool,
     pub verdict: Option<Verdict>,
     /// Its lease counts from here, for as long as it is not being renewed.
@@ -35,6 +35,11 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    pub fn next_seq(&mut self) -> u32 {
+        self.seq += 1;
+        self.seq
+    }
+
     /// A primary says "never opened" of a record that it had only after it has collected the real
     /// verdict, which may have been a commit.
     pub fn believes(&self, verdict: Verdict) -> bool {
@@ -65,6 +70,7 @@ impl Transaction {
     pub fn commit_error(&mut self) -> Option<Error> {
         match self.committed_at() {
             Some(at) => Some(Error::Committed { at }),
+            None if self.phase == Phase::Detached => Some(Error::Detached),
             None if self.commit_sent() && self.verdict().is_none() => Some(Error::Unknown { token: self.token() }),
             None => None,
         }
@@ -112,10 +118,23 @@ impl Transaction {
     /// Takes a new identity without a lease, for a commit that needs no record.
     pub fn identify(&mut self, world: &mut World, primary: GroupId) {
         let id = self.admitted_as.take().unwrap_or_else(|| world.next_txn(&self.options));
+        self.set_identity(world, Txn { id, primary, lease_ms: self.options.lease_ms });
+    }
+
+    /// Takes the identity that a resume has won, and starts to renew its lease.
+    pub fn take_over(&mut self, world: &mut World, txn: Txn, seq: u32, since: Micros) {
+        self.set_identity(world, txn);
+        let identity = self.identity();
+        (identity.opened, identity.seq, identity.since) = (true, seq, since);
+        self.options.lease_ms = txn.lease_ms;
+        world.heartbeats.join(world.router.now, self.handle, txn, since, self.alive_at);
+    }
+
+    fn set_identity(&mut self, world: &mut World, txn: Txn) {
         self.identity = Some(Identity {
-            txn: Txn { id, primary, lease_ms: self.options.lease_ms },
+            txn,
             cluster: world.router.map.cluster,
-            reading: world.router.reading(primary).clock,
+            reading: world.router.reading(txn.primary).clock,
             opened: false,
             refused: false,
             seq: 0,
@@ -154,7 +173,8 @@ impl Transaction {
         let identity = self.identity.as_mut().expect("an identity is chosen before it locks");
         identity.seq += 1;
         let opens = shard == identity.txn.primary && !identity.opened;
-        let open = opens.then(|| Open { reading: identity.reading, name: self.options.name.clone() });
+        let Options { ref name, address, max_hold_ms, .. } = self.options;
+        let open = opens.then(|| Open { reading: identity.reading, name: name.clone(), address, max_hold_ms });
         let (txn, seq) = (identity.txn, identity.seq);
         Lock { txn, seq, open, start_ts, pinned, keys: Vec::new(), wait: Wait::No, yielding: false }
     }

@@ -2,6 +2,7 @@
 
 mod identity;
 mod read_set;
+mod saved;
 
 use crate::heartbeats;
 use crate::router::{Owner, Target};
@@ -24,6 +25,8 @@ pub(crate) enum Phase {
     Ending,
     /// It has committed without a verdict, since it had no lock and no write.
     CommittedEmpty,
+    /// It has been handed to its record.
+    Detached,
 }
 
 pub(crate) struct Transaction {
@@ -60,7 +63,10 @@ pub(crate) struct Transaction {
 }
 
 impl Transaction {
-    pub fn new(handle: Handle, options: Options, now: Micros) -> Transaction {
+    pub fn new(handle: Handle, mut options: Options, now: Micros) -> Transaction {
+        // Other shards start to watch the primary after a lease, so that must not be long after the hold has ended.
+        let max_hold_ms = options.max_hold_ms.and_then(|ms| ms.try_into().ok()).unwrap_or(u32::MAX);
+        options.lease_ms = options.lease_ms.min(max_hold_ms.max(MIN_LEASE_MS));
         Transaction {
             handle,
             phase: Phase::Fresh,
@@ -105,7 +111,7 @@ impl Transaction {
     }
 
     pub fn check_usable(&self) -> Result<(), Error> {
-        if matches!(self.phase, Phase::Ending | Phase::CommittedEmpty) {
+        if matches!(self.phase, Phase::Ending | Phase::CommittedEmpty | Phase::Detached) {
             return Err(Error::Invalid("the transaction has ended".into()));
         }
         Ok(())
@@ -158,6 +164,10 @@ impl Transaction {
         id
     }
 
+    pub fn has_calls(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
     pub fn close_call(&mut self, world: &mut World, id: u64) {
         world.router.close(id);
         self.calls.retain(|&open| open != id);
@@ -200,7 +210,9 @@ impl Transaction {
     }
 
     pub fn lease(&self, world: &World, now: Micros) -> Lease {
-        let Some(identity) = &self.identity else { return Lease::None };
+        let Some(identity) = &self.identity else {
+            return if self.phase == Phase::Detached { Lease::Lost } else { Lease::None };
+        };
         let Txn { lease_ms, .. } = identity.txn;
         let counts_from = world.heartbeats.counts_from(identity.txn).unwrap_or(identity.since);
         match identity.verdict {

@@ -10,11 +10,12 @@ use crate::world::World;
 use leasehold_proto::limits::{MAX_CLIENT_READ_SET_BYTES, MAX_READ_SET_BYTES};
 use leasehold_proto::{Key, Value};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 /// What remembering a row costs beyond its bytes.
 const ROW_BYTES: usize = 256;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ReadSet {
     pub keys: FxHashMap<Key, Option<Value>>,
     pub ranges: Vec<RangeRead>,
@@ -22,6 +23,7 @@ pub(crate) struct ReadSet {
 }
 
 /// All the rows of `start..end`.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RangeRead {
     pub start: Key,
     pub end: Option<Key>,

@@ -2,7 +2,7 @@
 
 use super::PeerMessage;
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{GroupId, META, NodeId, Notice, TxnId};
+use leasehold_proto::{AbortReason, GroupId, META, NodeId, Notice, TxnId};
 use std::fmt;
 
 /// [`super::Node::poll`] appends to these, and the driver drains them.
@@ -42,7 +42,8 @@ pub enum Event {
         term: u64,
         why: &'static str,
     },
-    Expired {
+    Ended {
+        reason: AbortReason,
         group: GroupId,
         txn: TxnId,
         name: String,
@@ -69,8 +70,8 @@ impl fmt::Display for Event {
             Event::Map { epoch } => write!(f, "the cluster map is at epoch {epoch}"),
             Event::Leading { group, term } => write!(f, "{}: leading in term {term}", name(group)),
             Event::SteppedDown { group, term, why } => write!(f, "{}: stopped leading term {term}: {why}", name(group)),
-            Event::Expired { group, txn, name: label, lease_ms } => {
-                write!(f, "{}: the {lease_ms} ms lease of transaction {txn} {label:?} ran out", name(group))
+            Event::Ended { group, txn, name: label, reason, .. } => {
+                write!(f, "{}: transaction {txn} {label:?} was rolled back: {reason:?}", name(group))
             }
             Event::Damaged { group, error } => write!(f, "{}: the replica is damaged: {error}", name(group)),
             Event::Replica { group, what } => write!(f, "{}: {what}", name(group)),

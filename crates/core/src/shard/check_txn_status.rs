@@ -6,6 +6,7 @@
 //! a [grace](super::lease) it is neither expired nor served.
 
 use super::Result;
+use super::effect::Record;
 use super::leader::Leader;
 use super::rollback::is_stand_in;
 use super::table::Slot;
@@ -38,12 +39,20 @@ impl Leader {
         if self.leases.in_grace(cx.now) {
             return Ok(TxnStatus::Overdue);
         }
-        let event = Output::Expired { txn, name: record.name(), lease_ms: holder.txn.lease_ms };
-        let verdict = self.rollback_verdict(AbortReason::Expired, Timestamp::NONE);
-        self.counters.expiries += 1;
+        let at_limit = lease.is_some_and(|lease| record.hold_until == Some(lease.deadline));
+        self.counters.expiries += u64::from(!at_limit);
+        self.end_holder(cx, txn, if at_limit { AbortReason::MaxHold } else { AbortReason::Expired })
+            .map(TxnStatus::Decided)
+    }
+
+    /// Rolls back an open transaction that has not asked for it, and says so in the operator's log.
+    pub fn end_holder(&mut self, cx: &Context, txn: TxnId, reason: AbortReason) -> Result<Verdict> {
+        let holder = self.state.table.get(txn).expect("it is open");
+        let (name, lease_ms) = (holder.record.as_ref().map(Record::name).unwrap_or_default(), holder.txn.lease_ms);
+        let verdict = self.rollback_verdict(reason, Timestamp::NONE);
         self.decide(cx, txn, verdict)?;
-        self.out.send(event);
-        Ok(TxnStatus::Decided(verdict))
+        self.out.send(Output::Ended { txn, name, lease_ms, reason });
+        Ok(verdict)
     }
 
     pub fn outcome(&mut self, cx: &Context, from: ReplyTo, txn: TxnId) -> Result {

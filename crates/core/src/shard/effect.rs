@@ -5,11 +5,13 @@
 //! the request or the entry, so reading and writing them allocates nothing.
 
 use super::Result;
-use super::table::Blob;
+use super::detach::Detached;
+use super::table::{Blob, Lease};
 use crate::format;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::net::SocketAddr;
 
 pub type List<T> = SmallVec<[T; 4]>;
 
@@ -71,6 +73,26 @@ pub enum Change<'a> {
         writes: List<Write<'a>>,
         keep: u32,
     },
+    /// Adds a part of the coordinator's state to the record. Part zero replaces an earlier detach.
+    Save {
+        seq: u32,
+        part: u32,
+        #[serde(with = "serde_bytes")]
+        saved: &'a [u8],
+    },
+    /// The lease ends at this time, and no heartbeat moves it.
+    Detach {
+        secret: u128,
+        deadline: LeaseTime,
+    },
+    Resume {
+        seq: u32,
+        resumer: TxnId,
+        address: Option<SocketAddr>,
+        deadline: LeaseTime,
+    },
+    /// Lowers the time since which another primary's transaction counts as having been here.
+    Backdate(LeaseTime),
 }
 
 /// What only the primary knows of a transaction.
@@ -79,9 +101,24 @@ pub struct Record {
     pub name: Blob,
     /// The first start timestamp, or `NONE` if the record was opened ahead of it.
     pub start_ts: Timestamp,
+    pub address: Option<SocketAddr>,
+    /// The lease is never renewed past this.
+    pub hold_until: Option<LeaseTime>,
+    pub detached: Option<Box<Detached>>,
 }
 
 impl Record {
+    pub fn new(name: &[u8], start_ts: Timestamp) -> Record {
+        Record { name: name.into(), start_ts, address: None, hold_until: None, detached: None }
+    }
+
+    /// A lease that ends at `deadline` unless it is renewed.
+    pub fn lease(&self, ms: u32, deadline: LeaseTime) -> Lease {
+        let unowned = self.detached.as_ref().is_some_and(|detached| detached.has_no_owner());
+        let limit = self.hold_until.into_iter().chain(unowned.then_some(deadline)).min().unwrap_or(LeaseTime::MAX);
+        Lease { deadline: deadline.min(limit), limit, ms }
+    }
+
     pub fn name(&self) -> String {
         String::from_utf8_lossy(&self.name).into()
     }

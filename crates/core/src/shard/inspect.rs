@@ -1,16 +1,18 @@
-//! Shows operators who holds what. Nothing here changes the shard.
+//! Shows who holds what. Nothing here changes the shard.
 
 use super::Result;
 use super::leader::Leader;
 use super::table::{Blob, Cursor, Held, START, Slot};
 use crate::machine::ReplyTo;
-use leasehold_proto::limits::MAX_FRAME_BYTES;
+use leasehold_proto::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
 use leasehold_proto::*;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 
 const WAITERS_SHOWN: usize = 5;
 const MAX_LISTINGS: usize = 16;
+/// In one answer, since other requests wait meanwhile.
+const HELD_KEYS: usize = 4_096;
 const ROWS_SHOWN: usize = 10;
 /// More than a listed lock takes beside its key.
 const LISTING_BYTES: usize = 160;
@@ -61,6 +63,25 @@ impl Leader {
         self.out.reply(to, Response::Locks(locks));
     }
 
+    pub fn list_held(&mut self, to: ReplyTo, start: Key, end: Option<Key>, limit: u32) -> Result {
+        self.state.table.keep_in_order();
+        if self.state.table.is_ordering() {
+            return self.defer(to, Request::Held { start, end, limit });
+        }
+        let mut held = self.state.table.held_from(&start).take_while(|key| end.as_deref().is_none_or(|end| *key < end));
+        let (mut keys, mut bytes) = (Vec::new(), 0);
+        while keys.len() < HELD_KEYS.min(limit as usize)
+            && bytes < CHUNK_BYTES
+            && let Some(key) = held.next()
+        {
+            bytes += key.len();
+            keys.push(Key::copy_from_slice(key));
+        }
+        let resume = held.next().map(Key::copy_from_slice);
+        drop(held);
+        self.answer(to, Response::Held { keys, resume })
+    }
+
     fn lock_info(&self, key: &[u8]) -> Option<LockInfo> {
         let Held { holder, lock, .. } = self.state.table.find(key)?;
         let queue = self.queues.queue(key);
@@ -77,8 +98,16 @@ impl Leader {
     pub fn list_leases(&self, now: LeaseTime, txns: &[TxnId]) -> Vec<LeaseInfo> {
         let lease = |&txn: &TxnId| {
             let slot = self.state.table.txns().slots.get(&txn)?;
-            let (lease, name) = (slot.lease?, slot.state.record.as_ref()?.name());
-            Some(LeaseInfo { txn, name, lease_ms: lease.ms, left_ms: lease.deadline.saturating_sub(now) })
+            let (lease, record) = (slot.lease?, slot.state.record.as_ref()?);
+            Some(LeaseInfo {
+                txn,
+                name: record.name(),
+                lease_ms: lease.ms,
+                left_ms: lease.deadline.saturating_sub(now),
+                age_ms: now.saturating_sub(slot.state.since),
+                address: record.address,
+                detached: slot.state.has_no_owner(),
+            })
         };
         txns.iter().filter_map(lease).take(MAX_FRAME_BYTES / (limits::MAX_NAME_BYTES + LISTING_BYTES)).collect()
     }

@@ -115,7 +115,7 @@ impl Leader {
     pub fn open(&mut self, cx: &Context, Txn { id, primary, lease_ms }: Txn, record: Record, deadline: LeaseTime) {
         let early = self.ceiling.passed().filter(|_| record.start_ts == Timestamp::NONE);
         let oldest = early.unwrap_or(record.start_ts);
-        self.leases.expect(deadline);
+        self.leases.expect(record.lease(lease_ms, deadline).deadline);
         self.change(id, Change::Enter { primary, lease_ms, since: cx.now, oldest, record: Some((record, deadline)) });
     }
 
@@ -174,6 +174,9 @@ impl Leader {
                 let is_primary = txn.primary == self.id;
                 return self.answer(from, if is_primary { Response::Decided(verdict) } else { Response::LockLost });
             }
+            if holder.has_no_owner() && !matches!(request, Request::Detach(_)) {
+                return self.answer(from, Response::Invalid("the transaction is detached".into()));
+            }
         }
         let needs_keys = !matches!(request, Request::Heartbeat(_) | Request::Rollback { .. } | Request::Resolve { .. });
         if needs_keys && (!self.state.table.is_indexed() || self.meets_unapplied_commit(&request)) {
@@ -197,6 +200,10 @@ impl Leader {
             }
             Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now),
             Request::Outcome { txn } => self.outcome(cx, from, txn),
+            Request::Abort { txn } => self.abort(cx, from, txn),
+            Request::Detach(detach) => self.detach(cx, from, detach),
+            Request::Resume(resume) => self.resume(cx, from, resume),
+            Request::Held { start, end, limit } => self.list_held(from, start, end, limit),
             Request::Get(_) | Request::Scan(_) => self.read(cx, from, request, fresh),
             Request::Locks { prefix, limit } => self.list_locks(from, prefix, limit),
             Request::Leases { txns } => self.answer(from, Response::Leases(self.list_leases(cx.now, &txns))),
@@ -243,7 +250,7 @@ impl Leader {
 
     /// Does one step of each job that is too long to do at once.
     pub fn background_step(&mut self, cx: &Context) -> Result {
-        if !self.state.table.is_indexed() {
+        if !self.state.table.is_indexed() || self.state.table.is_ordering() {
             self.state.table.index_step();
             self.serve_deferred(cx)?;
         }
@@ -257,7 +264,7 @@ impl Leader {
     fn has_background_work(&self, now: LeaseTime) -> bool {
         let table = &self.state.table;
         let sweeps = self.leases.is_sweeping(now) || self.watches.sweep.is_running() || self.reports.sweep.is_running();
-        sweeps || !table.is_indexed() || table.decided().is_some() || !self.listings.is_empty()
+        sweeps || !table.is_indexed() || table.is_ordering() || table.decided().is_some() || !self.listings.is_empty()
     }
 
     pub fn flush(&mut self, cx: &Context) -> Batch {

@@ -68,32 +68,34 @@ pub fn counts_from(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> Lea
     arrived.min(reading.saturating_add(heartbeat_interval_ms(lease_ms)))
 }
 
+/// Whether a request that would start a lease from `reading` is too late for that.
+pub fn is_stale(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> bool {
+    arrived.saturating_sub(reading) > 2 * heartbeat_interval_ms(lease_ms)
+}
+
 impl Leader {
     pub fn heartbeat(&mut self, cx: &Context, from: ReplyTo, beat: Heartbeat, arrived: LeaseTime) -> Result {
-        let Heartbeat { coordinator, reading, numbers, capped } = beat;
         let arrived = arrived.min(cx.now);
         self.counters.heartbeats += 1;
-        let (mut renewed, mut others) = (BTreeMap::<LeaseTime, Vec<u64>>::new(), Vec::new());
-        for (cap, numbers) in std::iter::once((LeaseTime::MAX, numbers)).chain(capped) {
-            for &number in &numbers {
-                let lease = self.state.table.lease_mut(TxnId { coordinator, number });
-                let Some(lease) = lease.filter(|lease| arrived <= lease.deadline) else {
-                    others.push(number);
-                    continue;
-                };
-                let from = counts_from(lease.ms, reading, arrived).min(cap);
-                // Followers pass on copies. A copy's answer follows the entry of the first.
-                if lease.renew(from) {
-                    renewed.entry(from).or_insert_with(|| Vec::with_capacity(numbers.len().min(16))).push(number);
-                }
+        let (mut renewed, mut others) = (BTreeMap::<(u64, LeaseTime), Vec<u64>>::new(), Vec::new());
+        for (cap, txn) in beat.listed() {
+            let Some(lease) = self.state.table.lease_mut(txn).filter(|lease| arrived <= lease.deadline) else {
+                others.push(txn);
+                continue;
+            };
+            let from = counts_from(lease.ms, beat.reading, arrived).min(cap);
+            // Followers pass on copies. A copy's answer follows the entry of the first.
+            if lease.renew(from) {
+                renewed.entry((txn.coordinator, from)).or_default().push(txn.number);
             }
         }
-        let effects = renewed.into_iter().map(|(from, numbers)| Effect::Renew { coordinator, numbers, from });
+        let effects =
+            renewed.into_iter().map(|((coordinator, from), numbers)| Effect::Renew { coordinator, numbers, from });
         self.leases.renewals.extend(effects);
         let (mut ended, mut in_doubt) = (Vec::new(), false);
-        for number in others {
-            match self.check_txn_status(cx, TxnId { coordinator, number })? {
-                TxnStatus::Decided(verdict) => ended.push((number, verdict)),
+        for txn in others {
+            match self.check_txn_status(cx, txn)? {
+                TxnStatus::Decided(verdict) => ended.push((txn, verdict)),
                 TxnStatus::Overdue => in_doubt = true,
                 TxnStatus::Open { .. } | TxnStatus::Unknown => {}
             }
@@ -115,10 +117,14 @@ impl Leader {
             }
             self.leases.last_turn = turn;
             self.counters.renewal_entries += u64::from(!self.out.has_entry());
-            // The speculative state has had them since they arrived.
-            self.leases.renewals.drain(..).for_each(|effect| self.out.log(None, &effect));
+            self.log_renewals_now();
         }
         self.leases.answers.drain(..).for_each(|(to, answer)| self.out.reply(to, answer));
+    }
+
+    /// The speculative state has had them since they arrived.
+    pub fn log_renewals_now(&mut self) {
+        self.leases.renewals.drain(..).for_each(|effect| self.out.log(None, &effect));
     }
 
     pub fn tick_leases(&mut self, cx: &Context) -> Result {

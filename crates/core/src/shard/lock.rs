@@ -15,7 +15,7 @@ use super::table::{Held, LOCK_BYTES, TXN_BYTES};
 use super::versions::Row;
 use super::{lease, validate, wait_queue};
 use crate::machine::{Context, Output, ReplyTo};
-use leasehold_proto::limits::{CHUNK_BYTES, MAX_KEYS_BYTES, MAX_LOCKS, heartbeat_interval_ms};
+use leasehold_proto::limits::{CHUNK_BYTES, MAX_KEYS_BYTES, MAX_LOCKS};
 use leasehold_proto::*;
 
 /// A row that a request is about to get, with its key's position in the request.
@@ -64,7 +64,7 @@ impl Leader {
                 TxnStatus::Decided(verdict) => return self.answer(from, Response::Decided(verdict)),
                 TxnStatus::Unknown => {
                     let Some(open) = &lock.open else { return self.answer(from, Response::TooOld) };
-                    if cx.now.saturating_sub(open.reading) > 2 * heartbeat_interval_ms(txn.lease_ms) {
+                    if lease::is_stale(txn.lease_ms, open.reading, cx.now) {
                         return self.answer(from, Response::Stale);
                     }
                     match fresh {
@@ -74,7 +74,9 @@ impl Leader {
                         None => return self.wait_for_stamp(from, Request::Lock(lock)),
                     }
                     let deadline = lease::counts_from(txn.lease_ms, open.reading, cx.now) + u64::from(txn.lease_ms);
-                    record = Some((Record { name: open.name.as_bytes().into(), start_ts: lock.start_ts }, deadline));
+                    let hold_until = open.max_hold_ms.map(|ms| cx.now.saturating_add(ms));
+                    let named = Record::new(open.name.as_bytes(), lock.start_ts);
+                    record = Some((Record { address: open.address, hold_until, ..named }, deadline));
                 }
             }
         } else if lock.start_ts == Timestamp::NONE
@@ -167,6 +169,15 @@ impl Leader {
         holder.or_else(|| self.queues.kept_for(key)).filter(|&other| other != txn)
     }
 
+    /// The answer to a request that has found a [`Leader::blocker`] at this key.
+    pub fn blocked(&self, key: Key) -> Response {
+        let holder = self.state.table.find(&key).map(|held| held.holder.txn);
+        let waiter = || Some(self.queues.waiter(self.queues.kept_for(&key)?)?.request.txn);
+        let Txn { id, primary, .. } = holder.or_else(waiter).expect("somebody is in the way");
+        let name = self.state.table.get(id).and_then(|it| it.record.as_ref()).map(Record::name);
+        Response::Blocked { key, holder: Box::new(Holder { txn: id, primary, name }) }
+    }
+
     pub fn held_by(&self, txn: TxnId, key: &[u8]) -> Option<Held<'_>> {
         self.state.table.find(key).filter(|held| held.holder.txn.id == txn)
     }
@@ -233,9 +244,9 @@ impl Leader {
             self.watches.expect(lock.txn, cx.now);
             self.queues.join(lock, from, cx.now);
         } else if lock.yielding && lock.txn.primary != self.id {
-            self.out.reply_now(from, Response::Blocked { key });
+            self.out.reply_now(from, self.blocked(key));
         } else {
-            self.out.reply(from, Response::Blocked { key });
+            self.out.reply(from, self.blocked(key));
         }
     }
 

@@ -13,6 +13,7 @@ mod check_txn_status;
 mod checkpoint;
 mod commit;
 mod deadlock;
+mod detach;
 mod early;
 pub(crate) mod effect;
 mod flush_hint;

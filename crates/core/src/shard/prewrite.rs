@@ -76,7 +76,7 @@ impl Leader {
                 None => {
                     if let Some(blocker) = self.blocker(key, txn) {
                         self.suspect(blocker, cx.now);
-                        return Ok(Err(Response::Blocked { key: key.clone() }));
+                        return Ok(Err(self.blocked(key.clone())));
                     }
                     size.held += 1;
                     let version = self.view(cx).newest(key)?.map_or(Timestamp::NONE, |row| row.version);

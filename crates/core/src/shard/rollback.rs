@@ -23,6 +23,18 @@ impl Leader {
         Verdict::RolledBack { reason, floor: self.max_read_ts.max(start_ts) }
     }
 
+    /// At an operator's word, which goes to every shard if the primary is not known. So it makes up no verdict.
+    pub fn abort(&mut self, cx: &Context, from: ReplyTo, txn: TxnId) -> Result {
+        let response = match self.check_txn_status(cx, txn)? {
+            TxnStatus::Open { .. } | TxnStatus::Overdue => {
+                Response::Decided(self.end_holder(cx, txn, AbortReason::Aborted)?)
+            }
+            TxnStatus::Decided(verdict) if !is_stand_in(verdict) => Response::Decided(verdict),
+            TxnStatus::Decided(_) | TxnStatus::Unknown => Response::TooOld,
+        };
+        self.answer(from, response)
+    }
+
     pub fn rollback(&mut self, cx: &Context, from: ReplyTo, txn: TxnId, start_ts: Timestamp) -> Result {
         let may_be_collected = start_ts != Timestamp::NONE && start_ts < self.state.header.safe_point;
         let reason = match self.check_txn_status(cx, txn)? {

@@ -5,8 +5,8 @@
 //! Nothing here reads a clock or the store. Locks that come and go between two checkpoints never
 //! reach the state store.
 
-use super::effect::{Change, Effect, Target, Write};
-use super::table::{Blob, Kind, Lease, LockTable, RowLock, TxnState};
+use super::effect::{Change, Effect, Record, Target, Write};
+use super::table::{Blob, Kind, LockTable, RowLock, TxnState};
 use super::versions::Puts;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,7 @@ impl State {
         match *change {
             Change::Enter { primary, lease_ms, since, oldest, ref record } => {
                 *high = oldest.max(*high);
-                let lease = record.as_ref().map(|&(_, deadline)| Lease { deadline, ms: lease_ms });
+                let lease = record.as_ref().map(|(record, deadline)| record.lease(lease_ms, *deadline));
                 let record = record.as_ref().map(|(record, _)| record.clone());
                 table.insert(TxnState::new(Txn { id, primary, lease_ms }, since, oldest, record), lease);
             }
@@ -113,6 +113,32 @@ impl State {
                     }
                 });
             }
+            Change::Save { seq, part, saved } => self.edit_record(id, seq, None, |record| {
+                let earlier = record.detached.take().filter(|_| part > 0);
+                record.detached.insert(earlier.unwrap_or_default()).saved.push(saved.into());
+            }),
+            Change::Detach { secret, deadline } => self.edit_record(id, 0, Some(deadline), |record| {
+                record.detached.get_or_insert_default().secret = Some(secret);
+            }),
+            Change::Resume { seq, resumer, address, deadline } => self.edit_record(id, seq, Some(deadline), |record| {
+                record.detached.get_or_insert_default().resumer = Some(resumer);
+                record.address = address;
+            }),
+            Change::Backdate(since) => table.get_mut(id).into_iter().for_each(|holder| holder.since = since),
+        }
+    }
+
+    /// Changes a record, and with a `deadline` replaces its lease.
+    fn edit_record(&mut self, id: TxnId, seq: u32, deadline: Option<LeaseTime>, change: impl FnOnce(&mut Record)) {
+        let mut lease = None;
+        self.table.edit(id, |edit| {
+            edit.txn.seq = edit.txn.seq.max(seq);
+            let Some(record) = &mut edit.txn.record else { return };
+            change(record);
+            lease = deadline.map(|deadline| record.lease(edit.txn.txn.lease_ms, deadline));
+        });
+        if let (Some(old), Some(new)) = (self.table.lease_mut(id), lease) {
+            *old = new;
         }
     }
 }

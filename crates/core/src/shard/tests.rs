@@ -148,7 +148,7 @@ impl Rig {
     }
 
     fn lock(&mut self, txn: Txn, expect: Expect) {
-        let open = (txn.primary == 0).then(|| Open { reading: self.now, name: String::new() });
+        let open = (txn.primary == 0).then(|| Open { reading: self.now, ..Open::default() });
         let (keys, wait) = (vec![(SEAT, expect)], Wait::InLine(Holding::Nothing));
         let lock = Lock { txn, seq: 1, open, start_ts: self.timestamp(), pinned: false, keys, wait, yielding: false };
         self.send(txn.id.number, Request::Lock(lock));
@@ -233,7 +233,12 @@ fn renewals_take_ten_entries_a_second_however_many_heartbeats_come() {
     for _ in 0..1000 {
         rig.send(
             9,
-            Request::Heartbeat(Heartbeat { coordinator: 1, reading: rig.now, numbers: vec![1], capped: Vec::new() }),
+            Request::Heartbeat(Heartbeat {
+                coordinator: 1,
+                reading: rig.now,
+                numbers: vec![1],
+                ..Heartbeat::default()
+            }),
         );
         rig.advance(10);
     }
@@ -270,11 +275,12 @@ fn a_lease_ends_where_its_last_renewal_put_it_even_after_a_restore() {
         rig.send(9, Request::Heartbeat(beat(rig.now)));
         rig.advance(200);
         rig.restart();
-        while !rig.advance(100).iter().any(|output| matches!(output, Output::Expired { .. })) {}
+        while !rig.advance(100).iter().any(|output| matches!(output, Output::Ended { .. })) {}
         assert_eq!(rig.shard.applied.table.totals().memory.total(), 0, "nothing is left behind");
         (rig.now - opened) / 1_000
     };
-    const NONE: Heartbeat = Heartbeat { coordinator: 1, reading: 0, numbers: Vec::new(), capped: Vec::new() };
+    const NONE: Heartbeat =
+        Heartbeat { coordinator: 1, reading: 0, numbers: Vec::new(), capped: Vec::new(), resumed: Vec::new() };
     assert_eq!(expired_after(|reading| Heartbeat { reading, numbers: vec![2], ..NONE }), 5);
     assert_eq!(expired_after(|reading| Heartbeat { reading, numbers: vec![1], ..NONE }), 8);
     assert_eq!(expired_after(|reading| Heartbeat { reading, capped: vec![(reading - 2_000, vec![1])], ..NONE }), 6);

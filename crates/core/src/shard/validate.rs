@@ -48,9 +48,15 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
             require(commit.txn.primary == shard, "only the primary takes a commit")?;
             writes(commit.start_ts, &commit.writes)
         }
+        Request::Detach(detach) => {
+            sequence(detach.seq)?;
+            require(detach.ttl_ms <= MAX_LEASE_MS, "a transaction may be detached for at most 10 min")?;
+            at_most("bytes detached in one request", detach.saved.len(), MAX_LOGGED_BYTES)?;
+            at_most("parts", detach.part as usize, MAX_DETACHED_BYTES / CHUNK_BYTES)
+        }
         Request::Get(get) => get.keys.iter().try_for_each(key),
-        Request::Scan(scan) => {
-            let longest = scan.start.len().max(scan.end.as_ref().map_or(0, Key::len));
+        Request::Scan(Scan { start, end, .. }) | Request::Held { start, end, .. } => {
+            let longest = start.len().max(end.as_ref().map_or(0, Key::len));
             // The key that follows the longest key is one byte longer.
             at_most("bytes in a scan's bound", longest, MAX_KEY_BYTES + 1)
         }
@@ -62,6 +68,7 @@ pub fn txn_of(request: &Request) -> Option<Txn> {
     match request {
         Request::Lock(Lock { txn, .. })
         | Request::Release(Release { txn, .. })
+        | Request::Detach(Detach { txn, .. })
         | Request::Prewrite(Prewrite { txn, .. })
         | Request::Commit(Commit { txn, .. }) => Some(*txn),
         _ => None,

@@ -103,6 +103,7 @@ impl Connection {
                     self.forbid(&call, why);
                     return Ok(true);
                 }
+                call.request.sent_from(self.from);
                 stopwatch.start(id, &call, now);
                 let due = if node.leads(call.group) { ahead.admit(now, id, call) } else { Some(call) };
                 if let Some(call) = due {

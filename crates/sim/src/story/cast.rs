@@ -138,7 +138,7 @@ impl Story {
             (_, Ok(Answer::Outcome(Outcome::Undecided))) => "learns that it is undecided".into(),
             (_, Ok(_)) => return,
             (_, Err(Error::RolledBack(why))) => words::rolled_back(why),
-            (_, Err(Error::Locked { key })) => format!("{} is locked", plain(&key)),
+            (_, Err(Error::Locked { key, .. })) => format!("{} is locked", plain(&key)),
             (_, Err(Error::Unexpected { key })) => format!("{} is not as expected", plain(&key)),
             (_, Err(error)) => format!("fails ({})", error.kind().replace('_', " ")),
         };

@@ -61,6 +61,8 @@ pub fn rolled_back(reason: AbortReason) -> String {
         AbortReason::Expired => "lease expired",
         AbortReason::NeverOpened => "it had no record",
         AbortReason::Conflict => "write conflict",
+        AbortReason::Aborted => "aborted",
+        AbortReason::MaxHold => "held too long",
         AbortReason::Blocked => "a row was locked",
     };
     format!("rolled back ({why})")

@@ -184,7 +184,9 @@ impl World {
             self.note(format_args!("{host} # {event}"));
             match event {
                 node::Event::Leading { .. } => self.findings.tally.count("elections"),
-                node::Event::Expired { .. } => self.findings.tally.count("leases expired"),
+                node::Event::Ended { reason: leasehold_proto::AbortReason::Expired, .. } => {
+                    self.findings.tally.count("leases expired")
+                }
                 node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
                 node::Event::Map { .. } => {
                     let map = self.servers[id as usize - 1].node.as_ref().and_then(Node::map).expect("it has a map");

@@ -245,7 +245,7 @@ fn a_disk_with_no_time_for_new_work_still_keeps_a_waiter_in_line() {
         Request::Lock(Lock {
             txn: Txn { id: TxnId { coordinator: 1, number }, primary: SHARD, lease_ms: 5_000 },
             seq: 1,
-            open: Some(Open { reading, name: String::new() }),
+            open: Some(Open { reading, ..Open::default() }),
             start_ts: Timestamp::NONE,
             pinned: false,
             keys: vec![(seat.clone(), Expect::Any)],

@@ -115,7 +115,7 @@ fn no_request_from_the_future_hides_a_later_commit() {
         for kind in 0.. {
             let now = timestamp(&mut cluster, 1).unwrap();
             let at = Timestamp::from_tick(now.tick() + ahead_micros);
-            let (open, wait) = (Some(Open { reading: u64::MAX, name: String::new() }), Wait::No);
+            let (open, wait) = (Some(Open { reading: u64::MAX, ..Open::default() }), Wait::No);
             let keys = Vec::new();
             let requests = [
                 Request::Get(Get { at, keys: vec![key.clone()] }),

@@ -53,7 +53,10 @@ impl Note {
 
     fn size(&self) -> usize {
         let capped = self.beat.capped.iter().map(|group| size_of_val(group) + size_of_val(&group.1[..]));
-        size_of::<Note>() + size_of_val(&self.beat.numbers[..]) + capped.sum::<usize>()
+        size_of::<Note>()
+            + size_of_val(&self.beat.numbers[..])
+            + capped.sum::<usize>()
+            + size_of_val(&self.beat.resumed[..])
     }
 }
 
@@ -149,7 +152,7 @@ mod tests {
         let read = [(1, 1, 7, 0), (1, 2, 7, 0), (1, 2, 7, 0), (1, 3, 8, 0), (2, 4, 8, 0), (2, 5, 8, 1_000 * MS)];
         for (connection, id, reading, noted_at) in read {
             let from = ReplyTo { caller: Caller { node: 1, connection }, id };
-            let beat = Heartbeat { coordinator: connection, reading, numbers: vec![1], capped: Vec::new() };
+            let beat = Heartbeat { coordinator: connection, reading, numbers: vec![1], ..Heartbeat::default() };
             notes.add(Note { from, beat, noted_at, arrived: None, elsewhere: false });
         }
         assert_eq!(Vec::from_iter(notes.notes.iter().map(|note| note.from.id)), [2, 2, 3, 4, 5]);
@@ -163,7 +166,7 @@ mod tests {
             [(vec![1, 2], vec![]), (vec![3], vec![]), (vec![], vec![(7, vec![4])]), (vec![], vec![(7, vec![5])])];
         for (id, (numbers, capped)) in [4, 3, 2, 1].into_iter().zip(parts.clone()).cycle().take(8) {
             let from = ReplyTo { caller: Caller { node: 1, connection: 1 }, id };
-            let beat = Heartbeat { coordinator: 1, reading: 7, numbers, capped };
+            let beat = Heartbeat { coordinator: 1, reading: 7, numbers, capped, resumed: Vec::new() };
             notes.add(Note { from, beat, noted_at: 0, arrived: Some(8), elsewhere: true });
         }
         assert_eq!(Vec::from_iter(notes.notes.into_iter().map(|note| (note.beat.numbers, note.beat.capped))), parts);

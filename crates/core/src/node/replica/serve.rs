@@ -353,8 +353,8 @@ impl Replica {
                 Output::Notice(caller, notice) => io.notify(caller, notice),
                 Output::Group(to, Route::Leader, message) => io.unrouted.push((to, Work::Message(message))),
                 Output::Group(to, Route::AllReplicas, message) => io.send_every_way(group, to, Work::Message(message)),
-                Output::Expired { txn, name, lease_ms } => {
-                    io.outputs.events.push(Event::Expired { group, txn, name, lease_ms });
+                Output::Ended { txn, name, lease_ms, reason } => {
+                    io.outputs.events.push(Event::Ended { group, txn, name, lease_ms, reason });
                 }
             }
         }

@@ -47,12 +47,39 @@ pub struct Index {
     /// In order, for scans: the keys whose holder may commit a value that the store does not show yet.
     in_doubt: BTreeMap<Blob, TxnId>,
     unbuilt: Option<Cursor>,
+    /// Order makes each lock dearer, so it is kept only once somebody has asked which keys of a range are held.
+    ordered: Option<Ordered>,
+}
+
+struct Ordered {
+    keys: BTreeMap<Blob, TxnId>,
+    unbuilt: Option<Cursor>,
+}
+
+impl Ordered {
+    fn build_step(&mut self, txns: &Txns) {
+        let Some(from) = self.unbuilt else { return };
+        let next = txns.walk(from, |slot, numbers| {
+            let held = slot.state.locks.range(numbers).filter(|lock| slot.state.holds(lock));
+            self.keys.extend(held.map(|lock| (lock.key.clone(), slot.state.txn.id)));
+        });
+        self.unbuilt = next;
+    }
+}
+
+/// The key of a transaction that is rolled back may be another's by the time that it is cleared.
+fn remove_own(keys: &mut BTreeMap<Blob, TxnId>, key: &Blob, txn: TxnId) {
+    if let Some((key, other)) = keys.remove_entry(key)
+        && other != txn
+    {
+        keys.insert(key, other);
+    }
 }
 
 impl Default for Index {
     fn default() -> Index {
         let tables = Box::new(std::array::from_fn(|_| HashTable::new()));
-        Index { tables, in_doubt: BTreeMap::new(), unbuilt: Some(START) }
+        Index { tables, in_doubt: BTreeMap::new(), unbuilt: Some(START), ordered: None }
     }
 }
 
@@ -62,6 +89,7 @@ impl Index {
     }
 
     pub fn build_step(&mut self, txns: &Txns) {
+        self.ordered.iter_mut().for_each(|ordered| ordered.build_step(txns));
         let Some(from) = self.unbuilt.take() else { return };
         self.unbuilt = txns.walk(from, |slot, numbers| {
             let holder = &slot.state;
@@ -83,6 +111,7 @@ impl Index {
             let place = Place { txn, number: number as u32, hash };
             self.tables[table].insert_unique(widen(hash), place, |place| widen(place.hash));
             self.update(txn, number, lock);
+            self.ordered.iter_mut().for_each(|ordered| _ = ordered.keys.insert(lock.key.clone(), txn));
         }
     }
 
@@ -99,13 +128,24 @@ impl Index {
         if let Ok(entry) = self.tables[table].find_entry(widen(hash), |other| *other == place) {
             entry.remove();
         }
-        // The key of a transaction that is rolled back may be another's by the time that it is cleared.
-        if lock.has_intent()
-            && let Some((key, other)) = self.in_doubt.remove_entry(&lock.key)
-            && other != txn
-        {
-            self.in_doubt.insert(key, other);
+        if lock.has_intent() {
+            remove_own(&mut self.in_doubt, &lock.key, txn);
         }
+        self.ordered.iter_mut().for_each(|ordered| remove_own(&mut ordered.keys, &lock.key, txn));
+    }
+
+    pub fn keep_in_order(&mut self, txns: &Txns) {
+        self.ordered.get_or_insert_with(|| Ordered { keys: BTreeMap::new(), unbuilt: Some(START) }).build_step(txns);
+    }
+
+    pub fn is_ordering(&self) -> bool {
+        self.ordered.as_ref().is_some_and(|ordered| ordered.unbuilt.is_some())
+    }
+
+    /// Among them are the keys of a rollback that has not been cleared yet.
+    pub fn ordered_from(&self, start: &[u8]) -> impl Iterator<Item = &[u8]> {
+        let range = (Bound::Included(start), Bound::Unbounded);
+        self.ordered.iter().flat_map(move |ordered| ordered.keys.range::<[u8], _>(range)).map(|(key, _)| &**key)
     }
 
     pub fn find<'a>(&self, txns: &'a Txns, key: &[u8]) -> Option<Held<'a>> {
@@ -123,6 +163,6 @@ impl Index {
 
     /// Frees one key for each item.
     pub fn into_garbage(self) -> impl Iterator<Item = ()> {
-        self.in_doubt.into_iter().map(drop)
+        self.in_doubt.into_iter().chain(self.ordered.into_iter().flat_map(|ordered| ordered.keys)).map(drop)
     }
 }

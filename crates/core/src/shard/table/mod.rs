@@ -215,6 +215,20 @@ impl LockTable {
         self.index().find(&self.txns, key)
     }
 
+    /// From now on the index also has every key in order, once [`LockTable::index_step`] has brought it up to date.
+    pub fn keep_in_order(&mut self) {
+        self.index.get_or_insert_default().keep_in_order(&self.txns);
+    }
+
+    pub fn is_ordering(&self) -> bool {
+        self.index.as_ref().is_some_and(Index::is_ordering)
+    }
+
+    /// The held keys from `start` on, if they are kept in order.
+    pub fn held_from(&self, start: &[u8]) -> impl Iterator<Item = &[u8]> {
+        self.index().ordered_from(start).filter(|key| self.find(key).is_some())
+    }
+
     /// The holder of each key in the range whose committed value may not be the stored one.
     pub fn in_doubt(&self, range: (Bound<&[u8]>, Bound<&[u8]>)) -> impl Iterator<Item = TxnId> {
         self.index().in_doubt(range)

@@ -2,6 +2,7 @@
 
 use super::locks::{Locks, RowLock};
 use crate::machine::Caller;
+use crate::shard::detach::Detached;
 use crate::shard::effect::Record;
 use crate::shard::flush_hint::FlushHint;
 use leasehold_proto::*;
@@ -22,6 +23,8 @@ pub struct Slot {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Lease {
     pub deadline: LeaseTime,
+    /// No renewal takes it past this.
+    pub limit: LeaseTime,
     pub ms: u32,
 }
 
@@ -29,7 +32,7 @@ impl Lease {
     /// Counts the lease from `from`, and says whether that moved its end.
     pub fn renew(&mut self, from: LeaseTime) -> bool {
         let before = self.deadline;
-        self.deadline = before.max(from.saturating_add(self.ms.into()));
+        self.deadline = before.max(from.saturating_add(self.ms.into()).min(self.limit));
         self.deadline > before
     }
 }
@@ -81,7 +84,15 @@ impl TxnState {
     }
 
     pub fn memory(&self) -> usize {
-        TXN_BYTES + self.locks.size().memory
+        TXN_BYTES + self.locks.size().memory + self.detached().map_or(0, Detached::bytes)
+    }
+
+    pub fn detached(&self) -> Option<&Detached> {
+        self.record.as_ref()?.detached.as_deref()
+    }
+
+    pub fn has_no_owner(&self) -> bool {
+        self.detached().is_some_and(Detached::has_no_owner)
     }
 
     /// A verdict frees at once every lock but those whose values are still to be written.

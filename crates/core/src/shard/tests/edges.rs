@@ -7,7 +7,7 @@ use leasehold_proto::limits::*;
 const MOST_MESSAGE_BYTES: usize = 4_000_000;
 
 fn open(rig: &mut Rig, txn: Txn, start_ts: Timestamp, keys: Vec<(Key, Expect)>) {
-    let open = Some(Open { reading: rig.now, name: String::new() });
+    let open = Some(Open { reading: rig.now, ..Open::default() });
     rig.send(
         1,
         Request::Lock(Lock { txn, seq: 1, open, start_ts, pinned: true, keys, wait: Wait::No, yielding: false }),

@@ -13,7 +13,7 @@ fn key(number: usize) -> Key {
 fn lock(rig: &mut Rig, txn: Txn, keys: impl Iterator<Item = Key>) -> Option<Response> {
     let keys: Vec<_> = keys.map(|key| (key, Expect::Any)).collect();
     (1..).zip(keys.chunks(1_000)).find_map(|(seq, keys)| {
-        let open = (txn.primary == 0).then(|| Open { reading: rig.now, name: String::new() });
+        let open = (txn.primary == 0).then(|| Open { reading: rig.now, ..Open::default() });
         let (start_ts, keys, wait) = (rig.timestamp(), keys.into(), Wait::No);
         rig.send(1, Request::Lock(Lock { txn, seq, open, start_ts, pinned: false, keys, wait, yielding: false }));
         Some(only_reply(rig)).filter(|reply| !matches!(reply, Response::Granted(_)))
@@ -79,7 +79,8 @@ fn a_checkpoint_comes_in_pieces_and_misses_what_followed_it() {
     rig.shard.restore(&pieces.concat()).unwrap();
     rig.with(|shard, cx| shard.lead(cx));
     assert!(!rig.shard.leader.as_ref().unwrap().state.table.is_indexed(), "it takes office in steps");
-    assert_eq!(lock(&mut rig, txn(2, 0), [key(ROWS - 1)].into_iter()), Some(Response::Blocked { key: key(ROWS - 1) }));
+    let refusal = lock(&mut rig, txn(2, 0), [key(ROWS - 1)].into_iter());
+    assert!(matches!(refusal, Some(Response::Blocked { key: blocked, .. }) if blocked == key(ROWS - 1)));
 }
 
 #[test]

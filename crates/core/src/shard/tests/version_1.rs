@@ -20,7 +20,15 @@ fn a_checkpoint_has_its_deadlines_with_or_without_the_renewed_ones() {
         rig.shard.restore(&[bytes(state), deadlines.unwrap_or_default()].concat()).unwrap();
         rig.with(|shard, cx| shard.lead(cx));
         rig.send(1, Request::Leases { txns: vec![ann.id] });
-        let lease = LeaseInfo { txn: ann.id, name: "ann".into(), lease_ms: 5_000, left_ms: 4_000 };
+        let lease = LeaseInfo {
+            txn: ann.id,
+            name: "ann".into(),
+            lease_ms: 5_000,
+            left_ms: 4_000,
+            age_ms: 0,
+            address: None,
+            detached: false,
+        };
         assert_eq!(only_reply(&mut rig), Response::Leases(vec![lease]));
         rig.lock(txn(2, 0), Expect::Any);
         assert!(matches!(only_reply(&mut rig), Response::Queued { .. }));

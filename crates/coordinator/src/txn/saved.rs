@@ -1,0 +1,113 @@
+//! What a detached transaction leaves in its record for the coordinator that resumes it.
+//!
+//! Invariant: a transaction that is saved and restored goes on as it would have.
+//!
+//! [`Transaction::save`] names every field, so that a new one does not compile until it is saved or left out.
+
+use super::identity::Identity;
+use super::read_set::ReadSet;
+use super::{Phase, Transaction};
+use crate::world::World;
+use crate::*;
+use leasehold_proto::*;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+#[derive(Serialize, Deserialize)]
+struct Saved<'a> {
+    start_ts: Timestamp,
+    pinned: bool,
+    reads: Cow<'a, ReadSet>,
+    held: Cow<'a, FxHashMap<Key, Option<Value>>>,
+    locked_bytes: usize,
+    writes: Cow<'a, BTreeMap<Key, Option<Value>>>,
+    write_bytes: usize,
+    unheld_writes: usize,
+    met_holder: bool,
+    secondaries: Cow<'a, [GroupId]>,
+}
+
+impl Transaction {
+    /// It must be established, with no call or release open.
+    pub fn save(&self) -> Bytes {
+        let &Transaction {
+            start_ts,
+            pinned,
+            ref reads,
+            ref held,
+            locked_bytes,
+            ref writes,
+            write_bytes,
+            unheld_writes,
+            met_holder,
+            ref identity,
+            // These belong to the owner, or are known to the record.
+            handle: _,
+            options: _,
+            phase: _,
+            stamped_at: _,
+            admitted_as: _,
+            alive_at: _,
+            lost: _,
+            unknown: _,
+            calls: _,
+            frozen: _,
+            stop_at: _,
+        } = self;
+        let Identity {
+            secondaries,
+            // The record has the first two. The rest belong to the owner, or to a commit.
+            txn: _,
+            seq: _,
+            cluster: _,
+            reading: _,
+            opened: _,
+            refused: _,
+            patient: _,
+            releases: _,
+            commit_sent: _,
+            verdict: _,
+            since: _,
+        } = identity.as_ref().expect("it is established");
+        let (reads, held, writes) = (Cow::Borrowed(reads), Cow::Borrowed(held), Cow::Borrowed(writes));
+        let saved = Saved {
+            start_ts,
+            pinned,
+            reads,
+            held,
+            locked_bytes,
+            writes,
+            write_bytes,
+            unheld_writes,
+            met_holder,
+            secondaries: secondaries.into(),
+        };
+        postcard::to_stdvec(&saved).expect("writing to memory cannot fail").into()
+    }
+
+    /// For a transaction that has done nothing but take the identity over.
+    pub fn restore(&mut self, world: &mut World, saved: &[u8]) -> Result<(), Error> {
+        let unreadable = |_| Error::Invalid("the transaction was detached by a client of another version".into());
+        let Saved {
+            start_ts,
+            pinned,
+            reads,
+            held,
+            locked_bytes,
+            writes,
+            write_bytes,
+            unheld_writes,
+            met_holder,
+            secondaries,
+        } = postcard::from_bytes(saved).map_err(unreadable)?;
+        (self.phase, self.start_ts, self.pinned, self.met_holder) = (Phase::Established, start_ts, pinned, met_holder);
+        (self.reads, self.held, self.writes) = (reads.into_owned(), held.into_owned(), writes.into_owned());
+        (self.write_bytes, self.unheld_writes) = (write_bytes, unheld_writes);
+        self.identity().secondaries = secondaries.into_owned();
+        self.set_locked_bytes(world, locked_bytes);
+        world.read_set_bytes += self.reads.bytes;
+        Ok(())
+    }
+}
