@@ -52,6 +52,10 @@ def test_tls_mistakes_are_named(cluster: Cluster, spawn: Spawn, tmp_path: Path) 
     assert "not valid for 'localhost'" in refusal(gateway.replace("127.0.0.1", "localhost"), ours / "client")
     assert "node's port" in refusal(node, ours / "client")
 
+    subprocess.check_call([BINARY, "certs", "--dir", ours, "--role", "client", "--name", "map", "--read-only"])
+    with leasehold.Client(gateway, tls=ours / "map") as db, pytest.raises(leasehold.Forbidden, match="read-only"):
+        db.put("seat", "ann")
+
     (theirs / "client/ca.pem").write_text("")
     with pytest.raises(leasehold.Invalid, match=r"ca\.pem"):
         leasehold.Client(gateway, tls=theirs / "client")

@@ -86,6 +86,10 @@ class Channel:
                 return errors.Invalid(f"{where}: {details}")
             case grpc.StatusCode.RESOURCE_EXHAUSTED:
                 return errors.Overloaded(f"{where}: {details}")
+            case grpc.StatusCode.PERMISSION_DENIED:
+                return errors.Forbidden(f"{where}: {details}")
+            case grpc.StatusCode.FAILED_PRECONDITION:
+                return errors.Incompatible(f"{where}: {details}")
             case grpc.StatusCode.UNIMPLEMENTED:
                 return errors.Unavailable(f"{where}: that gRPC server is not a Leasehold gateway", transient=False)
             case grpc.StatusCode.UNAVAILABLE if seconds > 0 and (cause := await self._diagnose(seconds)):

@@ -76,6 +76,14 @@ class TooOld(Error):
     """The timestamp or outcome is older than the history that the store keeps."""
 
 
+class Forbidden(Error):
+    """The certificate does not allow the call."""
+
+
+class Incompatible(Error):
+    """The nodes are of another cluster or version than the gateway."""
+
+
 class CommitUnknown(Error):
     """The commit may have happened. Ask `Client.outcome(error.token)` before doing the work again."""
 
@@ -99,6 +107,8 @@ _KINDS: dict[str, type[Error]] = {
     "overloaded": Overloaded,
     "unavailable": Unavailable,
     "too_old": TooOld,
+    "forbidden": Forbidden,
+    "incompatible": Incompatible,
 }
 
 
