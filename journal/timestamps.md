@@ -1,5 +1,7 @@
 # One timestamp for each transaction, off the critical path
 
+This is the design as of 46b102b. [oracle-safety.md](oracle-safety.md) replaced its floor from the future, and its 4,096 steps.
+
 ## The problem
 
 Plain Percolator asks the oracle twice for each transaction, and both times the transaction waits. At 150,000 transactions
