@@ -9,3 +9,4 @@ pub mod node;
 pub mod retention;
 pub mod rows;
 pub mod shard;
+mod timing;

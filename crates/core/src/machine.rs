@@ -8,12 +8,13 @@
 //! leader's state, and callers ask again.
 
 use crate::rows::{Put, Rows, StoreError};
+use crate::timing::{MS, TICK};
 use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
 /// How often a leader's [`Machine::tick`] is called.
-pub const TICK_MS: u64 = 10;
+pub const TICK_MS: u64 = TICK / MS;
 
 /// A client's connection, on this node or on the one that relays for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -154,6 +154,7 @@ impl ClusterMap {
                 && (0..).zip(replicas).all(|(at, &id)| self.node(id).is_some() && !replicas[..at].contains(&id))
         };
         self.cluster != 0
+            && self.epoch < 1 << 62
             && self.nodes.iter().all(|node| node.id != 0)
             && self.shards.len() <= MAX_SHARDS as usize
             && self.slots.len() == SLOTS

@@ -1,9 +1,9 @@
 //! Takes clients' calls to the replica or the node that can answer them.
 
 use super::Node;
-use super::message::{Part, Work};
+use super::io::Helpers;
 use super::oracle::Waiter;
-use super::replica::Detour;
+use super::transport::message::{Part, Work};
 use crate::machine::{Caller, ReplyTo};
 use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
@@ -20,7 +20,7 @@ impl Node {
             Request::Status => Response::Status(Box::new(self.status())),
             Request::Command(command) if matches!(*command, Command::Init(_) | Command::AcceptRisk { .. }) => {
                 match self.command(*command) {
-                    Ok(write) if !self.io.journal.is_synced(write) => return self.after_sync.push((write, from)),
+                    Ok(write) if !self.io.wal.is_synced(write) => return self.after_sync.push((write, from)),
                     Ok(_) => Response::Done,
                     Err(why) => Response::Invalid(why),
                 }
@@ -30,21 +30,13 @@ impl Node {
             Request::Timestamp => return self.io.oracle.wait(Waiter::Call(from)),
             _ if self.io.map.replicas(group).is_empty() => Response::Invalid(format!("there is no shard {group}")),
             Request::Command(_) if group != META => Response::Invalid("that command is for the meta group".into()),
-            Request::Probe if let Some(Detour { leader, term, .. }) = self.detour(group) => {
-                let (_, clock) = self.replicas[&group].standing(&self.io);
-                let response = Response::Leader { leader: Some(leader), epoch: self.io.map.epoch };
-                return self.io.reply(from, group, (term, clock), response);
-            }
             Request::Probe => Response::Leader { leader: self.leader_of(group), epoch: self.io.map.epoch },
             Request::Heartbeat(beat) if self.replicas.contains_key(&group) => {
                 self.io.traffic.heartbeats += 1;
                 let (replica, io) = self.wake(group).expect("the replica exists");
-                return replica.heartbeat(io, from, beat);
+                return replica.exec.heartbeat(io, &mut replica.raft, from, beat);
             }
-            request if let Some(Detour { via, .. }) = self.detour(group).filter(|_| relay) => {
-                return self.io.send(via, Part::ForLeader { group, hops: 1, work: Work::Call(from, request) });
-            }
-            request => return self.for_leader(group, u8::from(relay), Work::Call(from, request)),
+            request => return self.for_leader(group, group, u8::from(relay), Work::Call(from, request)),
         };
         self.reply(from, group, response);
     }
@@ -61,10 +53,6 @@ impl Node {
         self.leader_of(group) == Some(self.io.id)
     }
 
-    fn detour(&self, group: GroupId) -> Option<Detour> {
-        self.replicas.get(&group)?.detour(&self.io)
-    }
-
     pub fn closed(&mut self, micros: u64, connection: u64) {
         self.advance(micros);
         let caller = self.io.caller(connection);
@@ -76,8 +64,8 @@ impl Node {
     }
 
     pub(super) fn disconnected(&mut self, caller: Caller) {
-        for (&group, replica) in self.replicas.iter_mut().filter(|(_, replica)| replica.is_leader()) {
-            replica.disconnected(&mut self.io, caller);
+        for (&group, replica) in self.replicas.iter_mut().filter(|(_, replica)| replica.raft.is_leader()) {
+            replica.exec.disconnected(&mut self.io, &mut replica.raft, caller);
             self.woken.push(group);
         }
     }
@@ -88,31 +76,30 @@ impl Node {
             Command::Init(founding) => self.init(founding),
             Command::AcceptRisk { group } => {
                 let chosen = self.replicas.iter_mut().filter(|(own, _)| group.is_none_or(|group| group == **own));
-                let writes = chosen.filter_map(|(_, replica)| replica.accept_risk(&mut self.io));
+                let writes = chosen.filter_map(|(_, replica)| replica.raft.accept_risk(&mut self.io));
                 writes.max().ok_or_else(|| "no such replica of this node is waiting for proof".into())
             }
             _ => Err("that command is for the meta group".into()),
         }
     }
 
-    /// Gives `work` to the group's replica here if that leads, or passes it on if `hops` allow.
-    pub(super) fn for_leader(&mut self, group: GroupId, hops: u8, work: Work) {
+    /// Gives `work` to the group's replica here if that leads, or passes it on if `hops` allow. The replicas of `sender`
+    /// relay it if need be.
+    pub(super) fn for_leader(&mut self, sender: GroupId, group: GroupId, hops: u8, work: Work) {
         let leader = self.leader_of(group);
         if leader == Some(self.io.id)
             && let Some((replica, io)) = self.wake(group)
         {
-            return replica.work(io, work);
+            return replica.exec.work(io, &mut replica.raft, work);
         }
         match (leader.filter(|_| hops > 0), work) {
-            (Some(leader), mut work) => {
-                match &mut work {
-                    Work::Call(from, _) if from.caller.node == self.io.id => {
-                        self.relayed.insert((from.caller.connection, leader));
-                    }
-                    Work::Timestamp { via, .. } => *via = self.io.id,
-                    _ => {}
+            (Some(leader), work) => {
+                if let Work::Call(ReplyTo { caller, .. }, _) = work
+                    && caller.node == self.io.id
+                {
+                    self.relayed.insert((caller.connection, leader));
                 }
-                self.io.send(leader, Part::ForLeader { group, hops: hops - 1, work });
+                self.io.send_for(sender, leader, Part::ForLeader { group, hops: hops - 1, work });
             }
             (None, Work::Call(from, _)) => {
                 self.reply(from, group, Response::NotLeader { leader, epoch: self.io.map.epoch });
@@ -122,31 +109,31 @@ impl Node {
     }
 
     fn reply(&mut self, to: ReplyTo, group: GroupId, response: Response) {
-        let standing = self.replicas.get(&group).map_or((0, 0), |replica| replica.standing(&self.io));
-        self.io.reply(to, group, standing, response);
+        let term_and_clock =
+            self.replicas.get(&group).map_or((0, 0), |replica| replica.exec.term_and_clock(&self.io, &replica.raft));
+        self.io.reply(to, group, term_and_clock, response);
     }
 
     pub(super) fn ask_oracle(&mut self) {
         let Some(request) = self.io.oracle.request(self.io.now, self.io.map.nodes.len()) else { return };
         self.io.traffic.oracle_requests += 1;
         let (own, id) = (self.io.id, request.id);
-        let work = |witness| Work::Timestamp { asker: own, via: own, id, witness };
+        let work = |witness| Work::Timestamp { asker: own, id, witness };
         let Some(leader) = self.leader_of(META).filter(|_| !request.detour) else {
-            // Also through one other node, in turn, for a node that is cut off from most of the meta group.
+            // One other node helps too, in turn, for a node that is cut off from most of the meta group.
             let map = &self.io.map;
             let others: Vec<_> =
                 map.nodes.iter().map(|node| node.id).filter(|id| *id != own && !map.meta.contains(id)).collect();
-            if let Some(&via) = others.get((own as usize + request.turn) % others.len().max(1)) {
-                self.io.send(via, Part::ForLeader { group: META, hops: 1, work: work(None) });
-            }
-            return self.io.send_to_replicas(META, work(None));
+            let other = others.get((own as usize + request.turn) % others.len().max(1));
+            let helpers: Vec<_> = map.meta.iter().chain(other).copied().collect();
+            return self.io.send_to_replicas(Helpers::Nodes(&helpers), META, work(None));
         };
         // The leader's own node needs no witness: confirming takes it one round trip, with the faster follower.
         let followers = || self.io.map.meta.iter().copied().filter(|&id| id != leader && leader != own);
         let witness = followers()
             .find(|&id| id == own)
             .or_else(|| followers().nth((own as usize + request.turn) % followers().count().max(1)));
-        self.io.send(leader, Part::ForLeader { group: META, hops: 1, work: work(witness) });
+        self.io.send_for(META, leader, Part::ForLeader { group: META, hops: 1, work: work(witness) });
         if let Some(witness) = witness {
             self.io.send(witness, Part::AskTerm { id });
         }
@@ -158,8 +145,8 @@ impl Node {
             match waiter {
                 Waiter::Call(to) => self.reply(to, META, Response::Timestamp(at)),
                 Waiter::Stamp { group, term, ticket } => {
-                    if let Some((replica, io)) = self.wake(group) {
-                        replica.stamp(io, term, ticket, at);
+                    if let Some((replica, io)) = self.wake(group).filter(|(replica, _)| replica.raft.term() == term) {
+                        replica.exec.with_machine(io, &mut replica.raft, |machine, cx| machine.stamp(cx, ticket, at));
                     }
                 }
             }

@@ -8,10 +8,12 @@
 
 use super::disk::{Change, Position, StoreId};
 use super::io::Io;
-use super::journal::Journal;
 use super::oracle::Oracle;
-use super::record::{self, NodeRecord, ReplicaRecord, Trust};
+use super::record::{self, NodeRecord, RecoveryState, ReplicaRecord};
 use super::replica::Replica;
+use super::snapshot::Throttle;
+use super::transport::Transport;
+use super::wal::Wal;
 use super::{Config, Disk, Event, Node};
 use crate::rows::StoreError;
 use leasehold_proto::*;
@@ -27,32 +29,33 @@ impl Node {
             Some(bytes) => record::decode(bytes)?.0,
             None => NodeRecord { id: 0, map: ClusterMap::default(), founding: None },
         };
-        let mark = if id == 0 { None } else { disk.mark(map.cluster, id) };
-        let (trust, position) = match (recovered.position, mark) {
-            (Some(last), Some(mark)) if last.lineage == mark.lineage && last.sequence >= mark.sequence => {
-                (Trust::Proven, last)
+        let marker = if id == 0 { None } else { disk.mark(map.cluster, id) };
+        let (recovery, position) = match (recovered.position, marker) {
+            (Some(last), Some(marker)) if last.lineage == marker.lineage && last.sequence >= marker.sequence => {
+                (RecoveryState::Proven, last)
             }
             // A new lineage, so that the disk which this one stands in for cannot pass as current later.
-            (last, mark) => (
-                if mark.is_some() { Trust::Bad } else { Trust::Unproven },
+            (last, marker) => (
+                if marker.is_some() { RecoveryState::Bad } else { RecoveryState::Unproven },
                 Position { lineage: rng.random(), sequence: last.map_or(0, |last| last.sequence) },
             ),
         };
+        let start = rng.random::<u64>() | 1 << 32;
         let io = Io {
             id,
             map: map.into(),
             founding,
-            start: rng.random::<u64>() | 1 << 32,
+            start,
             now: micros,
             waking_until: 0,
+            throttle: Throttle::new(config.tuning.snapshot_bytes_per_sec),
             tuning: config.tuning,
             disk,
-            journal: Journal::new(position),
+            wal: Wal::new(position),
             oracle: Oracle::new(rng.random::<u64>() >> 8),
             issued: Default::default(),
             rng,
-            peers: Default::default(),
-            outbox: Default::default(),
+            transport: Transport::new(start),
             local: Default::default(),
             unrouted: Vec::new(),
             outputs: Default::default(),
@@ -60,9 +63,7 @@ impl Node {
             traffic: Traffic::default(),
             leaving: false,
             shed: Default::default(),
-            next_chunk_at: 0,
-            next_balance_at: 0,
-            snapshot_slots: 0,
+            next_transfer_at: 0,
         };
         let mut node = Node {
             address: config.address,
@@ -72,18 +73,19 @@ impl Node {
             replicas: Default::default(),
             woken: Vec::new(),
             leaders: Default::default(),
+            peers: Default::default(),
             relayed: Default::default(),
             after_sync: Vec::new(),
             orphans: Vec::new(),
             map_adopted_at: 0,
             next_tick: micros,
-            next_beat: micros,
+            next_heartbeat: micros,
             next_greeting: micros,
         };
         let mut orphans = recovered.stores;
         for replica in recovered.replicas {
             let (mut record, _): (ReplicaRecord, _) = record::decode(&replica.record)?;
-            record.trust = record.trust.max(trust);
+            record.recovery = record.recovery.max(recovery);
             orphans.retain(|store| (store.group, Some(store.generation)) != (replica.group, record.generation));
             node.add_replica(replica.group, record, replica.last_index);
         }
@@ -109,7 +111,7 @@ impl Node {
         let (id, map) = (own.id, founding.map.clone());
         (self.io.id, self.io.map, self.io.founding) = (id, map.clone().into(), Some(founding));
         for group in map.groups().filter(|&group| map.replicas(group).contains(&id)) {
-            let generation = Some(Replica::new_generation(&mut self.io));
+            let generation = Some(self.io.new_generation());
             self.add_replica(group, ReplicaRecord { generation, ..ReplicaRecord::founding(map.replicas(group)) }, None);
         }
         Ok(self.joined())
@@ -144,12 +146,13 @@ impl Node {
 
     /// The map lists a replica before its group counts on it, and until its group no longer does.
     fn follow_map(&mut self) -> u64 {
+        self.io.transport.follow_map(&self.io.map);
         for group in self.io.map.groups() {
             let listed = self.io.map.replicas(group).contains(&self.io.id);
             if listed && !self.replicas.contains_key(&group) {
                 self.add_replica(group, ReplicaRecord::empty(), None);
             } else if !listed && let Some(replica) = self.replicas.remove(&group) {
-                let write = self.io.journal.add(Change::Remove(group));
+                let write = self.io.wal.add(Change::Remove(group));
                 self.orphans.extend(replica.close(&mut self.io).into_iter().map(|store| (write, store)));
                 self.io.tell(group, "the replica has moved to another node");
             }
@@ -164,15 +167,16 @@ impl Node {
 
     fn save(&mut self) -> u64 {
         let record = NodeRecord { id: self.io.id, map: (*self.io.map).clone(), founding: self.io.founding.clone() };
-        self.io.journal.add(Change::Node(record::encode(&record).into()))
+        self.io.wal.add(Change::Node(record::encode(&record).into()))
     }
 
     /// A store whose log was lost may be the last copy, so it stays until the replica has been rebuilt.
     pub(super) fn destroy_orphans(&mut self) {
         let Node { io, replicas, orphans, .. } = self;
-        let needless = |store: &StoreId| replicas.get(&store.group).is_none_or(|replica| replica.has_store());
+        let needless =
+            |store: &StoreId| replicas.get(&store.group).is_none_or(|replica| replica.exec.lack_of_store().is_none());
         orphans.retain(|(write, store)| {
-            let destroy = io.id != 0 && io.journal.is_synced(*write) && needless(store);
+            let destroy = io.id != 0 && io.wal.is_synced(*write) && needless(store);
             if destroy {
                 io.disk.destroy(*store);
             }

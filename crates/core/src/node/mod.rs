@@ -1,51 +1,54 @@
 //! A whole node, without I/O.
 //!
 //! A driver works in rounds: it gives the node all the input that has arrived, calls [`Node::poll`]
-//! once, and sends the outputs. A round costs one log write and one message for each peer and lane,
+//! once, and sends the outputs. A round costs one WAL write and one message for each peer and lane,
 //! however many groups took part, and it visits only those groups.
+//!
+//! | Part | Owns |
+//! |---|---|
+//! | [`raft`] | A replica's log, term and vote; elections, leader transfer, ReadIndex and recovery |
+//! | [`exec`] | A replica's machine, store and lease clock; a leader's answers |
+//! | [`snapshot`] | Snapshots on their way out and in |
+//! | [`transport`] | Messages, the table of whom the node can reach, and the way round a link that is down |
+//! | [`wal`] | The node's writes to the log that its replicas share |
 
 mod calls;
-mod clock;
 mod config;
 pub mod disk;
+mod exec;
 mod identity;
 mod io;
 mod issued;
-mod journal;
-mod log;
-mod message;
 mod oracle;
 mod output;
 mod peers;
+mod raft;
 mod record;
 mod replica;
+mod snapshot;
+mod transport;
+mod wal;
 
 pub use config::{Config, Tuning};
 pub use disk::Disk;
-pub use message::PeerMessage;
 pub use output::{Event, Outputs};
+pub use transport::message::PeerMessage;
 
-use crate::machine::{ReplyTo, TICK_MS};
+use crate::machine::ReplyTo;
+use crate::timing::{HEARTBEAT, MS, TICK};
 use disk::StoreId;
-use io::{Io, MS};
+use io::Io;
 use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use replica::Replica;
 use std::collections::{BTreeMap, BTreeSet};
-
-const TICK: u64 = TICK_MS * MS;
-
-/// Leaders beat on the same tick, so that their beats share a message.
-const BEAT: u64 = 50 * MS;
+use transport::Leaders;
 
 /// A node whose tick is this late has stood still, and gives its peers as long to be heard again.
 const WAKING: u64 = 120 * MS;
 
 /// How often a node tells its neighbours what it leads.
 const GREETING: u64 = 1_000 * MS;
-
-/// The snapshots that a node sends at one time.
-const MAX_SNAPSHOTS: usize = 2;
 
 /// Work that a node sends to itself is followed this far in one round.
 const MAX_PASSES: usize = 4;
@@ -59,7 +62,8 @@ pub struct Node {
     replicas: BTreeMap<GroupId, Box<Replica>>,
     /// The replicas that have had input in this round, with repeats.
     woken: Vec<GroupId>,
-    leaders: BTreeMap<GroupId, peers::Hint>,
+    leaders: Leaders,
+    peers: BTreeMap<NodeId, peers::Peer>,
     /// The connections that have had calls relayed, and where to.
     relayed: BTreeSet<(u64, NodeId)>,
     /// Commands that are done once a log write is.
@@ -68,7 +72,7 @@ pub struct Node {
     orphans: Vec<(u64, StoreId)>,
     map_adopted_at: u64,
     next_tick: u64,
-    next_beat: u64,
+    next_heartbeat: u64,
     next_greeting: u64,
 }
 
@@ -86,7 +90,7 @@ impl Node {
     pub fn synced(&mut self, micros: u64, sequence: u64) {
         self.advance(micros);
         let io = &mut self.io;
-        io.journal.sync(&mut *io.disk, (io.map.cluster, io.id), sequence, &mut self.woken);
+        io.wal.sync(&mut *io.disk, (io.map.cluster, io.id), sequence, &mut self.woken);
         for (_, to) in self.after_sync.extract_if(.., |(write, _)| *write <= sequence) {
             io.reply(to, META, (0, 0), Response::Done);
         }
@@ -124,7 +128,7 @@ impl Node {
             start: self.io.start,
             uptime_ms: (self.io.now - self.started_at) / MS,
             commit_latency: Vec::new(),
-            overloaded: self.replicas.values().any(|replica| replica.shed(&self.io) > Shed::NONE),
+            overloaded: self.replicas.values().any(|replica| replica.exec.shed(&self.io, &replica.raft) > Shed::NONE),
             traffic: self.io.traffic,
             replicas: self.replicas.values().map(|replica| replica.status(&self.io)).collect(),
         }
@@ -135,14 +139,16 @@ impl Node {
         self.io.shed = shed;
     }
 
-    /// Before a shutdown: hands over every group that it leads, and stands for no election.
+    /// Before a shutdown: transfers every group that it leads, and stands for no election.
     pub fn hand_over(&mut self) {
         self.io.leaving = true;
     }
 
     /// Whether it leads no group that another replica could take over.
     pub fn handed_over(&self) -> bool {
-        self.replicas.values().all(|replica| replica.handed_over(&self.io))
+        self.replicas
+            .values()
+            .all(|replica| !replica.raft.voting_followers().any(|follower| follower.is_live(self.io.now)))
     }
 
     fn advance(&mut self, micros: u64) {
@@ -168,15 +174,16 @@ impl Node {
         if now >= self.next_tick + WAKING && now >= self.io.waking_until + 4 * WAKING {
             self.io.waking_until = now + WAKING;
         }
-        let beat = now >= self.next_beat;
+        let heartbeat = now >= self.next_heartbeat;
         self.next_tick = now + TICK;
-        if beat {
-            self.next_beat = now + BEAT - TICK / 2;
+        // All leaders send theirs on the same tick, so that they share a message.
+        if heartbeat {
+            self.next_heartbeat = now + HEARTBEAT - TICK / 2;
         }
-        let sending: usize = self.replicas.values().map(|replica| replica.snapshots_sending()).sum();
-        self.io.snapshot_slots = MAX_SNAPSHOTS.saturating_sub(sending);
+        self.io.throttle.recount(self.replicas.values().map(|replica| replica.sender.count()).sum());
+        self.io.transport.tick(now);
         for (&group, replica) in &mut self.replicas {
-            replica.tick(&mut self.io, beat);
+            replica.tick(&mut self.io, heartbeat);
             self.woken.push(group);
         }
         if now >= self.next_greeting {
@@ -194,7 +201,7 @@ impl Node {
         for group in self.woken.drain(..) {
             let Some(replica) = self.replicas.get_mut(&group) else { continue };
             replica.settle(&mut self.io);
-            if let Some(map) = replica.applied_map().filter(|map| map.epoch > self.io.map.epoch) {
+            if let Some(map) = replica.exec.applied_map().filter(|map| map.epoch > self.io.map.epoch) {
                 newer_map = Some(map.clone());
             }
         }

@@ -10,9 +10,9 @@
 //! the same time. The leader and the witness are a majority, so a later leader would have needed one of
 //! their votes. A node with a meta follower is its own witness.
 
-use super::io::MS;
 use crate::machine::ReplyTo;
-use leasehold_proto::{GroupId, NodeId, Timestamp};
+use crate::timing::MS;
+use leasehold_proto::{GroupId, Timestamp};
 use std::collections::VecDeque;
 
 /// With up to this many nodes each may have two requests unanswered. With more, one, to spare the leader.
@@ -26,7 +26,6 @@ const DETOUR: u64 = 1_000 * MS;
 /// Stands for a node's own request where a client's connection would.
 #[derive(Clone, Copy)]
 pub(super) struct Asker {
-    pub node: NodeId,
     /// The answer is not confirmed, and counts only with the witness's.
     pub witnessed: bool,
 }
@@ -34,11 +33,11 @@ pub(super) struct Asker {
 impl Asker {
     /// Below `1 << 32`, where no client's is.
     pub fn connection(self) -> u64 {
-        (self.node << 1 | u64::from(self.witnessed)) & u64::from(u32::MAX)
+        u64::from(self.witnessed)
     }
 
     pub fn of(connection: u64) -> Option<Asker> {
-        (connection >> 32 == 0).then_some(Asker { node: connection >> 1, witnessed: connection & 1 == 1 })
+        (connection <= 1).then_some(Asker { witnessed: connection == 1 })
     }
 }
 

@@ -7,55 +7,62 @@
 //! hears of every leader, and its greetings pass that on to the rest. Without it their hints run out, and
 //! they send to all of a group's replicas.
 
-use super::io::{MS, Peer};
-use super::message::{Leadership, Part, Work};
-use super::{GREETING, Node, PeerMessage};
-use crate::machine::{Caller, ReplyTo};
+use super::io::Helpers;
+use super::transport::Delivery;
+use super::transport::message::{Leadership, Part};
+use super::{Node, PeerMessage};
+use crate::machine::Caller;
 use crate::meta::Health;
+use crate::timing::MS;
 use leasehold_proto::*;
 use std::collections::BTreeSet;
-
-/// A hint that has not been repeated for this long gives way to any other.
-const HINT_LIFE: u64 = 3 * GREETING;
 
 const MAP_INTERVAL: u64 = 200 * MS;
 
 /// A replica passes work on at most this often, so stale hints cannot send it round in circles.
 const MAX_HOPS: u8 = 2;
 
-pub(super) struct Hint {
-    term: u64,
-    leader: NodeId,
-    heard_at: u64,
+/// What a node knows of another.
+#[derive(Default)]
+pub(super) struct Peer {
+    /// The seconds since it was heard, counted in ticks, which stand still while this node does.
+    silent_secs: u64,
+    heard: bool,
+    map_sent_at: Option<u64>,
+}
+
+impl Peer {
+    fn is_silent(&self) -> bool {
+        !self.heard || self.silent_secs >= 2
+    }
 }
 
 impl Node {
     /// A message from another node, on any lane. One that is for another cluster or node is ignored.
     pub fn peer(&mut self, micros: u64, message: PeerMessage) {
         self.advance(micros);
-        let PeerMessage { cluster, from, to, epoch, challenge, echo, issued, parts } = message;
-        if self.io.id == 0 {
-            if let Some(Part::Map { map, starts }) = parts.into_iter().find(|part| matches!(part, Part::Map { .. })) {
-                self.join(to, *map, starts);
-            }
+        let PeerMessage { cluster, from, to, epoch, issued, .. } = message;
+        if self.io.id != 0 && ((cluster, to) != (self.io.map.cluster, self.io.id) || from == to || from == 0) {
             return;
         }
-        if (cluster, to) != (self.io.map.cluster, self.io.id) || from == to || from == 0 {
+        if self.io.map.node(from).is_none() {
+            // All that it takes from a node that it does not know is a map.
+            match message.parts.into_iter().find(|part| matches!(part, Part::Map { .. })) {
+                Some(Part::Map { map, starts }) if self.io.id == 0 => self.join(to, *map, starts),
+                Some(Part::Map { map, .. }) => self.adopt_map(*map),
+                _ => {}
+            }
             return;
         }
         self.io.issued.hear(cluster, issued);
-        let known = self.io.map.node(from).is_some();
-        if known {
-            let peer = self.io.peers.entry(from).or_default();
-            (peer.silent_secs, peer.heard, peer.challenge) = (0, true, challenge);
-            // A new map is still on its way from the meta leader, and need not come from every other node too.
-            if epoch < self.io.map.epoch && self.io.now >= self.map_adopted_at + MAP_INTERVAL {
-                self.offer_map(from);
-            }
+        let peer = self.peers.entry(from).or_default();
+        (peer.silent_secs, peer.heard) = (0, true);
+        // A new map is still on its way from the meta leader, and need not come from every other node too.
+        if epoch < self.io.map.epoch && self.io.now >= self.map_adopted_at + MAP_INTERVAL {
+            self.offer_map(from);
         }
-        let fresh = self.io.is_fresh(echo);
-        for part in parts.into_iter().filter(|part| known || matches!(part, Part::Map { .. })) {
-            self.receive(from, fresh, part);
+        if let Some(Delivery { from, fresh, parts }) = self.io.transport.receive(self.io.now, &self.io.map, message) {
+            parts.into_iter().for_each(|part| self.receive(from, fresh, part));
         }
     }
 
@@ -63,26 +70,16 @@ impl Node {
     /// connection.
     pub fn farewell(&self, to: NodeId) -> Option<PeerMessage> {
         let map = self.map().filter(|map| to <= map.last_node && map.node(to).is_none())?;
-        let parts = vec![Part::Map { map: Box::new(map.clone()), starts: Vec::new() }];
-        Some(PeerMessage {
-            cluster: map.cluster,
-            from: self.io.id,
-            to,
-            epoch: map.epoch,
-            challenge: 0,
-            echo: 0,
-            issued: Issued::default(),
-            parts,
-        })
+        Some(PeerMessage::with_map(self.io.id, to, map))
     }
 
     /// A peer's connection has closed, so its process has probably ended. The groups that it led stand for
-    /// election at once. If it is still there, the other follower ignores that, and its next beat ends it.
+    /// election at once. If it is still there, the other follower ignores that, and its next heartbeat ends it.
     pub fn peer_closed(&mut self, micros: u64, peer: NodeId) {
         self.advance(micros);
         for (&group, replica) in &mut self.replicas {
-            if peer != self.io.id && replica.leader() == Some(peer) {
-                replica.leader_resigned(&mut self.io);
+            if peer != self.io.id && replica.raft.leader() == Some(peer) {
+                replica.raft.leader_gone(&mut self.io);
                 self.woken.push(group);
             }
         }
@@ -93,39 +90,33 @@ impl Node {
         match part {
             Part::Replica { group, term, gossip, body } => {
                 if let Some((replica, io)) = self.wake(group) {
-                    replica.hear_gossip(io, gossip, fresh);
-                    replica.receive(io, from, term, body);
+                    replica.receive(io, from, term, gossip, fresh, body);
                 }
             }
             Part::Leaders(leaders) => leaders.into_iter().for_each(|leadership| self.hear_of(leadership)),
             Part::Map { map, .. } => self.adopt_map(*map),
-            Part::ForLeader { group, hops, work } => {
-                if let Work::Call(ReplyTo { caller, .. }, _) = work
-                    && let Some(peer) = self.io.peers.get_mut(&caller.node).filter(|_| caller.node != from)
-                {
-                    peer.came_via = Some((from, self.io.now));
-                }
-                self.for_leader(group, hops.min(MAX_HOPS), work);
+            Part::ForLeader { group, hops, work } => self.for_leader(group, group, hops.min(MAX_HOPS), work),
+            Part::Notice { connection, notice } => {
+                self.io.notify(META, Caller { node: self.io.id, connection }, notice)
             }
-            Part::NoticeFor { to, connection, notice } => self.io.send(to, Part::Notice { connection, notice }),
-            Part::Notice { connection, notice } => self.io.notify(Caller { node: self.io.id, connection }, notice),
             Part::AskTerm { id } => {
-                if let Some(term) = self.replicas.get(&META).and_then(|replica| replica.proven_term()) {
+                if let Some(term) = self.replicas.get(&META).and_then(|replica| replica.raft.proven_term()) {
                     self.io.send(from, Part::Term { id, term });
                 }
             }
             Part::Term { id, term } => self.io.oracle.witnessed(id, term),
             Part::Closed { connection } => self.disconnected(Caller { node: from, connection }),
+            Part::Padding(_) => {}
         }
     }
 
     /// Delivers what the node's replicas have for each other, and routes what they have for other leaders.
     pub(super) fn route_local(&mut self) {
-        for (group, work) in std::mem::take(&mut self.io.unrouted) {
+        for (sender, group, work) in std::mem::take(&mut self.io.unrouted) {
             if self.leader_of(group).is_some() {
-                self.for_leader(group, MAX_HOPS, work);
+                self.for_leader(sender, group, MAX_HOPS, work);
             } else {
-                self.io.send_to_replicas(group, work);
+                self.io.send_to_replicas(Helpers::Nodes(&[]), group, work);
             }
         }
         while let Some(part) = self.io.local.pop_front() {
@@ -135,31 +126,24 @@ impl Node {
 
     /// A replica here knows best, even when what it knows is that it hears from no leader.
     pub(super) fn leader_of(&self, group: GroupId) -> Option<NodeId> {
-        match self.replicas.get(&group).filter(|replica| replica.takes_part()) {
-            Some(replica) => replica.leader(),
-            None => {
-                let current = |hint: &&Hint| hint.leader != self.io.id && self.io.now < hint.heard_at + HINT_LIFE;
-                self.leaders.get(&group).filter(current).map(|hint| hint.leader)
-            }
+        match self.replicas.get(&group).filter(|replica| replica.raft.takes_part()) {
+            Some(replica) => replica.raft.leader(),
+            None => self.leaders.of(self.io.now, group).filter(|&leader| leader != self.io.id),
         }
     }
 
-    fn hear_of(&mut self, Leadership { group, term, leader }: Leadership) {
-        let (now, old) = (self.io.now, self.leaders.get(&group));
-        let outdated = old.is_some_and(|old| term < old.term && now < old.heard_at + HINT_LIFE);
-        if outdated || self.io.map.replicas(group).is_empty() {
-            return;
-        }
-        let changed = old.is_none_or(|old| old.term != term);
-        self.leaders.insert(group, Hint { term, leader, heard_at: now });
-        if !changed {
+    fn hear_of(&mut self, leadership: Leadership) {
+        let group = leadership.group;
+        if self.io.map.replicas(group).is_empty() || !self.leaders.hear(self.io.now, leadership) {
             return;
         }
         if group == META {
             self.io.oracle.leader_changed();
         }
-        for (&own, replica) in self.replicas.iter_mut().filter(|(own, replica)| **own != group && replica.is_leader()) {
-            replica.leader_changed(group);
+        for (&own, replica) in
+            self.replicas.iter_mut().filter(|(own, replica)| **own != group && replica.raft.is_leader())
+        {
+            replica.exec.leader_changed(group);
             self.woken.push(own);
         }
     }
@@ -174,15 +158,15 @@ impl Node {
     }
 
     pub(super) fn greet(&mut self) {
-        let led: Vec<Leadership> = self.replicas.values().filter_map(|replica| replica.leadership()).collect();
+        let serving = self.replicas.iter().filter(|(_, replica)| replica.exec.is_serving());
+        let led: Vec<_> =
+            serving.map(|(&group, it)| Leadership { group, term: it.raft.term(), leader: self.io.id }).collect();
         let mut known = led.clone();
         if self.leader_of(META) == Some(self.io.id) {
-            let fresh = |hint: &Hint| hint.leader != self.io.id && self.io.now < hint.heard_at + 2 * GREETING;
-            let heard = self.leaders.iter().filter(|(_, hint)| fresh(hint));
-            known.extend(heard.map(|(&group, &Hint { term, leader, .. })| Leadership { group, term, leader }));
+            known.extend(self.leaders.recent(self.io.now).filter(|hint| hint.leader != self.io.id));
         }
         for to in self.neighbours() {
-            if to != self.io.id && self.io.peers.get(&to).is_none_or(Peer::is_silent) {
+            if to != self.io.id && self.peers.get(&to).is_none_or(Peer::is_silent) {
                 self.offer_map(to);
             }
             // Meta replicas hear only first-hand, or they could keep an old hint alive between them.
@@ -194,10 +178,10 @@ impl Node {
     /// Called every second. If this node leads the meta group, that plans moves by what the node has heard.
     pub(super) fn survey(&mut self) {
         let (neighbours, io) = (self.neighbours(), &mut self.io);
-        io.peers.retain(|id, _| io.map.node(*id).is_some());
+        self.peers.retain(|id, _| io.map.node(*id).is_some());
         let mut health = Health::default();
         for id in io.node_ids().into_iter().filter(|&id| id != io.id) {
-            let peer = io.peers.entry(id).or_default();
+            let peer = self.peers.entry(id).or_default();
             if peer.is_silent() {
                 health.silent.push(id);
                 health.dead.extend((peer.silent_secs * 1_000 >= io.tuning.dead_after_ms).then_some(id));
@@ -205,13 +189,13 @@ impl Node {
             // Only neighbours owe it a greeting, and it may become a meta replica.
             peer.silent_secs = if neighbours.contains(&id) { peer.silent_secs + 1 } else { 0 };
         }
-        if let Some(meta) = self.wake(META).and_then(|(replica, _)| replica.serving_meta()) {
+        if let Some(meta) = self.wake(META).and_then(|(replica, _)| replica.exec.serving_meta()) {
             meta.plan(&health);
         }
     }
 
     fn offer_map(&mut self, to: NodeId) {
-        let sent_at = &mut self.io.peers.entry(to).or_default().map_sent_at;
+        let sent_at = &mut self.peers.entry(to).or_default().map_sent_at;
         if sent_at.is_none_or(|at| self.io.now >= at + MAP_INTERVAL) {
             *sent_at = Some(self.io.now);
             self.send_map(to);

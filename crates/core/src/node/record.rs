@@ -1,6 +1,6 @@
 //! The bytes that a node keeps on its disk. Each kind starts with the format's version.
 
-use super::message::MAX_NUMBER;
+use super::transport::message::MAX_NUMBER;
 use crate::format;
 use crate::rows::StoreError;
 use leasehold_proto::*;
@@ -69,7 +69,7 @@ impl Members {
 
 /// Whether a replica's log holds all that it ever acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Trust {
+pub(super) enum RecoveryState {
     Proven,
     /// Probably, as after a reboot.
     Unproven,
@@ -81,7 +81,7 @@ pub(super) enum Trust {
 pub(super) struct ReplicaRecord {
     pub term: u64,
     pub vote: NodeId,
-    pub trust: Trust,
+    pub recovery: RecoveryState,
     /// An operator has accepted that commits from before this term may be lost. Usually zero.
     pub risked: u64,
     /// Of its store, if it has one.
@@ -99,7 +99,7 @@ impl ReplicaRecord {
         let LogEnd { term, index } = LogEnd::FOUNDING;
         ReplicaRecord {
             term,
-            trust: Trust::Proven,
+            recovery: RecoveryState::Proven,
             terms: vec![LogEnd::FOUNDING],
             members: Members { index, term, voters: voters.to_vec(), ..Members::default() },
             ..ReplicaRecord::empty()
@@ -110,7 +110,7 @@ impl ReplicaRecord {
         ReplicaRecord {
             term: 0,
             vote: 0,
-            trust: Trust::Bad,
+            recovery: RecoveryState::Bad,
             risked: 0,
             generation: None,
             terms: vec![LogEnd::default()],

@@ -33,10 +33,19 @@ fn many_chunks_travel_in_one_round_trip() {
 }
 
 #[test]
-fn a_transfer_goes_on_where_a_cut_stopped_it() {
+fn a_transfer_goes_round_a_cut_link() {
     let mut cluster = wiped(12);
     cluster.pass(3);
     cluster.cuts.push((1, 3));
+    cluster.wait_for(1_000, has_caught_up);
+    assert_eq!(begun(&cluster), 1);
+}
+
+#[test]
+fn a_transfer_goes_on_where_a_cut_stopped_it() {
+    let mut cluster = wiped(12);
+    cluster.pass(3);
+    cluster.cuts.extend([(1, 3), (2, 3)]);
     cluster.pass(3_000);
     assert!(!has_caught_up(&mut cluster));
     cluster.cuts.clear();

@@ -5,8 +5,8 @@
 //! An entry that has left the cache is "temporarily unavailable". The replica reads it from the disk
 //! itself, where it can handle an error, and lends it for one call.
 
-use super::disk::Entry;
-use super::record::LogEnd;
+use crate::node::disk::Entry;
+use crate::node::record::LogEnd;
 use raft::eraftpb::{self, EntryType};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use std::collections::VecDeque;
@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 /// What an entry costs besides its data.
 const ENTRY_OVERHEAD: usize = 64;
 
-pub(super) fn size(entry: &Entry) -> usize {
+pub fn size(entry: &Entry) -> usize {
     entry.data.len() + ENTRY_OVERHEAD
 }
 
@@ -34,16 +34,16 @@ pub(super) fn from_raft(entry: eraftpb::Entry) -> Entry {
 }
 
 #[derive(Clone)]
-pub(super) struct Log {
+pub struct Log {
     /// The entry before the first, then the first entry of each later term.
     terms: Vec<LogEnd>,
     last: u64,
     /// Ends at `last`.
     cache: VecDeque<Entry>,
     cached_bytes: usize,
-    pub lent: Vec<Entry>,
+    pub(super) lent: Vec<Entry>,
     /// What Raft starts from.
-    pub initial: RaftState,
+    pub(super) initial: RaftState,
 }
 
 impl Log {

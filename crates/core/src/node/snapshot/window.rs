@@ -6,8 +6,9 @@
 //! has been acknowledged for a while, the oldest chunk is sent again alone, and the rest once that has been. So a
 //! receiver that is slow, and has lost nothing, is not flooded with copies.
 
-use crate::node::io::{MS, encoded_size};
-use crate::node::message::Chunk;
+use crate::node::transport::encoded_size;
+use crate::node::transport::message::Chunk;
+use crate::timing::MS;
 use std::collections::VecDeque;
 
 /// Enough for the default throttle on a round trip of 80 ms.

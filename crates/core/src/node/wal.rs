@@ -1,9 +1,9 @@
-//! The node's writes to its shared log.
+//! The node's writes to the write-ahead log (WAL) that its replicas share.
 //!
-//! Invariant: the mark is at least as far as anything that the node has acknowledged.
+//! Invariant: the synced-position marker is at least as far as anything that the node has acknowledged.
 //!
 //! All the changes of a round go in one write. Whatever depends on a write waits for
-//! [`Journal::is_synced`], which becomes true only after the mark has been moved.
+//! [`Wal::is_synced`], which becomes true only after the marker has been moved.
 
 use super::disk::{Change, Disk, LogWrite, Position};
 use leasehold_proto::{GroupId, NodeId};
@@ -16,7 +16,7 @@ struct Unsynced {
     groups: Vec<GroupId>,
 }
 
-pub(super) struct Journal {
+pub(super) struct Wal {
     /// Of the write that is being gathered.
     next: Position,
     synced: u64,
@@ -28,9 +28,9 @@ pub(super) struct Journal {
     written_at: u64,
 }
 
-impl Journal {
-    pub fn new(last: Position) -> Journal {
-        Journal {
+impl Wal {
+    pub fn new(last: Position) -> Wal {
+        Wal {
             next: Position { sequence: last.sequence + 1, ..last },
             synced: last.sequence,
             changes: Vec::new(),
@@ -54,7 +54,7 @@ impl Journal {
             self.groups.push(*group);
         }
         if let Change::Append(_, entries) = &change {
-            self.bytes += entries.iter().map(super::log::size).sum::<usize>();
+            self.bytes += entries.iter().map(super::raft::size).sum::<usize>();
         }
         self.changes.push(change);
         self.next.sequence

@@ -7,10 +7,10 @@
 //! under the throttle of the snapshots. So the follower gains at any load. One that is needed for a majority is not
 //! held back.
 
-use super::Replica;
+use super::Consensus;
+use super::log::{self, Log};
 use crate::node::disk::Entry;
-use crate::node::io::{Io, MS};
-use crate::node::log::{self, Log};
+use crate::node::io::Io;
 use crate::node::record::LogEnd;
 use crate::rows::StoreError;
 use leasehold_proto::{GroupId, NodeId};
@@ -42,13 +42,14 @@ fn begin(log: &Log, range: &Range<u64>, entries: &[Entry]) -> bool {
 
 /// The batch that is being read, and its first index.
 #[derive(Default)]
-pub(super) struct Reader(Option<(u64, Receiver<Vec<Entry>>)>);
+pub struct Reader(Option<(u64, Receiver<Vec<Entry>>)>);
 
 impl Reader {
-    /// The entries from `from` that are not cached, up to about `bytes`. `None` until the disk has read them.
+    /// The entries from `from` that are not cached, up to about `bytes`. `None` until the disk has read them, and the
+    /// replica is then woken again.
     pub fn poll(
         &mut self,
-        io: &Io,
+        io: &mut Io,
         group: GroupId,
         log: &Log,
         from: u64,
@@ -58,7 +59,10 @@ impl Reader {
         let ask = |from| (from, io.disk.entries_later(group, from, range.end, bytes));
         self.0.take_if(|(asked, _)| *asked != from);
         let entries = match self.0.get_or_insert_with(|| ask(from)).1.try_recv() {
-            Err(TryRecvError::Empty) => return Ok(None),
+            Err(TryRecvError::Empty) => {
+                io.poll_soon(group);
+                return Ok(None);
+            }
             Ok(entries) if begin(log, &range, &entries) => entries,
             // Only a read that nothing can overtake tells damage from a change of the log.
             _ => read(io, group, log, range.clone(), bytes)?,
@@ -78,25 +82,18 @@ pub(super) struct CatchUp {
     lacked: Option<u64>,
 }
 
-impl Replica {
-    pub(super) fn send_old_entries(&mut self, io: &mut Io) {
-        let mut at = 0;
-        while let Some(follower) = self.followers().get(at) {
-            if let Err(error) = self.send_old_entries_to(io, follower.id) {
-                self.fail(io, error);
-            }
-            at += 1;
-        }
+impl Consensus {
+    pub fn send_old_entries(&mut self, io: &mut Io) -> Result<(), StoreError> {
+        (0..self.followers.len()).try_for_each(|at| self.send_old_entries_to(io, at))
     }
 
-    fn send_old_entries_to(&mut self, io: &mut Io, to: NodeId) -> Result<(), StoreError> {
-        let (group, last) = (self.group, self.log_end().index);
+    fn send_old_entries_to(&mut self, io: &mut Io, at: usize) -> Result<(), StoreError> {
+        let (to, group, last) = (self.followers[at].id, self.group, self.log_end().index);
         let Some(progress) = self.raft.prs().get(to) else { return Ok(()) };
         let (from, has_room) = (progress.next_idx, !progress.is_paused() && progress.ins.count() < MESSAGES_IN_FLIGHT);
         let is_old = (self.log().base().index + 1..self.log().first_cached()).contains(&from);
         let throttled = is_old && !self.is_needed_for_majority(io, to);
-        let followers = self.leading.iter_mut().flat_map(|leading| &mut leading.followers);
-        let Some(follower) = { followers }.find(|follower| follower.id == to) else { return Ok(()) };
+        let follower = &mut self.followers[at];
         if !is_old || !follower.is_live(io.now) {
             follower.catch_up = CatchUp::default();
             return Ok(());
@@ -110,13 +107,12 @@ impl Replica {
             return Ok(());
         }
         let Some(entries) = catch_up.reader.poll(io, group, self.raft.store(), from, MESSAGE_BYTES)? else {
-            io.wake_at((io.now / MS + 1) * MS, group);
             return Ok(());
         };
         let (count, bytes) = (entries.len() as u64, entries.iter().map(log::size).sum::<usize>() as u64);
         let lacks = last + 1 - (from + count);
         let gained = catch_up.lacked.replace(lacks).map_or(count, |lacked| lacked.saturating_sub(lacks).min(count));
-        catch_up.send_at = if throttled { io.throttle(bytes * gained / count) } else { io.now };
+        catch_up.send_at = if throttled { io.throttle.charge(io.now, bytes * gained / count) } else { io.now };
         io.wake_at(catch_up.send_at, group);
         self.raft.mut_store().lent = entries;
         self.raft.send_append(to);
@@ -125,10 +121,10 @@ impl Replica {
     }
 
     /// Whether the group can commit nothing until this follower, or another that is far behind, has caught up.
-    pub(super) fn is_needed_for_majority(&self, io: &Io, id: NodeId) -> bool {
+    pub fn is_needed_for_majority(&self, io: &Io, id: NodeId) -> bool {
         let first_cached = self.log().first_cached();
         let keeps_up = |id| self.raft.prs().get(id).is_some_and(|progress| progress.next_idx >= first_cached);
-        self.members.voters.contains(&id)
+        self.members().voters.contains(&id)
             && !keeps_up(id)
             && !self.has_majority(|follower| follower.is_live(io.now) && keeps_up(follower.id))
     }

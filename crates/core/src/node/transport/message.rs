@@ -1,16 +1,17 @@
 //! What nodes say to each other. Any message may be lost, repeated, late or out of order.
 
-use super::clock::Reading;
-use super::disk::Entry;
-use super::record::{LogEnd, Members};
+use super::links::Stamps;
 use crate::machine::{GroupMessage, ReplyTo};
+use crate::node::disk::Entry;
+use crate::node::exec::Reading;
+use crate::node::record::{LogEnd, Members};
 use crate::rows::Put;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
 /// Terms, indexes and clocks from a peer are below this, so arithmetic on them cannot overflow.
-pub(super) const MAX_NUMBER: u64 = 1 << 62;
+pub(in crate::node) const MAX_NUMBER: u64 = 1 << 62;
 
 /// All that one node has for another on one lane after a round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,16 +20,30 @@ pub struct PeerMessage {
     pub from: NodeId,
     pub to: NodeId,
     /// Of the sender's map.
-    pub(super) epoch: u64,
-    /// A number that the sender changes often, so an echo of it shows that a message is recent.
-    pub(super) challenge: u32,
-    /// The last `challenge` that the sender heard from the receiver.
-    pub(super) echo: u32,
-    pub(super) issued: Issued,
-    pub(super) parts: Vec<Part>,
+    pub(in crate::node) epoch: u64,
+    pub(super) stamps: Stamps,
+    pub(in crate::node) issued: Issued,
+    /// Present if the parts are on their way round a link that is down.
+    pub(super) relay: Option<Envelope>,
+    pub(in crate::node) parts: Vec<Part>,
+}
+
+/// The two ends of a message that a helper relays.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Envelope {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub stamps: Stamps,
 }
 
 impl PeerMessage {
+    /// For a node that has no link to the sender.
+    pub(in crate::node) fn with_map(from: NodeId, to: NodeId, map: &ClusterMap) -> PeerMessage {
+        let parts = vec![Part::Map { map: Box::new(map.clone()), starts: Vec::new() }];
+        let (stamps, issued) = Default::default();
+        PeerMessage { cluster: map.cluster, from, to, epoch: map.epoch, stamps, issued, relay: None, parts }
+    }
+
     /// The clients' requests that it carries.
     pub fn relayed(&self) -> impl Iterator<Item = (GroupId, &Request)> {
         self.parts.iter().filter_map(Part::relayed)
@@ -43,7 +58,7 @@ impl PeerMessage {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Part {
+pub(in crate::node) enum Part {
     /// Between the replicas of a group.
     Replica {
         group: GroupId,
@@ -77,21 +92,17 @@ pub(super) enum Part {
         connection: u64,
         notice: Notice,
     },
-    /// The same for a client of the node `to`, which the sender may have no link to.
-    NoticeFor {
-        to: NodeId,
-        connection: u64,
-        notice: Notice,
-    },
     /// A client that the sender relayed for has gone.
     Closed {
         connection: u64,
     },
+    /// Tests whether a link carries large packets.
+    Padding(Bytes),
 }
 
 /// What every message between replicas spreads.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Gossip {
+pub(in crate::node) struct Gossip {
     pub clock: Reading,
     /// As in the sender's record.
     pub risked: u64,
@@ -100,7 +111,7 @@ pub(super) struct Gossip {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Leadership {
+pub(in crate::node) struct Leadership {
     pub group: GroupId,
     pub term: u64,
     pub leader: NodeId,
@@ -108,7 +119,7 @@ pub(super) struct Leadership {
 
 /// What only a leader can do.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Work {
+pub(in crate::node) enum Work {
     Call(ReplyTo, Request),
     Message(GroupMessage),
     /// For the meta group: a group's members have completed this move.
@@ -116,18 +127,15 @@ pub(super) enum Work {
     /// Asks the oracle.
     Timestamp {
         asker: NodeId,
-        /// The node that the answer goes back through.
-        via: NodeId,
         id: u64,
         witness: Option<NodeId>,
     },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Body {
+pub(in crate::node) enum Body {
     Append {
-        prev_index: u64,
-        prev_term: u64,
+        prev: LogEnd,
         commit: u64,
         entries: Vec<Entry>,
     },
@@ -147,40 +155,29 @@ pub(super) enum Body {
         pre: bool,
         granted: bool,
     },
-    /// From a replica that has no leader, or is not heard by it. One that is in touch with a leader names it.
-    AskLeader,
-    Led {
-        leader: NodeId,
-    },
-    Beat(Beat),
-    BeatAck(BeatAck),
+    Heartbeat(RaftHeartbeat),
+    HeartbeatAck(HeartbeatAck),
     /// Asks whether the sender still leads.
-    Confirm {
+    ReadIndex {
         round: u64,
     },
-    Confirmed {
+    ReadIndexAck {
         round: u64,
     },
     /// The receiver's term is over.
     Stale,
     /// The leader asks for an election at once, which the receiver should win.
-    TakeOver,
+    TimeoutNow,
     /// The leader has stepped down.
     Resigned,
-    AskProof {
+    AskReport {
         nonce: u64,
     },
-    Proof {
+    Report {
         nonce: u64,
         report: Box<Report>,
     },
-    /// A heartbeat that a replica got at `arrived`. `passed` once it has gone through a second one.
-    Note {
-        from: ReplyTo,
-        beat: Heartbeat,
-        arrived: LeaseTime,
-        passed: bool,
-    },
+    LeaseHeartbeat(Box<LeaseHeartbeat>),
     Chunk {
         transfer: u64,
         number: u64,
@@ -194,7 +191,7 @@ pub(super) enum Body {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Beat {
+pub(in crate::node) struct RaftHeartbeat {
     /// The receiver commits this entry if it has it.
     pub commit: LogEnd,
     /// How much log the receiver has acknowledged.
@@ -205,13 +202,12 @@ pub(super) struct Beat {
     pub has_store: bool,
     /// The leader's log begins after this entry.
     pub base: u64,
-    /// If the leader does not hear the receiver: a follower that it does hear.
-    pub via: Option<NodeId>,
+    /// The last ReadIndex round.
     pub round: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct BeatAck {
+pub(in crate::node) struct HeartbeatAck {
     pub round: u64,
     /// Its log is shorter than what it acknowledged.
     pub lost: bool,
@@ -225,9 +221,17 @@ pub(super) struct BeatAck {
     pub members: u64,
 }
 
+/// A coordinator's heartbeat that a replica got at `arrived`, and forwards.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(in crate::node) struct LeaseHeartbeat {
+    pub from: ReplyTo,
+    pub beat: Heartbeat,
+    pub arrived: LeaseTime,
+}
+
 /// What a replica tells one that cannot prove its disk current.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Report {
+pub(in crate::node) struct Report {
     pub term: u64,
     pub log: LogEnd,
     /// Its own disk is known to have lost writes.
@@ -238,7 +242,7 @@ pub(super) struct Report {
 
 /// A snapshot is `Begin`, rows, the checkpoint in pieces, and `End`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Chunk {
+pub(in crate::node) enum Chunk {
     Begin { at: LogEnd, members: Members },
     Rows(Vec<Put>),
     Checkpoint(Bytes),
@@ -246,7 +250,7 @@ pub(super) enum Chunk {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum ChunkAck {
+pub(in crate::node) enum ChunkAck {
     Next,
     /// The receiver can go on from the snapshot's index.
     Done,
@@ -261,18 +265,23 @@ impl Part {
         }
     }
 
+    /// Whether its loss says that the link is down. Greetings and maps are repeated anyway, and nobody answers them.
+    pub fn wants_echo(&self) -> bool {
+        !matches!(self, Part::Leaders(_) | Part::Map { .. } | Part::Padding(_))
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Part::Replica { body, .. } => match body {
                 Body::Append { .. } | Body::Appended { .. } | Body::Rejected { .. } => Lane::Work,
-                Body::Confirm { .. } | Body::Confirmed { .. } => Lane::Work,
+                Body::ReadIndex { .. } | Body::ReadIndexAck { .. } => Lane::Work,
                 Body::Chunk { .. } => Lane::Bulk,
                 _ => Lane::Pulse,
             },
-            Part::Leaders(_) | Part::Map { .. } => Lane::Pulse,
+            Part::Leaders(_) | Part::Map { .. } | Part::Padding(_) => Lane::Pulse,
             Part::Notice { notice: Notice::Reply(Reply { response: Response::Renewed { .. }, .. }), .. } => Lane::Pulse,
             Part::AskTerm { .. } | Part::Term { .. } => Lane::Work,
-            Part::ForLeader { .. } | Part::Notice { .. } | Part::NoticeFor { .. } | Part::Closed { .. } => Lane::Work,
+            Part::ForLeader { .. } | Part::Notice { .. } | Part::Closed { .. } => Lane::Work,
         }
     }
 }
@@ -291,8 +300,8 @@ mod tests {
             from: 2,
             to: 1,
             epoch: 3,
-            challenge: 4,
-            echo: 5,
+            stamps: Stamps::default(),
+            relay: None,
             issued: Issued::default(),
             parts,
         };

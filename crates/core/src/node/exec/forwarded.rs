@@ -1,18 +1,20 @@
-//! Heartbeats that reach a replica which is not serving.
+//! Lease heartbeats that reach a replica which is not serving.
 //!
 //! Invariant: a heartbeat that a replica in touch with the majority has noted reaches the leader,
 //! with the time at which it arrived.
 //!
-//! The replica sends it to all the others, and each of those passes it to the leader that it knows.
+//! The replica forwards it to all the others, and each of those hands it to the leader that it knows.
 //! All of them keep it for a while, and send it again to every new leader.
 //!
 //! A replica that has stood still reads a coordinator's repeats one after the other. They all echo the same
 //! reading, so the last renews as much as all of them, and only that is passed on.
 
-use super::Replica;
+use super::Executor;
 use crate::machine::{Caller, ReplyTo};
-use crate::node::io::{Io, MS};
-use crate::node::message::Body;
+use crate::node::io::Io;
+use crate::node::raft::Consensus;
+use crate::node::transport::message::{Body, LeaseHeartbeat};
+use crate::timing::MS;
 use leasehold_proto::*;
 use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
@@ -61,7 +63,7 @@ impl Note {
 }
 
 #[derive(Default)]
-pub(super) struct Notes {
+pub(super) struct Forwarded {
     notes: VecDeque<Note>,
     known: FxHashSet<NoteId>,
     /// How many of the first have been sent.
@@ -69,7 +71,7 @@ pub(super) struct Notes {
     bytes: usize,
 }
 
-impl Notes {
+impl Forwarded {
     fn add(&mut self, note: Note) {
         if note.id().is_some_and(|id| !self.known.insert(id)) {
             return;
@@ -92,50 +94,51 @@ impl Notes {
             self.sent = self.sent.saturating_sub(1);
         }
     }
-
-    pub fn send_again(&mut self) {
-        self.sent = 0;
-    }
 }
 
-impl Replica {
-    pub fn heartbeat(&mut self, io: &mut Io, from: ReplyTo, beat: Heartbeat) {
+impl Executor {
+    /// From a coordinator.
+    pub fn heartbeat(&mut self, io: &mut Io, raft: &mut Consensus, from: ReplyTo, beat: Heartbeat) {
         if self.is_serving() {
-            self.with_machine(io, |machine, cx| machine.heartbeat(cx, from, beat, cx.now));
+            self.with_machine(io, raft, |machine, cx| machine.heartbeat(cx, from, beat, cx.now));
         } else {
-            self.notes.add(Note { from, beat, noted_at: io.now, arrived: None, elsewhere: false });
-            io.reply(from, self.group, self.standing(io), Response::Noted);
+            self.forwarded.add(Note { from, beat, noted_at: io.now, arrived: None, elsewhere: false });
+            io.reply(from, raft.group, self.term_and_clock(io, raft), Response::Noted);
         }
     }
 
-    pub(super) fn hear_note(&mut self, io: &mut Io, from: ReplyTo, beat: Heartbeat, arrived: LeaseTime, passed: bool) {
-        // A note that was passed on is for the leader, which may not be serving yet.
-        if !passed || self.is_leader() {
-            self.notes.add(Note { from, beat, noted_at: io.now, arrived: Some(arrived), elsewhere: true });
-        }
+    /// From another replica.
+    pub fn hear_forwarded(&mut self, now: u64, LeaseHeartbeat { from, beat, arrived }: LeaseHeartbeat) {
+        self.forwarded.add(Note { from, beat, noted_at: now, arrived: Some(arrived), elsewhere: true });
     }
 
-    pub(super) fn pass_notes(&mut self, io: &mut Io) {
+    pub fn forward_again(&mut self) {
+        self.forwarded.sent = 0;
+    }
+
+    /// Gives the heartbeats that it has not yet forwarded to the other replicas, or to its own machine.
+    pub fn forward_heartbeats(&mut self, io: &mut Io, raft: &mut Consensus) {
         let now = self.clock.now(io.now);
-        if self.notes.sent == self.notes.notes.len() || now == 0 || self.is_starting() {
+        if self.forwarded.sent == self.forwarded.notes.len() || now == 0 || self.is_starting() {
             return;
         }
-        let unsent = self.notes.notes.range_mut(self.notes.sent..).map(|note| {
+        let unsent = self.forwarded.notes.range_mut(self.forwarded.sent..).map(|note| {
             let arrived = *note.arrived.get_or_insert(now.saturating_sub((io.now - note.noted_at) / MS));
-            (arrived, note.from, note.beat.clone(), note.elsewhere)
+            (LeaseHeartbeat { from: note.from, beat: note.beat.clone(), arrived }, note.elsewhere)
         });
         let mut unsent: Vec<_> = unsent.collect();
-        self.notes.sent = self.notes.notes.len();
+        self.forwarded.sent = self.forwarded.notes.len();
         // Each renews only a lease that the one before it kept alive.
-        unsent.sort_by_key(|(arrived, ..)| *arrived);
-        let others = self.others(io);
-        for (arrived, from, beat, passed) in unsent {
+        unsent.sort_by_key(|(heartbeat, _)| heartbeat.arrived);
+        let (others, leader) = (raft.others(io), raft.leader());
+        for (heartbeat, elsewhere) in unsent {
             if self.is_serving() {
-                self.with_machine(io, |machine, cx| machine.heartbeat(cx, from, beat, arrived.min(now)));
+                let LeaseHeartbeat { from, beat, arrived } = heartbeat;
+                self.with_machine(io, raft, |machine, cx| machine.heartbeat(cx, from, beat, arrived.min(now)));
                 continue;
             }
-            for &to in others.iter().filter(|&&to| !passed || self.leader() == Some(to)) {
-                self.send(io, to, Body::Note { from, beat: beat.clone(), arrived, passed });
+            for &to in others.iter().filter(|&&to| !elsewhere || leader == Some(to)) {
+                raft.send(to, Body::LeaseHeartbeat(Box::new(heartbeat.clone())));
             }
         }
     }
@@ -147,7 +150,7 @@ mod tests {
 
     #[test]
     fn only_a_repeat_that_was_read_with_the_first_replaces_it() {
-        let mut notes = Notes::default();
+        let mut notes = Forwarded::default();
         // Connection, id, reading, and when it was read.
         let read = [(1, 1, 7, 0), (1, 2, 7, 0), (1, 2, 7, 0), (1, 3, 8, 0), (2, 4, 8, 0), (2, 5, 8, 1_000 * MS)];
         for (connection, id, reading, noted_at) in read {
@@ -161,7 +164,7 @@ mod tests {
 
     #[test]
     fn every_part_of_a_long_heartbeat_is_kept_once() {
-        let mut notes = Notes::default();
+        let mut notes = Forwarded::default();
         let parts =
             [(vec![1, 2], vec![]), (vec![3], vec![]), (vec![], vec![(7, vec![4])]), (vec![], vec![(7, vec![5])])];
         for (id, (numbers, capped)) in [4, 3, 2, 1].into_iter().zip(parts.clone()).cycle().take(8) {

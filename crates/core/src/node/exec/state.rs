@@ -3,20 +3,22 @@
 use crate::machine::{Checkpoint, Machine};
 use crate::meta::Meta;
 use crate::node::disk::{Entry, Store};
-use crate::node::io::{Io, MS};
-use crate::node::log;
+use crate::node::io::Io;
+use crate::node::raft::{self, Consensus};
 use crate::node::record::{self, CheckpointHeader, LogEnd};
+use crate::retention::Retention;
 use crate::rows::{ROWS_PER_STEP, StoreError};
 use crate::shard::Shard;
+use crate::timing::MS;
 use leasehold_proto::*;
 use rand::Rng;
 use std::collections::VecDeque;
 
 /// A replica stops applying while its store has this much to write.
-pub(super) const MAX_BACKLOG: usize = 128 << 20;
+const MAX_BACKLOG: usize = 128 << 20;
 
 /// A machine, which may be the meta group's.
-pub(super) trait Replicated: Machine {
+pub trait Replicated: Machine {
     fn cluster_map(&self) -> Option<&ClusterMap> {
         None
     }
@@ -38,25 +40,25 @@ impl Replicated for Meta {
     }
 }
 
-pub(super) struct State {
+pub struct State {
     pub machine: Box<dyn Replicated>,
     pub store: Box<dyn Store>,
-    pub applied: u64,
+    applied: u64,
     /// The last entry that wrote to the store.
-    pub written: u64,
+    written: u64,
     /// The store's, at the last tick.
-    pub backlog: usize,
+    backlog: usize,
     /// What the store showed when it last made progress or had nothing to do, and when that was.
-    pub progress: (u64, u64),
+    progress: (u64, u64),
     /// The log applied since the store was opened.
-    pub bytes: u64,
-    pub checkpointed: u64,
+    bytes: u64,
+    checkpointed: u64,
     /// The index of each checkpoint whose log is still kept, and `bytes` then. The last may be under way.
-    pub checkpoints: VecDeque<(u64, u64)>,
+    checkpoints: VecDeque<(u64, u64)>,
     /// A checkpoint that waits for its entry to be durable here.
-    pub unwritten: Option<(u64, Checkpoint)>,
+    unwritten: Option<(u64, Checkpoint)>,
     /// When the next checkpoint is due, in `bytes` and in time.
-    pub due: (u64, u64),
+    due: (u64, u64),
 }
 
 impl State {
@@ -98,15 +100,40 @@ impl State {
     }
 
     /// At random, so that the replicas of a group, and those of a node, do not all pause together.
-    pub fn plan_checkpoint(&mut self, io: &mut Io) {
+    fn plan_checkpoint(&mut self, io: &mut Io) {
         let percent = io.rng.random_range(75..=125);
         let (bytes, delay) = (io.tuning.checkpoint_bytes / 100, io.tuning.checkpoint_ms.saturating_mul(MS) / 100);
         self.due = (self.bytes + bytes * percent, io.now.saturating_add(delay.saturating_mul(percent)));
     }
 
-    /// The header must be for the last entry applied.
-    pub fn checkpoint(&self, header: &CheckpointHeader) -> Checkpoint {
-        Checkpoint(Box::new(std::iter::once(record::encode(header)).chain(self.machine.checkpoint().0)))
+    /// Of all that has been applied.
+    pub fn checkpoint(&self, io: &Io, raft: &Consensus) -> (LogEnd, Checkpoint) {
+        let at = raft.log().at(self.applied).expect("the log is trimmed only behind what is applied");
+        let header = record::encode(&CheckpointHeader { cluster: io.map.cluster, group: raft.group, at });
+        (at, Checkpoint(Box::new(std::iter::once(header).chain(self.machine.checkpoint().0))))
+    }
+
+    /// Looks at the store's progress, and takes a checkpoint if one is due. The store gets that only once its entry is
+    /// durable here.
+    pub fn tick(&mut self, io: &mut Io, raft: &Consensus) -> Result<(), StoreError> {
+        self.checkpointed = self.checkpointed.max(self.store.checkpointed()?);
+        let visible = self.store.visible();
+        self.backlog = self.store.backlog();
+        if !self.is_full() && (visible >= self.written || visible > self.progress.0) {
+            self.progress = (visible, io.now);
+        }
+        self.store.set_retention(&Retention::at(self.machine.safe_point()));
+        let idle = self.checkpoints.back().is_none_or(|(index, _)| *index <= self.checkpointed);
+        let due = || self.bytes >= self.due.0 || io.now >= self.due.1 || self.store.wants_checkpoint();
+        if idle && self.applied > self.checkpointed && due() {
+            self.unwritten = Some((self.applied, self.checkpoint(io, raft).1));
+            self.checkpoints.push_back((self.applied, self.bytes));
+            self.plan_checkpoint(io);
+        }
+        if let Some((index, checkpoint)) = self.unwritten.take_if(|(index, _)| *index <= raft.persisted()) {
+            self.store.checkpoint(index, checkpoint);
+        }
+        Ok(())
     }
 
     /// Applies the first of `entries`, up to about `limit` bytes. They follow what is applied, and are committed.
@@ -116,7 +143,7 @@ impl State {
             if !entry.members && !entry.data.is_empty() {
                 self.machine.apply(&entry.data, &mut puts)?;
             }
-            (self.applied, self.bytes) = (entry.index, self.bytes + log::size(entry) as u64);
+            (self.applied, self.bytes) = (entry.index, self.bytes + raft::size(entry) as u64);
             // A short entry can write many prewritten rows.
             if self.bytes - before >= limit as u64 || puts.len() >= ROWS_PER_STEP {
                 break;
@@ -133,9 +160,35 @@ impl State {
         self.store.visible() >= self.written
     }
 
-    /// How long the store has had writes to show, and has shown none.
-    pub fn delay(&self, now: u64) -> u64 {
-        now - self.progress.1
+    pub fn applied(&self) -> u64 {
+        self.applied
+    }
+
+    pub fn checkpointed(&self) -> u64 {
+        self.checkpointed
+    }
+
+    pub fn progress_at(&self) -> u64 {
+        self.progress.1
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.backlog
+    }
+
+    /// Whether to stop applying.
+    pub fn is_full(&self) -> bool {
+        self.backlog > MAX_BACKLOG
+    }
+
+    /// The log has been trimmed up to `index`.
+    pub fn forget_checkpoints(&mut self, index: u64) {
+        self.checkpoints.retain(|(checkpoint, _)| *checkpoint > index);
+    }
+
+    /// The newest checkpoint at or before `index`, or zero.
+    pub fn checkpoint_before(&self, index: u64) -> u64 {
+        self.checkpoints.iter().rev().map(|(at, _)| *at).find(|&at| at <= index).unwrap_or(0)
     }
 
     /// The newest checkpoint that has at least `bytes` of applied log after it.

@@ -10,7 +10,7 @@
 //! leader served by wins. Otherwise a leader that started an era, and was cut off before it logged
 //! anything, would expire every lease when it came back.
 
-use super::message::MAX_NUMBER;
+use crate::node::transport::message::MAX_NUMBER;
 use leasehold_proto::LeaseTime;
 use leasehold_proto::limits::MAX_LEASE_MS;
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ const ERA_BITS: u32 = 32;
 const MARGIN_MS: u64 = 60_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Reading {
+pub struct Reading {
     /// Zero if the sender has none.
     pub ms: LeaseTime,
     /// Of the last leader known to have served by this clock.

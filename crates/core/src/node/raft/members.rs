@@ -3,15 +3,15 @@
 //! Invariant: two sets of voters that can both be in use differ by one voter, so their majorities meet.
 //!
 //! A leader proposes one change at a time, and only once the last has committed. A replica goes by a
-//! change as soon as it knows that it has committed, and records that in the same log write as any
+//! change as soon as it knows that it has committed, and records that in the same WAL write as any
 //! later entry. A new replica learns first, and the one that it replaces leaves after it can vote.
 
-use super::Replica;
+use super::Consensus;
 use super::followers::Follower;
 use crate::node::disk::Entry;
 use crate::node::io::Io;
-use crate::node::message::Work;
 use crate::node::record::{self, Members};
+use crate::node::transport::message::Work;
 use leasehold_proto::*;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
@@ -20,27 +20,50 @@ pub(super) fn of_entry(entry: &Entry) -> Option<Members> {
     ((members.index, members.term) == (entry.index, entry.term) && members.is_valid()).then_some(members)
 }
 
-impl Replica {
-    /// `entries` have just replaced the log from their first index on.
-    pub(super) fn note_proposed_members(&mut self, entries: &[Entry]) {
+#[derive(Clone)]
+pub(super) struct Membership {
+    /// The newest that are known to be committed.
+    pub current: Members,
+    /// Later ones in the log.
+    pub proposed: Vec<Members>,
+}
+
+impl Membership {
+    /// `entries` have just replaced the log from their first index on. Returns whether that changed anything.
+    pub fn note_appended(&mut self, entries: &[Entry]) -> bool {
         let old = self.proposed.len();
         self.proposed.retain(|members| members.index < entries[0].index);
         let kept = self.proposed.len();
-        let new = entries.iter().filter(|entry| entry.members && entry.index > self.members.index);
+        let new = entries.iter().filter(|entry| entry.members && entry.index > self.current.index);
         self.proposed.extend(new.filter_map(of_entry));
-        self.unsaved |= kept != old || kept != self.proposed.len();
+        kept != old || kept != self.proposed.len()
+    }
+
+    pub fn is_being_removed(&self, id: NodeId) -> bool {
+        self.proposed.last().is_some_and(|members| !members.voters.contains(&id))
+    }
+}
+
+impl Consensus {
+    pub fn members(&self) -> &Members {
+        &self.members.current
+    }
+
+    /// Whether the leader and this follower are a majority, with no change of members under way.
+    pub fn is_majority_with(&self, follower: NodeId) -> bool {
+        self.members.proposed.is_empty() && self.has_majority(|it| it.id == follower)
     }
 
     pub(super) fn adopt_committed_members(&mut self, io: &mut Io) {
-        while self.proposed.first().is_some_and(|members| members.index <= self.committed()) {
-            let new = self.proposed.remove(0);
+        while self.members.proposed.first().is_some_and(|members| members.index <= self.committed()) {
+            let new = self.members.proposed.remove(0);
             if !new.voters.contains(&io.id) {
-                self.step_down(io, "it is no longer a voter");
+                self.resign(io, "it is no longer a voter");
                 self.raft.become_follower(self.raft.term, self.raft.leader_id);
             }
             let voters = new.voters.iter().map(|&id| (ConfChangeType::AddNode, id));
             let learners = new.learners.iter().map(|&id| (ConfChangeType::AddLearnerNode, id));
-            let gone = self.members.all().filter(|&id| new.all().all(|kept| kept != id));
+            let gone = self.members.current.all().filter(|&id| new.all().all(|kept| kept != id));
             for (change_type, node_id) in voters.chain(learners).chain(gone.map(|id| (ConfChangeType::RemoveNode, id)))
             {
                 let changes = vec![ConfChangeSingle { change_type, node_id, ..Default::default() }].into();
@@ -48,55 +71,51 @@ impl Replica {
                 self.raft.apply_conf_change(&change).expect("one member changes, and a voter remains");
             }
             io.tell(self.group, format!("the voters are {:?} and the learners {:?}", new.voters, new.learners));
-            (self.members, self.unsaved) = (new, true);
+            (self.members.current, self.stable.changed) = (new, true);
             self.track_members(io);
         }
-    }
-
-    pub(super) fn is_being_removed(&self, id: NodeId) -> bool {
-        self.proposed.last().is_some_and(|members| !members.voters.contains(&id))
     }
 
     /// The move that the map has under way for the group. One that was called off stands after all if the
     /// old replica is out already and the newcomer is alive, or the group would be left with a voter too few.
     fn current_move(&self, io: &Io) -> Option<Move> {
         let under_way = *io.map.moves.iter().find(|under_way| under_way.group == self.group)?;
-        let Move { from, to, .. } = under_way;
-        let alive = to == io.id || self.followers().iter().any(|it| it.id == to && it.is_live(io.now));
-        let stands = from == to && alive && self.members.voters.contains(&to);
-        let out = io.map.replicas(self.group).iter().find(|&&id| stands && self.members.all().all(|it| it != id));
+        let (Move { from, to, .. }, members) = (under_way, self.members());
+        let alive = to == io.id || self.followers.iter().any(|it| it.id == to && it.is_live(io.now));
+        let stands = from == to && alive && members.voters.contains(&to);
+        let out = io.map.replicas(self.group).iter().find(|&&id| stands && members.all().all(|it| it != id));
         Some(out.map_or(under_way, |&from| Move { from, ..under_way }))
     }
 
     /// Whether the next step of the move is to remove this replica.
     pub(super) fn is_due_to_leave(&self, io: &Io) -> bool {
-        self.current_move(io).is_some_and(|Move { from, to, .. }| from == io.id && self.members.voters.contains(&to))
+        self.current_move(io).is_some_and(|Move { from, to, .. }| from == io.id && self.members().voters.contains(&to))
+    }
+
+    /// A replica that the map lists, and that should become a voter. A move that is called off only takes its newcomer
+    /// out again.
+    fn missing_voter(&self, io: &Io, under_way: Option<Move>) -> Option<NodeId> {
+        let wanted = |id: &NodeId| under_way.is_none_or(|Move { from, to, .. }| from != to && from != *id);
+        io.map.replicas(self.group).iter().copied().filter(wanted).find(|id| !self.members().voters.contains(id))
+    }
+
+    pub fn differs_from_map(&self, io: &Io) -> bool {
+        self.current_move(io).is_some() || self.missing_voter(io, None).is_some()
     }
 
     /// Takes the next step towards the map. A node's map may be old, so the members carry the epoch
     /// that they were chosen under, and an older map changes nothing.
-    pub(super) fn change_members(&mut self, io: &mut Io) {
-        let under_way = self.current_move(io);
-        // A move that is called off only takes its newcomer out again.
-        let listed = io.map.replicas(self.group).iter().copied();
-        let missing = listed
-            .filter(|_| under_way.is_none_or(|under_way| under_way.from != under_way.to))
-            .find(|id| !self.members.voters.contains(id) && under_way.is_none_or(|under_way| under_way.from != *id));
-        if missing.is_none() && under_way.is_none() {
+    pub fn change_members(&mut self, io: &mut Io) {
+        let (under_way, old) = (self.current_move(io), self.members());
+        if !self.members.proposed.is_empty() || io.map.epoch < old.epoch {
             return;
         }
-        self.flush(io);
-        self.persist(io);
-        let flushed = self.leading.as_ref().is_some_and(|leading| !leading.more);
-        if !self.is_serving() || !flushed || !self.proposed.is_empty() || io.map.epoch < self.members.epoch {
-            return;
-        }
-        let (index, term) = (self.log_end().index + 1, self.raft.term);
-        let mut new = Members { index, term, epoch: io.map.epoch, ..self.members.clone() };
-        let informed = |follower: &Follower| follower.last_ack.members == self.members.index;
-        let live = || self.followers().iter().filter(|follower| follower.is_live(io.now));
-        match (missing, under_way) {
-            (Some(id), _) if !self.members.learners.contains(&id) => new.learners.push(id),
+        let mut new =
+            Members { index: self.log_end().index + 1, term: self.term(), epoch: io.map.epoch, ..old.clone() };
+        let informed = |follower: &Follower| follower.last_ack.members == old.index;
+        let live = || self.followers.iter().filter(|follower| follower.is_live(io.now));
+        match (self.missing_voter(io, under_way), under_way) {
+            (Some(id), _) if !old.learners.contains(&id) => new.learners.push(id),
             (Some(id), _) => {
                 let ready = |follower: &Follower| informed(follower) && !follower.last_ack.needs_snapshot;
                 if !live().any(|follower| follower.id == id && ready(follower)) || !self.is_close_behind(id) {
@@ -105,21 +124,21 @@ impl Replica {
                 new.learners.retain(|&learner| learner != id);
                 new.voters.push(id);
             }
-            (None, Some(Move { from, epoch, .. }))
-                if self.members.all().any(|id| id == from) || self.members.epoch < epoch =>
-            {
+            (None, Some(Move { from, epoch, .. })) if old.all().any(|id| id == from) || old.epoch < epoch => {
                 new.voters.retain(|&id| id != from);
                 new.learners.retain(|&id| id != from);
             }
             // The old replica is deleted once the map drops it, so those who stay must no longer count on it.
-            (None, Some(done)) if live().all(informed) => return io.unrouted.push((META, Work::Moved(done))),
+            (None, Some(done)) if live().all(informed) => {
+                return io.unrouted.push((self.group, META, Work::Moved(done)));
+            }
             (None, _) => return,
         }
-        // A leader hands over rather than remove itself, and makes no change that would cost it its majority.
+        // A leader transfers the group rather than remove itself, and makes no change that would cost it its majority.
         // A new leader takes every follower for live, so only those count that have acknowledged something.
         let heard = 1 + live().filter(|it| new.voters.contains(&it.id) && self.matched(it.id) > 0).count();
         if new.is_valid() && new.voters.contains(&io.id) && heard >= new.majority() {
-            self.propose(true, record::encode(&new));
+            self.append_own(true, record::encode(&new));
         }
     }
 }

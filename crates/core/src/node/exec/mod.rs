@@ -1,0 +1,226 @@
+//! Execution: the only owner of a group's machine and store.
+//!
+//! Invariant: the durable checkpoint and the durable log after it always make up the whole state.
+//!
+//! Every replica applies what has committed, takes checkpoints and trims its log. A leader also [serves](serve). A replica
+//! whose store fails keeps its log, so it still votes and acknowledges. It deletes nothing before a peer's snapshot has
+//! arrived: the same full disk may have stopped them all.
+
+mod answers;
+mod clock;
+mod forwarded;
+mod serve;
+mod state;
+
+pub(super) use clock::Reading;
+pub(super) use serve::OVERLOAD_BYTES;
+pub(super) use state::State;
+
+use super::Event;
+use super::disk::{Opened, StoreId};
+use super::io::Io;
+use super::raft::{Consensus, Execution, Reader};
+use super::snapshot::{Needs, Snapshot};
+use crate::rows::StoreError;
+use crate::timing::MS;
+use clock::LeaseClock;
+use forwarded::Forwarded;
+use leasehold_proto::*;
+use serve::Leader;
+
+/// A replica applies about this much in a round, so that replaying a long log holds nothing else up.
+const APPLY_BYTES: usize = 256 << 10;
+
+/// For a follower that is catching up, a leader keeps this many times the usual log, and as much as its snapshot.
+const CATCH_UP_FACTOR: u64 = 32;
+
+/// A damaged replica that has had no leader to copy from for this long tries its own store again.
+const REOPEN: u64 = 5_000 * MS;
+
+pub(super) struct Executor {
+    /// The machine and its rows, or why there are none, in words for the operator.
+    state: Result<State, String>,
+    reopen_at: u64,
+    replay: Reader,
+    /// Replaced stores, and the WAL writes after which they may go.
+    retired: Vec<(u64, StoreId)>,
+    clock: LeaseClock,
+    forwarded: Forwarded,
+    /// Present while Raft leads.
+    leader: Option<Leader>,
+}
+
+impl Executor {
+    pub fn open(io: &mut Io, raft: &mut Consensus) -> Executor {
+        let mut exec = Executor {
+            state: Err("it has no copy of the data yet".into()),
+            reopen_at: 0,
+            replay: Reader::default(),
+            retired: Vec::new(),
+            clock: LeaseClock::default(),
+            forwarded: Forwarded::default(),
+            leader: None,
+        };
+        exec.open_store(io, raft);
+        exec
+    }
+
+    pub fn state(&mut self) -> Option<&mut State> {
+        self.state.as_mut().ok()
+    }
+
+    pub fn lack_of_store(&self) -> Option<&str> {
+        self.state.as_ref().err().map(String::as_str)
+    }
+
+    pub fn execution(&self) -> Execution {
+        let (applied, progress_at) = self.state.as_ref().map_or((None, 0), |it| (Some(it.applied()), it.progress_at()));
+        Execution { applied, progress_at, starting: self.is_starting(), sending_snapshot: false }
+    }
+
+    /// The last durable checkpoint, and what the machine is doing.
+    pub fn activity(&self, micros: u64) -> (u64, Activity) {
+        let of = |state: &State| (state.checkpointed(), state.machine.activity(self.clock.now(micros)));
+        self.state.as_ref().map(of).unwrap_or_default()
+    }
+
+    pub fn waiting(&self) -> Option<String> {
+        self.state.as_ref().ok()?.machine.waiting()
+    }
+
+    pub fn applied_map(&self) -> Option<&ClusterMap> {
+        self.state.as_ref().ok()?.machine.cluster_map()
+    }
+
+    pub fn reading(&self, micros: u64) -> Reading {
+        self.clock.reading(micros)
+    }
+
+    /// A first reading must be `fresh`. The clock would otherwise lose all the time that it lay in a socket.
+    pub fn hear_clock(&mut self, micros: u64, reading: Reading, fresh: bool) {
+        self.clock.hear(micros, reading, fresh && !self.is_serving());
+    }
+
+    pub fn postpone_reopening(&mut self, now: u64) {
+        self.reopen_at = now + REOPEN;
+    }
+
+    fn open_store(&mut self, io: &mut Io, raft: &mut Consensus) {
+        self.postpone_reopening(io.now);
+        let Some(id) = raft.store_id() else { return };
+        let opened = io.disk.open(id).and_then(|Opened { store, checkpoint }| {
+            let (state, at) = State::restore(io, id.group, store, checkpoint.as_deref())?;
+            if raft.log().at(at.index) != Some(at) {
+                return Err(StoreError::Damaged(format!(
+                    "its checkpoint, at entry {}, does not meet its log",
+                    at.index
+                )));
+            }
+            raft.commit_to(at.index);
+            Ok(state)
+        });
+        match opened {
+            Ok(state) => self.state = Ok(state),
+            Err(error) => self.give_up_store(io, id.group, error),
+        }
+    }
+
+    /// The replica answers nothing more from its store. If that is damaged it asks for a snapshot, and otherwise the node stops.
+    pub fn fail(&mut self, io: &mut Io, raft: &mut Consensus, error: StoreError) {
+        if self.state.is_ok() {
+            self.give_up_store(io, raft.group, error);
+            self.postpone_reopening(io.now);
+        }
+        raft.resign(io, "its store is damaged");
+    }
+
+    fn give_up_store(&mut self, io: &mut Io, group: GroupId, error: StoreError) {
+        self.state = Err(format!("its store is damaged: {error}"));
+        match error {
+            StoreError::Damaged(error) => io.outputs.events.push(Event::Damaged { group, error }),
+            StoreError::Fatal(why) => io.disk.stop(&why),
+        }
+    }
+
+    /// The store goes once `write` is durable, and another has taken its place.
+    pub fn retire(&mut self, write: u64, store: Option<StoreId>) {
+        self.retired.extend(store.map(|store| (write, store)));
+    }
+
+    pub fn retired(&self) -> impl Iterator<Item = StoreId> {
+        self.retired.iter().map(|(_, store)| *store)
+    }
+
+    /// One WAL write names the new store and moves the log's start, so a crash leaves the old pair or the new.
+    pub fn install(&mut self, io: &mut Io, raft: &mut Consensus, Snapshot { state, store, at, members }: Snapshot) {
+        let old = raft.store_id();
+        self.state = Ok(state);
+        self.retire(raft.install(io, store, at, members), old);
+        io.traffic.snapshots_installed += 1;
+        io.tell(raft.group, format!("installed a snapshot at entry {}", at.index));
+        io.wake_at(io.now, raft.group);
+    }
+
+    /// Entries that a majority has are applied even before they are durable here. After a crash the
+    /// store may then hold rows from beyond the log, which replaying the log again makes right.
+    pub fn apply(&mut self, io: &mut Io, raft: &mut Consensus) {
+        if let Err(error) = self.try_apply(io, raft) {
+            self.fail(io, raft, error);
+        }
+        raft.evict(self.state.as_ref().map_or(u64::MAX, State::applied), io.tuning.cached_bytes);
+    }
+
+    fn try_apply(&mut self, io: &mut Io, raft: &Consensus) -> Result<(), StoreError> {
+        let (log, committed, Ok(state)) = (raft.log(), raft.committed(), &mut self.state) else { return Ok(()) };
+        let next = state.applied() + 1;
+        if next > committed || state.is_full() {
+            return Ok(());
+        }
+        let mut old = Vec::new();
+        if next < log.first_cached() {
+            let Some(entries) = self.replay.poll(io, raft.group, log, next, APPLY_BYTES)? else { return Ok(()) };
+            old = entries;
+        }
+        let entries = old.iter().chain((next..).map_while(|index| log.cached(index)));
+        state.apply(entries.take_while(|entry| entry.index <= committed), APPLY_BYTES)?;
+        if state.applied() < committed {
+            io.wake_at(io.now, raft.group);
+        }
+        Ok(())
+    }
+
+    /// `receiving`: a snapshot is on its way.
+    pub fn tick(&mut self, io: &mut Io, raft: &mut Consensus, receiving: bool) {
+        self.forwarded.expire(io.now);
+        self.leader.iter_mut().for_each(Leader::tick);
+        match &mut self.state {
+            Ok(state) => match state.tick(io, raft) {
+                Ok(()) => {
+                    let gone: Vec<_> = self.retired.extract_if(.., |(write, _)| io.wal.is_synced(*write)).collect();
+                    gone.into_iter().for_each(|(_, store)| io.disk.destroy(store));
+                }
+                Err(error) => self.fail(io, raft, error),
+            },
+            Err(_) if io.now >= self.reopen_at && !receiving => self.open_store(io, raft),
+            Err(_) => {}
+        }
+    }
+
+    /// Trims only up to a checkpoint that is durable, and keeps what followers that are away or being rebuilt will need.
+    pub fn trim_log(&mut self, io: &mut Io, raft: &mut Consensus, snapshots: Needs) {
+        let base = raft.log().base().index;
+        let Some(state) = self.state().filter(|state| state.checkpointed() > base) else { return };
+        let live = raft.followers().iter().filter(|follower| follower.is_live(io.now));
+        let needed = live.map(|follower| raft.matched(follower.id).max(base)).min().unwrap_or(u64::MAX);
+        let retained = io.tuning.retained_bytes;
+        // Only whole checkpoints, or every heartbeat would bring a write.
+        let everyone = state.checkpoint_before(raft.everyone());
+        let wanted = state.behind_by(retained).min(needed).max(everyone).min(snapshots.from);
+        let most = retained.saturating_mul(CATCH_UP_FACTOR).saturating_add(snapshots.bytes);
+        let index = wanted.max(state.behind_by(most)).min(state.checkpointed());
+        if let Some(base) = raft.log().at(index).filter(|_| index > base) {
+            raft.trim(io, base);
+            state.forget_checkpoints(index);
+        }
+    }
+}

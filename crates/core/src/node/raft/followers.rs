@@ -1,0 +1,152 @@
+//! What a leader knows of its followers.
+
+use super::Consensus;
+use super::catch_up::CatchUp;
+use super::transfer::Probation;
+use crate::node::io::Io;
+use crate::node::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
+use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT};
+use leasehold_proto::NodeId;
+use raft::eraftpb::{Message, MessageType};
+
+/// How long the WAL may be idle while a follower is missing.
+const WAL_PROBE: u64 = 2 * HEARTBEAT;
+
+/// A follower that lacks more entries than this is not close behind.
+const MAX_LAG: u64 = 256;
+
+#[derive(Default)]
+pub struct Follower {
+    pub id: NodeId,
+    pub heard_at: u64,
+    pub(super) last_ack: HeartbeatAck,
+    pub(super) probation: Probation,
+    pub(super) catch_up: CatchUp,
+    /// How much log it had acknowledged at its last answer to a heartbeat.
+    matched_at_heartbeat: u64,
+}
+
+impl Follower {
+    pub fn is_live(&self, now: u64) -> bool {
+        now < self.heard_at + ELECTION_TIMEOUT
+    }
+}
+
+impl Consensus {
+    /// Keeps a [`Follower`] for each other member, if it leads.
+    pub(super) fn track_members(&mut self, io: &Io) {
+        let (members, leads) = (&self.members.current, self.is_leader());
+        self.followers.retain(|follower| members.all().any(|id| id == follower.id));
+        for id in members.all().filter(|&id| leads && id != io.id) {
+            if self.followers.iter().all(|follower| follower.id != id) {
+                self.followers.push(Follower { id, heard_at: io.now, ..Follower::default() });
+            }
+        }
+    }
+
+    pub fn followers(&self) -> &[Follower] {
+        &self.followers
+    }
+
+    pub fn voting_followers(&self) -> impl Iterator<Item = &Follower> {
+        self.followers.iter().filter(|follower| self.members().voters.contains(&follower.id))
+    }
+
+    /// Whether the leader and the followers that `agree` are a majority.
+    pub fn has_majority(&self, agree: impl Fn(&Follower) -> bool) -> bool {
+        1 + self.voting_followers().filter(|follower| agree(follower)).count() >= self.members().majority()
+    }
+
+    /// How much log the member has acknowledged.
+    pub fn matched(&self, id: NodeId) -> u64 {
+        self.raft.prs().get(id).map_or(0, |progress| progress.matched)
+    }
+
+    pub(super) fn is_close_behind(&self, id: NodeId) -> bool {
+        self.matched(id) > 0 && self.matched(id) + MAX_LAG >= self.log_end().index
+    }
+
+    /// Whether it has no store, or the entries that it needs next have been trimmed.
+    pub fn needs_snapshot(&self, follower: &Follower) -> bool {
+        let trimmed = self.raft.prs().get(follower.id).is_some_and(|it| it.next_idx <= self.log().base().index);
+        follower.last_ack.needs_snapshot || trimmed
+    }
+
+    /// The follower has refused a snapshot, or can go on from the entry `installed`.
+    pub fn snapshot_ended(&mut self, id: NodeId, installed: Option<u64>) {
+        self.followers.iter_mut().filter(|it| it.id == id).for_each(|it| it.last_ack.needs_snapshot = false);
+        if let Some((progress, index)) = self.raft.mut_prs().get_mut(id).zip(installed) {
+            progress.become_probe();
+            progress.next_idx = progress.next_idx.max(index + 1);
+            self.raft.send_append(id);
+        }
+    }
+
+    pub(super) fn hear_follower(&mut self, io: &mut Io, from: NodeId, body: Body) -> Option<Body> {
+        let (term, last, committed) = (self.term(), self.log_end().index, self.committed());
+        let (matched, first_cached) = (self.matched(from), self.log().first_cached());
+        let follower = self.followers.iter_mut().find(|follower| follower.id == from)?;
+        let was_live = follower.is_live(io.now);
+        follower.heard_at = io.now;
+        let message = Message { from, term, ..Default::default() };
+        match body {
+            Body::Appended { index } if index <= last => {
+                self.step(io, MessageType::MsgAppendResponse, Message { index, ..message });
+            }
+            Body::Rejected { index, hint } if index <= last && hint.index <= last => {
+                let message = Message { index, reject: true, reject_hint: hint.index, log_term: hint.term, ..message };
+                self.step(io, MessageType::MsgAppendResponse, message);
+            }
+            Body::ReadIndexAck { round } => self.read_index.confirm(from, round),
+            Body::HeartbeatAck(ack) => {
+                self.read_index.confirm(from, ack.round);
+                follower.last_ack = ack;
+                if !was_live {
+                    follower.probation = Probation::default();
+                }
+                follower.probation.observe(io.now, ack, committed, self.transfer.usual_lag());
+                let stuck = std::mem::replace(&mut follower.matched_at_heartbeat, matched) == matched;
+                let progress = self.raft.mut_prs().get_mut(from).expect("it is a member");
+                if ack.lost {
+                    progress.become_probe();
+                    (progress.matched, progress.next_idx) = (0, last + 1);
+                } else if stuck && progress.ins.count() > 0 && progress.next_idx < first_cached {
+                    // Raft finds a loss by sending the next entry, which it cannot do once that has left the cache.
+                    progress.become_probe();
+                }
+                // Raft sends again what may have been lost.
+                self.step(io, MessageType::MsgHeartbeatResponse, message);
+            }
+            body => return Some(body),
+        }
+        None
+    }
+
+    pub fn send_heartbeats(&mut self) {
+        self.everyone = self.members().all().map(|id| self.matched(id)).min().unwrap_or(0);
+        let (everyone, has_store) = (self.everyone, self.execution.applied.is_some());
+        let (base, round) = (self.log().base().index, self.read_index.round());
+        for at in 0..self.followers.len() {
+            let to = self.followers[at].id;
+            let matched = self.matched(to);
+            let commit = self.log().at(matched.min(self.committed())).unwrap_or_default();
+            self.send(to, Body::Heartbeat(RaftHeartbeat { commit, matched, everyone, has_store, base, round }));
+        }
+    }
+
+    pub(super) fn tick_leader(&mut self, io: &mut Io, heartbeat: bool) {
+        if io.now >= io.waking_until && !self.has_majority(|follower| follower.is_live(io.now)) {
+            return self.resign(io, "it hears no majority");
+        }
+        self.tick_transfer(io);
+        if heartbeat && self.is_leader() {
+            self.send_heartbeats();
+            // A WAL that has nothing to write shows no stall. That matters once a follower is missing, since the next
+            // entry then needs this disk, and would have to wait for the stall to be noticed.
+            if io.wal.idle_for(io.now) >= WAL_PROBE && self.voting_followers().any(|it| !it.is_live(io.now)) {
+                self.stable.changed = true;
+                self.persist(io);
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Takes in the other replicas' messages.
+//!
+//! Invariant: the library sees only messages that a correct peer could have sent to this log. It
+//! panics on some others, such as entries with a gap or a commit index past the log's end.
+
+use super::election::Ballot;
+use super::{Action, Consensus, log, members};
+use crate::node::disk::Entry;
+use crate::node::io::Io;
+use crate::node::record::LogEnd;
+use crate::node::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
+use leasehold_proto::NodeId;
+use raft::eraftpb::{Message, MessageType};
+
+/// A follower whose disk or store has stopped takes no more entries than this into memory.
+const MAX_CACHED_BYTES: usize = 256 << 20;
+
+impl Consensus {
+    /// Returns a snapshot's message, if it comes from this term's leader or from one of this leader's followers.
+    pub fn receive(&mut self, io: &mut Io, from: NodeId, term: u64, body: Body) -> Option<Body> {
+        match body {
+            Body::AskReport { nonce } => self.report(io, from, nonce),
+            Body::Report { nonce, report } => self.hear_report(io, from, nonce, *report),
+            _ if !self.takes_part() || term == 0 => {}
+            Body::AskVote { pre, log } => self.asked_for_vote(io, Ballot { from, term, pre, log }),
+            Body::Vote { pre, granted } => {
+                let kind =
+                    if pre { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
+                self.step(io, kind, Message { from, term, reject: !granted, ..Default::default() });
+            }
+            Body::Append { .. } | Body::Heartbeat(_) | Body::ReadIndex { .. } | Body::Chunk { .. } => {
+                if term < self.term() {
+                    self.send(from, Body::Stale);
+                } else if self.follow(io, from, term) {
+                    return self.hear_leader(io, from, body);
+                }
+            }
+            _ if term > self.term() => self.outdated(io, term),
+            _ if term < self.term() => {}
+            Body::TimeoutNow | Body::Resigned if self.leader() != Some(from) => {}
+            Body::TimeoutNow => self.election.invite(io.now, self.may_lead(io)),
+            Body::Resigned => self.leader_gone(io),
+            body => return self.hear_follower(io, from, body),
+        }
+        None
+    }
+
+    /// What every message spreads: the entry of the sender's members, which is committed, and its [`Consensus::risked`].
+    pub fn hear_gossip(&mut self, io: &mut Io, members: LogEnd, risked: u64) {
+        if members.index > self.committed() && members.term != 0 && !self.is_leader() {
+            self.raft.raft_log.maybe_commit(members.index, members.term);
+            // It goes by them at once: this may be a pre-vote for a replica that has been removed.
+            self.persist(io);
+        }
+        self.stable.changed |= self.recovery.raise_risked(risked);
+    }
+
+    fn hear_leader(&mut self, io: &mut Io, from: NodeId, body: Body) -> Option<Body> {
+        match body {
+            Body::Append { prev, commit, entries } => self.append(io, from, prev, commit, entries),
+            Body::Heartbeat(RaftHeartbeat { commit, matched, everyone, has_store, base, round }) => {
+                if has_store && self.execution.applied.is_none() {
+                    self.actions.push_back(Action::SnapshotAvailable);
+                }
+                if commit.term != 0 {
+                    self.raft.raft_log.maybe_commit(commit.index, commit.term);
+                }
+                (self.everyone, self.leaders_base) = (everyone, base);
+                let ack = HeartbeatAck {
+                    round,
+                    lost: self.log_end().index < matched,
+                    fit: self.is_fit(io),
+                    applied: self.execution.applied.unwrap_or(0),
+                    needs_snapshot: self.execution.applied.is_none(),
+                    members: self.members().index,
+                };
+                self.send(from, Body::HeartbeatAck(ack));
+            }
+            // It says only that this replica has voted in no later term, so it need not wait for the disk.
+            Body::ReadIndex { round } => self.send(from, Body::ReadIndexAck { round }),
+            body => return Some(body),
+        }
+        None
+    }
+
+    fn append(&mut self, io: &mut Io, from: NodeId, prev: LogEnd, commit: u64, entries: Vec<Entry>) {
+        let term = self.term();
+        let ends =
+            || [prev].into_iter().chain(entries.iter().map(|entry| LogEnd { term: entry.term, index: entry.index }));
+        let well_formed = prev.term != 0
+            && ends().all(|end| end.in_range() && end.term <= term)
+            && ends().zip(ends().skip(1)).all(|(a, b)| b.index == a.index + 1 && b.term >= a.term)
+            && entries.iter().all(|entry| !entry.members || members::of_entry(entry).is_some());
+        if !well_formed || self.log().cached_bytes() > MAX_CACHED_BYTES {
+            return;
+        }
+        // A disk that an operator gave up on may come back, with rows from commits that the group has lost.
+        let own_term = |index| self.raft.raft_log.term(index).ok().filter(|&term| term != 0);
+        let replaced = ends().find_map(|end| Some((end.index, own_term(end.index).filter(|&own| own != end.term)?)));
+        if let Some((index, _)) = replaced.filter(|&(index, own)| index <= self.committed() || own < self.risked()) {
+            self.actions.push_back(Action::DiscardStore(self.store_id()));
+            (self.stable.generation, self.stable.changed) = (None, true);
+            if index <= self.committed() {
+                return;
+            }
+        }
+        let entries = entries.into_iter().map(log::to_raft).collect();
+        let message =
+            Message { from, term, index: prev.index, log_term: prev.term, commit, entries, ..Default::default() };
+        self.step(io, MessageType::MsgAppend, message);
+    }
+
+    pub(super) fn step(&mut self, io: &mut Io, msg_type: MessageType, message: Message) {
+        self.raft.step(Message { msg_type, to: io.id, ..message }).expect("Raft refuses only proposals");
+        self.note_role(io);
+    }
+}

@@ -1,0 +1,233 @@
+//! Changes of role. [`Election`](super::Election) and [`Transfer`](super::Transfer) say when, and this carries them out.
+
+use super::election::{Ballot, Turn, Voter};
+use super::followers::Follower;
+use super::read_index::ReadIndex;
+use super::transfer::Reason;
+use super::{Action, Consensus};
+use crate::node::Event;
+use crate::node::io::Io;
+use crate::node::record::LogEnd;
+use crate::node::transport::message::Body;
+use crate::timing::{ELECTION_TIMEOUT, MS, STALL};
+use leasehold_proto::{NodeId, Notice};
+use raft::eraftpb::{Message, MessageType};
+use raft::{CAMPAIGN_ELECTION, CAMPAIGN_PRE_ELECTION, StateRole};
+
+/// A replica without a store stands after this long without a leader. Its log may be the only one new enough to win. It
+/// then copies that log to the others, and transfers the group.
+const LAST_RESORT: u64 = 2 * ELECTION_TIMEOUT;
+
+/// A replica that has more entries than this to apply is unfit to lead.
+const MAX_APPLY_LAG: u64 = 2_000;
+
+/// A follower that has not answered for this long is no transferee.
+const RECENT: u64 = ELECTION_TIMEOUT / 2;
+
+/// The least time between two of a node's transfers that can wait.
+const TRANSFER_GAP: u64 = 100 * MS;
+
+impl Consensus {
+    pub fn start_election_timer(&mut self, io: &Io) {
+        let founder = self.log_end() == LogEnd::FOUNDING && io.map.replicas(self.group).first() == Some(&io.id);
+        let at_once = founder || self.members().voters == [io.id];
+        self.election.reset(io.now, if at_once { 0 } else { self.turn(io).timeout() });
+    }
+
+    pub(super) fn tick_election(&mut self, io: &Io) {
+        if self.is_stalled(io) {
+            self.election.stalled(io.now);
+        }
+        if self.is_leader() {
+            self.election.reset(io.now, ELECTION_TIMEOUT);
+        } else if self.leader().is_none() && self.raft.vote != 0 && !io.wal.is_synced(self.stable.vote_write()) {
+            self.election.await_vote(io.now);
+        }
+    }
+
+    pub fn campaign_if_due(&mut self, io: &mut Io) {
+        let waking = io.now < io.waking_until && self.leader().is_some() && !self.election.is_invited();
+        if !self.election.is_due(io.now) || waking || self.is_leader() {
+            return;
+        }
+        if self.may_lead(io) && self.persisted() == self.log_end().index && io.wal.is_synced(self.stable.last_write()) {
+            let pre = self.election.campaign(io.now, &mut io.rng);
+            self.raft.campaign(if pre { CAMPAIGN_PRE_ELECTION } else { CAMPAIGN_ELECTION });
+            self.note_role(io);
+        } else if self.leader().is_some() && self.election.silence(io.now) >= ELECTION_TIMEOUT {
+            self.become_follower(io, self.term(), 0);
+        }
+    }
+
+    pub(super) fn asked_for_vote(&mut self, io: &mut Io, ballot: Ballot) {
+        let Ballot { from, term, pre, log } = ballot;
+        if self.election.ignores(io.now, ballot, &self.voter()) || !self.recovery.allows(log) {
+            return;
+        }
+        let kind = if pre { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
+        self.step(io, kind, Message { from, term, index: log.index, log_term: log.term, ..Default::default() });
+        let withdraws = self.election.answered(io.now, ballot, &self.voter(), self.forbearance(io));
+        if withdraws && self.raft.state == StateRole::PreCandidate {
+            self.become_follower(io, self.term(), 0);
+        }
+    }
+
+    /// Takes `leader` as the leader of `term`, unless this replica is that itself.
+    pub(super) fn follow(&mut self, io: &mut Io, leader: NodeId, term: u64) -> bool {
+        if term == self.term() && self.is_leader() {
+            return false;
+        }
+        if (term, leader) != (self.term(), self.raft.leader_id) {
+            self.become_follower(io, term, leader);
+        }
+        self.election.reset(io.now, self.turn(io).timeout());
+        true
+    }
+
+    /// Somebody who does not lead has a later term. A leader stands again at once: most likely that is
+    /// a replica which has rejoined, and nobody else is standing. One that has invited a transferee knows better.
+    pub(super) fn outdated(&mut self, io: &mut Io, term: u64) {
+        let deposed = self.is_leader() && !self.transfer.explains(term);
+        self.become_follower(io, term, 0);
+        if deposed {
+            self.election.stand_after(io.now, 0);
+        }
+    }
+
+    /// Its leader has resigned, or its process has ended.
+    pub fn leader_gone(&mut self, io: &mut Io) {
+        let turn = self.turn(io);
+        self.become_follower(io, self.term(), 0);
+        if let Some(ballot) = self.election.leader_gone(io.now, turn, self.members.is_being_removed(io.id)) {
+            self.asked_for_vote(io, ballot);
+        }
+    }
+
+    /// Does nothing unless it leads.
+    pub fn resign(&mut self, io: &mut Io, why: &'static str) {
+        if self.is_leader() {
+            self.others(io).into_iter().for_each(|to| self.send(to, Body::Resigned));
+            self.raft.become_follower(self.term(), 0);
+            self.note_role_because(io, Some(why));
+        }
+    }
+
+    pub(super) fn tick_transfer(&mut self, io: &mut Io) {
+        if self.transfer.tick(io.now, self.log_end().index, self.committed()) {
+            self.resign(io, "its transferee did not take over");
+        } else if let Some((to, why)) = self.wanted_transfer(io) {
+            io.next_transfer_at = io.now + TRANSFER_GAP;
+            self.transfer.begin(io.now, to, why);
+            self.actions.push_back(Action::BeganTransfer);
+        }
+    }
+
+    fn wanted_transfer(&self, io: &Io) -> Option<(NodeId, Reason)> {
+        let best = self.transferees(io).next()?;
+        let preferred = io.map.replicas(self.group).first() == Some(&best.id) && best.probation.is_over(io.now);
+        let reasons = [
+            (Reason::Shutdown, io.leaving),
+            (Reason::Damaged, self.execution.applied.is_none()),
+            (Reason::Stalled, self.is_stalled(io)),
+            (Reason::Preferred, preferred && io.now >= io.next_transfer_at),
+            (Reason::Moving, self.is_due_to_leave(io)),
+        ];
+        // A new leader would have to send a snapshot from its beginning.
+        let allowed =
+            |why: Reason| self.transfer.allows(io.now, why) && (why.is_urgent() || !self.execution.sending_snapshot);
+        reasons.into_iter().find(|&(why, holds)| holds && allowed(why)).map(|(why, _)| (best.id, why))
+    }
+
+    /// The voters that could take over, the map's favourite first.
+    fn transferees<'a>(&'a self, io: &'a Io) -> impl Iterator<Item = &'a Follower> {
+        let listed = io.map.replicas(self.group).iter().filter(|&&id| !self.members.is_being_removed(id));
+        listed.filter_map(|&id| self.voting_followers().find(|follower| follower.id == id)).filter(|follower| {
+            follower.last_ack.fit && io.now < follower.heard_at + RECENT && self.is_close_behind(follower.id)
+        })
+    }
+
+    /// Asks the transferee to stand once it has the whole log. `drained`: no answer waits for a majority.
+    pub fn continue_transfer(&mut self, io: &Io, drained: bool) {
+        let (last, progress) = (self.log_end().index, self.raft.prs());
+        let has_log = |id| progress.get(id).is_some_and(|progress| progress.matched == last);
+        if let Some(to) = self.transfer.invite(io.now, self.raft.term + 1, drained, has_log) {
+            self.send_heartbeats();
+            self.send(to, Body::TimeoutNow);
+        }
+    }
+
+    pub(super) fn become_follower(&mut self, io: &mut Io, term: u64, leader: NodeId) {
+        self.raft.become_follower(term, leader);
+        self.note_role(io);
+    }
+
+    /// Called after everything that can change the term or the leader.
+    pub(super) fn note_role(&mut self, io: &mut Io) {
+        self.note_role_because(io, None);
+    }
+
+    fn note_role_because(&mut self, io: &mut Io, why: Option<&'static str>) {
+        let (group, term, leader) = (self.group, self.term(), self.raft.leader_id);
+        let Some((old_term, old_leader)) = self.election.observe(term, leader) else { return };
+        if old_leader == io.id {
+            let why = why.or(self.transfer.end()).unwrap_or("a later term has begun");
+            io.outputs.events.push(Event::SteppedDown { group, term: old_term, why });
+            self.election.stand_after(io.now, self.forbearance(io));
+            (self.followers, self.read_index) = (Vec::new(), ReadIndex::default());
+            self.actions.push_back(Action::LeftOffice);
+        }
+        if self.is_leader() {
+            // Raft would otherwise send every commit index in a message of its own.
+            self.raft.pending_conf_index = 0;
+            self.track_members(io);
+            self.send_heartbeats();
+            self.actions.push_back(Action::TookOffice(self.log_end().index));
+        } else if self.raft.state == StateRole::Candidate {
+            self.election.became_candidate(io.now, &mut io.rng);
+        }
+        if leader != 0 {
+            self.actions.push_back(Action::NewLeader);
+        }
+        if leader != 0 || old_leader != 0 {
+            io.outputs.broadcasts.push(Notice::Leader { group, term, leader: self.leader() });
+        }
+    }
+
+    fn voter(&self) -> Voter {
+        Voter { id: self.raft.id, term: self.term(), vote: self.raft.vote, leader: self.leader(), log: self.log_end() }
+    }
+
+    fn turn(&self, io: &Io) -> Turn {
+        let others = io.map.replicas(self.group).iter().filter(|&&id| id != self.raft.leader_id);
+        Turn { ahead: others.take_while(|&&id| id != io.id).count() as u64, fit: self.is_fit(io) }
+    }
+
+    /// How long it gives somebody else to win this term.
+    fn forbearance(&self, io: &Io) -> u64 {
+        self.transfer.recall_after(self.term()).unwrap_or_else(|| self.turn(io).timeout())
+    }
+
+    fn store_delay(&self, io: &Io) -> u64 {
+        self.execution.applied.map_or(0, |_| io.now - self.execution.progress_at)
+    }
+
+    fn is_stalled(&self, io: &Io) -> bool {
+        // A leader that has yet to serve has nothing to lose, so it gets no more patience than a candidate.
+        let store_limit = if self.execution.starting { STALL / 2 } else { STALL };
+        self.store_delay(io) > store_limit || io.wal.delay(io.now) > STALL
+    }
+
+    /// Whether it could serve at once, and well.
+    pub(super) fn is_fit(&self, io: &Io) -> bool {
+        self.may_lead(io)
+            && !self.is_behind()
+            && !self.election.is_convalescent(io.now)
+            && io.wal.delay(io.now).max(self.store_delay(io)) < STALL / 2
+            && self.execution.applied.is_some_and(|applied| self.committed() <= applied + MAX_APPLY_LAG)
+    }
+
+    pub(super) fn may_lead(&self, io: &Io) -> bool {
+        let needed = self.execution.applied.is_some() || self.election.silence(io.now) >= LAST_RESORT;
+        self.recovery.is_proven() && needed && !io.leaving && self.members().voters.contains(&io.id)
+    }
+}

@@ -1,0 +1,177 @@
+//! One replica of a group: Raft, the execution of what it commits, and snapshots. Each owns its state, and this
+//! connects them.
+
+use super::disk::StoreId;
+use super::exec::Executor;
+use super::io::Io;
+use super::raft::{Action, Consensus, Execution, Outgoing};
+use super::record::{LogEnd, ReplicaRecord};
+use super::snapshot;
+use super::transport::message::{Body, Gossip, MAX_NUMBER, Part};
+use crate::rows::StoreError;
+use leasehold_proto::*;
+
+/// Whoever calls a part directly has the replica settled at the end of the round.
+pub(super) struct Replica {
+    pub raft: Consensus,
+    pub exec: Executor,
+    pub sender: snapshot::Sender,
+    receiver: snapshot::Receiver,
+}
+
+impl Replica {
+    pub fn open(io: &mut Io, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) -> Replica {
+        let mut raft = Consensus::new(io, group, record, last_index);
+        let exec = Executor::open(io, &mut raft);
+        let mut replica = Replica { raft, exec, sender: Default::default(), receiver: Default::default() };
+        replica.react(io);
+        replica.raft.start_election_timer(io);
+        replica.raft.persist(io);
+        replica
+    }
+
+    /// Returns the stores that it leaves behind.
+    pub fn close(mut self, io: &mut Io) -> Vec<StoreId> {
+        self.raft.resign(io, "the replica has moved");
+        self.react(io);
+        self.send_messages(io);
+        self.receiver.abandon(io);
+        self.exec.retired().chain(self.raft.store_id()).collect()
+    }
+
+    /// `fresh`: the message is known to have been sent a moment ago.
+    pub fn receive(&mut self, io: &mut Io, from: NodeId, term: u64, gossip: Gossip, fresh: bool, body: Body) {
+        self.exec.hear_clock(io.now, gossip.clock, fresh);
+        self.raft.hear_gossip(io, gossip.members, gossip.risked);
+        let rest = match body {
+            _ if term >= MAX_NUMBER => None,
+            Body::LeaseHeartbeat(_) => Some(body),
+            _ => self.raft.receive(io, from, term, body),
+        };
+        self.react(io);
+        match rest {
+            Some(Body::LeaseHeartbeat(forwarded)) => self.exec.hear_forwarded(io.now, *forwarded),
+            Some(Body::Chunk { transfer, number, chunk }) => {
+                self.receiver.receive(io, &mut self.raft, from, transfer, number, chunk);
+            }
+            Some(Body::ChunkAck { transfer, number, ack }) => {
+                self.sender.hear_ack(io, &mut self.raft, from, transfer, number, ack);
+            }
+            _ => {}
+        }
+    }
+
+    /// `heartbeat`: leaders send their Raft heartbeats at this tick.
+    pub fn tick(&mut self, io: &mut Io, heartbeat: bool) {
+        self.react(io);
+        self.receiver.tick(io, &self.raft);
+        self.exec.tick(io, &mut self.raft, self.receiver.is_receiving());
+        let needs = self.sender.needs(io.now, &self.raft);
+        self.exec.trim_log(io, &mut self.raft, needs);
+        self.react(io);
+        self.raft.tick(io, heartbeat);
+        self.react(io);
+        if heartbeat && self.exec.is_serving() && self.raft.differs_from_map(io) {
+            // The machine has been told the index of its next entry.
+            let flushed = self.exec.flush(io, &mut self.raft);
+            self.raft.persist(io);
+            if flushed && self.raft.is_leader() {
+                self.raft.change_members(io);
+            }
+        }
+    }
+
+    /// Does all that follows from this round's input.
+    pub fn settle(&mut self, io: &mut Io) {
+        self.raft.note_syncs(io);
+        self.raft.persist(io);
+        self.react(io);
+        self.exec.apply(io, &mut self.raft);
+        if let Some(snapshot) = self.receiver.finish(io, &mut self.raft) {
+            self.exec.install(io, &mut self.raft, snapshot);
+        }
+        self.react(io);
+        self.raft.campaign_if_due(io);
+        self.react(io);
+        self.exec.forward_heartbeats(io, &mut self.raft);
+        if self.raft.is_leader() {
+            self.exec.serve(io, &mut self.raft);
+            self.raft.continue_transfer(io, self.exec.is_drained());
+            let old_entries = self.raft.send_old_entries(io);
+            if let Err(error) = old_entries.and_then(|()| self.sender.send(io, &mut self.raft, self.exec.state())) {
+                self.exec.fail(io, &mut self.raft, error);
+            }
+        }
+        self.react(io);
+        self.raft.finish_round(io);
+        self.react(io);
+        self.send_messages(io);
+    }
+
+    /// Carries out what Raft has asked for, and tells it how execution stands.
+    pub fn react(&mut self, io: &mut Io) {
+        while let Some(action) = self.raft.actions.pop_front() {
+            match action {
+                Action::TookOffice(first_entry) => {
+                    self.receiver.abandon(io);
+                    self.exec.take_office(first_entry);
+                }
+                Action::BeganTransfer => self.exec.stop_serving(io, &mut self.raft),
+                Action::LeftOffice => {
+                    self.sender = snapshot::Sender::default();
+                    self.exec.leave_office(io, &self.raft);
+                }
+                Action::NewLeader => self.exec.forward_again(),
+                Action::SnapshotAvailable => self.exec.postpone_reopening(io.now),
+                Action::DiscardStore(store) => {
+                    let error = StoreError::Damaged("it may hold commits that the group has given up".into());
+                    self.exec.fail(io, &mut self.raft, error);
+                    self.exec.retire(self.raft.persist(io), store);
+                }
+            }
+        }
+        self.raft.execution = Execution { sending_snapshot: self.sender.count() > 0, ..self.exec.execution() };
+    }
+
+    fn send_messages(&mut self, io: &mut Io) {
+        let (group, members) = (self.raft.group, self.raft.members());
+        let members = LogEnd { term: members.term, index: members.index };
+        let gossip = Gossip { clock: self.exec.reading(io.now), risked: self.raft.risked(), members };
+        for Outgoing { to, term, body } in self.raft.outbox.drain(..) {
+            io.send_for(group, to, Part::Replica { group, term, gossip, body });
+        }
+    }
+
+    pub fn status(&self, io: &Io) -> ReplicaStatus {
+        let raft = &self.raft;
+        let waiting = raft.recovery_awaits(io).or_else(|| {
+            let why = self.exec.lack_of_store().or(raft.is_behind().then_some("it is behind its leader's log"));
+            let Some(why) = why else { return self.exec.waiting() };
+            let step =
+                if self.receiver.is_receiving() { "it is receiving a snapshot" } else { "it waits for a snapshot" };
+            Some(format!("{why}; {step}"))
+        });
+        let role = match raft.role() {
+            Role::Learner => Role::Learner,
+            _ if waiting.is_some() => Role::Recovering,
+            _ if self.exec.is_serving() => Role::Leader,
+            role => role,
+        };
+        let (checkpointed, activity) = self.exec.activity(io.now);
+        ReplicaStatus {
+            group: raft.group,
+            role,
+            term: raft.term(),
+            leader: raft.leader(),
+            voters: raft.members().voters.clone(),
+            first_index: raft.log().base().index + 1,
+            last_index: raft.log_end().index,
+            committed: raft.committed(),
+            applied: self.exec.execution().applied.unwrap_or(0),
+            checkpointed,
+            waiting,
+            elections: raft.elections(),
+            activity,
+        }
+    }
+}

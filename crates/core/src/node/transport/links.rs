@@ -1,0 +1,167 @@
+//! The table of whom this node can reach.
+//!
+//! Invariant: a link counts as working only while what is sent on it gets through.
+//!
+//! Every message carries the time at which it left, and echoes the last such time that came from its receiver on each
+//! way. A node that has nothing to say sends an empty message for the sake of those echoes.
+//!
+//! Heartbeats are small and have a connection of their own, so they cross a link that loses only large packets. When they
+//! overtake work by a wide margin, every message is therefore padded to a large packet's size until one has got through.
+//! A link that is only slow passes that test. The other kind falls silent, as after a clean cut.
+
+use crate::timing::{HEARTBEAT, LINK_TIMEOUT, MS, TICK};
+use leasehold_proto::NodeId;
+use leasehold_proto::wire::Lane;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A message whose echo is no older than this is fresh. Longer than a round trip, and short beside a lease.
+const FRESH: u64 = 400 * MS;
+
+/// How long an echo waits for a message to ride on. A leader's next heartbeat comes sooner.
+const ECHO_DELAY: u64 = HEARTBEAT + TICK;
+
+/// A link whose work has been overtaken by a message sent this much later is tested with large packets.
+const OVERTAKEN: u64 = 2 * HEARTBEAT;
+
+/// The least time between two such tests, which a narrow link pays for.
+const TEST_INTERVAL: u64 = 500 * MS;
+
+/// How long a helper is remembered that has relayed a peer's message. A waiter repeats its call every second.
+const WAY_BACK: u64 = 3_000 * MS;
+
+/// How a message has come.
+#[derive(Clone, Copy)]
+pub enum Way {
+    Direct(Lane),
+    Relayed { helper: NodeId },
+}
+
+/// Times on the clock of the node that issued them, plus a number that it draws at each start. Zero is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stamps {
+    sent: u64,
+    echoes: Echoes,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Echoes {
+    work: u64,
+    other: u64,
+    relayed: u64,
+}
+
+#[derive(Default)]
+struct Link {
+    /// The peer's last stamps.
+    heard: Echoes,
+    /// Since when it has waited for an echo of them.
+    owed_since: Option<u64>,
+    /// The newest of this node's stamps that have come back directly.
+    echoed: Echoes,
+    answered_at: Option<u64>,
+    /// When the first message since then left.
+    asked_at: Option<u64>,
+    /// When the first work left since any was last echoed.
+    work_sent_at: Option<u64>,
+    padded_since: Option<u64>,
+    next_test_at: u64,
+    helper: Option<(NodeId, u64)>,
+}
+
+pub struct Links {
+    /// What this start of the node adds to its times.
+    base: u64,
+    links: BTreeMap<NodeId, Link>,
+}
+
+impl Links {
+    pub fn new(base: u64) -> Links {
+        Links { base, links: BTreeMap::new() }
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(NodeId) -> bool) {
+        self.links.retain(|id, _| keep(*id));
+    }
+
+    pub fn is_down(&self, now: u64, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_overdue(now, LINK_TIMEOUT))
+    }
+
+    /// Whether a round trip has just ended, and no other is even slightly late.
+    pub fn is_sure(&self, now: u64, peer: NodeId) -> bool {
+        let answered = |link: &Link| link.answered_at.is_some_and(|at| now < at + LINK_TIMEOUT);
+        self.links.get(&peer).is_some_and(|link| answered(link) && !link.is_overdue(now, 2 * TICK))
+    }
+
+    /// The node through which the peer has lately sent a message, unless the link has been seen to work since.
+    pub fn way_back(&self, now: u64, peer: NodeId) -> Option<NodeId> {
+        let (helper, at) = self.links.get(&peer)?.helper?;
+        (now < at + LINK_TIMEOUT || now < at + WAY_BACK && !self.is_sure(now, peer)).then_some(helper)
+    }
+
+    /// The peers whose echoes can wait no longer.
+    pub fn owed(&self, now: u64) -> impl Iterator<Item = NodeId> {
+        self.links
+            .iter()
+            .filter(move |(_, link)| link.owed_since.is_some_and(|at| now >= at + ECHO_DELAY))
+            .map(|(id, _)| *id)
+    }
+
+    pub fn stamps(&self, now: u64, to: NodeId) -> Stamps {
+        Stamps { sent: self.base + now, echoes: self.links.get(&to).map(|link| link.heard).unwrap_or_default() }
+    }
+
+    /// A message leaves directly. Returns whether to pad it.
+    pub fn sending(&mut self, now: u64, to: NodeId, lane: Lane, wants_echo: bool) -> bool {
+        let link = self.links.entry(to).or_default();
+        link.owed_since = None;
+        if wants_echo {
+            link.asked_at.get_or_insert(now);
+        }
+        if lane == Lane::Work {
+            link.work_sent_at.get_or_insert(now);
+        }
+        link.padded_since.is_some()
+    }
+
+    /// Returns whether the message is known to have been sent a moment ago.
+    pub fn received(&mut self, now: u64, from: NodeId, way: Way, stamps: Stamps, wants_echo: bool) -> bool {
+        let (link, Stamps { sent, echoes }) = (self.links.entry(from).or_default(), stamps);
+        // An echo of an earlier start of this node is all but certain to fall outside this range.
+        let own = |echo: u64| echo.checked_sub(self.base).filter(|&at| at <= now);
+        match way {
+            Way::Relayed { helper } => (link.heard.relayed, link.helper) = (sent, Some((helper, now))),
+            Way::Direct(lane) => {
+                *(if lane == Lane::Work { &mut link.heard.work } else { &mut link.heard.other }) = sent;
+                if wants_echo {
+                    link.owed_since.get_or_insert(now);
+                }
+                link.echoed(now, own(echoes.work).unwrap_or(0), own(echoes.other).unwrap_or(0));
+            }
+        }
+        [echoes.work, echoes.other, echoes.relayed].into_iter().filter_map(own).any(|at| now - at <= FRESH)
+    }
+}
+
+impl Link {
+    fn is_overdue(&self, now: u64, patience: u64) -> bool {
+        self.asked_at.is_some_and(|at| now >= at + patience)
+    }
+
+    fn echoed(&mut self, now: u64, work: u64, other: u64) {
+        if work <= self.echoed.work && other <= self.echoed.other {
+            return;
+        }
+        (self.answered_at, self.asked_at) = (Some(now), None);
+        if work > self.echoed.work {
+            self.work_sent_at = None;
+        }
+        (self.echoed.work, self.echoed.other) = (work.max(self.echoed.work), other.max(self.echoed.other));
+        if self.padded_since.take_if(|since| work.max(other) > *since).is_some() {
+            (self.work_sent_at, self.next_test_at) = (None, now + TEST_INTERVAL);
+        } else if self.work_sent_at.is_some_and(|at| other >= at + OVERTAKEN) && now >= self.next_test_at {
+            self.padded_since.get_or_insert(now);
+        }
+    }
+}

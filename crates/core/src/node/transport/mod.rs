@@ -1,0 +1,131 @@
+//! Transport: turns what a node has for its peers into one message for each peer and lane, and finds a way round a link
+//! that is down.
+//!
+//! Invariant: relaying only adds copies. Everything also goes the direct way, so a wrong guess loses nothing.
+//!
+//! There is one way to relay. While [`Links`] has a peer down, what is sent to it also goes in an [`Envelope`] to a few
+//! helpers, which pass it straight on. The peer answers through the same helper. The helpers are the other replicas of
+//! the group that the message is sent for, so a leader never keeps its majority by nodes outside its group.
+
+mod leaders;
+mod links;
+pub mod message;
+
+pub(super) use leaders::Leaders;
+
+use leasehold_proto::wire::Lane;
+use leasehold_proto::{Bytes, ClusterMap, Issued, NodeId};
+use links::{Links, Way};
+use message::{Envelope, Part, PeerMessage};
+use std::collections::BTreeMap;
+
+/// A round's parts for one peer are split into messages of about this size.
+const MESSAGE_BYTES: usize = 2 << 20;
+
+/// As large as a jumbo frame.
+static PADDING: [u8; 9_000] = [0; _];
+
+/// What has come from a peer for this node.
+pub(super) struct Delivery {
+    pub from: NodeId,
+    /// It is known to have been sent a moment ago.
+    pub fresh: bool,
+    pub parts: Vec<Part>,
+}
+
+pub(super) struct Transport {
+    links: Links,
+    /// By the next node and the lane, and by the last node if that is another.
+    outbox: BTreeMap<(NodeId, Lane, Option<NodeId>), Vec<Part>>,
+    /// What this node passes on as a helper.
+    passing: Vec<(Lane, Envelope, Vec<Part>)>,
+}
+
+impl Transport {
+    /// `start` is drawn anew at each start of the node.
+    pub fn new(start: u64) -> Transport {
+        Transport { links: Links::new(start >> 16), outbox: BTreeMap::new(), passing: Vec::new() }
+    }
+
+    /// Also through `helpers` if the link is down. An `urgent` part cannot wait to find that out, and goes through them
+    /// at the least doubt.
+    pub fn send(&mut self, now: u64, to: NodeId, part: Part, urgent: bool, helpers: impl Iterator<Item = NodeId>) {
+        let (lane, links) = (part.lane(), &self.links);
+        if part.wants_echo() {
+            let doubted = links.is_down(now, to) || urgent && !links.is_sure(now, to);
+            let back = links.way_back(now, to).filter(|_| !matches!(part, Part::Replica { .. }));
+            let helpers = helpers.filter(|&helper| doubted && helper != to && Some(helper) != back).chain(back);
+            for helper in helpers.filter(|&helper| !links.is_down(now, helper)) {
+                self.outbox.entry((helper, lane, Some(to))).or_default().push(part.clone());
+            }
+        }
+        self.outbox.entry((to, lane, None)).or_default().push(part);
+    }
+
+    /// For a message from a node that `map` has. `None` if it is only passing through.
+    pub fn receive(&mut self, now: u64, map: &ClusterMap, message: PeerMessage) -> Option<Delivery> {
+        let PeerMessage { from, to, stamps, relay, parts, .. } = message;
+        let lane = parts.first().map_or(Lane::Pulse, Part::lane);
+        let fresh = self.links.received(now, from, Way::Direct(lane), stamps, parts.iter().any(Part::wants_echo));
+        let Some(envelope) = relay else { return Some(Delivery { from, fresh, parts }) };
+        if envelope.to == to && envelope.from != to && map.node(envelope.from).is_some() {
+            let fresh = self.links.received(now, envelope.from, Way::Relayed { helper: from }, envelope.stamps, false);
+            return Some(Delivery { from: envelope.from, fresh, parts });
+        }
+        if envelope.from == from && map.node(envelope.to).is_some() {
+            self.passing.push((lane, envelope, parts));
+        }
+        None
+    }
+
+    /// Sends the echoes that have found no message to ride on.
+    pub fn tick(&mut self, now: u64) {
+        self.links.owed(now).for_each(|to| _ = self.outbox.entry((to, Lane::Pulse, None)).or_default());
+    }
+
+    pub fn follow_map(&mut self, map: &ClusterMap) {
+        self.links.retain(|id| map.node(id).is_some());
+    }
+
+    /// Ends a round of the node `from`.
+    pub fn flush(
+        &mut self,
+        now: u64,
+        from: NodeId,
+        map: &ClusterMap,
+        issued: Issued,
+        messages: &mut Vec<(Lane, PeerMessage)>,
+    ) {
+        let mut emit = |links: &mut Links, to, lane, relay, mut parts: Vec<Part>| {
+            if links.sending(now, to, lane, parts.iter().any(Part::wants_echo)) {
+                parts.push(Part::Padding(Bytes::from_static(&PADDING)));
+            }
+            let (cluster, epoch, stamps) = (map.cluster, map.epoch, links.stamps(now, to));
+            messages.push((lane, PeerMessage { cluster, from, to, epoch, stamps, issued, relay, parts }));
+        };
+        while let Some(((next, lane, last), mut parts)) = self.outbox.pop_first() {
+            let relay = last.map(|to| Envelope { from, to, stamps: self.links.stamps(now, to) });
+            while let Some(rest) = split(&mut parts) {
+                emit(&mut self.links, next, lane, relay, std::mem::replace(&mut parts, rest));
+            }
+            emit(&mut self.links, next, lane, relay, parts);
+        }
+        for (lane, envelope, parts) in self.passing.drain(..) {
+            emit(&mut self.links, envelope.to, lane, Some(envelope), parts);
+        }
+    }
+}
+
+/// Takes off the parts that do not fit in one message.
+fn split(parts: &mut Vec<Part>) -> Option<Vec<Part>> {
+    let mut bytes = 0;
+    let over = parts.iter().take_while(|_| parts.len() > 1).position(|part| {
+        bytes += encoded_size(part);
+        bytes > MESSAGE_BYTES
+    })?;
+    Some(parts.split_off(over.max(1)))
+}
+
+pub(super) fn encoded_size(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("counting cannot fail")
+}
