@@ -54,6 +54,7 @@ pub struct ClusterMap {
     pub cluster: u64,
     /// Grows with every change.
     pub epoch: u64,
+    /// In the order of their numbers.
     pub nodes: Vec<NodeInfo>,
     /// The meta group's replicas.
     pub meta: Vec<NodeId>,
@@ -127,7 +128,7 @@ impl ClusterMap {
     }
 
     /// For each node, the shards that it should lead, and those that its zone should.
-    pub fn leader_loads(&self) -> BTreeMap<NodeId, (usize, usize)> {
+    fn leader_loads(&self) -> BTreeMap<NodeId, (usize, usize)> {
         let mut by_node = BTreeMap::<NodeId, usize>::new();
         self.shards.iter().for_each(|replicas| *by_node.entry(replicas[0]).or_default() += 1);
         let led = |node: &NodeInfo| by_node.get(&node.id).copied().unwrap_or(0);
@@ -156,6 +157,7 @@ impl ClusterMap {
         self.cluster != 0
             && self.epoch < 1 << 62
             && self.nodes.iter().all(|node| node.id != 0)
+            && self.nodes.is_sorted_by(|a, b| a.id < b.id)
             && self.shards.len() <= MAX_SHARDS as usize
             && self.slots.len() == SLOTS
             && self.slots.iter().all(|&shard| (shard as usize) < self.shards.len())
@@ -180,7 +182,7 @@ impl ClusterMap {
     }
 
     pub fn node(&self, id: NodeId) -> Option<&NodeInfo> {
-        self.nodes.iter().find(|node| node.id == id)
+        self.nodes.binary_search_by_key(&id, |node| node.id).ok().map(|at| &self.nodes[at])
     }
 }
 

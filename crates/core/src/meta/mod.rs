@@ -5,10 +5,11 @@
 
 mod oracle;
 mod placement;
+mod planner;
 mod repair;
 mod safe_point;
 
-pub(crate) use placement::Health;
+pub(crate) use planner::Health;
 
 use crate::format;
 use crate::machine::*;
@@ -45,6 +46,8 @@ enum Effect {
 struct Leader {
     /// As its own log will leave it.
     map: ClusterMap,
+    /// The epoch and health that moves were last planned for.
+    planned: (u64, Health),
     oracle: Oracle,
     /// While there is one, the oracle is silent.
     repair: Option<Repair>,
@@ -77,8 +80,11 @@ impl Meta {
 
     /// For the leader: starts the moves that are due.
     pub(crate) fn plan(&mut self, health: &Health) {
-        if let Some(leader) = &mut self.leader {
-            leader.change_map(|map| placement::plan(map, health));
+        let Some(leader) = &mut self.leader else { return };
+        let inputs = (leader.map.epoch, health.clone());
+        if leader.planned != inputs {
+            leader.change_map(|map| planner::plan(map, &inputs.1));
+            leader.planned = inputs;
         }
     }
 }
@@ -168,6 +174,7 @@ impl Machine for Meta {
         self.leader = Some(Leader {
             map: self.applied.map.clone(),
             oracle: Oracle::new(self.applied.bound, cx.micros),
+            planned: Default::default(),
             repair: None,
             repaired: self.applied.repaired,
             safe_point: SafePoint::new(cx.micros / 1000),
