@@ -22,17 +22,11 @@ pub struct EarlyGrants {
     unstamped: FxHashMap<TxnId, Early>,
     /// The ticket that each waits for, and since when.
     order: VecDeque<(u64, u64, TxnId)>,
-    /// Each waits for the entry of this number.
-    stamped: VecDeque<(u64, ReplyTo, Granted)>,
-    /// How many of this leader's entries have been applied.
-    pub applied: u64,
 }
 
 struct Early {
     ticket: u64,
     entry: u64,
-    /// The read ceiling once that entry is applied.
-    ceiling: Timestamp,
     to: ReplyTo,
     request: Lock,
     granted: Granted,
@@ -42,16 +36,16 @@ impl Leader {
     /// Whether a grant may be logged now, ahead of its timestamp.
     pub fn may_grant_early(&self, cx: &Context) -> bool {
         let waited = self.early.order.front().map_or(0, |(_, since, _)| cx.micros - since);
-        waited < ORACLE_PATIENCE_MICROS && self.ceiling.oracle_estimate(cx.micros).is_some()
+        waited < ORACLE_PATIENCE_MICROS && self.ceiling.oracle_estimate(cx).is_some()
     }
 
     /// Keeps the answer to a grant that has just been logged.
     pub fn answer_when_stamped(&mut self, cx: &Context, to: ReplyTo, request: Lock, granted: Granted) {
         self.renew_ceiling(cx);
-        let (ticket, entry, ceiling) = (self.stamps.ask(), self.out.entries(), self.state.header.read_ceiling);
+        let (ticket, entry) = (self.stamps.ask(), self.out.entries());
         self.out.count_granted(&granted);
         self.early.order.push_back((ticket, cx.micros, request.txn.id));
-        self.early.unstamped.insert(request.txn.id, Early { ticket, entry, ceiling, to, request, granted });
+        self.early.unstamped.insert(request.txn.id, Early { ticket, entry, to, request, granted });
     }
 
     pub fn stamp_early_grants(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
@@ -60,11 +54,12 @@ impl Leader {
             if early.get().ticket > ticket {
                 continue;
             }
-            let Early { entry, ceiling, to, request, granted, .. } = early.remove();
-            if at <= ceiling {
-                self.early.stamped.push_back((entry, to, Granted { fresh: at, ..granted }));
-            } else {
-                self.lock(cx, to, request, Some(at))?;
+            let Early { entry, to, request, granted, .. } = early.remove();
+            match self.ceiling.entry_covering(at) {
+                Some(ceiling) => {
+                    self.out.reply_after(entry.max(ceiling), to, Response::Granted(Granted { fresh: at, ..granted }))
+                }
+                None => self.lock(cx, to, request, Some(at))?,
             }
         }
         Ok(())
@@ -74,13 +69,6 @@ impl Leader {
     pub fn refuse_early_grant(&mut self, txn: TxnId, refusal: &Response) {
         if let Some(early) = self.early.unstamped.remove(&txn) {
             self.out.reply(early.to, refusal.clone());
-        }
-    }
-
-    pub fn send_early_grants(&mut self) {
-        let applied = self.early.applied;
-        while let Some((_, to, granted)) = self.early.stamped.pop_front_if(|(entry, ..)| *entry <= applied) {
-            self.out.reply_now(to, Response::Granted(granted));
         }
     }
 }

@@ -58,7 +58,7 @@ impl Leader {
         let mut leader = Leader {
             id,
             max_read_ts: state.header.high,
-            ceiling: Ceiling::new(state.header.high.max(state.header.read_ceiling)),
+            ceiling: Ceiling::new(state.header.read_ceiling, state.header.high),
             out: Outbox::default(),
             early: EarlyGrants::default(),
             queues: WaitQueues::default(),
@@ -244,6 +244,7 @@ impl Leader {
         self.watch(cx.now);
         self.push_min_commit(cx.now);
         self.repeat_probes(cx.now);
+        self.tick_ceiling(cx);
         self.report(cx.now);
         Ok(())
     }
@@ -283,7 +284,6 @@ impl Leader {
     }
 
     pub fn flush_immediate(&mut self) -> Batch {
-        self.send_early_grants();
         self.send_probes();
         let immediate = std::mem::take(&mut self.out.immediate);
         Batch { immediate, stamp: self.stamps.take_request(), more: !self.out.is_empty(), ..Batch::default() }

@@ -119,7 +119,7 @@ impl Machine for Shard {
                 let (clock, mut effects) = effect::decode(body)?;
                 effects.try_for_each(|effect| effect.map(|effect| self.applied.apply(&effect, &mut self.puts)))?;
                 match &mut self.leader {
-                    Some(leader) => leader.early.applied += 1,
+                    Some(leader) => leader.out.entry_applied(),
                     None => self.applied.table.index_if_large(),
                 }
                 clock

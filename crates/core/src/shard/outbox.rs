@@ -1,11 +1,12 @@
 //! Gathers a leader's effects into log entries, each with the outputs that depend on it.
 //!
-//! Invariant: an output is never in an earlier batch than an effect that came before it.
+//! Invariant: an output is never in an earlier batch than an effect that came before it, unless it names the
+//! entry that it depends on.
 
 use super::effect::{Effect, Entry};
 use crate::machine::{Output, ReplyTo};
 use leasehold_proto::{Granted, Response, TxnId, limits::CHUNK_BYTES};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// A small request can ask for a large answer. Past this many bytes of values in one round, reads and
 /// new transactions are refused.
@@ -26,6 +27,11 @@ pub struct Outbox {
     pub immediate: Vec<Output>,
     value_bytes: usize,
     entries: u64,
+    /// For each entry that has been begun and not applied: the overlay's count of writes up to its end.
+    unapplied: VecDeque<u64>,
+    applied_writes: u64,
+    /// By the number of the entry that each waits for.
+    after_entry: BTreeMap<u64, Vec<Output>>,
 }
 
 impl Outbox {
@@ -34,7 +40,10 @@ impl Outbox {
         if self.open.entry.as_ref().is_some_and(|entry| entry.size() >= CHUNK_BYTES) {
             self.full.push_back(std::mem::take(&mut self.open));
         }
-        self.entries += u64::from(self.open.entry.is_none());
+        if self.open.entry.is_none() {
+            self.entries += 1;
+            self.unapplied.push_back(self.unapplied.back().copied().unwrap_or(0));
+        }
         let entry = self.open.entry.get_or_insert_with(Entry::new);
         txn.into_iter().for_each(|txn| entry.select(txn));
         entry.add(effect);
@@ -47,6 +56,23 @@ impl Outbox {
 
     pub fn wrote(&mut self, writes: u64) {
         self.open.writes = writes;
+        self.unapplied.back_mut().into_iter().for_each(|count| *count = writes);
+    }
+
+    fn applied(&self) -> u64 {
+        self.entries - self.unapplied.len() as u64
+    }
+
+    /// Once the entry of this number is applied, the overlay's write of that number is too.
+    pub fn entry_of_write(&self, write: u64) -> u64 {
+        let later = self.unapplied.partition_point(|&count| count < write);
+        if write <= self.applied_writes { 0 } else { self.applied() + 1 + later as u64 }
+    }
+
+    /// The first of this leader's unapplied entries has committed.
+    pub fn entry_applied(&mut self) {
+        self.applied_writes = self.applied_writes.max(self.unapplied.pop_front().unwrap_or(0));
+        self.immediate.extend(self.after_entry.remove(&self.applied()).into_iter().flatten());
     }
 
     pub fn has_entry(&self) -> bool {
@@ -80,6 +106,16 @@ impl Outbox {
         self.value_bytes += value_bytes(&response);
         if to.id != 0 {
             self.send(Output::Reply(to, response));
+        }
+    }
+
+    /// For an answer that is true once the entry of this number has committed, even if another replica leads by then.
+    pub fn reply_after(&mut self, entry: u64, to: ReplyTo, response: Response) {
+        self.value_bytes += value_bytes(&response);
+        if entry <= self.applied() {
+            self.reply_now(to, response);
+        } else if to.id != 0 {
+            self.after_entry.entry(entry).or_default().push(Output::Reply(to, response));
         }
     }
 

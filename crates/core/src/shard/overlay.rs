@@ -6,6 +6,7 @@ use super::Result;
 use crate::rows::{Put, Rows, Space};
 use bytes::Bytes;
 use leasehold_proto::Timestamp;
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
@@ -61,13 +62,14 @@ impl Overlay {
     }
 
     pub fn over<'a>(&'a self, rows: &'a dyn Rows) -> View<'a> {
-        View { overlay: self, rows }
+        View { overlay: self, rows, last_write: Cell::new(0) }
     }
 }
 
 pub struct View<'a> {
     overlay: &'a Overlay,
     rows: &'a dyn Rows,
+    last_write: Cell<u64>,
 }
 
 /// `start..end` for a `BTreeMap`. The caller has checked that `start` is not after `end`.
@@ -76,9 +78,19 @@ pub fn bounds<'a>(start: &'a [u8], end: Option<&'a [u8]>) -> (Bound<&'a [u8]>, B
 }
 
 impl View<'_> {
+    /// The number of the overlay's last write to any key that has been looked at, or zero.
+    pub fn last_write(&self) -> u64 {
+        self.last_write.get()
+    }
+
+    fn looked_at(&self, write: u64) -> u64 {
+        self.last_write.set(self.last_write.get().max(write));
+        write
+    }
+
     /// As [`Rows::get`].
     pub fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
-        let last = self.overlay.spaces[space as usize].get(key).copied();
+        let last = self.overlay.spaces[space as usize].get(key).map(|&last| self.looked_at(last));
         match self.overlay.back_from(last).find(|value| space.version(value) <= at) {
             Some(value) => Ok(Some(value.clone())),
             None => self.rows.get(space, key, at),
@@ -94,8 +106,9 @@ impl View<'_> {
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result {
         let newer = self.overlay.spaces[space as usize].range::<[u8], _>(bounds(start, end));
-        let mut newer =
-            newer.filter_map(|(key, &last)| Some((key, self.overlay.back_from(Some(last)).next()?))).peekable();
+        let mut newer = newer
+            .filter_map(|(key, &last)| Some((key, self.overlay.back_from(Some(self.looked_at(last))).next()?)))
+            .peekable();
         let mut going = true;
         self.rows.scan(space, start, end, &mut |key, stored| {
             while let Some((newer_key, value)) = newer.next_if(|(newer_key, _)| &newer_key[..] <= key) {

@@ -6,6 +6,9 @@
 //! prewritten earlier may still commit below it. If this shard is its primary, the raised `max_read_ts` settles
 //! that too. Otherwise the reader waits a moment for the verdict, and then asks the primary for it or
 //! for a promise to commit above the read. No reader waits out a lease, and none aborts a writer.
+//!
+//! Under the [read ceiling](super::ceiling) the answer needs no Raft round. It waits only for entries that
+//! write the rows which it read.
 
 use super::Result;
 use super::check_txn_status::TxnStatus;
@@ -62,16 +65,16 @@ impl Leader {
             return self.answer(from, Response::TooOld);
         }
         self.raise_max_read_ts(at);
-        let table = &self.state.table;
+        let (table, view) = (&self.state.table, self.view(cx));
         let (response, writers) = match &request {
             Request::Get(get) => {
-                let values = values(&self.view(cx), &get.keys, at)?;
+                let values = values(&view, &get.keys, at)?;
                 let held = get.keys[..values.len()].iter().filter_map(|key| table.find(key));
                 let holders = held.filter(|held| held.lock.has_intent()).map(|held| held.holder.txn.id);
                 (Response::Values { at, values }, self.writers(holders, at))
             }
             Request::Scan(scan) if scan.end.as_ref().is_none_or(|end| scan.start < end) => {
-                let (rows, resume) = rows(&self.view(cx), scan)?;
+                let (rows, resume) = rows(&view, scan)?;
                 let covered = bounds(&scan.start, resume.as_deref().or(scan.end.as_deref()));
                 let writers = self.writers(table.in_doubt(covered), at);
                 (Response::Rows { at, rows, resume }, writers)
@@ -79,8 +82,9 @@ impl Leader {
             _ => (Response::Rows { at, rows: Vec::new(), resume: None }, Vec::new()),
         };
         let Some(first) = writers.first().map(|txn| txn.id) else {
+            self.answer_read(cx, from, at, view.last_write(), response);
             self.counters.reads += 1;
-            return self.answer(from, response);
+            return Ok(());
         };
         writers.iter().for_each(|writer| self.flush_hint(writer.id));
         if self.readers.count < MAX_BLOCKED {
@@ -158,6 +162,7 @@ impl Leader {
         for txn in txns {
             if let Some(holder) = self.state.table.get_mut(txn) {
                 holder.commits_above = holder.commits_above.max(at);
+                self.confirm_before_reading();
             }
             self.wake_readers(cx, txn)?;
         }

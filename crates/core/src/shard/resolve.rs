@@ -9,6 +9,7 @@
 use super::Result;
 use super::effect::{Change, List, Write};
 use super::leader::Leader;
+use super::rollback::is_stand_in;
 use super::state::committed;
 use super::validate;
 use crate::machine::Context;
@@ -35,6 +36,9 @@ impl Leader {
         let awaits_verdict = self.state.table.get(txn).map(|holder| holder.awaits_verdict());
         if awaits_verdict == Some(false) {
             return Ok(());
+        }
+        if awaits_verdict.is_some() && is_stand_in(verdict) {
+            self.confirm_before_reading();
         }
         self.watches.forget(txn);
         self.end_requests(cx, txn, verdict, Response::LockLost);

@@ -1,0 +1,21 @@
+# Ann's commit is only in the log of a leader that is cut off. Bob reads under that leader's ceiling.
+ann: lock seat/A1
+bob: get seat/A2
+cut seat1 from seat2 seat3 &
+ann: put seat/A1 ann &
+ann: commit &
+advance 5ms
+kill ann &
+bob: begin &
+bob: get seat/A1 &
+advance 5ms
+cat: get seat/A2
+---
+ann: holds seat/A1=free
+bob: reads seat/A2=free
+cat: reads seat/A2=free
+
+advance 6s
+---
+bob: reads seat/A1=free
+verdict: ann rolled back (lease expired)
