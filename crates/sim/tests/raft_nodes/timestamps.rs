@@ -159,3 +159,46 @@ fn a_shard_takes_a_timestamp_on_another_nodes_word_while_it_cannot_ask_the_oracl
     cluster.issued = proof;
     assert_eq!(cluster.call(follower, SHARD, get), Some(Response::Values { at, values: Vec::new() }));
 }
+
+/// In the hops between nodes, which take a step each.
+fn hops(cluster: &mut Cluster, node: NodeId, request: Request) -> (u64, Response) {
+    let call = cluster.send(node, SHARD, request);
+    let steps = cluster.wait_for(1_000, |cluster| cluster.replies.contains_key(&call));
+    (steps - 1, cluster.replies.remove(&call).unwrap())
+}
+
+fn seat_map(at: Timestamp) -> Request {
+    Request::Scan(Scan { at, start: Key::new(), end: None, limit: 100 })
+}
+
+#[test]
+fn a_read_adds_no_round_trip_to_the_clients_and_its_timestamp_adds_one() {
+    let mut cluster = apart();
+    let leader = cluster.leader(SHARD).unwrap();
+    cluster.pass(100);
+    hops(&mut cluster, leader, seat_map(Timestamp::NONE));
+    let before = cluster.replica(leader, SHARD).unwrap().last_index;
+    for _ in 0..100 {
+        cluster.pass(45);
+        assert_eq!(hops(&mut cluster, leader, seat_map(Timestamp::NONE)).0, 2);
+        let at = timestamp(&mut cluster, 4).unwrap();
+        assert_eq!(hops(&mut cluster, leader, seat_map(at)).0, 0);
+    }
+    let entries = cluster.replica(leader, SHARD).unwrap().last_index - before;
+    assert!(entries <= 21, "{entries} ceilings in 5 s");
+}
+
+#[test]
+fn the_ceiling_adds_at_most_a_round_trip_to_a_failover() {
+    let mut cluster = apart();
+    let leader = cluster.leader(SHARD).unwrap();
+    cluster.pass(100);
+    assert!(!cluster.has(leader, "seat"));
+    cluster.kill(leader);
+    let now = cluster.now_ms * 1_000;
+    (1..=3).filter(|&node| node != leader).for_each(|node| cluster.node(node).peer_closed(now, leader));
+    cluster.wait_for(100, |cluster| cluster.leader(SHARD).is_some());
+    let (successor, request) = (cluster.leader(SHARD).unwrap(), cluster.writing("seat"));
+    let (hops, answer) = hops(&mut cluster, successor, request);
+    assert!(hops <= 8 && matches!(answer, Response::Decided(Verdict::Committed(_))), "{hops} hops: {answer:?}");
+}
