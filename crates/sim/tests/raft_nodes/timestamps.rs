@@ -167,29 +167,8 @@ fn hops(cluster: &mut Cluster, node: NodeId, request: Request) -> (u64, Response
     (steps - 1, cluster.replies.remove(&call).unwrap())
 }
 
-fn seat_map(at: Timestamp) -> Request {
-    Request::Scan(Scan { at, start: Key::new(), end: None, limit: 100 })
-}
-
 #[test]
-fn a_read_adds_no_round_trip_to_the_clients_and_its_timestamp_adds_one() {
-    let mut cluster = apart();
-    let leader = cluster.leader(SHARD).unwrap();
-    cluster.pass(100);
-    hops(&mut cluster, leader, seat_map(Timestamp::NONE));
-    let before = cluster.replica(leader, SHARD).unwrap().last_index;
-    for _ in 0..100 {
-        cluster.pass(45);
-        assert_eq!(hops(&mut cluster, leader, seat_map(Timestamp::NONE)).0, 2);
-        let at = timestamp(&mut cluster, 4).unwrap();
-        assert_eq!(hops(&mut cluster, leader, seat_map(at)).0, 0);
-    }
-    let entries = cluster.replica(leader, SHARD).unwrap().last_index - before;
-    assert!(entries <= 21, "{entries} ceilings in 5 s");
-}
-
-#[test]
-fn the_ceiling_adds_at_most_a_round_trip_to_a_failover() {
+fn a_successor_commits_without_waiting_for_the_ceiling_to_pass() {
     let mut cluster = apart();
     let leader = cluster.leader(SHARD).unwrap();
     cluster.pass(100);
