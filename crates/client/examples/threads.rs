@@ -53,8 +53,8 @@ fn main() -> Result<(), Error> {
             dbs.push((db.snapshot().await?, db));
         }
         let (end, mut running) = (Instant::now() + Duration::from_secs(secs as u64), JoinSet::new());
-        for (snapshot, db) in dbs.iter().cycle().take(tasks).cloned() {
-            let work = work.clone();
+        for task in 0..tasks {
+            let ((snapshot, db), work) = (dbs[task % clients].clone(), work.clone());
             running.spawn(async move {
                 let (mut done, mut failed) = (0, 0);
                 while Instant::now() < end {
