@@ -25,3 +25,12 @@ def test_best_available(cluster: Cluster) -> None:
 
 def test_unknown_commit(cluster: Cluster) -> None:
     assert run(cluster, "unknown_commit.py") == ["ann: send the tickets", "bob: refund the card"]
+
+
+def test_webhook_checkout(cluster: Cluster) -> None:
+    assert run(cluster, "webhook_checkout.py") == [
+        "Held, with the first process gone: A-17",
+        "Webhook: bought",
+        "Webhook again: handled by another request",
+        "A-17: ann",
+    ]

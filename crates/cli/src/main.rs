@@ -1,5 +1,6 @@
 //! The `leasehold` command: parses the arguments and hands them to the subcommand.
 
+mod abort;
 mod admin;
 mod backup;
 mod dashboard;
@@ -39,6 +40,7 @@ enum Command {
     Shell(shell::Args),
     Status(inspect::status::Args),
     Locks(inspect::locks::Args),
+    Abort(abort::Args),
     Backup(backup::save::Args),
     Restore(backup::restore::Args),
     /// Run a workload, check every answer and report its figures
@@ -62,6 +64,7 @@ fn main() -> ExitCode {
         Command::Shell(args) => shell::run(args),
         Command::Status(args) => inspect::status::run(args),
         Command::Locks(args) => inspect::locks::run(args),
+        Command::Abort(args) => abort::run(args),
         Command::Backup(args) => backup::save::run(args),
         Command::Restore(args) => backup::restore::run(args),
         Command::Bench(args) => leasehold_bench::command::run(args),

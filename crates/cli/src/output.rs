@@ -1,6 +1,6 @@
 //! Tables and JSON lines on standard output. A closed pipe is an error to return, not a panic.
 
-use crate::spelling::printable;
+use crate::spelling::{printable, spell};
 use serde::Serialize;
 use std::io::{self, Write};
 
@@ -35,6 +35,11 @@ pub fn failure(error: &anyhow::Error) -> serde_json::Value {
     let mut failure = serde_json::json!({ "ok": false, "error": message(error), "kind": kind });
     if let Some(leasehold::Error::Unknown { token }) = cause {
         failure["token"] = token.to_string().into();
+    }
+    if let Some(leasehold::Error::Locked { key, holder } | leasehold::Error::LockTimeout { key, holder }) = cause {
+        failure["key"] = spell(key).into();
+        failure["holder"] = holder.as_ref().map(|holder| holder.txn.to_string()).into();
+        failure["name"] = holder.as_ref().and_then(|holder| holder.name.as_ref()).map(spell).into();
     }
     failure
 }

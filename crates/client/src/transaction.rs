@@ -232,6 +232,11 @@ impl Transaction {
         self.session.status().map_or(Lease::Lost, |status| status.lease)
     }
 
+    /// As it was asked for, unless `max_hold` is shorter. A resumed transaction has the one that it began with.
+    pub fn lease_length(&self) -> Duration {
+        Duration::from_millis(self.session.status().map_or(0, |status| status.lease_ms.into()))
+    }
+
     /// The lease is lost or in doubt, so do not charge the card. This is advice: the commit is what counts.
     pub fn lease_lost(&self) -> bool {
         matches!(self.lease(), Lease::InDoubt | Lease::Lost)

@@ -174,6 +174,7 @@ pub struct Status {
     /// All that the transaction has read is the state at this timestamp.
     pub start_ts: Timestamp,
     pub lease: Lease,
+    pub lease_ms: u32,
     /// A lock call or the commit has waited for, been blocked by or skipped another holder.
     pub met_holder: bool,
 }

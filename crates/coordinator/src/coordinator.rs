@@ -178,6 +178,7 @@ impl Coordinator {
             identity: txn.identity.as_ref().map(|identity| identity.txn),
             start_ts: txn.start_ts,
             lease: txn.lease(&self.world, self.own_time(now)),
+            lease_ms: txn.options.lease_ms,
             met_holder: txn.met_holder,
         })
     }

@@ -93,6 +93,14 @@ impl Error {
             )
     }
 
+    /// Who was in the way of a lock, if that is known.
+    pub fn holder(&self) -> Option<&Holder> {
+        match self {
+            Error::Locked { holder, .. } | Error::LockTimeout { holder, .. } => holder.as_deref(),
+            _ => None,
+        }
+    }
+
     /// Somebody wanted the transaction to end, so it must not take its locks again by itself.
     pub(crate) fn is_deliberate(&self) -> bool {
         matches!(self, Error::RolledBack(AbortReason::Aborted | AbortReason::MaxHold))

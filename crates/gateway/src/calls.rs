@@ -4,15 +4,16 @@ use crate::api::response::Kind;
 use crate::api::{self, Committed, Empty, Response, Row, Rows, lock_key, request::Call};
 use crate::link::Outbox;
 use leasehold::limits::CHUNK_BYTES;
-use leasehold::{Error, Expect, Key, Range, Result, Transaction, Value};
+use leasehold::{Client, Error, Expect, Key, Range, Result, Transaction, Value};
 use std::time::Duration;
 
+const MAX_HELD_KEYS: u64 = 1_000_000;
 const PAGE_ROWS: u64 = 1_024;
 /// A get is passed on in parts, since each key may bring a megabyte.
 const GET_KEYS: usize = 128;
 
 /// The last message of the call's answer. Those before it go to `outbox`.
-pub async fn execute(txn: &mut Transaction, call: Call, outbox: &Outbox) -> Result<Response> {
+pub async fn execute(db: &Client, txn: &mut Transaction, call: Call, outbox: &Outbox) -> Result<Response> {
     let mut rows = Answer { outbox, rows: Vec::new(), bytes: 0 };
     Ok(match call {
         Call::Get(api::Get { keys }) => {
@@ -42,6 +43,15 @@ pub async fn execute(txn: &mut Transaction, call: Call, outbox: &Outbox) -> Resu
             rows.extend(taken).await;
             Response { token: token.map(|token| token.to_string()).unwrap_or_default(), ..rows.finish() }
         }
+        Call::Held(api::Held { start, end, limit }) => {
+            let keys = db.held(Range { start, end }, limit.unwrap_or(u64::MAX).min(MAX_HELD_KEYS) as usize).await?;
+            rows.extend(keys.into_iter().map(|key| (key, None))).await;
+            rows.finish()
+        }
+        Call::Detach(api::Detach { ttl_ms }) => {
+            Kind::Handle(txn.detach(Duration::from_millis(ttl_ms.into())).await?.to_string()).into()
+        }
+        Call::Resume(_) => return Err(Error::Invalid("a resume belongs in a stream's first message".into())),
         Call::StartTs(_) => Kind::StartTs(txn.take_start_ts().await?.0).into(),
         Call::Token(_) => Response { token: txn.token().await?.to_string(), ..Kind::Done(Empty {}).into() },
         Call::Commit(_) => Kind::Committed(Committed { timestamp: txn.commit_in_place().await?.0 }).into(),
@@ -102,6 +112,14 @@ impl From<Error> for api::Error {
             Error::Conflict { keys } => keys.iter().take(MAX_KEYS).cloned().collect(),
             _ => Vec::new(),
         };
-        api::Error { kind: error.kind().into(), message: error.to_string(), transient: error.is_transient(), keys }
+        let holder =
+            error.holder().map(|holder| api::Holder { transaction: holder.txn.to_string(), name: holder.name.clone() });
+        api::Error {
+            holder,
+            kind: error.kind().into(),
+            message: error.to_string(),
+            transient: error.is_transient(),
+            keys,
+        }
     }
 }

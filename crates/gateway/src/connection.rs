@@ -9,6 +9,7 @@
 
 use leasehold_net::{Access, Credential};
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tonic::transport::server::Connected;
 /// What a connection's calls know of it.
 #[derive(Clone)]
 pub struct Caller {
+    pub address: SocketAddr,
     pub longest: LongestLease,
     /// `None` without TLS.
     credential: Option<Arc<Credential>>,
@@ -56,10 +58,15 @@ pub struct Connection<T> {
 }
 
 impl<T: AsRawFd + Unpin> Connection<T> {
-    pub fn new(socket: T, credential: Option<Arc<Credential>>, place: OwnedSemaphorePermit) -> Self {
+    pub fn new(
+        socket: T,
+        address: SocketAddr,
+        credential: Option<Arc<Credential>>,
+        place: OwnedSemaphorePermit,
+    ) -> Self {
         Connection {
             socket,
-            caller: Caller { longest: LongestLease::default(), credential },
+            caller: Caller { address, longest: LongestLease::default(), credential },
             tuned_for: 0,
             _place: place,
         }

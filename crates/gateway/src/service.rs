@@ -51,10 +51,10 @@ impl Gateway for Service {
             return Err(Status::resource_exhausted(format!("the gateway has {MAX_OPEN} transactions open")));
         }
         let (outbox, responses) = mpsc::channel(2);
-        let (service, longest) = (self.on_behalf_of(&request)?, Caller::of(&request).longest.clone());
+        let (service, caller) = (self.on_behalf_of(&request)?, Caller::of(&request).clone());
         service.metrics.open.inc();
         tokio::spawn(async move {
-            transact(&service, &longest, request.into_inner(), outbox).await;
+            transact(&service, &caller, request.into_inner(), outbox).await;
             service.metrics.open.dec();
         });
         Ok(tonic::Response::new(ReceiverStream::new(responses)))

@@ -14,11 +14,11 @@ use crate::api::response::Kind;
 use crate::api::{self, Empty, Request, Response, request::Call};
 use crate::backlog::{Backlog, Received};
 use crate::calls;
-use crate::connection::LongestLease;
+use crate::connection::Caller;
 use crate::link::{Gone, Link, Outbox};
 use crate::service::Service;
 use leasehold::limits::{DEFAULT_LEASE_MS, MAX_WRITE_BYTES};
-use leasehold::{AbortReason, Error, Transaction, TxnOptions};
+use leasehold::{AbortReason, Client, Error, Transaction, TxnOptions};
 use prost::Message;
 use std::time::{Duration, Instant};
 use tokio::sync::OwnedSemaphorePermit;
@@ -28,9 +28,9 @@ use tonic::Streaming;
 /// For a stream's first message to arrive, and for room to send its last.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-pub async fn transact(service: &Service, longest: &LongestLease, mut inbox: Streaming<Request>, outbox: Outbox) {
+pub async fn transact(service: &Service, caller: &Caller, mut inbox: Streaming<Request>, outbox: Outbox) {
     let last = match timeout(PATIENCE, inbox.message()).await {
-        Ok(Ok(Some(first))) => Ok(run(service, longest, first, inbox, &outbox).await),
+        Ok(Ok(Some(first))) => Ok(run(service, caller, first, inbox, &outbox).await),
         Ok(Err(status)) => Err(status),
         Ok(Ok(None)) | Err(_) => Ok(None),
     };
@@ -42,7 +42,7 @@ pub async fn transact(service: &Service, longest: &LongestLease, mut inbox: Stre
 /// Returns the stream's last message, if anyone is there to read it.
 async fn run(
     service: &Service,
-    longest: &LongestLease,
+    caller: &Caller,
     mut first: Request,
     inbox: Streaming<Request>,
     outbox: &Outbox,
@@ -50,15 +50,11 @@ async fn run(
     let Service { db, metrics, write_room } = service;
     let ended = |error: api::Error| Some(Kind::Ended(metrics.failure(error)).into());
     let mut asked = first.options.take().unwrap_or_default();
-    if asked.lease_ms == 0 {
-        asked.lease_ms = DEFAULT_LEASE_MS;
-    }
-    let options = TxnOptions::default().name(&asked.name).lease(Duration::from_millis(asked.lease_ms.into()));
-    let mut txn = match db.begin_with(if asked.pinned { options.pinned() } else { options }).await {
+    let mut txn = match open(db, caller, &mut asked, &mut first, outbox).await {
         Ok(txn) => txn,
         Err(error) => return ended(error.into()),
     };
-    longest.raise_to(asked.lease_ms);
+    caller.longest.raise_to(asked.lease_ms);
 
     let gone = |why: Gone| match why {
         Gone::Closed => None,
@@ -104,7 +100,7 @@ async fn run(
         match call {
             Call::Rollback(_) => return Some(answer(txn.rollback().await.map(|()| Kind::Done(Empty {}).into()))),
             Call::Commit(_) => {
-                let Ok(result) = link.during(calls::execute(&mut txn, call, outbox)).await else {
+                let Ok(result) = link.during(calls::execute(db, &mut txn, call, outbox)).await else {
                     let message = "the stream failed during the commit; ask for its outcome".into();
                     let error = api::Error { kind: "unknown".into(), message, ..api::Error::default() };
                     return Some(Kind::Error(metrics.failure(error)).into());
@@ -116,10 +112,13 @@ async fn run(
             }
             _ => {
                 let is_lock = matches!(call, Call::Lock(_));
-                let result = match link.during(calls::execute(&mut txn, call, outbox)).await {
+                let result = match link.during(calls::execute(db, &mut txn, call, outbox)).await {
                     Ok(result) => result,
                     Err(why) => return gone(why),
                 };
+                if let Ok(Response { kind: Some(Kind::Handle(_)), .. }) = result {
+                    return Some(answer(result));
+                }
                 if is_lock {
                     metrics.locks.observe(started.elapsed().as_secs_f64());
                 }
@@ -136,8 +135,40 @@ async fn run(
     }
 }
 
+/// Begins the stream's transaction, or carries out and answers the resume in its first message. Fills in the lease.
+async fn open(
+    db: &Client,
+    caller: &Caller,
+    asked: &mut api::Options,
+    first: &mut Request,
+    outbox: &Outbox,
+) -> leasehold::Result<Transaction> {
+    if asked.lease_ms == 0 {
+        asked.lease_ms = DEFAULT_LEASE_MS;
+    }
+    let options = TxnOptions::default().name(&asked.name).lease(Duration::from_millis(asked.lease_ms.into()));
+    let options = asked
+        .max_hold_ms
+        .map(Duration::from_millis)
+        .into_iter()
+        .fold(options.address(caller.address), TxnOptions::max_hold);
+    let Some(Call::Resume(handle)) = first.call.take_if(|call| matches!(call, Call::Resume(_))) else {
+        let txn = db.begin_with(if asked.pinned { options.pinned() } else { options }).await?;
+        asked.lease_ms = txn.lease_length().as_millis() as u32;
+        return Ok(txn);
+    };
+    if !first.writes.is_empty() {
+        return Err(Error::Invalid("writes must follow a resume, in another message".into()));
+    }
+    let mut txn = db.resume_with(handle.parse()?, options).await?;
+    asked.lease_ms = txn.lease_length().as_millis() as u32;
+    let resumed = Kind::Resumed(api::Resumed { lease_ms: asked.lease_ms });
+    _ = outbox.send(Ok(Response { token: txn.token().await?.to_string(), ..resumed.into() })).await;
+    Ok(txn)
+}
+
 fn changes_rows(request: &Request) -> bool {
-    !request.writes.is_empty() || matches!(request.call, Some(Call::Commit(_)))
+    !request.writes.is_empty() || matches!(request.call, Some(Call::Commit(_) | Call::Detach(_)))
 }
 
 /// Returns the request's call. `room` is the transaction's share of the gateway's memory for writes.

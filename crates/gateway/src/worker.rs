@@ -80,16 +80,16 @@ impl Worker {
         let door = self.door.clone();
         self.runtime.spawn(async move {
             socket.set_nodelay(true)?;
-            let socket = TcpStream::from_std(socket)?;
+            let (address, socket) = (socket.peer_addr()?, TcpStream::from_std(socket)?);
             match door {
-                Door::Plain(server) => _ = server.send(Connection::new(socket, None, place)).await,
+                Door::Plain(server) => _ = server.send(Connection::new(socket, address, None, place)).await,
                 Door::Tls(tls, server) => {
                     let mut config = (*tls.server_config()).clone();
                     config.alpn_protocols = vec![b"h2".to_vec()];
                     let handshake = TlsAcceptor::from(Arc::new(config)).accept(socket);
                     let stream = tokio::time::timeout(HANDSHAKE, handshake).await??;
                     let credential = tls.credential(stream.get_ref().1).ok_or(ErrorKind::PermissionDenied)?;
-                    _ = server.send(Connection::new(stream, Some(credential), place)).await;
+                    _ = server.send(Connection::new(stream, address, Some(credential), place)).await;
                 }
             }
             std::io::Result::Ok(())

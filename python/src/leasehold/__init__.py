@@ -11,9 +11,12 @@ from leasehold import aio
 from leasehold._blocking import Client, Transaction
 from leasehold._values import ABSENT, ANY, Data, Expect, Outcome
 from leasehold.errors import (
+    AlreadyCommitted,
+    AlreadyResumed,
     CommitUnknown,
     Conflict,
     Deadlock,
+    Detached,
     Error,
     Expired,
     Forbidden,
@@ -31,11 +34,14 @@ from leasehold.errors import (
 __all__ = [
     "ABSENT",
     "ANY",
+    "AlreadyCommitted",
+    "AlreadyResumed",
     "Client",
     "CommitUnknown",
     "Conflict",
     "Data",
     "Deadlock",
+    "Detached",
     "Error",
     "Expect",
     "Expired",

@@ -108,6 +108,7 @@ class Transaction:
     skip_locked = _blocking(_Inner.skip_locked)
     start_ts = _blocking(_Inner.start_ts)
     token = _blocking(_Inner.token)
+    detach = _blocking(_Inner.detach)
     commit = _blocking(_Inner.commit)
 
     def rollback(self) -> None:
@@ -141,7 +142,7 @@ class Client:
 
     `gateways` defaults to `LEASEHOLD_GATEWAY`, or else 127.0.0.1:7500. `tls` is a folder from
     `leasehold certs`, and defaults to `LEASEHOLD_TLS`. Operators see `name` beside the locks. Times
-    are in seconds: `timeout` is how long a gateway may be silent.
+    are in seconds: `timeout` is how long a gateway may be silent, and `max_hold` how long a transaction may be open.
     """
 
     def __init__(
@@ -151,10 +152,11 @@ class Client:
         name: str = "",
         lease: float = 5.0,
         lock_wait: float = 30.0,
+        max_hold: float | None = None,
         timeout: float = 10.0,
         tls: str | os.PathLike[str] | None = None,
     ) -> None:
-        self._inner = aio.Client(gateways, name=name, lease=lease, lock_wait=lock_wait, timeout=timeout, tls=tls)
+        self._inner = aio.Client(gateways, name=name, lease=lease, lock_wait=lock_wait, max_hold=max_hold, timeout=timeout, tls=tls)
 
     def __enter__(self) -> Self:
         return self
@@ -162,9 +164,15 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def transaction(self, *, name: str | None = None, lease: float | None = None, pinned: bool = False) -> Transaction:
+    def transaction(
+        self, *, name: str | None = None, lease: float | None = None, pinned: bool = False, max_hold: float | None = None
+    ) -> Transaction:
         """Sends nothing until its first call."""
-        return Transaction(self._inner.transaction(name=name, lease=lease, pinned=pinned))
+        return Transaction(self._inner.transaction(name=name, lease=lease, pinned=pinned, max_hold=max_hold))
+
+    def resume(self, handle: str) -> Transaction:
+        """Takes over a detached transaction. Of several that try one succeeds, and the others raise `AlreadyResumed`."""
+        return Transaction(_finish(self._inner.resume(handle)))
 
     def run(self, work: Callable[[Transaction], T], *, attempts: int = 10) -> T:
         """Runs `work` and commits, again after transient errors, but never after `CommitUnknown`."""
@@ -181,6 +189,12 @@ class Client:
     def get(self, key: Data) -> bytes | None:
         """Reads the latest committed value."""
         return _finish(self._inner.get(key))
+
+    def held(
+        self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
+    ) -> list[bytes]:
+        """The keys of a range, as in `scan`, that are locked. For a seat map, ask this first and scan afterwards."""
+        return _finish(self._inner.held(start, end, prefix=prefix, limit=limit))
 
     def put(self, key: Data, value: Data) -> None:
         """Writes one row in a transaction of its own."""

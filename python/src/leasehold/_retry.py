@@ -19,7 +19,7 @@ class Retries:
     def delay_after(self, txn: Transaction, error: errors.Error) -> float:
         """Seconds to wait before the next attempt. Raises `error` if there must be none."""
         self._failures += 1
-        if not error.transient or txn._may_have_committed or self._failures >= self._attempts:
+        if not error.transient or txn._may_have_committed or txn._detached or self._failures >= self._attempts:
             raise error
         if isinstance(error, errors.Conflict):
             self.contested.update(error.keys)

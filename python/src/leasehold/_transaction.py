@@ -30,10 +30,14 @@ class Transaction:
     It takes one call at a time. Leaving its `with` block commits it, or rolls it back on an exception.
     """
 
-    def __init__(self, gateways: Gateways, name: str, lease: float, lock_wait: float, pinned: bool) -> None:
+    def __init__(
+        self, gateways: Gateways, name: str, lease: float, lock_wait: float, pinned: bool, max_hold: float | None
+    ) -> None:
         self._gateways = gateways
         # To the gateway, zero would mean the default.
         self._options = pb.Options(name=name, lease_ms=max(milliseconds(lease), 1), pinned=pinned)
+        if max_hold is not None:
+            self._options.max_hold_ms = milliseconds(max_hold)
         self._options.ping_ms = milliseconds(gateways.timeout / 2)
         # It sends nothing ahead of an answer.
         self._options.commit_despite_errors = True
@@ -47,6 +51,7 @@ class Transaction:
         self._token = ""
         self._busy = False
         self._finished = False
+        self._detached = False
         self._may_have_committed = False
         self._decided = False
         """A gateway has said how it ended."""
@@ -117,12 +122,22 @@ class Transaction:
             await self._call(pb.Request(token=pb.Empty()))
         return self._token
 
+    async def detach(self, ttl: float) -> str:
+        """Keeps the locks and the writes for `ttl` seconds, with no process to renew them. Gives the handle to resume.
+
+        From then on every call raises `Detached`, and leaving the `with` block does nothing.
+        """
+        answers = await self._call(pb.Request(detach=pb.Detach(ttl_ms=milliseconds(ttl))))
+        self._detached = True
+        self._finish()
+        return answers[0].handle
+
     @property
     def lease_lost(self) -> bool:
         """The lease is lost or in doubt, so do not charge the card. This is advice: the commit is what counts."""
         stream = self._stream
-        if self._failure is not None or stream is None:
-            return self._failure is not None
+        if self._failure is not None or self._detached or stream is None:
+            return self._failure is not None or self._detached
         return stream.in_doubt or now() - stream.heard_at > self._lease * 0.8
 
     async def commit(self) -> int | None:
@@ -165,6 +180,18 @@ class Transaction:
     @property
     def _in_doubt(self) -> bool:
         return self._may_have_committed and not self._decided
+
+    async def _resume(self, handle: str) -> Self:
+        try:
+            self._lease = (await self._call(pb.Request(resume=handle)))[0].resumed.lease_ms / 1000
+        except BaseException:
+            self._finish()
+            raise
+        return self
+
+    async def _held(self, scan: pb.Scan) -> list[bytes]:
+        end, limit = scan.end if scan.HasField("end") else None, scan.limit if scan.HasField("limit") else None
+        return [key for key, _ in await self._rows(pb.Request(held=pb.Held(start=scan.start, end=end, limit=limit)))]
 
     async def _send_rollback(self, seconds: float) -> bool:
         self._writes.clear()
@@ -294,6 +321,8 @@ class Transaction:
         return requests
 
     def _check_open(self) -> None:
+        if self._detached:
+            raise errors.Detached("the transaction has been detached, and only its handle can resume it")
         if self._in_doubt:
             raise errors.CommitUnknown(self._token)
         if self._may_have_committed:

@@ -12,7 +12,7 @@ from leasehold import errors
 from leasehold._gateways import Gateways
 from leasehold._retry import Retries
 from leasehold._transaction import Transaction
-from leasehold._values import Data, Outcome
+from leasehold._values import Data, Outcome, scan_of
 
 __all__ = ["Client", "Transaction"]
 
@@ -29,11 +29,12 @@ class Client:
         name: str = "",
         lease: float = 5.0,
         lock_wait: float = 30.0,
+        max_hold: float | None = None,
         timeout: float = 10.0,
         tls: str | os.PathLike[str] | None = None,
     ) -> None:
         self._gateways = Gateways(gateways, tls, timeout)
-        self._name, self._lease, self._lock_wait = name, lease, lock_wait
+        self._name, self._lease, self._lock_wait, self._max_hold = name, lease, lock_wait, max_hold
 
     async def __aenter__(self) -> Self:
         return self
@@ -41,10 +42,17 @@ class Client:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    def transaction(self, *, name: str | None = None, lease: float | None = None, pinned: bool = False) -> Transaction:
+    def transaction(
+        self, *, name: str | None = None, lease: float | None = None, pinned: bool = False, max_hold: float | None = None
+    ) -> Transaction:
         """Sends nothing until its first call."""
         name, lease = self._name if name is None else name, self._lease if lease is None else lease
-        return Transaction(self._gateways, name, lease, self._lock_wait, pinned)
+        max_hold = self._max_hold if max_hold is None else max_hold
+        return Transaction(self._gateways, name, lease, self._lock_wait, pinned, max_hold)
+
+    async def resume(self, handle: str) -> Transaction:
+        """Takes over a detached transaction. Of several that try one succeeds, and the others raise `AlreadyResumed`."""
+        return await self.transaction()._resume(handle)
 
     async def run(self, work: Callable[[Transaction], Awaitable[T]], *, attempts: int = 10) -> T:
         """Runs `work` and commits, again after transient errors, but never after `CommitUnknown`."""
@@ -62,6 +70,13 @@ class Client:
         """Reads the latest committed value."""
         async with self.transaction() as txn:
             return await txn.get(key)
+
+    async def held(
+        self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
+    ) -> list[bytes]:
+        """The keys of a range, as in `scan`, that are locked. For a seat map, ask this first and scan afterwards."""
+        async with self.transaction() as txn:
+            return await txn._held(scan_of(start, end, prefix, limit))
 
     async def put(self, key: Data, value: Data) -> None:
         """Writes one row in a transaction of its own."""

@@ -18,8 +18,11 @@ class Error(Exception):
         super().__init__(message)
         if transient is not None:
             self.transient = transient
+        self.holder: str | None = None
+        """For `Locked` and `LockTimeout`: the transaction that was in the way, as `leasehold locks` shows it."""
+        self.holder_name: str | None = None
         self.keys = list(keys)
-        """The rows that the error is about, for `Locked`, `Unexpected` and `Conflict`."""
+        """The rows that the error is about, for `Locked`, `LockTimeout`, `Unexpected` and `Conflict`."""
 
 
 class Invalid(Error):
@@ -51,13 +54,13 @@ class Deadlock(Error):
 
 
 class RolledBack(Error):
-    """The transaction has lost its locks and can never commit."""
+    """The transaction has lost its locks and can never commit. Not transient after an abort or its `max_hold`."""
 
     transient = True
 
 
 class Expired(RolledBack):
-    """The transaction's lease ran out."""
+    """The transaction's lease ran out, or its `max_hold`."""
 
 
 class Overloaded(Error):
@@ -84,6 +87,18 @@ class Incompatible(Error):
     """The nodes are of another cluster or version than the gateway."""
 
 
+class Detached(Error):
+    """The transaction has been detached, and only its handle can resume it."""
+
+
+class AlreadyResumed(Error):
+    """Another has resumed the handle, and may yet commit the transaction."""
+
+
+class AlreadyCommitted(AlreadyResumed):
+    """Another has resumed the handle, and has committed the transaction."""
+
+
 class CommitUnknown(Error):
     """The commit may have happened. Ask `Client.outcome(error.token)` before doing the work again."""
 
@@ -107,10 +122,15 @@ _KINDS: dict[str, type[Error]] = {
     "overloaded": Overloaded,
     "unavailable": Unavailable,
     "too_old": TooOld,
+    "already_resumed": AlreadyResumed,
+    "committed": AlreadyCommitted,
     "forbidden": Forbidden,
     "incompatible": Incompatible,
 }
 
 
 def _from_message(error: pb.Error) -> Error:
-    return _KINDS.get(error.kind, Error)(error.message, error.keys)
+    raised = _KINDS.get(error.kind, Error)(error.message, error.keys, transient=error.transient)
+    raised.holder = error.holder.transaction or None
+    raised.holder_name = error.holder.name if error.holder.HasField("name") else None
+    return raised

@@ -1,20 +1,25 @@
 //! `leasehold dashboard`: a read-only web page with no outside assets.
 //!
-//! One thread surveys the cluster each second, so the load on it does not grow with the viewers.
+//! One thread surveys the cluster each second, so the load on it does not grow with the viewers. Searches
+//! take turns.
 
 mod sampler;
 
-use crate::output;
+use crate::inspect::locks;
 use crate::target::{Dialler, Target};
+use crate::{output, spelling};
 use anyhow::{Result, ensure};
 use leasehold_flags as flags;
 use leasehold_server::http::{self, Page, StatusCode};
 use sampler::Sampler;
 use std::net::SocketAddr;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::Mutex;
 
 const PERIOD: Duration = Duration::from_secs(1);
+const SEARCH_ROWS: u32 = 50;
 
 /// Serve a read-only web page with the cluster's health, rate, queues and handoffs
 #[derive(clap::Args)]
@@ -44,18 +49,28 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// Serves until the process ends. Returns the address that it listens on.
 pub fn serve(dialler: Dialler, listen: SocketAddr) -> Result<SocketAddr> {
     let (publish, latest) = tokio::sync::watch::channel((Instant::now(), "null".to_owned()));
+    let searcher = Arc::new(Mutex::new(dialler.clone()));
     let bound = http::serve(listen, None, move |path| {
+        let (latest, searcher) = (latest.clone(), searcher.clone());
         let page = |content_type, body: &str| Page { status: StatusCode::OK, content_type, body: body.into() };
-        std::future::ready(match path.as_str() {
-            "/" => page("text/html; charset=utf-8", include_str!("page.html")),
-            "/page.css" => page("text/css; charset=utf-8", include_str!("page.css")),
-            "/page.js" => page("text/javascript; charset=utf-8", include_str!("page.js")),
-            "/state.json" => {
-                let (at, state) = &*latest.borrow();
-                page("application/json", &format!(r#"{{"age_ms":{},"state":{state}}}"#, at.elapsed().as_millis()))
+        async move {
+            match path.as_str() {
+                "/" => page("text/html; charset=utf-8", include_str!("page.html")),
+                "/page.css" => page("text/css; charset=utf-8", include_str!("page.css")),
+                "/page.js" => page("text/javascript; charset=utf-8", include_str!("page.js")),
+                "/state.json" => {
+                    let (at, state) = &*latest.borrow();
+                    page("application/json", &format!(r#"{{"age_ms":{},"state":{state}}}"#, at.elapsed().as_millis()))
+                }
+                _ => match path.strip_prefix("/locks/prefix=") {
+                    Some(prefix) => {
+                        let found = search(&searcher, prefix).await.unwrap_or_else(|error| output::failure(&error));
+                        page("application/json", &found.to_string())
+                    }
+                    None => Page::text(StatusCode::NOT_FOUND, "there is no such page"),
+                },
             }
-            _ => Page::text(StatusCode::NOT_FOUND, "there is no such page"),
-        })
+        }
     })?;
     std::thread::spawn(move || {
         let mut sampler = Sampler::default();
@@ -67,4 +82,11 @@ pub fn serve(dialler: Dialler, listen: SocketAddr) -> Result<SocketAddr> {
         }
     });
     Ok(bound)
+}
+
+async fn search(dialler: &Arc<Mutex<Dialler>>, prefix: &str) -> Result<serde_json::Value> {
+    let prefix = spelling::parse(&percent_encoding::percent_decode_str(prefix).decode_utf8()?)?;
+    let dialler = dialler.clone().lock_owned().await;
+    let found = tokio::task::spawn_blocking(move || locks::list(&dialler, prefix, SEARCH_ROWS)).await??;
+    Ok(serde_json::to_value(found)?)
 }

@@ -2,6 +2,7 @@
 "use strict";
 
 const POLL_MS = 500;
+const SEARCH_MS = 3000;
 const STALE_MS = 10000;
 const $ = (id) => document.getElementById(id);
 const number = (value) => Math.round(value).toLocaleString("en");
@@ -18,7 +19,7 @@ function element(tag, properties, ...children) {
 function fill(id, rows, whenEmpty) {
   const cell = (content) => element("td", { title: content.textContent ?? content }, content);
   const row = ([key, ...rest]) => element("tr", {}, ...[element("code", {}, key), ...rest].map(cell));
-  const empty = element("tr", {}, element("td", { colSpan: 3, className: "quiet" }, whenEmpty));
+  const empty = element("tr", {}, element("td", { colSpan: $(id).parentNode.tHead.rows[0].cells.length, className: "quiet" }, whenEmpty));
   $(id).replaceChildren(...(rows.length ? rows.map(row) : [empty]));
 }
 
@@ -53,7 +54,38 @@ function countdown(lock, sampledAt) {
   return element("span", {}, meter, text);
 }
 
-function show({ health, history, hottest, leases, handoffs }, sampledAt) {
+function age(ms) {
+  const seconds = Math.floor(ms / 1000);
+  return seconds < 60 ? `${seconds} s` : `${number(Math.floor(seconds / 60))} min ${seconds % 60} s`;
+}
+
+function showHolds(title, locks, whenEmpty) {
+  const address = (lock) => (lock.detached ? "detached" : (lock.address ?? "–"));
+  const row = (lock) => [lock.key, lock.name ?? "", lock.holder, lock.age_ms === null ? "–" : age(lock.age_ms), address(lock)];
+  $("holds-title").textContent = title;
+  fill("holds", locks.map(row), whenEmpty);
+}
+
+let nextSearch;
+
+async function search() {
+  const prefix = $("search").value;
+  if (!prefix) return;
+  const found = await fetch(`locks/prefix=${encodeURIComponent(prefix)}`, { cache: "no-store" })
+    .then((response) => response.json())
+    .catch(() => ({ error: "The search got no answer." }));
+  if (prefix !== $("search").value) return;
+  const missing = found.unavailable_shards?.length ? `, without shards ${found.unavailable_shards.join(", ")}` : "";
+  showHolds(`${found.truncated ? "The first holds" : "Holds"} under this prefix${missing}`, found.locks ?? [], found.error ?? "No such key is locked.");
+  searchAfter(SEARCH_MS);
+}
+
+function searchAfter(ms) {
+  clearTimeout(nextSearch);
+  nextSearch = setTimeout(search, ms);
+}
+
+function show({ health, history, hottest, oldest, leases, handoffs }, sampledAt) {
   const up = health.nodes.filter((node) => node.up).length;
   const size = `${health.shards.length} shards, ${up} of ${health.nodes.length} nodes up`;
   if (health.healthy) verdict("good", `Healthy: ${size}`);
@@ -73,6 +105,7 @@ function show({ health, history, hottest, leases, handoffs }, sampledAt) {
 
   const line = (lock) => `${lock.waiting}: ${lock.waiters.map(({ name, id }) => who(name, id)).join(", ")}`;
   fill("hottest", hottest.map((lock) => [lock.key, who(lock.name, lock.holder), line(lock)]), "Nobody is waiting.");
+  if (!$("search").value) showHolds("Oldest holds, of a sample", oldest, "No row is locked.");
   countdowns = [];
   fill("leases", leases.map((lock) => [lock.key, who(lock.name, lock.holder), countdown(lock, sampledAt)]), "No row is locked.");
   const handoff = ({ key, from, to, ago_ms }) => [key, who(from.name, from.id), to ? who(to.name, to.id) : "nobody waited", `${number(ago_ms / 1000)} s ago`];
@@ -95,4 +128,7 @@ async function poll() {
 }
 
 setInterval(() => countdowns.forEach((update) => update()), 100);
+$("search").value = new URLSearchParams(location.search).get("key") ?? "";
+$("search").addEventListener("input", () => searchAfter(200));
+search();
 poll();

@@ -57,6 +57,8 @@ impl Sampler {
         let mut locks = describe(&mut survey, found.into_values().collect());
         locks.retain(|lock| lock.lease_left_ms.is_some());
 
+        locks.sort_by_key(|lock| Reverse(lock.age_ms));
+        let oldest = json!(locks[..locks.len().min(ROWS)]);
         locks.sort_by_key(|lock| Reverse(lock.waiting));
         let hottest = json!(locks.iter().filter(|lock| lock.waiting > 0).take(ROWS).collect::<Vec<_>>());
         locks.sort_by_key(|lock| (lock.lease_left_ms, lock.holder.clone(), Reverse(lock.waiting)));
@@ -83,6 +85,7 @@ impl Sampler {
             "health": Health::of(&survey),
             "history": self.history,
             "hottest": hottest,
+            "oldest": oldest,
             "leases": locks,
             "handoffs": handoffs.collect::<Vec<_>>(),
         }))

@@ -3,14 +3,16 @@
 use super::survey::Survey;
 use crate::output;
 use crate::spelling::{self, spell};
-use crate::target::Target;
+use crate::target::{Dialler, Target};
 use anyhow::{Result, bail, ensure};
 use leasehold_proto::{GroupId, Key, LeaseInfo, LockInfo, Request, Response, TxnId};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::process::ExitCode;
+use std::time::Duration;
 
-/// Show who holds which rows, who waits, and how much of each lease is left
+/// Show who holds which rows, since when and from where, who waits, and how much of each lease is left
 #[derive(clap::Args)]
 pub struct Args {
     /// Only keys that start with this
@@ -30,7 +32,7 @@ pub struct Args {
 }
 
 #[derive(Serialize)]
-struct Report {
+pub struct Report {
     locks: Vec<Lock>,
     /// There are more than the limit.
     truncated: bool,
@@ -48,6 +50,11 @@ pub struct Lock {
     pub primary: GroupId,
     pub lease_ms: Option<u32>,
     pub lease_left_ms: Option<u64>,
+    /// Since the holder's first lock request.
+    pub age_ms: Option<u64>,
+    /// Of the application.
+    pub address: Option<SocketAddr>,
+    pub detached: bool,
     pub committing: bool,
     pub waiting: u32,
     /// The first few in line.
@@ -61,25 +68,7 @@ pub struct Waiter {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let mut survey = Survey::take(&args.target.dialler()?)?;
-    let shards = 0..survey.map.shards.len() as GroupId;
-    let request =
-        Request::Locks { prefix: args.prefix.or(args.prefix_flag).unwrap_or_default(), limit: args.limit + 1 };
-    let mut answers = survey.ask_leaders(shards.clone().map(|shard| (shard, request.clone())));
-
-    let (mut found, mut unavailable_shards) = (Vec::new(), Vec::new());
-    for shard in shards {
-        match answers.remove(&shard) {
-            Some(Response::Locks(locks)) => found.extend(locks),
-            Some(Response::Invalid(why)) => bail!(why),
-            _ => unavailable_shards.push(shard),
-        }
-    }
-    found.sort_by(|one, other| one.key.cmp(&other.key));
-    let truncated = found.len() > args.limit as usize;
-    found.truncate(args.limit as usize);
-
-    let report = Report { locks: describe(&mut survey, found), truncated, unavailable_shards };
+    let report = list(&args.target.dialler()?, args.prefix.or(args.prefix_flag).unwrap_or_default(), args.limit)?;
     if args.json {
         output::json(&report)?;
     } else {
@@ -91,6 +80,28 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "shards {missing:?} did not answer, so their locks are missing: see `leasehold status`"
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// The first `limit` locks under the prefix.
+pub fn list(dialler: &Dialler, prefix: Key, limit: u32) -> Result<Report> {
+    let mut survey = Survey::take(dialler)?;
+    let shards = 0..survey.map.shards.len() as GroupId;
+    let request = Request::Locks { prefix, limit: limit + 1 };
+    let mut answers = survey.ask_leaders(shards.clone().map(|shard| (shard, request.clone())));
+
+    let (mut found, mut unavailable_shards) = (Vec::new(), Vec::new());
+    for shard in shards {
+        match answers.remove(&shard) {
+            Some(Response::Locks(locks)) => found.extend(locks),
+            Some(Response::Invalid(why)) => bail!(why),
+            _ => unavailable_shards.push(shard),
+        }
+    }
+    found.sort_by(|one, other| one.key.cmp(&other.key));
+    let truncated = found.len() > limit as usize;
+    found.truncate(limit as usize);
+
+    Ok(Report { locks: describe(&mut survey, found), truncated, unavailable_shards })
 }
 
 /// Adds names and leases. A waiter's primary is not known, so every shard is asked about the waiters.
@@ -119,6 +130,9 @@ pub fn describe(survey: &mut Survey, locks: Vec<LockInfo>) -> Vec<Lock> {
         primary: lock.primary,
         lease_ms: leases.get(&lock.holder).map(|lease| lease.lease_ms),
         lease_left_ms: leases.get(&lock.holder).map(|lease| lease.left_ms),
+        age_ms: leases.get(&lock.holder).map(|lease| lease.age_ms),
+        address: leases.get(&lock.holder).and_then(|lease| lease.address),
+        detached: leases.get(&lock.holder).is_some_and(|lease| lease.detached),
         committing: lock.prewritten,
         waiting: lock.waiting,
         waiters: lock.waiters.iter().map(|txn| Waiter { id: txn.to_string(), name: name(txn) }).collect(),
@@ -137,9 +151,14 @@ fn print(report: &Report) -> Result<()> {
         line.extend((lock.waiting as usize > line.len()).then_some("..."));
         let waiters = if lock.waiting == 0 { "0".into() } else { format!("{} ({})", lock.waiting, line.join(", ")) };
         let (name, primary) = (lock.name.clone().unwrap_or_default(), format!("shard {}", lock.primary));
-        [lock.key.clone(), name, lock.holder.clone(), primary, left, waiters]
+        let age = lock.age_ms.map_or("-".into(), |ms| {
+            humantime::format_duration(Duration::from_secs(ms / 1000)).to_string().replace(' ', "")
+        });
+        let address =
+            if lock.detached { "(detached)".into() } else { lock.address.map_or("-".into(), |it| it.to_string()) };
+        [lock.key.clone(), name, lock.holder.clone(), primary, left, age, address, waiters]
     });
-    output::table(["KEY", "HOLDER", "TRANSACTION", "PRIMARY", "LEASE LEFT", "WAITERS"], rows)?;
+    output::table(["KEY", "HOLDER", "TRANSACTION", "PRIMARY", "LEASE LEFT", "AGE", "ADDRESS", "WAITERS"], rows)?;
     if report.truncated {
         output::line(format!("These are the first {}. Give a prefix, or raise --limit.", report.locks.len()))?;
     }

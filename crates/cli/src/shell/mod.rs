@@ -10,7 +10,7 @@ use crate::output;
 use crate::spelling::spell;
 use anyhow::{Result, anyhow};
 use input::{Input, Line};
-use leasehold::{Client, Value};
+use leasehold::{Client, ClientBuilder, Value};
 use leasehold_flags as flags;
 use serde_json::json;
 use session::{Answer, Session};
@@ -31,6 +31,9 @@ pub struct Args {
     lease: Duration,
     #[command(flatten)]
     wait: LockWait,
+    /// Roll a transaction back this long after its first lock, even if this shell is alive [default: never]
+    #[arg(long, value_parser = flags::duration, value_name = "TIME")]
+    max_hold: Option<Duration>,
     /// The name that `leasehold locks` shows
     #[arg(long, default_value = "leasehold shell")]
     name: String,
@@ -40,6 +43,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let builder = Client::builder().name(args.name).lease(args.lease).lock_wait(args.wait.lock_wait);
+    let builder = args.max_hold.into_iter().fold(builder, ClientBuilder::max_hold);
     args.common.target.with_client(builder, async |db| {
         let mut session = Session::new(db.clone());
         let result = converse(&mut session, args.common.json).await;
@@ -127,6 +131,8 @@ fn as_json(answer: &Answer) -> serde_json::Value {
                 rows.iter().map(|(key, value)| (spell(key), value.as_ref().map(spell))).unzip();
             json!({ "ok": true, "keys": keys, "values": values })
         }
+        Answer::Keys(keys) => json!({ "ok": true, "keys": keys.iter().map(spell).collect::<Vec<_>>() }),
+        Answer::Detached(handle) => json!({ "ok": true, "handle": handle.to_string() }),
         Answer::Help(text) => json!({ "ok": true, "value": text }),
     }
 }
@@ -141,6 +147,9 @@ fn as_text(answer: &Answer) -> String {
         Answer::Rows(rows) => {
             rows.iter().map(|(key, value)| format!("{} {}", word(key), shown(value))).collect::<Vec<_>>().join("\n")
         }
+        Answer::Keys(keys) if keys.is_empty() => "(no keys)".into(),
+        Answer::Keys(keys) => keys.iter().map(|key| word(key)).collect::<Vec<_>>().join("\n"),
+        Answer::Detached(handle) => handle.to_string(),
         Answer::Help(text) => (*text).into(),
     }
 }

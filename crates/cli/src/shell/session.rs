@@ -2,16 +2,17 @@
 //!
 //! Invariant: what a script puts between `begin` and `commit` is written whole or not at all.
 //!
-//! A script cannot see its errors. So after a failed `begin` its writes do not commit one by one,
+//! A script cannot see its errors. So after a failed `begin` or `resume` its writes do not commit one by one,
 //! and a transaction that has had a line refused as bad input does not commit without it.
 
 use super::syntax::{HELP, Statement};
 use crate::data::{PAGE_ROWS, write_one};
 use anyhow::{Result, bail, ensure};
-use leasehold::{Client, Key, Page, Range, Timestamp, Transaction, TxnOptions, Value};
+use leasehold::{Client, HoldHandle, Key, Page, Range, Timestamp, Transaction, TxnOptions, Value};
 
 /// A scan's answer is held in memory.
 const MAX_SCAN_BYTES: usize = 64 << 20;
+const MAX_HELD_KEYS: usize = 100_000;
 
 pub enum Answer {
     Done,
@@ -19,6 +20,8 @@ pub enum Answer {
     Committed(Timestamp),
     Value(Option<Value>),
     Rows(Vec<(Key, Option<Value>)>),
+    Keys(Vec<Key>),
+    Detached(HoldHandle),
     Help(&'static str),
 }
 
@@ -52,11 +55,13 @@ impl Session {
     pub async fn execute(&mut self, statement: Statement) -> Result<Answer> {
         match (statement, &mut self.state) {
             (Statement::Help, _) => Ok(Answer::Help(HELP)),
-            (Statement::Begin { .. }, State::Open(_)) => {
+            (Statement::Begin { .. } | Statement::Resume(_), State::Open(_)) => {
                 bail!("a transaction is open already: commit or roll back first")
             }
             (Statement::Begin { pinned }, _) => self.begin(pinned).await,
-            (Statement::Commit | Statement::Rollback | Statement::Lock(_), State::Idle) => {
+            (Statement::Resume(handle), _) => self.resume(&handle).await,
+            (Statement::Held(start, end), _) => held(&self.db, Range { start, end }).await,
+            (Statement::Commit | Statement::Rollback | Statement::Lock(_) | Statement::Detach(_), State::Idle) => {
                 bail!("no transaction is open: begin one first")
             }
             (Statement::Commit, _) => self.commit().await,
@@ -66,17 +71,27 @@ impl Session {
                 }
                 Ok(Answer::Done)
             }
-            (_, State::BeginFailed) => bail!("the transaction did not begin: begin again, or roll back"),
+            (Statement::Get(key), State::Idle | State::BeginFailed) => {
+                Ok(Answer::Value(self.db.begin().await?.get(key).await?))
+            }
+            (Statement::Scan(start, end), State::Idle | State::BeginFailed) => {
+                scan(&mut self.db.begin().await?, Range { start, end }).await
+            }
+            (_, State::BeginFailed) => bail!("the transaction did not begin or resume: try again, or roll back"),
 
             (Statement::Put(key, value), State::Idle) => self.write_alone(key, Some(value)).await,
             (Statement::Delete(key), State::Idle) => self.write_alone(key, None).await,
-            (Statement::Get(key), State::Idle) => Ok(Answer::Value(self.db.begin().await?.get(key).await?)),
-            (Statement::Scan(start, end), State::Idle) => scan(&mut self.db.begin().await?, Range { start, end }).await,
 
             (Statement::Put(key, value), State::Open(txn)) => Ok(txn.try_put(key, value).map(|()| Answer::Done)?),
             (Statement::Delete(key), State::Open(txn)) => Ok(txn.try_delete(key).map(|()| Answer::Done)?),
             (Statement::Get(key), State::Open(txn)) => Ok(Answer::Value(txn.get(key).await?)),
             (Statement::Scan(start, end), State::Open(txn)) => scan(txn, Range { start, end }).await,
+            (Statement::Detach(ttl), State::Open(txn)) => {
+                ensure!(!self.incomplete, "the transaction was not detached, because one of its lines was refused");
+                let handle = txn.detach(ttl).await?;
+                self.state = State::Idle;
+                Ok(Answer::Detached(handle))
+            }
             (Statement::Lock(keys), State::Open(txn)) => {
                 let values = txn.lock(&keys).await?;
                 Ok(Answer::Rows(keys.into_iter().zip(values).collect()))
@@ -85,9 +100,17 @@ impl Session {
     }
 
     async fn begin(&mut self, pinned: bool) -> Result<Answer> {
-        (self.state, self.incomplete) = (State::BeginFailed, false);
         let options = TxnOptions::default().start_now();
-        let txn = self.db.begin_with(if pinned { options.pinned() } else { options }).await?;
+        self.open(async |db| db.begin_with(if pinned { options.pinned() } else { options }).await).await
+    }
+
+    async fn resume(&mut self, handle: &str) -> Result<Answer> {
+        self.open(async |db| db.resume(handle.parse()?).await).await
+    }
+
+    async fn open(&mut self, open: impl AsyncFnOnce(&Client) -> leasehold::Result<Transaction>) -> Result<Answer> {
+        (self.state, self.incomplete) = (State::BeginFailed, false);
+        let txn = open(&self.db).await?;
         let start_ts = txn.start_ts();
         self.state = State::Open(Box::new(txn));
         Ok(Answer::Begun(start_ts))
@@ -112,6 +135,12 @@ impl Session {
             _ => None,
         }
     }
+}
+
+async fn held(db: &Client, range: Range) -> Result<Answer> {
+    let keys = db.held(range, MAX_HELD_KEYS + 1).await?;
+    ensure!(keys.len() <= MAX_HELD_KEYS, "over {MAX_HELD_KEYS} keys are held: narrow the range");
+    Ok(Answer::Keys(keys))
 }
 
 async fn scan(txn: &mut Transaction, mut range: Range) -> Result<Answer> {

@@ -3,6 +3,7 @@
 use crate::spelling::{self, spell};
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
+use std::time::Duration;
 
 pub const HELP: &str = r#"begin [pinned]     start a transaction, which reads the state as of now
 lock KEY...        lock the keys, wait in line if need be, and show their values
@@ -10,6 +11,9 @@ get KEY            show a value
 put KEY VALUE      write a value
 delete KEY         delete a row
 scan START [END]   show the rows from START up to, but not including, END
+held START [END]   show which keys of that range are locked, by anybody
+detach TIME        keep the transaction for TIME without this shell, and show its handle
+resume HANDLE      take over a detached transaction
 commit             commit the transaction
 rollback           undo the transaction and free its locks
 help               show this
@@ -21,12 +25,18 @@ Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslas
 
 #[derive(Debug, PartialEq)]
 pub enum Statement {
-    Begin { pinned: bool },
+    Begin {
+        pinned: bool,
+    },
     Lock(Vec<Bytes>),
     Get(Bytes),
     Put(Bytes, Bytes),
     Delete(Bytes),
     Scan(Bytes, Option<Bytes>),
+    Held(Bytes, Option<Bytes>),
+    Detach(Duration),
+    /// Whatever follows the verb. A bad handle must fail as a resume, or the lines after it would commit one by one.
+    Resume(String),
     Commit,
     Rollback,
     Help,
@@ -47,6 +57,7 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
     let words = split(line)?;
     let Some((verb, arguments)) = words.split_first() else { return Ok(None) };
     let verb = spell(verb.to_ascii_lowercase());
+    let rest = || arguments.iter().map(spell).collect::<Vec<_>>().join(" ");
     Ok(Some(match (verb.as_str(), arguments) {
         ("begin", []) => Statement::Begin { pinned: false },
         ("begin", [option]) if option.eq_ignore_ascii_case(b"pinned") => Statement::Begin { pinned: true },
@@ -59,6 +70,10 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("delete", [key]) => Statement::Delete(key.clone()),
         ("scan", [start]) => Statement::Scan(start.clone(), None),
         ("scan", [start, end]) => Statement::Scan(start.clone(), Some(end.clone())),
+        ("held", [start]) => Statement::Held(start.clone(), None),
+        ("held", [start, end]) => Statement::Held(start.clone(), Some(end.clone())),
+        ("detach", [_, ..]) => Statement::Detach(leasehold_flags::duration(&rest()).map_err(anyhow::Error::msg)?),
+        ("resume", _) => Statement::Resume(rest()),
         ("commit", []) => Statement::Commit,
         ("rollback", []) => Statement::Rollback,
         ("help" | "?", [] | [_]) => Statement::Help,
@@ -69,7 +84,8 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("lock", _) => bail!("usage: lock KEY..."),
         ("get" | "delete", _) => bail!("usage: {verb} KEY"),
         ("put", _) => bail!("usage: put KEY VALUE (quote a value that has spaces)"),
-        ("scan", _) => bail!("usage: scan START [END]"),
+        ("scan" | "held", _) => bail!("usage: {verb} START [END]"),
+        ("detach", _) => bail!("usage: detach TIME, such as detach 30s"),
         _ => bail!("unknown statement \"{verb:.40}\": try help"),
     }))
 }

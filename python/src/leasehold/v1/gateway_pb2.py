@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aleasehold/v1/gateway.proto\x12\x0cleasehold.v1\"\xf5\x02\n\x07Request\x12&\n\x07options\x18\x01 \x01(\x0b\x32\x15.leasehold.v1.Options\x12\x0c\n\x04pong\x18\x02 \x01(\x04\x12#\n\x06writes\x18\x03 \x03(\x0b\x32\x13.leasehold.v1.Write\x12 \n\x03get\x18\x04 \x01(\x0b\x32\x11.leasehold.v1.GetH\x00\x12\"\n\x04scan\x18\x05 \x01(\x0b\x32\x12.leasehold.v1.ScanH\x00\x12\"\n\x04lock\x18\x06 \x01(\x0b\x32\x12.leasehold.v1.LockH\x00\x12\'\n\x08start_ts\x18\x07 \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x12$\n\x05token\x18\x08 \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x12%\n\x06\x63ommit\x18\t \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x12\'\n\x08rollback\x18\n \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x42\x06\n\x04\x63\x61ll\"\x07\n\x05\x45mpty\"z\n\x07Options\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08lease_ms\x18\x02 \x01(\r\x12\x0e\n\x06pinned\x18\x03 \x01(\x08\x12\x1d\n\x15\x63ommit_despite_errors\x18\x04 \x01(\x08\x12\x14\n\x07ping_ms\x18\x05 \x01(\rH\x00\x88\x01\x01\x42\n\n\x08_ping_ms\"2\n\x05Write\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x12\n\x05value\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x42\x08\n\x06_value\"\x13\n\x03Get\x12\x0c\n\x04keys\x18\x01 \x03(\x0c\"_\n\x04Scan\x12\r\n\x05start\x18\x01 \x01(\x0c\x12\x10\n\x03\x65nd\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x12\n\x05limit\x18\x03 \x01(\x04H\x01\x88\x01\x01\x12\x10\n\x08one_page\x18\x04 \x01(\x08\x42\x06\n\x04_endB\x08\n\x06_limit\"w\n\x04Lock\x12#\n\x04keys\x18\x01 \x03(\x0b\x32\x15.leasehold.v1.LockKey\x12\x14\n\x07wait_ms\x18\x02 \x01(\rH\x00\x88\x01\x01\x12\x18\n\x0bskip_locked\x18\x03 \x01(\rH\x01\x88\x01\x01\x42\n\n\x08_wait_msB\x0e\n\x0c_skip_locked\"Y\n\x07LockKey\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12%\n\x06\x61\x62sent\x18\x02 \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x12\x10\n\x06\x65quals\x18\x03 \x01(\x0cH\x00\x42\x08\n\x06\x65xpect\"\x9c\x02\n\x08Response\x12\"\n\x04ping\x18\x01 \x01(\x0b\x32\x12.leasehold.v1.PingH\x00\x12\"\n\x04rows\x18\x02 \x01(\x0b\x32\x12.leasehold.v1.RowsH\x00\x12\x12\n\x08start_ts\x18\x03 \x01(\x04H\x00\x12#\n\x04\x64one\x18\x04 \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x12,\n\tcommitted\x18\x05 \x01(\x0b\x32\x17.leasehold.v1.CommittedH\x00\x12$\n\x05\x65rror\x18\x06 \x01(\x0b\x32\x13.leasehold.v1.ErrorH\x00\x12$\n\x05\x65nded\x18\x07 \x01(\x0b\x32\x13.leasehold.v1.ErrorH\x00\x12\r\n\x05token\x18\x08 \x01(\tB\x06\n\x04kind\".\n\x04Ping\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12\x16\n\x0elease_in_doubt\x18\x02 \x01(\x08\"Q\n\x04Rows\x12\x1f\n\x04rows\x18\x01 \x03(\x0b\x32\x11.leasehold.v1.Row\x12\x0c\n\x04more\x18\x02 \x01(\x08\x12\x11\n\x04rest\x18\x03 \x01(\x0cH\x00\x88\x01\x01\x42\x07\n\x05_rest\"0\n\x03Row\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x12\n\x05value\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x42\x08\n\x06_value\"\x1e\n\tCommitted\x12\x11\n\ttimestamp\x18\x01 \x01(\x04\"G\n\x05\x45rror\x12\x0c\n\x04kind\x18\x01 \x01(\t\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x11\n\ttransient\x18\x03 \x01(\x08\x12\x0c\n\x04keys\x18\x04 \x03(\x0c\"2\n\x11GetOutcomeRequest\x12\r\n\x05token\x18\x01 \x01(\t\x12\x0e\n\x06settle\x18\x02 \x01(\x08\"\xa4\x01\n\x07Outcome\x12*\n\x05state\x18\x01 \x01(\x0e\x32\x1b.leasehold.v1.Outcome.State\x12\x11\n\ttimestamp\x18\x02 \x01(\x04\"Z\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\r\n\tCOMMITTED\x10\x01\x12\x0f\n\x0bROLLED_BACK\x10\x02\x12\r\n\tUNDECIDED\x10\x03\x12\x0b\n\x07TOO_OLD\x10\x04\x32\x8e\x01\n\x07Gateway\x12=\n\x08Transact\x12\x15.leasehold.v1.Request\x1a\x16.leasehold.v1.Response(\x01\x30\x01\x12\x44\n\nGetOutcome\x12\x1f.leasehold.v1.GetOutcomeRequest\x1a\x15.leasehold.v1.OutcomeBG\n\x0cleasehold.v1B\x0cGatewayProtoP\x01Z\x18leasehold/v1;leaseholdv1\xaa\x02\x0cLeasehold.V1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aleasehold/v1/gateway.proto\x12\x0cleasehold.v1\"\xd3\x03\n\x07Request\x12&\n\x07options\x18\x01 \x01(\x0b\x32\x15.leasehold.v1.Options\x12\x0c\n\x04pong\x18\x02 \x01(\x04\x12#\n\x06writes\x18\x03 \x03(\x0b\x32\x13.leasehold.v1.Write\x12 \n\x03get\x18\x04 \x01(\x0b\x32\x11.leasehold.v1.GetH\x00\x12\"\n\x04scan\x18\x05 \x01(\x0b\x32\x12.leasehold.v1.ScanH\x00\x12\"\n\x04lock\x18\x06 \x01(\x0b\x32\x12.leasehold.v1.LockH\x00\x12\'\n\x08start_ts\x18\x07 \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x12$\n\x05token\x18\x08 \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x12%\n\x06\x63ommit\x18\t \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x12\'\n\x08rollback\x18\n \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x12&\n\x06\x64\x65tach\x18\x0b \x01(\x0b\x32\x14.leasehold.v1.DetachH\x00\x12\x10\n\x06resume\x18\x0c \x01(\tH\x00\x12\"\n\x04held\x18\r \x01(\x0b\x32\x12.leasehold.v1.HeldH\x00\x42\x06\n\x04\x63\x61ll\"\x07\n\x05\x45mpty\"\xa4\x01\n\x07Options\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08lease_ms\x18\x02 \x01(\r\x12\x0e\n\x06pinned\x18\x03 \x01(\x08\x12\x1d\n\x15\x63ommit_despite_errors\x18\x04 \x01(\x08\x12\x14\n\x07ping_ms\x18\x05 \x01(\rH\x00\x88\x01\x01\x12\x18\n\x0bmax_hold_ms\x18\x06 \x01(\x04H\x01\x88\x01\x01\x42\n\n\x08_ping_msB\x0e\n\x0c_max_hold_ms\"2\n\x05Write\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x12\n\x05value\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x42\x08\n\x06_value\"\x13\n\x03Get\x12\x0c\n\x04keys\x18\x01 \x03(\x0c\"_\n\x04Scan\x12\r\n\x05start\x18\x01 \x01(\x0c\x12\x10\n\x03\x65nd\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x12\n\x05limit\x18\x03 \x01(\x04H\x01\x88\x01\x01\x12\x10\n\x08one_page\x18\x04 \x01(\x08\x42\x06\n\x04_endB\x08\n\x06_limit\"M\n\x04Held\x12\r\n\x05start\x18\x01 \x01(\x0c\x12\x10\n\x03\x65nd\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x12\n\x05limit\x18\x03 \x01(\x04H\x01\x88\x01\x01\x42\x06\n\x04_endB\x08\n\x06_limit\"\x18\n\x06\x44\x65tach\x12\x0e\n\x06ttl_ms\x18\x01 \x01(\r\"\x1b\n\x07Resumed\x12\x10\n\x08lease_ms\x18\x01 \x01(\r\"w\n\x04Lock\x12#\n\x04keys\x18\x01 \x03(\x0b\x32\x15.leasehold.v1.LockKey\x12\x14\n\x07wait_ms\x18\x02 \x01(\rH\x00\x88\x01\x01\x12\x18\n\x0bskip_locked\x18\x03 \x01(\rH\x01\x88\x01\x01\x42\n\n\x08_wait_msB\x0e\n\x0c_skip_locked\"Y\n\x07LockKey\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12%\n\x06\x61\x62sent\x18\x02 \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x12\x10\n\x06\x65quals\x18\x03 \x01(\x0cH\x00\x42\x08\n\x06\x65xpect\"\xd8\x02\n\x08Response\x12\"\n\x04ping\x18\x01 \x01(\x0b\x32\x12.leasehold.v1.PingH\x00\x12\"\n\x04rows\x18\x02 \x01(\x0b\x32\x12.leasehold.v1.RowsH\x00\x12\x12\n\x08start_ts\x18\x03 \x01(\x04H\x00\x12#\n\x04\x64one\x18\x04 \x01(\x0b\x32\x13.leasehold.v1.EmptyH\x00\x12,\n\tcommitted\x18\x05 \x01(\x0b\x32\x17.leasehold.v1.CommittedH\x00\x12$\n\x05\x65rror\x18\x06 \x01(\x0b\x32\x13.leasehold.v1.ErrorH\x00\x12$\n\x05\x65nded\x18\x07 \x01(\x0b\x32\x13.leasehold.v1.ErrorH\x00\x12\x10\n\x06handle\x18\t \x01(\tH\x00\x12(\n\x07resumed\x18\n \x01(\x0b\x32\x15.leasehold.v1.ResumedH\x00\x12\r\n\x05token\x18\x08 \x01(\tB\x06\n\x04kind\".\n\x04Ping\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12\x16\n\x0elease_in_doubt\x18\x02 \x01(\x08\"Q\n\x04Rows\x12\x1f\n\x04rows\x18\x01 \x03(\x0b\x32\x11.leasehold.v1.Row\x12\x0c\n\x04more\x18\x02 \x01(\x08\x12\x11\n\x04rest\x18\x03 \x01(\x0cH\x00\x88\x01\x01\x42\x07\n\x05_rest\"0\n\x03Row\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x12\n\x05value\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x42\x08\n\x06_value\"\x1e\n\tCommitted\x12\x11\n\ttimestamp\x18\x01 \x01(\x04\"m\n\x05\x45rror\x12\x0c\n\x04kind\x18\x01 \x01(\t\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x11\n\ttransient\x18\x03 \x01(\x08\x12\x0c\n\x04keys\x18\x04 \x03(\x0c\x12$\n\x06holder\x18\x05 \x01(\x0b\x32\x14.leasehold.v1.Holder\"9\n\x06Holder\x12\x13\n\x0btransaction\x18\x01 \x01(\t\x12\x11\n\x04name\x18\x02 \x01(\tH\x00\x88\x01\x01\x42\x07\n\x05_name\"2\n\x11GetOutcomeRequest\x12\r\n\x05token\x18\x01 \x01(\t\x12\x0e\n\x06settle\x18\x02 \x01(\x08\"\xa4\x01\n\x07Outcome\x12*\n\x05state\x18\x01 \x01(\x0e\x32\x1b.leasehold.v1.Outcome.State\x12\x11\n\ttimestamp\x18\x02 \x01(\x04\"Z\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\r\n\tCOMMITTED\x10\x01\x12\x0f\n\x0bROLLED_BACK\x10\x02\x12\r\n\tUNDECIDED\x10\x03\x12\x0b\n\x07TOO_OLD\x10\x04\x32\x8e\x01\n\x07Gateway\x12=\n\x08Transact\x12\x15.leasehold.v1.Request\x1a\x16.leasehold.v1.Response(\x01\x30\x01\x12\x44\n\nGetOutcome\x12\x1f.leasehold.v1.GetOutcomeRequest\x1a\x15.leasehold.v1.OutcomeBG\n\x0cleasehold.v1B\x0cGatewayProtoP\x01Z\x18leasehold/v1;leaseholdv1\xaa\x02\x0cLeasehold.V1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,39 +33,47 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\014leasehold.v1B\014GatewayProtoP\001Z\030leasehold/v1;leaseholdv1\252\002\014Leasehold.V1'
   _globals['_REQUEST']._serialized_start=45
-  _globals['_REQUEST']._serialized_end=418
-  _globals['_EMPTY']._serialized_start=420
-  _globals['_EMPTY']._serialized_end=427
-  _globals['_OPTIONS']._serialized_start=429
-  _globals['_OPTIONS']._serialized_end=551
-  _globals['_WRITE']._serialized_start=553
-  _globals['_WRITE']._serialized_end=603
-  _globals['_GET']._serialized_start=605
-  _globals['_GET']._serialized_end=624
-  _globals['_SCAN']._serialized_start=626
-  _globals['_SCAN']._serialized_end=721
-  _globals['_LOCK']._serialized_start=723
-  _globals['_LOCK']._serialized_end=842
-  _globals['_LOCKKEY']._serialized_start=844
-  _globals['_LOCKKEY']._serialized_end=933
-  _globals['_RESPONSE']._serialized_start=936
-  _globals['_RESPONSE']._serialized_end=1220
-  _globals['_PING']._serialized_start=1222
-  _globals['_PING']._serialized_end=1268
-  _globals['_ROWS']._serialized_start=1270
-  _globals['_ROWS']._serialized_end=1351
-  _globals['_ROW']._serialized_start=1353
-  _globals['_ROW']._serialized_end=1401
-  _globals['_COMMITTED']._serialized_start=1403
-  _globals['_COMMITTED']._serialized_end=1433
-  _globals['_ERROR']._serialized_start=1435
-  _globals['_ERROR']._serialized_end=1506
-  _globals['_GETOUTCOMEREQUEST']._serialized_start=1508
-  _globals['_GETOUTCOMEREQUEST']._serialized_end=1558
-  _globals['_OUTCOME']._serialized_start=1561
-  _globals['_OUTCOME']._serialized_end=1725
-  _globals['_OUTCOME_STATE']._serialized_start=1635
-  _globals['_OUTCOME_STATE']._serialized_end=1725
-  _globals['_GATEWAY']._serialized_start=1728
-  _globals['_GATEWAY']._serialized_end=1870
+  _globals['_REQUEST']._serialized_end=512
+  _globals['_EMPTY']._serialized_start=514
+  _globals['_EMPTY']._serialized_end=521
+  _globals['_OPTIONS']._serialized_start=524
+  _globals['_OPTIONS']._serialized_end=688
+  _globals['_WRITE']._serialized_start=690
+  _globals['_WRITE']._serialized_end=740
+  _globals['_GET']._serialized_start=742
+  _globals['_GET']._serialized_end=761
+  _globals['_SCAN']._serialized_start=763
+  _globals['_SCAN']._serialized_end=858
+  _globals['_HELD']._serialized_start=860
+  _globals['_HELD']._serialized_end=937
+  _globals['_DETACH']._serialized_start=939
+  _globals['_DETACH']._serialized_end=963
+  _globals['_RESUMED']._serialized_start=965
+  _globals['_RESUMED']._serialized_end=992
+  _globals['_LOCK']._serialized_start=994
+  _globals['_LOCK']._serialized_end=1113
+  _globals['_LOCKKEY']._serialized_start=1115
+  _globals['_LOCKKEY']._serialized_end=1204
+  _globals['_RESPONSE']._serialized_start=1207
+  _globals['_RESPONSE']._serialized_end=1551
+  _globals['_PING']._serialized_start=1553
+  _globals['_PING']._serialized_end=1599
+  _globals['_ROWS']._serialized_start=1601
+  _globals['_ROWS']._serialized_end=1682
+  _globals['_ROW']._serialized_start=1684
+  _globals['_ROW']._serialized_end=1732
+  _globals['_COMMITTED']._serialized_start=1734
+  _globals['_COMMITTED']._serialized_end=1764
+  _globals['_ERROR']._serialized_start=1766
+  _globals['_ERROR']._serialized_end=1875
+  _globals['_HOLDER']._serialized_start=1877
+  _globals['_HOLDER']._serialized_end=1934
+  _globals['_GETOUTCOMEREQUEST']._serialized_start=1936
+  _globals['_GETOUTCOMEREQUEST']._serialized_end=1986
+  _globals['_OUTCOME']._serialized_start=1989
+  _globals['_OUTCOME']._serialized_end=2153
+  _globals['_OUTCOME_STATE']._serialized_start=2063
+  _globals['_OUTCOME_STATE']._serialized_end=2153
+  _globals['_GATEWAY']._serialized_start=2156
+  _globals['_GATEWAY']._serialized_end=2298
 # @@protoc_insertion_point(module_scope)

@@ -1,0 +1,89 @@
+//! `leasehold abort`.
+//!
+//! Invariant: no lock is cleared except by the verdict that the transaction's primary has logged.
+
+use crate::data::Common;
+use crate::output;
+use crate::spelling::{self, spell};
+use anyhow::{Context, Result, bail};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use leasehold::{AbortReason, Client, Error, Key};
+use leasehold_proto::{GroupId, Request, Response, TxnId, Verdict};
+use serde_json::json;
+use std::process::ExitCode;
+use std::time::Duration;
+
+/// A shard that takes longer to hear the verdict asks for it by itself.
+const DELIVERY: Duration = Duration::from_secs(1);
+
+/// Roll back a transaction, however alive it is, and free its locks. With TLS this needs an operator's certificate
+#[derive(clap::Args)]
+pub struct Args {
+    /// A key that it holds, or its id as `leasehold locks` shows it
+    #[arg(value_name = "KEY|TRANSACTION")]
+    holder: String,
+    /// Take it for a key, although it looks like an id
+    #[arg(long)]
+    key: bool,
+    #[command(flatten)]
+    common: Common,
+}
+
+pub fn run(Args { holder, key, common }: Args) -> Result<ExitCode> {
+    let aborted = common.target.with_client(Client::builder().name("leasehold abort"), async |db| {
+        let shards = 0..db.map().shards.len() as GroupId;
+        let (txn, primaries) = match TxnId::parse(holder.trim()).filter(|_| !key) {
+            Some(txn) => (txn, shards.clone()),
+            None => holder_of(db, spelling::parse(&holder)?).await.map(|(txn, primary)| (txn, primary..primary + 1))?,
+        };
+        let verdict = abort(db, txn, primaries).await?;
+        let told = shards.map(|shard| db.call_leader(shard, Request::Resolve { txn, verdict }));
+        _ = tokio::time::timeout(DELIVERY, futures_util::future::join_all(told)).await;
+        match verdict {
+            Verdict::Committed(at) => Err(Error::Committed { at }).context(format!("{txn} was not aborted")),
+            Verdict::RolledBack { reason, .. } => Ok((txn, reason == AbortReason::Aborted)),
+        }
+    });
+    match aborted {
+        Ok((txn, aborted)) if common.json => {
+            output::json(&json!({ "ok": true, "transaction": txn.to_string(), "aborted": aborted }))?
+        }
+        Ok((txn, true)) => output::line(format!("Aborted {txn}. Its locks are free."))?,
+        Ok((txn, false)) => output::line(format!("{txn} had been rolled back already. Its locks are free."))?,
+        Err(error) if common.json => return Ok(output::json(&output::failure(&error)).map(|()| ExitCode::FAILURE)?),
+        Err(error) => return Err(error),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The transaction that holds the key, and its primary.
+async fn holder_of(db: &Client, key: Key) -> Result<(TxnId, GroupId)> {
+    // No key that starts with it comes before it.
+    let request = Request::Locks { prefix: key.clone(), limit: 1 };
+    match db.call_leader(db.map().shard_of(&key), request).await?.response {
+        Response::Locks(locks) => {
+            let lock = locks.into_iter().find(|lock| lock.key == key);
+            let lock = lock.with_context(|| format!("nobody holds \"{}\": see `leasehold locks`", spell(&key)))?;
+            Ok((lock.holder, lock.primary))
+        }
+        refusal => Err(Error::from(refusal).into()),
+    }
+}
+
+/// The verdict, from whichever of these shards is the transaction's primary.
+async fn abort(db: &Client, txn: TxnId, shards: impl Iterator<Item = GroupId>) -> Result<Verdict> {
+    let mut answers: FuturesUnordered<_> = shards.map(|shard| db.call_leader(shard, Request::Abort { txn })).collect();
+    let mut failure = None;
+    while let Some(answer) = answers.next().await {
+        match answer.map(|reply| reply.response) {
+            Ok(Response::Decided(verdict)) => return Ok(verdict),
+            Ok(Response::TooOld) => {}
+            Ok(refusal) => failure = Some(refusal.into()),
+            Err(error) => failure = Some(error),
+        }
+    }
+    match failure {
+        Some(error) => Err(error).context(format!("cannot tell whether {txn} was aborted")),
+        None => bail!("no shard has a record of {txn}: see `leasehold locks`"),
+    }
+}

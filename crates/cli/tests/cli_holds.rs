@@ -1,0 +1,73 @@
+//! Seeing, ending and handing on holds, from the shell and the command line.
+
+mod cli_support;
+
+use cli_support::{Site, eventually};
+use serde_json::json;
+
+#[test]
+fn a_detached_hold_outlives_its_shell_and_has_one_resumer() {
+    let site = Site::start(1, 4);
+    let mut ann = site.shell(&["--lease", "2s", "--name", "ann"]);
+    let detached = ann.ok(&["begin", "lock seat a b c", "put seat ann", "put order 7", "detach 5m"]);
+    let resume = format!("resume {}", detached["handle"].as_str().unwrap());
+    assert_eq!(ann.ask("commit")["ok"], false);
+    ann.process.kill();
+
+    let mut bob = site.shell(&["--lock-wait", "3s"]);
+    bob.ok(&["begin"]);
+    let refusal = bob.ask("lock seat");
+    let lock = &site.report(&["locks", "seat"])["locks"][0];
+    assert_eq!(
+        (&refusal["key"], &refusal["holder"], &refusal["name"]),
+        (&json!("seat"), &lock["holder"], &json!("ann"))
+    );
+    assert!(lock["detached"] == true && lock["age_ms"].as_u64().unwrap() >= 3_000, "{lock}");
+    assert_eq!(bob.ok(&["held b z"])["keys"], json!(["b", "c", "seat"]));
+
+    let guessed = format!("{}{}", &resume[..resume.len() - 32], "0".repeat(32));
+    for line in [&guessed, "resume", "resume $handle"] {
+        let ran = site.script(format!("{line}\nput seat thief\ncommit\n"));
+        assert!(ran.lines().iter().all(|answer| answer["ok"] == false), "{ran:?}");
+    }
+    let mut rivals = [(); 4].map(|()| site.shell(&[]));
+    rivals.iter_mut().for_each(|rival| rival.send(&resume));
+    let answers = rivals.each_mut().map(|rival| rival.answer());
+    assert_eq!(answers.iter().filter(|answer| answer["kind"] == "already_resumed").count(), 3, "{answers:?}");
+    let winner = &mut rivals[answers.iter().position(|answer| answer["ok"] == true).unwrap()];
+    assert_eq!(winner.ok(&["get order"])["value"], "7");
+    winner.ok(&["put a paid", "commit"]);
+    assert_eq!(site.ok(&["scan"]), "a\tpaid\norder\t7\nseat\tann\n");
+    assert_eq!(winner.ask(&resume)["kind"], "committed");
+}
+
+#[test]
+fn an_operator_aborts_by_key_or_by_transaction() {
+    let site = Site::start(1, 4);
+    let mut ann = site.shell(&["--lease", "10m"]);
+    for by_key in [true, false] {
+        ann.ok(&["begin", "lock seat a b c", "put seat ann", "put a ann", "put b ann"]);
+        let lock = site.report(&["locks", "seat"])["locks"][0].clone();
+        assert!(lock["address"].as_str().unwrap().starts_with("127.0.0.1:"), "{lock}");
+        assert!(site.refused(&["abort", "sea"]).contains("nobody holds"));
+        let aborted = site.report(&["abort", if by_key { "seat" } else { lock["holder"].as_str().unwrap() }]);
+        assert_eq!(aborted, json!({ "ok": true, "transaction": lock["holder"], "aborted": true }));
+        eventually(|| site.report(&["locks"]), |report| report["locks"] == json!([]));
+        assert!(ann.ask("commit")["error"].as_str().unwrap().contains("an operator aborted it"));
+        let log = || std::fs::read_to_string(&site.cluster.node(0).log).unwrap();
+        let names_it =
+            |line: &str| line.contains("aborted by an operator") && line.contains(lock["holder"].as_str().unwrap());
+        eventually(log, |log| log.lines().any(names_it));
+    }
+    assert!(site.refused(&["abort", "00000000000000ab-1"]).contains("no shard has a record"));
+    assert_eq!(site.ok(&["scan"]), "");
+}
+
+#[test]
+fn max_hold_ends_a_holder_that_is_alive() {
+    let site = Site::start(1, 4);
+    let (mut ann, mut bob) = (site.shell(&["--max-hold", "3s", "--lease", "10m"]), site.shell(&[]));
+    ann.ok(&["begin", "lock seat a b c", "put seat ann"]);
+    bob.ok(&["begin", "lock seat a b c", "put seat bob", "commit"]);
+    assert!(ann.ask("commit")["error"].as_str().unwrap().contains("max_hold"));
+}

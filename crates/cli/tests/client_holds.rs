@@ -1,0 +1,84 @@
+//! Detached transactions and lists of held keys, through the library against real processes.
+
+mod client_support;
+#[allow(dead_code)]
+#[path = "../../client/examples/webhook_checkout.rs"]
+mod webhook_checkout;
+
+use client_support::Store;
+use leasehold::{Error, Range, TxnOptions};
+use std::time::Duration;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+#[tokio::test]
+async fn the_webhook_example_sells_the_seat_once() {
+    let store = Store::small().await;
+    let handle = webhook_checkout::start_checkout(&store.db, "seat", "ann").await.unwrap().to_string();
+    assert_eq!(webhook_checkout::payment_confirmed(&store.db, &handle).await, Ok("bought"));
+    assert_eq!(webhook_checkout::payment_confirmed(&store.db, &handle).await, Ok("handled by another request"));
+    assert_eq!(store.db.snapshot().await.unwrap().get("seat").await.unwrap().unwrap(), "ann");
+}
+
+#[tokio::test]
+async fn a_large_transaction_is_handed_on_twice_with_its_reads_and_its_old_owners_can_do_nothing() {
+    let store = Store::small().await;
+    let rows: Vec<_> = (0..6u8).map(|row| (format!("row/{row}"), vec![row; 900 << 10])).collect();
+    let mut first = store.db.begin().await.unwrap();
+    first.get("price").await.unwrap();
+    rows.iter().for_each(|(key, value)| first.put(key, value));
+    assert!(matches!(first.detach(11 * MINUTE).await, Err(Error::Invalid(_))));
+    let old = first.detach(MINUTE).await.unwrap();
+    assert_eq!((first.lock(["seat"]).await, first.try_put("a", "b")), (Err(Error::Detached), Err(Error::Detached)));
+
+    let mut second = store.db.resume(old).await.unwrap();
+    second.lock(["seat"]).await.unwrap();
+    let new = second.detach(MINUTE).await.unwrap();
+    assert_eq!((first.commit().await, second.rollback().await), (Err(Error::Detached), Err(Error::Detached)));
+    assert_eq!(store.db.resume(old).await.err(), Some(Error::AlreadyResumed));
+
+    store.put("price", "dearer").await;
+    store.put("counter", "1").await;
+    let mut third = store.db.resume(new).await.unwrap();
+    assert!(matches!(third.lock(["counter"]).await, Err(Error::Conflict { .. })), "it has read the old price");
+    third.commit().await.unwrap();
+    let stored = store.db.snapshot().await.unwrap().scan(Range::prefix("row/"), 10).await.unwrap();
+    assert!(stored.iter().map(|(_, value)| value).eq(rows.iter().map(|(_, value)| value)));
+}
+
+#[tokio::test]
+async fn run_leaves_a_detached_transaction_alone_and_does_not_repeat_one_that_was_held_too_long() {
+    let store = Store::small().await;
+    let detach = store.db.run(async |mut txn| {
+        txn.put("seat", "ann");
+        txn.detach(MINUTE).await
+    });
+    store.db.resume(detach.await.unwrap()).await.unwrap().commit().await.unwrap();
+
+    let (brief, attempts) = (TxnOptions::default().max_hold(Duration::from_millis(1)), std::cell::Cell::new(0));
+    let slow = store.db.run_with(brief, async |mut txn| {
+        attempts.set(attempts.get() + 1);
+        txn.lock(["seat"]).await?;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        Ok::<_, Error>(())
+    });
+    assert_eq!((slow.await, attempts.get()), (Err(Error::RolledBack(leasehold::AbortReason::MaxHold)), 1));
+}
+
+#[tokio::test]
+async fn held_lists_the_locked_keys_of_a_range_as_they_come_and_go() {
+    let store = Store::small().await;
+    for show in ["seat/{show}/", "seat/untagged/"] {
+        let seats: Vec<_> = (0..20_000).map(|seat| format!("{show}{seat:05}")).collect();
+        let (mut ann, mut bob) = (store.db.begin().await.unwrap(), store.db.begin().await.unwrap());
+        ann.lock(&seats[10..]).await.unwrap();
+        assert!(store.db.held(Range::prefix(show), usize::MAX).await.unwrap() == seats[10..]);
+        bob.lock([&seats[3]]).await.unwrap();
+        assert_eq!(store.db.held(&seats[3]..&seats[11], 9).await.unwrap(), [&seats[3], &seats[10]].map(String::as_str));
+        assert_eq!(store.db.held(Range::prefix(show), 1).await.unwrap(), [&*seats[3]]);
+        ann.rollback().await.unwrap();
+        store.until(1, 0).await;
+        assert_eq!(store.db.held(.., 9).await.unwrap(), [&*seats[3]]);
+        bob.rollback().await.unwrap();
+    }
+}
