@@ -56,14 +56,14 @@ def test_a_hold_that_nobody_resumes_is_handed_on(cluster: Cluster, key: str) -> 
 
 def test_run_does_not_repeat_what_was_ended_on_purpose(cluster: Cluster, db: leasehold.Client, key: str) -> None:
     def aborted(txn: leasehold.Transaction) -> None:
+        attempts.append("aborted")
         txn.lock([key])
         subprocess.run([BINARY, "abort", key, "--endpoints", cluster.endpoints], check=True)
-        attempts.append("aborted")
 
     def slow(txn: leasehold.Transaction) -> None:
+        attempts.append("slow")
         txn.lock([key])
         time.sleep(1.1)
-        attempts.append("slow")
 
     attempts: list[str] = []
     with pytest.raises(leasehold.RolledBack, match="operator"):

@@ -156,7 +156,9 @@ class Client:
         timeout: float = 10.0,
         tls: str | os.PathLike[str] | None = None,
     ) -> None:
-        self._inner = aio.Client(gateways, name=name, lease=lease, lock_wait=lock_wait, max_hold=max_hold, timeout=timeout, tls=tls)
+        self._inner = aio.Client(
+            gateways, name=name, lease=lease, lock_wait=lock_wait, max_hold=max_hold, timeout=timeout, tls=tls
+        )
 
     def __enter__(self) -> Self:
         return self
@@ -165,13 +167,18 @@ class Client:
         self.close()
 
     def transaction(
-        self, *, name: str | None = None, lease: float | None = None, pinned: bool = False, max_hold: float | None = None
+        self,
+        *,
+        name: str | None = None,
+        lease: float | None = None,
+        pinned: bool = False,
+        max_hold: float | None = None,
     ) -> Transaction:
         """Sends nothing until its first call."""
         return Transaction(self._inner.transaction(name=name, lease=lease, pinned=pinned, max_hold=max_hold))
 
     def resume(self, handle: str) -> Transaction:
-        """Takes over a detached transaction. Of several that try one succeeds, and the others raise `AlreadyResumed`."""
+        """Takes over a detached transaction. Of several that try, all but one raise `AlreadyResumed`."""
         return Transaction(_finish(self._inner.resume(handle)))
 
     def run(self, work: Callable[[Transaction], T], *, attempts: int = 10) -> T:

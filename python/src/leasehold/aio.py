@@ -43,7 +43,12 @@ class Client:
         await self.close()
 
     def transaction(
-        self, *, name: str | None = None, lease: float | None = None, pinned: bool = False, max_hold: float | None = None
+        self,
+        *,
+        name: str | None = None,
+        lease: float | None = None,
+        pinned: bool = False,
+        max_hold: float | None = None,
     ) -> Transaction:
         """Sends nothing until its first call."""
         name, lease = self._name if name is None else name, self._lease if lease is None else lease
@@ -51,7 +56,7 @@ class Client:
         return Transaction(self._gateways, name, lease, self._lock_wait, pinned, max_hold)
 
     async def resume(self, handle: str) -> Transaction:
-        """Takes over a detached transaction. Of several that try one succeeds, and the others raise `AlreadyResumed`."""
+        """Takes over a detached transaction. Of several that try, all but one raise `AlreadyResumed`."""
         return await self.transaction()._resume(handle)
 
     async def run(self, work: Callable[[Transaction], Awaitable[T]], *, attempts: int = 10) -> T:
