@@ -7,6 +7,7 @@
 //! [`Batch`] until its entry commits. If leadership is lost first they are dropped, with the
 //! leader's state, and callers ask again.
 
+use crate::retention::Retention;
 use crate::rows::{Put, Rows, StoreError};
 use crate::timing::{MS, TICK};
 use leasehold_proto::shed::Shed;
@@ -69,10 +70,11 @@ pub enum GroupMessage {
         txns: Vec<TxnId>,
         at: Timestamp,
     },
-    /// To the meta group: shard `from` needs no history below `oldest`.
-    Oldest {
+    /// To the meta group: the history that shard `from` needs, and the old transactions of other primaries that have locks there.
+    Pins {
         from: GroupId,
-        oldest: Timestamp,
+        pins: Pins,
+        unresolved: Vec<Txn>,
     },
     /// To the meta group: issue only timestamps above this from now on.
     AdvanceOracle(Timestamp),
@@ -86,8 +88,8 @@ pub enum GroupMessage {
         repair: u64,
         at: Timestamp,
     },
-    /// From the meta group: history below this may go.
-    SafePoint(Timestamp),
+    /// From the meta group: keep this, and the verdicts of these transactions.
+    Retain(Retention, Vec<TxnId>),
     /// Steps of searches for deadlocks.
     Probes(Vec<crate::shard::Probe>),
 }
@@ -169,8 +171,8 @@ pub trait Machine: Send {
     /// The lease clock in the last applied entry.
     fn logged_clock(&self) -> LeaseTime;
 
-    /// The store may drop what has expired by this applied safe point.
-    fn safe_point(&self) -> Timestamp;
+    /// What the store must keep, as of the last applied entry. `None` if the group has no rows.
+    fn retention(&self) -> Option<&Retention>;
 
     fn activity(&self, now: LeaseTime) -> Activity;
 

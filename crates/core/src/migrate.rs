@@ -4,6 +4,7 @@
 //! not changed since, and [`format::body`] reads them from either version.
 
 use crate::format;
+use crate::retention::Retention;
 use crate::rows::StoreError;
 use crate::shard::effect::{self, Change, Effect, Record, Target, Write};
 use crate::shard::state::State;
@@ -117,7 +118,7 @@ fn apply(state: &mut State, effect: EffectV1, puts: &mut Puts) {
             return state.apply(&Effect::Renew { coordinator, numbers, from }, puts);
         }
         EffectV1::SafePoint { safe_point, max_read_ts } => {
-            return state.apply(&Effect::SafePoint { safe_point, max_read_ts }, puts);
+            return state.apply(&Effect::Retain { retention: Retention::at(safe_point), max_read_ts }, puts);
         }
         EffectV1::Enter { txn: Txn { id, primary, lease_ms }, since, oldest, record } => {
             state.apply(&Effect::ReadCeiling(record.as_ref().map_or(Timestamp::NONE, |it| it.ceiling)), puts);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Retention {
     pub safe_point: Timestamp,
-    /// The lower timestamps that are still readable, in order.
+    /// The timestamps that stay readable once it has passed them, in order.
     pub snapshots: Vec<Timestamp>,
     /// No open transaction began before this. A row's last deletion is kept from here on, so that one which writes the
     /// row still conflicts.

@@ -39,7 +39,7 @@ pub enum Request {
     Timestamp,
     /// To any replica: [`Response::Leader`] at once, and so a reading of the lease clock.
     Probe,
-    /// To [`META`]: keeps the history at `oldest` readable for [`PIN_MS`]. [`Response::Done`].
+    /// To [`META`]: keeps these snapshots readable for [`PIN_MS`]. [`Response::Done`].
     Pin {
         coordinator: u64,
         oldest: Timestamp,

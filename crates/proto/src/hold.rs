@@ -1,6 +1,6 @@
 //! The requests that hand a transaction from one coordinator to another. Each is harmless when it arrives late or twice.
 
-use crate::{Bytes, LeaseTime, Txn, TxnId};
+use crate::{Bytes, LeaseTime, Timestamp, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
@@ -14,6 +14,8 @@ pub struct Detach {
     /// The last reading heard from the shard. The time to live counts as a lease does.
     pub reading: LeaseTime,
     pub ttl_ms: u32,
+    /// The shard keeps this snapshot, since no coordinator will.
+    pub start_ts: Timestamp,
     /// Counted from zero.
     pub part: u32,
     /// The shard does not look inside.

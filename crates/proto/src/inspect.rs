@@ -1,6 +1,6 @@
 //! What a shard's leader shows to operators.
 
-use crate::{GroupId, Key, TxnId};
+use crate::{GroupId, Key, OldestSnapshot, TxnId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::net::SocketAddr;
@@ -55,6 +55,8 @@ pub struct Activity {
     pub hottest: Vec<LockInfo>,
     /// Newest last.
     pub handoffs: Vec<Handoff>,
+    /// From the meta group.
+    pub oldest_snapshot: Option<OldestSnapshot>,
 }
 
 /// Totals of one replica since its node started, counted while it leads.

@@ -108,9 +108,16 @@ impl Permissions {
             Request::Heartbeat(beat) => {
                 self.write([]).and_then(|()| beat.listed().try_for_each(|(_, txn)| self.observe(txn)))
             }
-            Request::Detach(Detach { txn, seq: _, reading: _, ttl_ms: _, part: _, saved: _, secret: _ }) => {
-                self.act(txn.id, [])
-            }
+            Request::Detach(Detach {
+                txn,
+                seq: _,
+                reading: _,
+                ttl_ms: _,
+                start_ts: _,
+                part: _,
+                saved: _,
+                secret: _,
+            }) => self.act(txn.id, []),
             Request::Resume(Resume { txn, secret: _, nonce: _, reading: _, part: _, address: _ }) => self.act(*txn, []),
             Request::Outcome { txn } => self.observe(*txn),
             Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_) => {
@@ -173,8 +180,9 @@ impl Permissions {
 
     fn redact_activity(
         &self,
-        Activity { hottest, handoffs, counters: _, open: _, locks: _, waiters: _ }: &mut Activity,
+        Activity { hottest, handoffs, oldest_snapshot, counters: _, open: _, locks: _, waiters: _ }: &mut Activity,
     ) {
+        oldest_snapshot.take_if(|_| self.scope != 0);
         hottest.retain(|lock| self.permits(&lock.key));
         handoffs.retain(|handoff| self.permits(&handoff.key));
     }

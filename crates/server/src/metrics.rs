@@ -89,6 +89,13 @@ impl Endpoints {
                 registry.register(Box::new(gauge))?;
             }
         }
+        let help = "On the meta group's leader: how long the oldest transaction or snapshot has been open";
+        let ages = IntGaugeVec::new(Opts::new("oldest_snapshot_age_seconds", help), &["name", "coordinator"])?;
+        for oldest in status.replicas.iter().filter_map(|replica| replica.activity.oldest_snapshot.as_ref()) {
+            ages.with_label_values(&[&oldest.name, &format!("{:016x}", oldest.coordinator)])
+                .set(oldest.age_ms as i64 / 1000);
+        }
+        registry.register(Box::new(ages))?;
         for &(name, help, read) in BY_GROUP {
             let values = status.replicas.iter().map(|replica| ([label(replica)], read(replica)));
             if name.ends_with("_total") {

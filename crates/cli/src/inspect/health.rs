@@ -22,6 +22,16 @@ pub struct Health {
     pub nodes: Vec<Node>,
     pub shards: Vec<Group>,
     pub meta: Group,
+    pub oldest_snapshot: Option<Snapshot>,
+}
+
+/// The one that has been open longest, once that is a quarter of the history window.
+#[derive(Serialize)]
+pub struct Snapshot {
+    pub age_ms: u64,
+    pub name: String,
+    /// The first half of its transactions' identifiers.
+    pub coordinator: String,
 }
 
 #[derive(Serialize)]
@@ -113,7 +123,13 @@ impl Health {
 
         let serving = groups().all(|group| group.leader.is_some());
         let cluster = format!("{:016x}", survey.map.cluster);
-        Health { cluster, serving, healthy: problems.is_empty(), problems, nodes, shards, meta }
+        let oldest = survey.leader(META).and_then(|(_, status)| status.activity.oldest_snapshot.as_ref());
+        let oldest_snapshot = oldest.map(|it| Snapshot {
+            age_ms: it.age_ms,
+            name: spell(&it.name),
+            coordinator: format!("{:016x}", it.coordinator),
+        });
+        Health { cluster, serving, healthy: problems.is_empty(), problems, nodes, shards, meta, oldest_snapshot }
     }
 }
 

@@ -1,6 +1,6 @@
 //! `leasehold status`.
 
-use super::health::Health;
+use super::health::{Health, Snapshot};
 use super::survey::Survey;
 use crate::output::{self, count};
 use crate::target::Target;
@@ -54,6 +54,13 @@ fn print(health: &Health) -> Result<()> {
         ]
     });
     output::table(["SHARD", "LEADER", "READY", "OPEN", "LOCKS", "WAITERS"], groups)?;
+
+    if let Some(Snapshot { age_ms, name, coordinator }) = &health.oldest_snapshot {
+        let age = humantime::format_duration(Duration::from_secs(age_ms / 1000));
+        output::line(format!(
+            "\nThe oldest snapshot has been open for {age}: \"{name}\", of coordinator {coordinator}."
+        ))?;
+    }
 
     let verdict = match (health.healthy, health.serving) {
         (true, _) => "is healthy",

@@ -79,7 +79,16 @@ impl Detaching {
             return Ok(progress);
         }
         let (reading, ttl_ms) = (world.router.reading(id.primary).clock, self.ttl_ms);
-        let warning = Detach { txn: id, seq: 1, reading, ttl_ms, part: 0, saved: Bytes::new(), secret: None };
+        let warning = Detach {
+            txn: id,
+            seq: 1,
+            reading,
+            ttl_ms,
+            start_ts: txn.start_ts,
+            part: 0,
+            saved: Bytes::new(),
+            secret: None,
+        };
         for &shard in &self.unwarned {
             txn.call(world, Target::Leader(shard), Request::Detach(warning.clone()));
         }

@@ -13,6 +13,7 @@ pub(crate) use planner::Health;
 
 use crate::format;
 use crate::machine::*;
+use crate::retention::Retention;
 use crate::rows::{Put, StoreError};
 use leasehold_proto::*;
 use oracle::Oracle;
@@ -158,12 +159,13 @@ impl Machine for Meta {
         self.applied.clock
     }
 
-    fn safe_point(&self) -> Timestamp {
-        Timestamp::NONE
+    fn retention(&self) -> Option<&Retention> {
+        None
     }
 
     fn activity(&self, _: LeaseTime) -> Activity {
-        Activity::default()
+        let oldest_snapshot = self.leader.as_ref().and_then(|leader| leader.safe_point.oldest.clone());
+        Activity { oldest_snapshot, ..Activity::default() }
     }
 
     fn waiting(&self) -> Option<String> {
@@ -202,11 +204,7 @@ impl Machine for Meta {
                 Response::Done
             }
             Request::Pin { coordinator, oldest } => {
-                if leader.safe_point.pin(coordinator, oldest, cx.micros / 1000) {
-                    Response::Done
-                } else {
-                    Response::Overloaded
-                }
+                leader.safe_point.pin(Pins { coordinator, from: Some(oldest), ..Pins::default() }, cx.micros / 1000)
             }
             Request::Command(command) => leader
                 .change_map(|map| placement::command(map, *command))
@@ -227,14 +225,14 @@ impl Machine for Meta {
         let Some(leader) = &mut self.leader else { return Ok(()) };
         let shards = self.applied.map.shards.len();
         match message {
-            GroupMessage::Oldest { from, oldest } if (from as usize) < shards => {
-                leader.safe_point.report(from, oldest);
+            GroupMessage::Pins { from, pins, unresolved } if (from as usize) < shards => {
+                leader.safe_point.report(from, pins, unresolved);
                 let Some(latest) = leader.timestamp(cx) else { return Ok(()) };
-                if let Some(safe_point) = leader.safe_point.safe_point(&self.applied.map, latest, cx.micros / 1000) {
+                if let Some(retention) = leader.safe_point.retention(&self.applied.map, latest, cx.micros / 1000) {
                     leader.batch.after_commit.push(Output::Group(
                         from,
                         Route::Leader,
-                        GroupMessage::SafePoint(safe_point),
+                        GroupMessage::Retain(retention, leader.safe_point.unresolved(from)),
                     ));
                 }
             }

@@ -16,7 +16,7 @@ impl Leader {
         let is_open = match self.check_txn_status(cx, txn)? {
             TxnStatus::Open { .. } => true,
             TxnStatus::Overdue => return self.defer(from, Request::Commit(commit)),
-            TxnStatus::Unknown if commit.one_shot && start_ts >= self.state.header.safe_point => false,
+            TxnStatus::Unknown if commit.one_shot && start_ts >= self.state.header.retention.safe_point => false,
             TxnStatus::Unknown | TxnStatus::Decided(_) => return self.rollback(cx, from, txn, start_ts),
         };
         if !is_open && self.turns_away(cx, txn) {

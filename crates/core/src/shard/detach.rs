@@ -28,6 +28,7 @@ pub struct Detached {
     /// `None` until the last part has come.
     pub secret: Option<u128>,
     pub resumer: Option<TxnId>,
+    pub start_ts: Timestamp,
 }
 
 impl Detached {
@@ -42,7 +43,7 @@ impl Detached {
 
 impl Leader {
     pub fn detach(&mut self, cx: &Context, from: ReplyTo, detach: Detach) -> Result {
-        let Detach { txn, seq, reading, ttl_ms, part, ref saved, secret } = detach;
+        let Detach { txn, seq, reading, ttl_ms, start_ts, part, ref saved, secret } = detach;
         if txn.primary != self.id {
             self.watch_within(cx.now, txn, ttl_ms);
             return self.answer(from, Response::Done);
@@ -71,7 +72,7 @@ impl Leader {
         self.change(txn.id, Change::Save { seq, part, saved });
         if let Some(secret) = secret {
             let deadline = counts_from(txn.lease_ms, reading, cx.now) + u64::from(ttl_ms);
-            self.set_lease(txn.id, Change::Detach { secret, deadline }, deadline);
+            self.set_lease(txn.id, Change::Detach { secret, start_ts, deadline }, deadline);
         }
         self.answer(from, Response::Done)
     }

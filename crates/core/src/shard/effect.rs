@@ -8,6 +8,7 @@ use super::Result;
 use super::detach::Detached;
 use super::table::{Blob, Lease};
 use crate::format;
+use crate::retention::Retention;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -26,8 +27,8 @@ pub enum Effect<'a> {
         numbers: Vec<u64>,
         from: LeaseTime,
     },
-    SafePoint {
-        safe_point: Timestamp,
+    Retain {
+        retention: Retention,
         max_read_ts: Timestamp,
     },
     ReadCeiling(Timestamp),
@@ -83,6 +84,7 @@ pub enum Change<'a> {
     /// The lease ends at this time, and no heartbeat moves it.
     Detach {
         secret: u128,
+        start_ts: Timestamp,
         deadline: LeaseTime,
     },
     Resume {

@@ -119,6 +119,7 @@ impl Leader {
         let aged =
             |(at, handoff): &(LeaseTime, Handoff)| Handoff { ago_ms: now.saturating_sub(*at), ..handoff.clone() };
         Activity {
+            oldest_snapshot: None,
             counters: self.counters,
             open: self.state.table.totals().open as u64,
             locks: self.state.table.totals().locks as u64,

@@ -8,11 +8,11 @@ use super::ceiling::Ceiling;
 use super::deadlock::Detector;
 use super::early::EarlyGrants;
 use super::effect::{Change, Effect, Record};
+use super::history::Reports;
 use super::lease::Leases;
 use super::outbox::Outbox;
 use super::overlay::{Overlay, View};
 use super::read::Readers;
-use super::report::Reports;
 use super::stamp::Stamps;
 use super::state::State;
 use super::versions::Puts;
@@ -220,12 +220,7 @@ impl Leader {
             }
             GroupMessage::PushMinCommit { from, txns, at, route } => self.pushed(cx, from, txns, at, route),
             GroupMessage::CommitsAbove { txns, at } => self.commits_above(cx, txns, at),
-            GroupMessage::SafePoint(safe_point) => {
-                if safe_point > self.state.header.safe_point {
-                    self.emit(Effect::SafePoint { safe_point, max_read_ts: self.max_read_ts });
-                }
-                Ok(())
-            }
+            GroupMessage::Retain(wanted, unresolved) => self.retain(cx, wanted, unresolved),
             GroupMessage::Probes(probes) => {
                 probes.into_iter().for_each(|probe| self.probed(probe));
                 Ok(())
@@ -235,7 +230,7 @@ impl Leader {
                 self.out.send(Output::Group(META, Route::Leader, GroupMessage::Highest { from: self.id, repair, at }));
                 Ok(())
             }
-            GroupMessage::Highest { .. } | GroupMessage::Oldest { .. } | GroupMessage::AdvanceOracle(_) => Ok(()),
+            GroupMessage::Highest { .. } | GroupMessage::Pins { .. } | GroupMessage::AdvanceOracle(_) => Ok(()),
         }
     }
 
@@ -257,7 +252,7 @@ impl Leader {
         }
         self.expiry_step(cx)?;
         self.watch_step(cx.now);
-        self.report_step();
+        self.report_step(cx);
         self.listing_step();
         if self.out.is_behind() { Ok(()) } else { self.clear_step(cx) }
     }

@@ -160,7 +160,7 @@ impl Leader {
     }
 
     fn is_too_old(&self, lock: &Lock) -> bool {
-        lock.start_ts != Timestamp::NONE && lock.start_ts < self.state.header.safe_point
+        lock.start_ts != Timestamp::NONE && lock.start_ts < self.state.header.retention.oldest
     }
 
     /// The holder of the key, or the waiter that it is kept for, unless that is `txn` itself.
@@ -265,7 +265,7 @@ impl Leader {
         waiting_since: Option<LeaseTime>,
     ) -> Granted {
         let txn = lock.txn.id;
-        let mut granted = granted(lock, &rows, self.state.header.safe_point);
+        let mut granted = self.granted(cx, lock, &rows);
         granted.waited = waiting_since.is_some();
         self.raise_max_read_ts(granted.start_ts);
         self.enter(lock.txn, waiting_since.unwrap_or(cx.now));
@@ -287,6 +287,28 @@ impl Leader {
         granted
     }
 
+    /// An absent row may have been deleted at any time before the oldest deletion that is kept, so the grant is true only from there.
+    fn granted(&self, cx: &Context, lock: &Lock, rows: &[Taken]) -> Granted {
+        let start_ts = rows
+            .iter()
+            .map(|(_, row)| version(row))
+            .fold(lock.start_ts.max(self.state.header.retention.oldest), Ord::max);
+        let start_ts = self.lasting_start(cx, lock, start_ts);
+        let mut bytes = 0;
+        let rows = rows.iter().map(|(index, row)| {
+            let value = match row.as_ref().and_then(Row::value) {
+                None => Found::Absent,
+                Some(_) if bytes >= CHUNK_BYTES => Found::Omitted,
+                Some(value) => {
+                    bytes += value.len();
+                    Found::Value(value)
+                }
+            };
+            GrantedRow { index: *index as u32, value }
+        });
+        Granted { start_ts, fresh: Timestamp::NONE, rows: rows.collect(), waited: false, wanted: false }
+    }
+
     fn grant_again(&mut self, cx: &Context, from: ReplyTo, lock: Lock) -> Result {
         let (mut rows, mut wanted) = (List::new(), false);
         for (index, (key, _)) in lock.keys.iter().enumerate() {
@@ -299,7 +321,7 @@ impl Leader {
             }
             wanted |= self.queues.queue(key).is_some();
         }
-        self.answer(from, Response::Granted(Granted { wanted, ..granted(&lock, &rows, self.state.header.safe_point) }))
+        self.answer(from, Response::Granted(Granted { wanted, ..self.granted(cx, &lock, &rows) }))
     }
 
     /// Offers each row that has come free to the head of its line.
@@ -331,22 +353,4 @@ impl Leader {
 
 fn version(row: &Option<Row>) -> Timestamp {
     row.as_ref().map_or(Timestamp::NONE, |row| row.version)
-}
-
-/// An absent row may have been deleted at any time up to the safe point, so the grant is true only from there.
-fn granted(lock: &Lock, rows: &[Taken], safe_point: Timestamp) -> Granted {
-    let start_ts = rows.iter().map(|(_, row)| version(row)).fold(lock.start_ts.max(safe_point), Ord::max);
-    let mut bytes = 0;
-    let rows = rows.iter().map(|(index, row)| {
-        let value = match row.as_ref().and_then(Row::value) {
-            None => Found::Absent,
-            Some(_) if bytes >= CHUNK_BYTES => Found::Omitted,
-            Some(value) => {
-                bytes += value.len();
-                Found::Value(value)
-            }
-        };
-        GrantedRow { index: *index as u32, value }
-    });
-    Granted { start_ts, fresh: Timestamp::NONE, rows: rows.collect(), waited: false, wanted: false }
 }

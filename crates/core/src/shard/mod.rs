@@ -17,6 +17,7 @@ mod detach;
 mod early;
 pub(crate) mod effect;
 mod flush_hint;
+mod history;
 mod inspect;
 mod leader;
 mod lease;
@@ -26,7 +27,6 @@ mod overlay;
 mod prewrite;
 mod read;
 mod release;
-mod report;
 mod resolve;
 mod rollback;
 mod stamp;
@@ -43,6 +43,7 @@ mod watch;
 use crate::format::{self, Stored};
 use crate::machine::*;
 use crate::migrate;
+use crate::retention::Retention;
 use crate::rows::{Put, StoreError};
 use budget::Charge;
 pub use budget::LockBudget;
@@ -151,8 +152,8 @@ impl Machine for Shard {
         self.applied.header.clock
     }
 
-    fn safe_point(&self) -> Timestamp {
-        self.applied.header.safe_point
+    fn retention(&self) -> Option<&Retention> {
+        Some(&self.applied.header.retention)
     }
 
     fn activity(&self, now: LeaseTime) -> Activity {

@@ -30,7 +30,7 @@ impl Leader {
                 TxnStatus::Unknown => return self.answer(from, Response::TooOld),
             }
         }
-        if prewrite.start_ts < self.state.header.safe_point {
+        if prewrite.start_ts < self.state.header.retention.oldest {
             return self.answer(from, Response::TooOld);
         }
         let Some(min_commit) = self.lowest_commit(prewrite.start_ts) else {
@@ -87,7 +87,7 @@ impl Leader {
                 return Ok(Err(Response::Conflict { key: key.clone() }));
             }
             // It may have been deleted since the start timestamp, and the deletion collected.
-            if version == Timestamp::NONE && !held && start_ts < self.state.header.safe_point {
+            if version == Timestamp::NONE && !held && start_ts < self.state.header.retention.oldest {
                 return Ok(Err(Response::TooOld));
             }
             size.write_bytes += key.len() + value.as_ref().map_or(0, Value::len);

@@ -61,7 +61,7 @@ impl Leader {
             }
         }
         let at = *at;
-        if at < self.state.header.safe_point {
+        if !self.state.header.retention.is_readable(at) {
             return self.answer(from, Response::TooOld);
         }
         self.raise_max_read_ts(at);

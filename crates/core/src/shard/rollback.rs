@@ -36,7 +36,7 @@ impl Leader {
     }
 
     pub fn rollback(&mut self, cx: &Context, from: ReplyTo, txn: TxnId, start_ts: Timestamp) -> Result {
-        let may_be_collected = start_ts != Timestamp::NONE && start_ts < self.state.header.safe_point;
+        let may_be_collected = start_ts != Timestamp::NONE && start_ts < self.state.header.retention.safe_point;
         let reason = match self.check_txn_status(cx, txn)? {
             TxnStatus::Decided(verdict) if !(is_stand_in(verdict) && may_be_collected) => {
                 return self.answer(from, Response::Decided(verdict));

@@ -8,6 +8,7 @@
 use super::effect::{Change, Effect, Record, Target, Write};
 use super::table::{Blob, Kind, LockTable, RowLock, TxnState};
 use super::versions::Puts;
+use crate::retention::Retention;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +16,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Header {
     pub clock: LeaseTime,
-    /// Nothing may be read below this.
-    pub safe_point: Timestamp,
+    pub retention: Retention,
     /// At least the confirmed start timestamp of every transaction whose primary this is.
     pub high: Timestamp,
     /// No leader reads above this without a majority's confirmation.
@@ -50,8 +50,8 @@ impl State {
                     self.table.lease_mut(TxnId { coordinator, number }).map(|lease| lease.renew(from));
                 }
             }
-            Effect::SafePoint { safe_point, max_read_ts } => {
-                header.safe_point = header.safe_point.max(safe_point);
+            Effect::Retain { ref retention, max_read_ts } => {
+                header.retention.clone_from(retention);
                 header.high = header.high.max(max_read_ts);
             }
             Effect::ReadCeiling(ceiling) => header.read_ceiling = header.read_ceiling.max(ceiling),
@@ -117,8 +117,9 @@ impl State {
                 let earlier = record.detached.take().filter(|_| part > 0);
                 record.detached.insert(earlier.unwrap_or_default()).saved.push(saved.into());
             }),
-            Change::Detach { secret, deadline } => self.edit_record(id, 0, Some(deadline), |record| {
-                record.detached.get_or_insert_default().secret = Some(secret);
+            Change::Detach { secret, start_ts, deadline } => self.edit_record(id, 0, Some(deadline), |record| {
+                let detached = record.detached.get_or_insert_default();
+                (detached.secret, detached.start_ts) = (Some(secret), start_ts);
             }),
             Change::Resume { seq, resumer, address, deadline } => self.edit_record(id, seq, Some(deadline), |record| {
                 record.detached.get_or_insert_default().resumer = Some(resumer);

@@ -6,7 +6,6 @@ use crate::node::disk::{Entry, Store};
 use crate::node::io::Io;
 use crate::node::raft::{self, Consensus};
 use crate::node::record::{self, CheckpointHeader, LogEnd};
-use crate::retention::Retention;
 use crate::rows::{ROWS_PER_STEP, StoreError};
 use crate::shard::Shard;
 use crate::timing::MS;
@@ -122,7 +121,9 @@ impl State {
         if !self.is_full() && (visible >= self.written || visible > self.progress.0) {
             self.progress = (visible, io.now);
         }
-        self.store.set_retention(&Retention::at(self.machine.safe_point()));
+        if let Some(retention) = self.machine.retention() {
+            self.store.set_retention(retention);
+        }
         let idle = self.checkpoints.back().is_none_or(|(index, _)| *index <= self.checkpointed);
         let due = || self.bytes >= self.due.0 || io.now >= self.due.1 || self.store.wants_checkpoint();
         if idle && self.applied > self.checkpointed && due() {

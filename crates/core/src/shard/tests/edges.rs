@@ -41,7 +41,10 @@ fn a_collected_deletion_does_not_hide_a_conflict() {
     // The record opens while a safe point that knows nothing of it is on its way.
     open(&mut rig, late, start_ts, Vec::new());
     let safe_point = rig.timestamp();
-    rig.with(|shard, cx| shard.message(cx, GroupMessage::SafePoint(safe_point))).unwrap();
+    rig.with(|shard, cx| {
+        shard.message(cx, GroupMessage::Retain(crate::retention::Retention::at(safe_point), Vec::new()))
+    })
+    .unwrap();
     rig.advance(10);
     rig.rows.entries.retain(|_, all| !crate::rows::expired(&all[all.len() - 1], safe_point));
 
