@@ -55,6 +55,8 @@ pub enum Cut {
 }
 
 pub struct Net {
+    /// What these hosts send takes so much longer.
+    pub delays: FxHashMap<Host, Micros>,
     /// The least and the greatest one-way latency.
     pub latency: (Micros, Micros),
     pub noise: Noise,
@@ -65,12 +67,14 @@ pub struct Net {
 
 impl Net {
     pub fn new(latency: (Micros, Micros)) -> Net {
-        Net { latency, noise: Noise::default(), cuts: FxHashMap::default(), last_arrival: FxHashMap::default() }
+        let (delays, noise, cuts, last_arrival) = Default::default();
+        Net { delays, latency, noise, cuts, last_arrival }
     }
 
     /// The arrival times of a message that is sent now, and of its copy.
     pub fn arrivals(&mut self, rng: &mut SmallRng, now: Micros, link: (Host, Host, Lane)) -> [Option<Micros>; 2] {
         let last = self.last_arrival.entry(link).or_default();
+        let now = now + self.delays.get(&link.0).unwrap_or(&0);
         *last = (now + rng.random_range(self.latency.0..=self.latency.1)).max(*last);
         let (due, noise) = (*last, self.noise);
         if noise == Noise::default() {

@@ -45,6 +45,11 @@ fn stormy_and_echoing_seeds_keep_every_promise() {
     run_all(Shape::Echoing, 0..20);
 }
 
+#[test]
+fn sick_nodes_break_no_promise() {
+    assert!(run_all(Shape::Sick, 0..30).get("fault: node sick") > 0);
+}
+
 /// In those that are listed, leaders once took the lead back from successors that were only slow.
 #[test]
 fn slow_clusters_give_right_answers_and_recover() {

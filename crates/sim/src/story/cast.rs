@@ -6,7 +6,7 @@
 //! | `begin [pinned] [lease:2s] [as of bob]` | Drops the last transaction, and begins another |
 //! | `lock KEY[=VALUE\|=free].. [wait:3s]` | Waits a minute unless told otherwise |
 //! | `take N of KEY..` | Skips locked rows |
-//! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | |
+//! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes |
 //! | `commit`, `rollback`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
 //! | `stop at STEP`, `go on` | `STEP` is a [`Step`] |
@@ -69,6 +69,7 @@ impl Story {
             ["scan", shard] => {
                 Op::Scan { start: key(&format!("{shard}/")), end: Some(key(&format!("{shard}/~"))), limit: 100 }
             }
+            ["put", name, "a", "page"] => return self.world.write(txn, key(name), Some(vec![b'.'; 2_000].into())),
             ["put", name, value] => return self.world.write(txn, key(name), Some(Value::from(value.to_owned()))),
             ["delete", name] => return self.world.write(txn, key(name), None),
             ["commit"] => Op::Commit { wait },

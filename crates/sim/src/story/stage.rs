@@ -9,6 +9,7 @@
 //! | `kill WHO`, `power off WHO`, `restart WHO` | |
 //! | `back up WHO`, `wipe WHO`, `restore WHO` | The last two kill it, and leave an empty or the old disk |
 //! | `cut WHO [from WHO..]`, `deafen ..`, `mute ..`, `heal WHO` | Both ways, inward, or outward |
+//! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk` or `network` |
 //! | `reset WHO` | Its peers see its connections close |
 //! | `jump ann 1h` | Moves her clock |
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
@@ -21,7 +22,7 @@ use super::Story;
 use super::words::{self, Words, plain};
 use crate::net::{Cut, Host};
 use crate::time::MS;
-use crate::world::{Damage, Fault, Filter, Message, Packet, Way};
+use crate::world::{Damage, Fault, Filter, Message, Packet, Sickness, Way};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Counters, GroupId, NodeId, Role};
 use std::collections::BTreeMap;
@@ -70,6 +71,18 @@ impl Story {
             }
             ["stall", who] => self.strike(who, |host| Fault::StallLog(node(host))),
             ["stall", "stores", "of", who] => self.strike(who, |host| Fault::StallStores(node(host))),
+            ["slow", part, "of", who] => {
+                let sickness = match part {
+                    "processor" => Sickness::SlowProcessor,
+                    "disk" => Sickness::SlowDisk,
+                    "network" => Sickness::SlowNetwork,
+                    _ => panic!("a node has no {part}"),
+                };
+                self.strike(who, |host| Fault::Sick(node(host), sickness));
+            }
+            ["lose", "large", "packets", "of", who] => {
+                self.strike(who, |host| Fault::Sick(node(host), Sickness::LosesPacketsOver(1_000)))
+            }
             ["kill", who] => self.crash(who, false, None),
             ["power", "off", who] => self.crash(who, true, None),
             ["wipe", who] => self.crash(who, false, Some(Damage::Empty)),
@@ -204,7 +217,7 @@ impl Story {
 fn cure(fault: &Fault) -> &'static str {
     match fault {
         Fault::Crash { .. } => "restart",
-        Fault::Cut { .. } => "heal",
+        Fault::Cut { .. } | Fault::Sick(..) => "heal",
         _ => "resume",
     }
 }

@@ -22,6 +22,8 @@ pub enum Shape {
     Slow,
     /// Leaders change all the time, while copies of half of all messages arrive up to 3 s late.
     Echoing,
+    /// Half of the faults of nodes are a slow processor, disk or network, or the loss of large packets.
+    Sick,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -106,6 +108,10 @@ impl Mix {
                 kinds: [&small.kinds[..], &[Kind::Browsing, Kind::Browsing, Kind::Erratic, Kind::Blind]].concat(),
                 ..small
             },
+            Shape::Sick => {
+                let sick = vec![NodeFault::Sick; small.node_faults.len().max(1)];
+                Mix { node_faults: [sick, small.node_faults.clone()].concat(), ..small }
+            }
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
                 length: 20 * SECOND,

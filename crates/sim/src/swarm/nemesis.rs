@@ -6,7 +6,7 @@ use crate::check::HANDOFF;
 use crate::net::{Cut, Host, Noise};
 use crate::time::{MS, Micros, SECOND};
 use crate::trouble::Trouble;
-use crate::world::{Damage, Fault, TxnIndex, Way};
+use crate::world::{Damage, Fault, Sickness, TxnIndex, Way};
 use leasehold_proto::{GroupId, NodeId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -36,6 +36,8 @@ pub enum NodeFault {
     Overload,
     /// Two shards cannot reach each other for longer than history is kept.
     Estrange,
+    /// It is slow, or loses large packets. Only [`super::Shape::Sick`] has this.
+    Sick,
 }
 
 impl NodeFault {
@@ -160,6 +162,12 @@ impl Run {
             NodeFault::Partial => {
                 let peer = replicas.into_iter().filter(|&peer| peer != node).choose(&mut self.world.rng);
                 self.cut(host, peer.map(Host::Node))
+            }
+            NodeFault::Sick => {
+                use Sickness::*;
+                let kinds = [SlowProcessor, SlowDisk, SlowNetwork, LosesPacketsOver(200), LosesPacketsOver(500)];
+                let (sickness, lasting) = (pick(&mut self.world.rng, &kinds), self.within(8 * SECOND));
+                return self.strike(Fault::Sick(node, sickness), lasting);
             }
             NodeFault::Overload => Fault::Overload(node),
             NodeFault::Estrange if self.mix.overlapping => return self.estrange(&replicas),

@@ -1,7 +1,7 @@
 //! What can go wrong. Each fault enters the timeline as it strikes, so the checks know of all of them.
 
-use super::World;
 use super::links::{Message, on_app, on_node};
+use super::{Sickness, World};
 use crate::disk::Folder;
 use crate::net::{Cut, Host, Noise};
 use crate::time::Micros;
@@ -33,6 +33,7 @@ pub enum Fault {
     },
     StallLog(NodeId),
     StallStores(NodeId),
+    Sick(NodeId, Sickness),
     /// The node refuses new work, which excuses no promise.
     Overload(NodeId),
     Noise(Noise),
@@ -77,6 +78,7 @@ impl Fault {
             Fault::Cut { host: Host::Node(_), .. } => "fault: node cut",
             Fault::Cut { .. } => "fault: coordinator cut",
             Fault::StallLog(_) | Fault::StallStores(_) => "fault: disk stalled",
+            Fault::Sick(..) => "fault: node sick",
             Fault::Overload(_) => "fault: overload",
             Fault::Noise(_) => "fault: noise",
         }
@@ -95,6 +97,7 @@ impl Fault {
             Fault::Pause { host: Host::Node(node), suspend: true } => vec![Trouble::Node(node), Trouble::Frozen(node)],
             Fault::Crash { node, .. }
             | Fault::Pause { host: Host::Node(node), .. }
+            | Fault::Sick(node, _)
             | Fault::StallLog(node)
             | Fault::StallStores(node) => vec![Trouble::Node(node)],
             Fault::Pause { host: Host::App(app), .. } | Fault::Absent(app) => vec![Trouble::Silent(app)],
@@ -142,6 +145,7 @@ impl World {
             }
             Fault::StallLog(node) => self.server(node).stalls += 1,
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = true,
+            Fault::Sick(node, sickness) => self.sicken(node, sickness),
             Fault::Overload(node) => self.server(node).node.iter_mut().for_each(|it| it.set_shed(Shed::ALL)),
             Fault::Noise(noise) => self.net.noise = noise,
         }
@@ -185,6 +189,7 @@ impl World {
                 self.start_sync(node);
             }
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = false,
+            Fault::Sick(node, sickness) => self.cure(node, sickness),
             Fault::Overload(node) => self.server(node).node.iter_mut().for_each(|it| it.set_shed(Shed::NONE)),
             Fault::Noise(_) => self.net.noise = Noise::default(),
         }

@@ -81,6 +81,9 @@ impl World {
                 return;
             }
         }
+        if self.is_jammed(&packet) {
+            return self.note_packet("jammed", &packet);
+        }
         let Some(cut) = self.net.cut_on(packet.from, packet.to) else { return self.deliver(packet) };
         self.note_packet("cut", &packet);
         if let (Host::App(app), Message::Notice(_, Notice::Reply(_))) = (packet.to, &packet.message) {

@@ -10,12 +10,14 @@ mod fault;
 mod links;
 mod server;
 mod session;
+mod sickness;
 mod witness;
 
 pub use fault::{Damage, Fault, Way};
 pub use links::{Filter, Message, Packet};
 pub use server::address;
 pub use session::TxnIndex;
+pub use sickness::Sickness;
 
 use crate::check::{self, Findings};
 use crate::history::History;
@@ -135,6 +137,7 @@ pub struct World {
     queue: Queue<Event>,
     net: Net,
     links: links::Links,
+    sick: sickness::Sick,
     servers: Vec<server::Server>,
     apps: Vec<app::App>,
     sessions: Vec<session::Session>,
@@ -160,6 +163,7 @@ impl World {
             net: Net::new(setup.latency),
             setup,
             links: links::Links::default(),
+            sick: sickness::Sick::default(),
             servers: Vec::new(),
             apps: Vec::new(),
             sessions: Vec::new(),
@@ -212,7 +216,7 @@ impl World {
     }
 
     fn wake(&mut self, host: Host, at: Micros) {
-        let at = at.max(self.now);
+        let at = self.sick.next_runnable(host, at.max(self.now));
         let process = self.process(host);
         if at < process.wake_at {
             process.wake_at = at;

@@ -228,7 +228,7 @@ impl World {
         server.syncing = true;
         let life = server.life;
         let takes: Micros = self.rng.random_range(self.setup.sync.0..=self.setup.sync.1);
-        self.queue.push(self.now + takes, Event::Synced { node, life, sequence });
+        self.queue.push(self.now + takes + self.sick.sync_delay(node), Event::Synced { node, life, sequence });
     }
 
     pub(super) fn synced(&mut self, node: NodeId, life: u32, sequence: u64) {

@@ -5,9 +5,9 @@
 //! Every message carries the time at which it left, and echoes the last such time that came from its receiver on each
 //! way. A node that has nothing to say sends an empty message for the sake of those echoes.
 //!
-//! Heartbeats are small and have a connection of their own, so they cross a link that loses only large packets. When they
-//! overtake work by a wide margin, every message is therefore padded to a large packet's size until one has got through.
-//! A link that is only slow passes that test. The other kind falls silent, as after a clean cut.
+//! Heartbeats are small and have a connection of their own, so they cross a link that loses only large packets. When work
+//! is overdue they are therefore padded to a large packet's size, until one has got through. A link that is only slow
+//! passes that test. The other kind falls silent, as after a clean cut.
 
 use crate::timing::{HEARTBEAT, LINK_TIMEOUT, MS, TICK};
 use leasehold_proto::NodeId;
@@ -21,10 +21,7 @@ const FRESH: u64 = 400 * MS;
 /// How long an echo waits for a message to ride on. A leader's next heartbeat comes sooner.
 const ECHO_DELAY: u64 = HEARTBEAT + TICK;
 
-/// A link whose work has been overtaken by a message sent this much later is tested with large packets.
-const OVERTAKEN: u64 = 2 * HEARTBEAT;
-
-/// The least time between two such tests, which a narrow link pays for.
+/// The least time between two tests with padding, which a narrow link pays for.
 const TEST_INTERVAL: u64 = 500 * MS;
 
 /// How long a helper is remembered that has relayed a peer's message. A waiter repeats its call every second.
@@ -121,8 +118,10 @@ impl Links {
         }
         if lane == Lane::Work {
             link.work_sent_at.get_or_insert(now);
+        } else if link.work_sent_at.is_some_and(|at| now >= link.next_test_at.max(at + LINK_TIMEOUT)) {
+            link.padded_since.get_or_insert(now);
         }
-        link.padded_since.is_some()
+        lane != Lane::Work && link.padded_since.is_some()
     }
 
     /// Returns whether the message is known to have been sent a moment ago.
@@ -158,10 +157,8 @@ impl Link {
             self.work_sent_at = None;
         }
         (self.echoed.work, self.echoed.other) = (work.max(self.echoed.work), other.max(self.echoed.other));
-        if self.padded_since.take_if(|since| work.max(other) > *since).is_some() {
+        if self.padded_since.take_if(|since| other > *since).is_some() {
             (self.work_sent_at, self.next_test_at) = (None, now + TEST_INTERVAL);
-        } else if self.work_sent_at.is_some_and(|at| other >= at + OVERTAKEN) && now >= self.next_test_at {
-            self.padded_since.get_or_insert(now);
         }
     }
 }
