@@ -123,3 +123,26 @@ fn metrics_and_the_log_show_a_commit_and_an_expiry() {
     assert!(get("/health").starts_with("HTTP/1.1 200") && get("/ready").starts_with("HTTP/1.1 200"));
     assert!(get("/other").starts_with("HTTP/1.1 404"));
 }
+
+#[test]
+fn status_and_a_metric_name_the_oldest_snapshot() {
+    let (dir, address) = (tempfile::tempdir().unwrap(), free_address());
+    let (node_args, history) = (vec!["--metrics".to_owned(), address.clone()], Some(Duration::from_secs(1)));
+    let cluster = Cluster::start(Options { node_args, history, shards: 1, ..options(dir.path(), 1) }).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _idle = runtime.block_on(async {
+        let mut txn =
+            Client::builder().name("report").connect(cluster.endpoints()).await.unwrap().begin().await.unwrap();
+        txn.get("seat").await.unwrap();
+        txn
+    });
+    let is_named =
+        |line: &str| line.starts_with("leasehold_oldest_snapshot_age_seconds{") && line.contains("name=\"report\"");
+    eventually("the metric names it", || http_get(&address, "/metrics").lines().any(is_named));
+    let status = std::process::Command::new(BINARY).args(["status", "--endpoints", &cluster.endpoints()[0]]).output();
+    let status = String::from_utf8(status.unwrap().stdout).unwrap();
+    assert!(
+        status.lines().any(|line| line.starts_with("The oldest snapshot") && line.contains("\"report\"")),
+        "{status}"
+    );
+}

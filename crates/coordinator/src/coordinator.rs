@@ -231,7 +231,7 @@ impl Coordinator {
         if !txn.identity().believes(verdict) {
             return;
         }
-        txn.lost = matches!(verdict, Verdict::RolledBack { .. });
+        txn.lost = matches!(verdict, Verdict::RolledBack { .. }).then_some(verdict);
         self.world.heartbeats.leave(txn.identity().txn);
         if self.world.config.check_lease {
             txn.identity().verdict = Some(verdict);
@@ -332,16 +332,14 @@ impl Coordinator {
         (self.map().history_ms / 4).clamp(50, PIN_MS / 6) * MS
     }
 
-    /// Keeps the oldest snapshot readable, once it has used up a quarter of the history window.
+    /// Keeps the old snapshots readable.
     fn pin_history(&mut self) {
         let (now, period) = (self.world.now(), self.pin_period());
         self.pin_at = (!self.entries.is_empty()).then_some(now + period);
-        let age = (self.map().history_ms / 4).saturating_mul(MS);
-        let txns = self.entries.values().map(|entry| &entry.txn);
-        let old = txns.filter(|txn| !txn.frozen && txn.start_ts != Timestamp::NONE && now - txn.stamped_at >= age);
-        if let Some(oldest) = old.map(|txn| txn.start_ts).min() {
-            let pin = Request::Pin { coordinator: self.world.config.id, oldest };
-            self.world.router.open(Owner::Until(now + period), Target::Leader(META), pin);
+        let old = self.entries.values().map(|entry| &entry.txn).filter(|txn| !txn.frozen && txn.is_old(&self.world));
+        let pins = Pins::of(old.map(|txn| (txn.start_ts, self.world.config.id, &*txn.options.name)));
+        if !pins.snapshots.is_empty() {
+            self.world.router.open(Owner::Until(now + period), Target::Leader(META), Request::Pin(pins));
         }
     }
 

@@ -40,10 +40,7 @@ pub enum Request {
     /// To any replica: [`Response::Leader`] at once, and so a reading of the lease clock.
     Probe,
     /// To [`META`]: keeps these snapshots readable for [`PIN_MS`]. [`Response::Done`].
-    Pin {
-        coordinator: u64,
-        oldest: Timestamp,
-    },
+    Pin(Pins),
     Lock(Lock),
     Release(Release),
     Prewrite(Prewrite),

@@ -91,7 +91,7 @@ impl Permissions {
         match request {
             Request::Map | Request::Timestamp | Request::Probe => Ok(()),
             // `confine` deals with the first, and `redact` with the replies to the others.
-            Request::Pin { .. } | Request::Leases { .. } | Request::Activity | Request::Status => Ok(()),
+            Request::Pin(_) | Request::Leases { .. } | Request::Activity | Request::Status => Ok(()),
             Request::Get(Get { at: _, keys }) => keys.iter().try_for_each(|key| self.read(key)),
             Request::Scan(Scan { at: _, start, end, limit: _ }) => self.read_range(start, end.as_deref()),
             Request::Held { start, end, limit: _ } => self.read_range(start, end.as_deref()),
@@ -128,7 +128,7 @@ impl Permissions {
 
     /// A pin replaces its coordinator's last one, so a limited holder's pins are kept under other names.
     pub fn confine(&self, request: &mut Request) {
-        if let Request::Pin { coordinator, .. } = request {
+        if let Request::Pin(Pins { coordinator, .. }) = request {
             *coordinator ^= self.scope << 1 | u64::from(self.read_only);
         }
     }
@@ -250,7 +250,7 @@ mod tests {
     #[test]
     fn a_limited_holder_cannot_replace_an_unlimited_coordinators_pin() {
         for permissions in [Permissions::new(true, Vec::new()), Permissions::new(false, vec!["seat/".into()])] {
-            let theirs = Request::Pin { coordinator: 9, oldest: Timestamp(1) };
+            let theirs = Request::Pin(Pins { coordinator: 9, ..Pins::default() });
             let mut own = theirs.clone();
             permissions.confine(&mut own);
             assert_ne!(own, theirs);

@@ -225,7 +225,9 @@ impl Committing {
             let best =
                 shards.iter().max_by_key(|&(_, writes)| world.contention.rank(writes.iter().map(|write| &write.key)));
             let &(primary, _) = best.expect("a commit without an identity has writes");
-            self.one_shot = matches!(&shards[..], [(_, writes)] if chunk::first(writes).len() == writes.len());
+            // A repeat of a one-shot commit is told by its verdict, which an old snapshot does not keep.
+            self.one_shot = !txn.is_old(world)
+                && matches!(&shards[..], [(_, writes)] if chunk::first(writes).len() == writes.len());
             if self.one_shot {
                 txn.identify(world, primary);
             } else if txn.identify_with_lease(world, primary) {

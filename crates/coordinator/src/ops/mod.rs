@@ -153,9 +153,12 @@ impl Running {
             }
         }
         // An `Ask` may be about another transaction.
-        if !matches!(self, Running::Ask(_))
-            && let (Response::Decided(verdict), Some(identity)) = (&reply.response, &mut txn.identity)
-        {
+        let is_own = !matches!(self, Running::Ask(_));
+        // The primary has collected the verdict since.
+        if let (true, Response::TooOld, Some(verdict)) = (is_own, &reply.response, txn.lost) {
+            reply.response = Response::Decided(verdict);
+        }
+        if is_own && let (Response::Decided(verdict), Some(identity)) = (&reply.response, &mut txn.identity) {
             if identity.believes(*verdict) {
                 identity.verdict = Some(*verdict);
             } else {

@@ -248,6 +248,6 @@ impl Transaction {
     pub fn discard_identity(&mut self, world: &mut World) {
         self.abort(world);
         world.router.stats.restarts += u64::from(self.identity.take().is_some());
-        self.lost = false;
+        self.lost = None;
     }
 }

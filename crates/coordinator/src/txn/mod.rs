@@ -52,8 +52,8 @@ pub(crate) struct Transaction {
     pub met_holder: bool,
     /// If it is run for somebody else: that one's last sign of life.
     alive_at: Option<Micros>,
-    /// A heartbeat's reply has said that it was rolled back.
-    pub lost: bool,
+    /// The rollback that a heartbeat's reply has told of.
+    pub lost: Option<Verdict>,
     /// Its commit has been reported as unknown.
     pub unknown: bool,
     /// The running operation's open calls.
@@ -84,7 +84,7 @@ impl Transaction {
             unheld_writes: 0,
             met_holder: false,
             alive_at: None,
-            lost: false,
+            lost: None,
             unknown: false,
             calls: Vec::new(),
             frozen: false,
@@ -148,6 +148,12 @@ impl Transaction {
     /// What the transaction sees at `key` without asking a shard.
     pub fn known(&self, key: &Key) -> Option<&Option<Value>> {
         self.writes.get(key).or_else(|| self.held.get(key))
+    }
+
+    /// Whether its snapshot has used up a quarter of the history window.
+    pub fn is_old(&self, world: &World) -> bool {
+        self.start_ts != Timestamp::NONE
+            && world.now() - self.stamped_at >= (world.router.map.history_ms / 4).saturating_mul(MS)
     }
 
     pub fn stamp(&mut self, world: &World, at: Timestamp) {
@@ -219,7 +225,7 @@ impl Transaction {
             _ if self.phase == Phase::Fresh => Lease::None,
             Some(Verdict::Committed(_)) => Lease::None,
             Some(Verdict::RolledBack { .. }) => Lease::Lost,
-            None if self.lost => Lease::Lost,
+            None if self.lost.is_some() => Lease::Lost,
             None if now + heartbeats::interval(lease_ms) / 2 < counts_from + Micros::from(lease_ms) * MS => Lease::Held,
             None => Lease::InDoubt,
         }

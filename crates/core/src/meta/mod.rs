@@ -203,9 +203,7 @@ impl Machine for Meta {
                 leader.skip_past(cx, past);
                 Response::Done
             }
-            Request::Pin { coordinator, oldest } => {
-                leader.safe_point.pin(Pins { coordinator, from: Some(oldest), ..Pins::default() }, cx.micros / 1000)
-            }
+            Request::Pin(pins) => leader.safe_point.pin(pins, cx.micros / 1000),
             Request::Command(command) => leader
                 .change_map(|map| placement::command(map, *command))
                 .map_or_else(Response::Invalid, |()| Response::Done),
