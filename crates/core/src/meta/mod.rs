@@ -224,7 +224,7 @@ impl Machine for Meta {
         let shards = self.applied.map.shards.len();
         match message {
             GroupMessage::Pins { from, pins, unresolved } if (from as usize) < shards => {
-                leader.safe_point.report(from, pins, unresolved);
+                leader.safe_point.report(from, pins, unresolved, cx.micros / 1000);
                 let Some(latest) = leader.timestamp(cx) else { return Ok(()) };
                 if let Some(retention) = leader.safe_point.retention(&self.applied.map, latest, cx.micros / 1000) {
                     leader.batch.after_commit.push(Output::Group(

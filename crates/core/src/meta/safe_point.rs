@@ -2,8 +2,11 @@
 //!
 //! Invariant: nothing goes that a lock, a record or a live snapshot needs.
 //!
-//! The safe point moves only once every shard has reported to this leader, and once this leader has led for as
-//! long as a pin lasts, so that it has heard from every live coordinator that has one.
+//! The safe point moves only once every shard has reported to this leader or is taken for silent, and once this
+//! leader has led for as long as a pin lasts, so that it has heard from every live coordinator that has one.
+//!
+//! A silent shard holds back only verdicts, which its locks may need, and last deletions, which its transactions'
+//! commits are checked against. Replaced versions go on being collected: live coordinators pin their own snapshots.
 
 use crate::retention::Retention;
 use leasehold_proto::*;
@@ -11,23 +14,49 @@ use std::collections::BTreeMap;
 
 const MAX_COORDINATORS: usize = 10_000;
 
+/// A shard that has not reported for this long is silent.
+const SILENT_MS: u64 = 15_000;
+
+/// The reports are gone through no more often than this, however many shards there are.
+const SUMMARY_MS: u64 = 250;
+
 pub struct SafePoint {
     leading_since: u64,
-    /// Each shard's pins, and the old transactions of other primaries that have locks there.
-    shards: BTreeMap<GroupId, (Pins, Vec<Txn>)>,
+    shards: BTreeMap<GroupId, Report>,
     /// Each coordinator's pins, and when they lapse.
     coordinators: BTreeMap<u64, (Pins, u64)>,
-    /// As of the last [`SafePoint::retention`].
+    summary: Summary,
+    /// As of the last summary.
     pub oldest: Option<OldestSnapshot>,
+}
+
+struct Report {
+    pins: Pins,
+    /// The old transactions of other primaries that have locks there.
+    unresolved: Vec<Txn>,
+    silent_at: u64,
+}
+
+#[derive(Default)]
+struct Summary {
+    good_until: u64,
+    retention: Option<Retention>,
+    /// By primary.
+    unresolved: BTreeMap<GroupId, Vec<TxnId>>,
 }
 
 impl SafePoint {
     pub fn new(now_ms: u64) -> SafePoint {
-        SafePoint { leading_since: now_ms, shards: BTreeMap::new(), coordinators: BTreeMap::new(), oldest: None }
+        let (shards, coordinators, summary) = Default::default();
+        SafePoint { leading_since: now_ms, shards, coordinators, summary, oldest: None }
     }
 
-    pub fn report(&mut self, shard: GroupId, pins: Pins, unresolved: Vec<Txn>) {
-        self.shards.insert(shard, (pins, unresolved));
+    pub fn report(&mut self, shard: GroupId, pins: Pins, unresolved: Vec<Txn>, now_ms: u64) {
+        let last = self.shards.insert(shard, Report { pins, unresolved, silent_at: now_ms + SILENT_MS });
+        if last.is_none_or(|last| now_ms >= last.silent_at) {
+            // It was made without this shard.
+            self.summary.good_until = 0;
+        }
     }
 
     pub fn pin(&mut self, pins: Pins, now_ms: u64) -> Response {
@@ -42,27 +71,43 @@ impl SafePoint {
     }
 
     pub fn retention(&mut self, map: &ClusterMap, latest: Timestamp, now_ms: u64) -> Option<Retention> {
+        if now_ms >= self.summary.good_until {
+            let mut unresolved = BTreeMap::<GroupId, Vec<TxnId>>::new();
+            for txn in self.shards.values().flat_map(|report| &report.unresolved) {
+                unresolved.entry(txn.primary).or_default().push(txn.id);
+            }
+            let retention = self.summarize(map, latest, now_ms);
+            self.summary = Summary { good_until: now_ms + SUMMARY_MS, retention, unresolved };
+        }
+        self.summary.retention.clone()
+    }
+
+    fn summarize(&mut self, map: &ClusterMap, latest: Timestamp, now_ms: u64) -> Option<Retention> {
         self.coordinators.retain(|_, (_, lapses)| *lapses > now_ms);
-        let all = || self.shards.values().map(|(pins, _)| pins).chain(self.coordinators.values().map(|(pins, _)| pins));
+        let of_coordinators = || self.coordinators.values().map(|(pins, _)| pins);
+        let all = || self.shards.values().map(|report| &report.pins).chain(of_coordinators());
         let oldest = all().filter_map(|pins| Some((*pins.snapshots.first()?, pins))).min_by_key(|&(at, _)| at);
         self.oldest = oldest.map(|(at, pins)| OldestSnapshot {
             age_ms: latest.tick().saturating_sub(at.tick()) / 1000,
             coordinator: pins.coordinator,
             name: pins.name.clone(),
         });
-        if self.shards.len() < map.shards.len() || now_ms < self.leading_since + PIN_MS {
+        let all_reported = self.shards.len() == map.shards.len();
+        if now_ms < self.leading_since + if all_reported { PIN_MS } else { SILENT_MS } {
             return None;
         }
         let window = Timestamp::from_tick(latest.tick().checked_sub(map.history_ms.saturating_mul(1000))?);
         let Pins { snapshots, from, .. } = Pins::of(all().flat_map(|pins| &pins.snapshots).map(|&at| (at, 0, "")));
-        let safe_point = all().filter_map(|pins| pins.from).chain(from).fold(window, Ord::min);
-        let oldest = snapshots.first().map_or(safe_point, |&at| at.min(safe_point));
-        Some(Retention { oldest, snapshots, ..Retention::at(safe_point) })
+        let live = self.shards.values().filter(|report| now_ms < report.silent_at).map(|report| &report.pins);
+        let safe_point = live.chain(of_coordinators()).filter_map(|pins| pins.from).chain(from).fold(window, Ord::min);
+        let unreported = (!all_reported).then_some(Timestamp::NONE);
+        let verdicts = all().filter_map(|pins| pins.from).chain(unreported).fold(safe_point, Ord::min);
+        let oldest = snapshots.first().map_or(verdicts, |&at| at.min(verdicts));
+        Some(Retention { safe_point, snapshots, oldest, verdicts })
     }
 
-    /// The old transactions whose verdicts `primary` must keep, whatever the safe point.
+    /// The old transactions whose verdicts `primary` must keep, whatever the last [`SafePoint::retention`] says.
     pub fn unresolved(&self, primary: GroupId) -> Vec<TxnId> {
-        let txns = self.shards.values().flat_map(|(_, unresolved)| unresolved);
-        txns.filter(|txn| txn.primary == primary).map(|txn| txn.id).collect()
+        self.summary.unresolved.get(&primary).cloned().unwrap_or_default()
     }
 }
