@@ -24,7 +24,7 @@ impl Weigh for (Key, Expect) {
 
 impl Weigh for Mutation {
     fn bytes(&self) -> usize {
-        self.key.len() + self.value.as_ref().map_or(0, |value| value.len())
+        Mutation::bytes(self)
     }
 }
 

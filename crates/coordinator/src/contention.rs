@@ -4,7 +4,7 @@
 //! later. So the primary should be the shard of the key that others are most likely to wait for. Any
 //! choice is correct.
 
-use leasehold_proto::Key;
+use leasehold_proto::{Key, has_tag};
 use rustc_hash::FxHashMap;
 
 /// When this many keys are known, every score is halved and the coldest are forgotten.
@@ -28,11 +28,15 @@ impl Contention {
         *score = score.saturating_add(1);
     }
 
-    /// How strongly `keys` ask for their shard to be the primary: by the hottest, then by their number.
+    /// How strongly `keys` ask for their shard to be the primary: by the hottest, then by having a tag, since such
+    /// a lock is no vote on another shard, and then by their number.
     /// Ties go by key rather than by shard, which spreads records evenly and makes rivals agree.
-    pub fn rank<'a>(&self, keys: impl ExactSizeIterator<Item = &'a Key> + Clone) -> (u32, (usize, Option<&'a Key>)) {
+    pub fn rank<'a>(
+        &self,
+        keys: impl ExactSizeIterator<Item = &'a Key> + Clone,
+    ) -> ((u32, bool), (usize, Option<&'a Key>)) {
         let heat = keys.clone().filter_map(|key| self.scores.get(key)).max().copied().unwrap_or(0);
-        (heat, (keys.len(), keys.last()))
+        ((heat, keys.clone().any(|key| has_tag(key))), (keys.len(), keys.last()))
     }
 }
 

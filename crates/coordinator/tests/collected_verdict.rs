@@ -35,6 +35,7 @@ fn commit(late: impl Fn(&Request) -> Option<Response>) -> Result<Answer, Error> 
                         start_ts: Timestamp(1 << 20),
                         rows,
                         fresh: Timestamp::NONE,
+                        floor: Timestamp::NONE,
                         waited: false,
                         wanted: false,
                     }))

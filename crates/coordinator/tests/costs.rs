@@ -60,6 +60,7 @@ impl Rig {
                         start_ts: at,
                         rows: rows.collect(),
                         fresh: Timestamp::NONE,
+                        floor: Timestamp::NONE,
                         waited: false,
                         wanted: false,
                     })

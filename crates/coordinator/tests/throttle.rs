@@ -83,7 +83,14 @@ impl Rig {
                 Request::Lock(_) if self.held => Response::Queued { start_ts },
                 Request::Lock(_) => {
                     let rows = vec![GrantedRow { index: 0, value: Found::Absent }];
-                    Response::Granted(Granted { start_ts, rows, fresh: Timestamp::NONE, waited: false, wanted: false })
+                    Response::Granted(Granted {
+                        start_ts,
+                        rows,
+                        fresh: Timestamp::NONE,
+                        floor: Timestamp::NONE,
+                        waited: false,
+                        wanted: false,
+                    })
                 }
                 _ => Response::Done,
             };

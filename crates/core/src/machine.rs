@@ -58,16 +58,28 @@ pub enum GroupMessage {
         txns: Vec<TxnId>,
         route: Route,
     },
-    Verdicts(Vec<(TxnId, Verdict)>),
+    /// Each with the values that its commit carried for the receiver.
+    Verdicts(Vec<(TxnId, Verdict, Vec<Mutation>)>),
+    /// From a primary that keeps carried values: which of these transactions have had their verdict here?
+    AskResolved {
+        from: GroupId,
+        txns: Vec<TxnId>,
+        route: Route,
+    },
+    Resolved {
+        from: GroupId,
+        txns: Vec<TxnId>,
+    },
     /// To a primary, for a reader: send the verdicts, or promise that these will commit above `at`.
     PushMinCommit {
         from: GroupId,
-        txns: Vec<TxnId>,
+        /// Each with whether to demote its votes too.
+        txns: Vec<(TxnId, bool)>,
         at: Timestamp,
         route: Route,
     },
     CommitsAbove {
-        txns: Vec<TxnId>,
+        txns: Vec<(TxnId, Undecided)>,
         at: Timestamp,
     },
     /// To the meta group: the history that shard `from` needs, and the old transactions of other primaries that have locks there.
@@ -92,6 +104,15 @@ pub enum GroupMessage {
     Retain(Retention, Vec<TxnId>),
     /// Steps of searches for deadlocks.
     Probes(Vec<crate::shard::Probe>),
+}
+
+/// What a primary knows of a transaction that has no verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Undecided {
+    Open,
+    /// Open, and its votes are plain locks.
+    Demoted,
+    NoRecord,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -128,7 +128,7 @@ fn apply(state: &mut State, effect: EffectV1, puts: &mut Puts) {
         EffectV1::Grant { txn, seq: 0, start_ts, .. } => (txn, Change::Start(start_ts)),
         EffectV1::Grant { txn, seq, start_ts, keys } => {
             let rows = keys.into_iter().map(|(key, version)| target(txn, key, version)).collect();
-            (txn, Change::Grant { seq, start_ts, rows })
+            (txn, Change::Grant { seq, start_ts, floor: Timestamp::NONE, rows })
         }
         EffectV1::Release { txn, seq, keys } => {
             (txn, Change::Release { seq, numbers: keys.into_iter().filter_map(|key| number(txn, key)).collect() })
@@ -140,7 +140,7 @@ fn apply(state: &mut State, effect: EffectV1, puts: &mut Puts) {
             (txn, Change::Prewrite { min_commit, writes: writes.collect() })
         }
         EffectV1::Finish { txn, verdict, primary } => {
-            (txn, Change::Finish { verdict, store_verdict: primary, writes: Default::default(), keep: 0 })
+            (txn, Change::Finish { verdict, store_verdict: primary, values: Default::default(), keep: 0 })
         }
     };
     state.change(txn, &change, puts);

@@ -57,6 +57,8 @@ pub enum Request {
     Resolve {
         txn: TxnId,
         verdict: Verdict,
+        /// All that the commit carried for this shard.
+        carried: Vec<Mutation>,
     },
     Heartbeat(Heartbeat),
     /// To the primary of a transaction whose record was once durable. Changes nothing.
@@ -132,7 +134,7 @@ pub enum Notice {
         group: GroupId,
         txn: TxnId,
     },
-    /// Somebody waits for the verdict on what the transaction has prewritten here. Advice, sent once.
+    /// Somebody waits for the verdict on what the transaction holds here. Advice, sent once.
     Awaited {
         group: GroupId,
         txn: TxnId,
@@ -204,6 +206,8 @@ pub enum Response {
     Prewritten {
         min_commit: Timestamp,
     },
+    /// The transaction is open, but can never commit with carried values. Prewrite them.
+    Demoted,
     /// A secondary no longer has a lock that it granted, so there is a verdict: ask the primary.
     LockLost,
     /// The transaction's durable verdict. Any request to the primary may get this.

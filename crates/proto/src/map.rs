@@ -165,7 +165,7 @@ impl ClusterMap {
     }
 
     pub fn shard_of(&self, key: &[u8]) -> GroupId {
-        self.slots[(xxh3_64(tag(key).unwrap_or(key)) % SLOTS as u64) as usize]
+        self.slots[slot(key)]
     }
 
     /// The one shard that holds every key of `start..end`, if they all share a tag.
@@ -187,6 +187,14 @@ impl ClusterMap {
 }
 
 /// What stands between a key's first `{` and the next `}`, unless that is empty.
+pub fn slot(key: &[u8]) -> usize {
+    (xxh3_64(tag(key).unwrap_or(key)) % SLOTS as u64) as usize
+}
+
+pub fn has_tag(key: &[u8]) -> bool {
+    tag_span(key).is_some()
+}
+
 fn tag(key: &[u8]) -> Option<&[u8]> {
     tag_span(key).map(|span| &key[span])
 }

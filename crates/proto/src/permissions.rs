@@ -100,11 +100,15 @@ impl Permissions {
                 self.act(txn.id, keys.iter().map(|(key, _)| key))
             }
             Request::Release(Release { txn, keys, seq: _ }) => self.act(txn.id, keys),
-            Request::Prewrite(Prewrite { txn, writes, start_ts: _ })
-            | Request::Commit(Commit { txn, writes, start_ts: _, min_commit: _, one_shot: _ }) => {
+            Request::Prewrite(Prewrite { txn, writes, start_ts: _ }) => {
                 self.act(txn.id, writes.iter().map(|write| &write.key))
             }
-            Request::Rollback { txn, start_ts: _ } | Request::Resolve { txn, verdict: _ } => self.act(*txn, []),
+            Request::Commit(Commit { txn, writes, carried, start_ts: _, min_commit: _, one_shot: _ }) => {
+                let carried = carried.iter().flat_map(|(_, writes)| writes);
+                self.act(txn.id, writes.iter().chain(carried).map(|write| &write.key))
+            }
+            Request::Resolve { txn, carried, verdict: _ } => self.act(*txn, carried.iter().map(|write| &write.key)),
+            Request::Rollback { txn, start_ts: _ } => self.act(*txn, []),
             Request::Heartbeat(beat) => {
                 self.write([]).and_then(|()| beat.listed().try_for_each(|(_, txn)| self.observe(txn)))
             }
@@ -166,6 +170,7 @@ impl Permissions {
             | Response::Deadlock
             | Response::Stale
             | Response::Prewritten { .. }
+            | Response::Demoted
             | Response::LockLost
             | Response::LockMemoryFull
             | Response::Decided(_)

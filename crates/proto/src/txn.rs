@@ -137,6 +137,8 @@ pub struct Granted {
     /// For a request with no start timestamp: `NONE`, or one that the oracle issued while the rows were held. They do
     /// not change up to it, whatever becomes of the transaction. A primary gives it here or in `start_ts`.
     pub fresh: Timestamp,
+    /// Unless this is `NONE` the locks are votes: a commit at or above it may carry their values, with no prewrite.
+    pub floor: Timestamp,
     /// One for each key taken, in the order of the request.
     pub rows: Vec<GrantedRow>,
     /// It waited for another holder.
@@ -184,6 +186,12 @@ pub struct Mutation {
     pub held: bool,
 }
 
+impl Mutation {
+    pub fn bytes(&self) -> usize {
+        self.key.len() + self.value.as_ref().map_or(0, Value::len)
+    }
+}
+
 /// Stages values under their locks, all or none. The primary takes these too, once its record is
 /// durable, for writes that do not fit in the commit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -200,9 +208,11 @@ pub struct Prewrite {
 pub struct Commit {
     pub txn: Txn,
     pub start_ts: Timestamp,
-    /// The highest that the prewrites returned.
+    /// The highest that the prewrites returned, and the highest floor of the votes that it uses.
     pub min_commit: Timestamp,
     pub writes: Vec<Mutation>,
+    /// The writes to other shards whose locks are votes, in the order of the shards.
+    pub carried: Vec<(GroupId, Vec<Mutation>)>,
     /// The transaction has no record and nothing on any other shard.
     pub one_shot: bool,
 }

@@ -45,6 +45,11 @@ fn promises() {
 }
 
 #[test]
+fn votes() {
+    tell_all("votes");
+}
+
+#[test]
 fn waiting() {
     tell_all("waiting");
 }

@@ -1,4 +1,4 @@
-//! Commits: prewrites on the other shards, then one request to the primary.
+//! Commits: prewrites on the other shards whose locks are not votes, then one request to the primary.
 //!
 //! Invariant: once a commit request has been sent, only the primary's verdict ends the transaction.
 //! Whatever goes wrong after that, a copy of the request may still commit it, so the coordinator asks
@@ -80,6 +80,10 @@ impl Committing {
                     Stage::Prewriting => self.staging.blocked(reply.id),
                     _ => *stage = Stage::Blocked,
                 }
+            }
+            (stage @ Stage::Committing, Response::Demoted) => {
+                self.staging.demoted();
+                *stage = Stage::Prewriting;
             }
             (Stage::Starting, response) => self.reading.other(txn, world, response),
             (_, response) => self.reading.failure = Some(refusal(response)),
@@ -237,18 +241,22 @@ impl Committing {
                 return false;
             }
         }
-        self.staging = Staging::new(shards, txn.identity().txn.primary);
+        self.staging = Staging::new(txn, shards);
         self.stage = Stage::Prewriting;
         true
     }
 
     fn send_commit(&mut self, txn: &mut Transaction, world: &mut World) {
+        let carried = self.staging.carried.iter().map(|(shard, writes)| (*shard, stage::marked(txn, writes)));
+        let carried: Vec<_> = carried.collect();
+        txn.identity().carried = carried.clone();
         txn.identity().commit_sent = true;
         let commit = Commit {
             txn: txn.identity().txn,
             start_ts: txn.start_ts,
             min_commit: self.staging.min_commit,
             writes: stage::marked(txn, &self.staging.last),
+            carried,
             one_shot: self.one_shot,
         };
         txn.call_shard(world, commit.txn.primary, Request::Commit(commit));

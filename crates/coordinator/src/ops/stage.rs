@@ -7,7 +7,7 @@ use super::by_shard;
 use crate::txn::Transaction;
 use crate::world::World;
 use crate::*;
-use leasehold_proto::limits::CHUNK_BYTES;
+use leasehold_proto::limits::{CHUNK_BYTES, MAX_CARRIED_BYTES};
 use leasehold_proto::*;
 use std::collections::VecDeque;
 
@@ -24,6 +24,8 @@ pub(super) struct Staging {
     blocked: Vec<Chunk>,
     /// The writes of the commit request.
     pub last: Vec<Mutation>,
+    /// The writes that it carries for other shards, whose locks are votes.
+    pub carried: Vec<Chunk>,
     pub min_commit: Timestamp,
 }
 
@@ -40,7 +42,16 @@ pub(super) fn marked(txn: &Transaction, writes: &[Mutation]) -> Vec<Mutation> {
 }
 
 impl Staging {
-    pub fn new(shards: Vec<Chunk>, primary: GroupId) -> Staging {
+    pub fn new(txn: &mut Transaction, mut shards: Vec<Chunk>) -> Staging {
+        let (primary, mut min_commit, mut room) = (txn.identity().txn.primary, Timestamp::NONE, MAX_CARRIED_BYTES);
+        let is_carried = |(shard, writes): &mut Chunk| {
+            // A key that was granted and given back is not held.
+            let floor = txn.identity().votes.floor(*shard);
+            let floor = floor.filter(|_| writes.iter().all(|write| txn.held.contains_key(&write.key)));
+            let left = room.checked_sub(writes.iter().map(Mutation::bytes).sum());
+            floor.zip(left).map(|(floor, left)| (min_commit, room) = (min_commit.max(floor), left)).is_some()
+        };
+        let carried = shards.extract_if(.., is_carried).collect();
         let (mut chunks, mut last) = (Vec::new(), Vec::new());
         for (shard, mut writes) in shards {
             if shard == primary {
@@ -51,7 +62,13 @@ impl Staging {
         }
         // Shards take turns, so that the window is spread over them.
         chunks.sort_by_key(|&(turn, _)| turn);
-        Staging { waiting: chunks.into_iter().map(|(_, chunk)| chunk).collect(), last, ..Staging::default() }
+        let waiting = chunks.into_iter().map(|(_, chunk)| chunk).collect();
+        Staging { waiting, last, carried, min_commit, ..Staging::default() }
+    }
+
+    /// Only once the primary has refused the votes for good, so that no copy of a request that carries them can commit.
+    pub fn demoted(&mut self) {
+        self.waiting.extend(self.carried.drain(..));
     }
 
     pub fn is_busy(&self) -> bool {

@@ -218,8 +218,8 @@ impl Router {
         }
         let (owner, target, repeated) = (call.owner, call.target, call.repeated);
         self.throttle.answered(self.now, call, reply, leader);
-        if let Response::Prewritten { .. } = reply.response {
-            self.piggyback.prewritten(self.now - call.sent_at);
+        if let Response::Prewritten { .. } | Response::Decided(Verdict::Committed(_)) = reply.response {
+            self.piggyback.timed_round(self.now - call.sent_at);
         }
         if matches!(reply.response, Response::Queued { .. }) {
             call.patience = QUEUED_RESEND;

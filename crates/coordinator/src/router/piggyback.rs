@@ -13,14 +13,14 @@ use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
-/// Prewrites that are quicker than this show a network on which packets are cheap.
+/// Rounds that are quicker than this show a network on which packets are cheap.
 const SLOW_ROUND: Micros = 3 * MS;
 /// The first tick after this sends a verdict by itself.
 const HOLD: Micros = 40 * MS;
 
 #[derive(Default)]
 pub(super) struct Piggyback {
-    /// A moving average of how long prewrites take.
+    /// A moving average of how long prewrites and commits take.
     round: Micros,
     /// For each node, its last call and a moving average of the time between calls.
     pace: FxHashMap<NodeId, (Micros, Micros)>,
@@ -33,7 +33,7 @@ impl Piggyback {
         self.held.is_empty()
     }
 
-    pub fn prewritten(&mut self, took: Micros) {
+    pub fn timed_round(&mut self, took: Micros) {
         self.round = (7 * self.round + took) / 8;
     }
 }

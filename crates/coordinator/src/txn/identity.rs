@@ -6,6 +6,7 @@
 //! An identity is opened with one reading and never again with a newer one. Until the application has
 //! seen a grant or a token it can be rolled back and replaced, unseen.
 
+use super::votes::Votes;
 use super::{Phase, Transaction};
 use crate::heartbeats;
 use crate::router::{Owner, Target};
@@ -24,8 +25,11 @@ pub(crate) struct Identity {
     pub(super) seq: u32,
     /// The other shards that may hold something of it.
     pub secondaries: Vec<GroupId>,
-    /// Those that have had a prewrite, and have not said since that somebody waits.
+    /// Those that have not said that somebody waits.
     pub patient: Vec<GroupId>,
+    pub votes: Votes,
+    /// What the last commit request carried for them.
+    pub carried: Vec<(GroupId, Vec<Mutation>)>,
     /// Unacknowledged releases. Nothing else is sent to their shards meanwhile.
     pub releases: Vec<(u64, GroupId)>,
     pub commit_sent: bool,
@@ -88,8 +92,6 @@ impl Transaction {
         let identity = self.identity();
         if shard != identity.txn.primary && !identity.secondaries.contains(&shard) {
             identity.secondaries.push(shard);
-        }
-        if matches!(request, Request::Prewrite(_)) && !identity.patient.contains(&shard) {
             identity.patient.push(shard);
         }
         self.call(world, Target::Leader(shard), request)
@@ -103,7 +105,10 @@ impl Transaction {
         }
         if let Some(identity) = &mut self.identity {
             identity.releases.retain(|&(id, _)| id != reply.id);
-            match reply.response {
+            match &reply.response {
+                Response::Granted(granted) if reply.group != identity.txn.primary => {
+                    identity.votes.granted(reply.group, granted);
+                }
                 _ if reply.group != identity.txn.primary || identity.opened => {}
                 Response::Granted(_) | Response::Queued { .. } => identity.opened = true,
                 Response::Unexpected { .. } | Response::Conflict { .. } | Response::Overloaded | Response::Stale => {
@@ -140,6 +145,8 @@ impl Transaction {
             seq: 0,
             secondaries: Vec::new(),
             patient: Vec::new(),
+            votes: Votes::default(),
+            carried: Vec::new(),
             releases: Vec::new(),
             commit_sent: false,
             verdict: None,
@@ -205,10 +212,12 @@ impl Transaction {
     /// Tells the other shards a verdict, once.
     pub fn resolve(&mut self, world: &mut World, verdict: Verdict) {
         self.let_go(world);
-        let identity = self.identity();
+        let (identity, committed) = (self.identity(), matches!(verdict, Verdict::Committed(_)));
         for shard in identity.secondaries.drain(..) {
-            let request = Request::Resolve { txn: identity.txn.id, verdict };
-            if matches!(verdict, Verdict::Committed(_)) && identity.patient.contains(&shard) {
+            let carried = identity.carried.iter_mut().find(|(to, _)| *to == shard && committed);
+            let carried = carried.map(|(_, writes)| std::mem::take(writes)).unwrap_or_default();
+            let request = Request::Resolve { txn: identity.txn.id, verdict, carried };
+            if committed && identity.patient.contains(&shard) {
                 world.router.tell_soon(shard, request);
             } else {
                 world.router.tell(shard, request);

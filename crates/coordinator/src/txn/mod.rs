@@ -3,6 +3,7 @@
 mod identity;
 mod read_set;
 mod saved;
+mod votes;
 
 use crate::heartbeats;
 use crate::router::{Owner, Target};

@@ -6,6 +6,7 @@
 
 use super::identity::Identity;
 use super::read_set::ReadSet;
+use super::votes::Votes;
 use super::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
@@ -27,6 +28,7 @@ struct Saved<'a> {
     unheld_writes: usize,
     met_holder: bool,
     secondaries: Cow<'a, [GroupId]>,
+    votes: Cow<'a, Votes>,
 }
 
 impl Transaction {
@@ -58,6 +60,7 @@ impl Transaction {
         } = self;
         let Identity {
             secondaries,
+            votes,
             // The record has the first two. The rest belong to the owner, or to a commit.
             txn: _,
             seq: _,
@@ -66,6 +69,7 @@ impl Transaction {
             opened: _,
             refused: _,
             patient: _,
+            carried: _,
             releases: _,
             commit_sent: _,
             verdict: _,
@@ -83,6 +87,7 @@ impl Transaction {
             unheld_writes,
             met_holder,
             secondaries: secondaries.into(),
+            votes: Cow::Borrowed(votes),
         };
         postcard::to_stdvec(&saved).expect("writing to memory cannot fail").into()
     }
@@ -101,11 +106,13 @@ impl Transaction {
             unheld_writes,
             met_holder,
             secondaries,
+            votes,
         } = postcard::from_bytes(saved).map_err(unreadable)?;
         (self.phase, self.start_ts, self.pinned, self.met_holder) = (Phase::Established, start_ts, pinned, met_holder);
         (self.reads, self.held, self.writes) = (reads.into_owned(), held.into_owned(), writes.into_owned());
         (self.write_bytes, self.unheld_writes) = (write_bytes, unheld_writes);
         self.identity().secondaries = secondaries.into_owned();
+        self.identity().votes = votes.into_owned();
         self.set_locked_bytes(world, locked_bytes);
         world.read_set_bytes += self.reads.bytes;
         Ok(())

@@ -18,7 +18,7 @@ const MIN_LOCK_BYTES: usize = 640 << 20;
 /// Shards report their memory in these units, so that they seldom write to the counter that they share.
 const UNIT: usize = 64 << 10;
 
-/// What all the replicas of a node may take for locks, intents and waiters.
+/// What all the replicas of a node may take for locks, intents, carried values and waiters.
 #[derive(Clone, Debug)]
 pub struct LockBudget {
     limit: usize,
@@ -91,13 +91,14 @@ impl Shares {
 
 impl Leader {
     pub fn update_charge(&mut self) {
-        self.charge.set(self.state.table.totals().memory.total() + self.queues.memory().total());
+        self.charge.set(self.state.memory() + self.queues.memory().total());
     }
 
     /// Whether a transaction that has `held` bytes here may take `more`. One that `begins` is refused a little sooner.
     pub fn has_room(&mut self, txn: TxnId, held: usize, more: usize, begins: bool) -> bool {
         self.update_charge();
-        let share = self.state.table.totals().memory.of(txn) + self.queues.memory().of(txn);
+        let shares = [&self.state.table.totals().memory, self.state.carried.memory(), self.queues.memory()];
+        let share: usize = shares.iter().map(|shares| shares.of(txn)).sum();
         share + held + 2 * more + if begins { share / 4 } else { 0 } <= self.charge.free()
     }
 }

@@ -1,17 +1,19 @@
-//! A shard's state as bytes: the format version, the header, and then each transaction followed by its locks.
+//! A shard's state as bytes: the format version, the header, each transaction followed by its locks, and carried values.
 //!
 //! Invariant: a checkpoint is of the moment at which it was begun, however much later its pieces are asked for.
 
 use super::Result;
 use super::state::State;
-use super::table::{Lease, RowLock, START, TxnState};
+use super::table::{Blob, Lease, RowLock, START, TxnState};
 use crate::format;
+use leasehold_proto::{GroupId, TxnId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 enum Item<T, L> {
     Txn(T, Option<Lease>),
     Lock(L),
+    Carried(GroupId, TxnId, Blob),
 }
 
 /// Each piece is one step's work.
@@ -28,7 +30,17 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         });
         Some(piece)
     });
-    std::iter::once(format::encode(&state.header)).chain(pieces)
+    let (mut values, step_bytes) = (state.carried.clone().into_values(), state.table.txns().step_bytes);
+    let carried = std::iter::from_fn(move || {
+        let mut piece = Vec::new();
+        while piece.len() < step_bytes
+            && let Some(((shard, txn), writes)) = values.next()
+        {
+            format::append(&Item::<(), ()>::Carried(shard, txn, writes), &mut piece);
+        }
+        (!piece.is_empty()).then_some(piece)
+    });
+    std::iter::once(format::encode(&state.header)).chain(pieces).chain(carried)
 }
 
 /// Reads a checkpoint, without its version, into an empty state.
@@ -41,6 +53,7 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
                 txn = Some(holder.txn.id);
                 state.table.insert(holder, lease);
             }
+            Item::Carried(shard, txn, writes) => state.carried.insert(shard, txn, writes),
             Item::Lock(lock) => {
                 let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;
                 state.table.edit(txn, |edit| edit.push(lock));

@@ -1,11 +1,14 @@
 //! Commits a transaction at its primary.
 //!
-//! Invariant: the primary's rows and the verdict are one effect, so no prefix of the log has one without the other.
+//! Invariant: the primary's rows, the values [carried] for other shards and the verdict are one effect, so no prefix of
+//! the log has one without the others.
 //!
 //! The rows are checked as a [prewrite](super::prewrite) checks them. A repeated commit finds the verdict.
 
 use super::Result;
+use super::carried;
 use super::check_txn_status::TxnStatus;
+use super::effect::Values;
 use super::leader::Leader;
 use crate::machine::{Context, ReplyTo};
 use leasehold_proto::*;
@@ -22,13 +25,21 @@ impl Leader {
         if !is_open && self.turns_away(cx, txn) {
             return self.refuse_as_overloaded(from);
         }
+        let carried: Vec<_> = commit.carried.iter().map(|(shard, writes)| (*shard, carried::encode(writes))).collect();
+        if !carried.is_empty() {
+            let memory = carried.iter().map(|(_, writes)| carried::memory(writes)).sum();
+            if self.state.table.get(txn).is_some_and(|holder| holder.demoted) || !self.has_room(txn, 0, memory, false) {
+                self.demote(txn);
+                return self.answer(from, Response::Demoted);
+            }
+        }
         let Some(lowest) = self.lowest_commit(start_ts) else {
             return self.wait_for_stamp(from, Request::Commit(commit));
         };
         let (reason, refusal) = match self.check_writes(cx, txn, start_ts, &commit.writes)? {
             Ok(writes) => {
                 let verdict = Verdict::Committed(lowest.max(commit.min_commit));
-                self.decide_with(cx, txn, verdict, writes)?;
+                self.decide_with(cx, txn, verdict, Values { writes, carried })?;
                 return self.answer(from, Response::Decided(verdict));
             }
             Err(Response::Conflict { .. }) => (AbortReason::Conflict, None),

@@ -32,6 +32,11 @@ pub enum Effect<'a> {
         max_read_ts: Timestamp,
     },
     ReadCeiling(Timestamp),
+    /// That shard no longer needs the values that these commits carried.
+    Delivered {
+        shard: GroupId,
+        txns: Vec<TxnId>,
+    },
 }
 
 /// An effect on one transaction.
@@ -51,6 +56,8 @@ pub enum Change<'a> {
     Grant {
         seq: u32,
         start_ts: Timestamp,
+        /// `NONE` unless the locks are votes.
+        floor: Timestamp,
         #[serde(borrow)]
         rows: List<Target<'a>>,
     },
@@ -69,11 +76,12 @@ pub enum Change<'a> {
         verdict: Verdict,
         /// The primary stores the verdict, the first time.
         store_verdict: bool,
-        /// Values that a commit writes without their having been prewritten.
         #[serde(borrow)]
-        writes: List<Write<'a>>,
+        values: Values<'a>,
         keep: u32,
     },
+    /// No commit may use the transaction's votes.
+    Demote,
     /// Adds a part of the coordinator's state to the record. Part zero replaces an earlier detach.
     Save {
         seq: u32,
@@ -141,6 +149,15 @@ pub struct Write<'a> {
     /// `None` deletes.
     #[serde(with = "serde_bytes")]
     pub value: Option<&'a [u8]>,
+}
+
+/// What a commit writes without its having been prewritten.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Values<'a> {
+    #[serde(borrow)]
+    pub writes: List<Write<'a>>,
+    /// At the primary: each other shard's [`Mutation`]s, encoded.
+    pub carried: Vec<(GroupId, Blob)>,
 }
 
 const CLOCK: std::ops::Range<usize> = 1..9;

@@ -4,6 +4,7 @@
 
 use super::Result;
 use super::budget::Charge;
+use super::carried::Deliveries;
 use super::ceiling::Ceiling;
 use super::deadlock::Detector;
 use super::early::EarlyGrants;
@@ -12,6 +13,7 @@ use super::history::Reports;
 use super::lease::Leases;
 use super::outbox::Outbox;
 use super::overlay::{Overlay, View};
+use super::push::Pushes;
 use super::read::Readers;
 use super::stamp::Stamps;
 use super::state::State;
@@ -41,6 +43,8 @@ pub struct Leader {
     pub deadlocks: Detector,
     pub leases: Leases,
     pub watches: Watches,
+    pub deliveries: Deliveries,
+    pub pushes: Pushes,
     pub readers: Readers,
     pub stamps: Stamps,
     pub reports: Reports,
@@ -65,6 +69,8 @@ impl Leader {
             deadlocks: Detector::default(),
             leases: Leases::new(cx.now),
             watches: Watches::default(),
+            deliveries: Deliveries::default(),
+            pushes: Pushes::default(),
             readers: Readers::default(),
             stamps: Stamps::new(),
             reports: Reports::new(cx.now),
@@ -194,8 +200,8 @@ impl Leader {
             Request::Prewrite(prewrite) => self.prewrite(cx, from, prewrite),
             Request::Commit(commit) => self.commit(cx, from, commit),
             Request::Rollback { txn, start_ts } => self.rollback(cx, from, txn, start_ts),
-            Request::Resolve { txn, verdict } => {
-                self.resolve(cx, txn, verdict)?;
+            Request::Resolve { txn, verdict, carried } => {
+                self.resolve(cx, txn, verdict, &carried)?;
                 self.answer(from, Response::Done)
             }
             Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now),
@@ -216,7 +222,15 @@ impl Leader {
         match message {
             GroupMessage::Watch { from, txns, route } => self.watched(cx, from, txns, route),
             GroupMessage::Verdicts(verdicts) => {
-                verdicts.into_iter().try_for_each(|(txn, verdict)| self.resolve(cx, txn, verdict))
+                verdicts.into_iter().try_for_each(|(txn, verdict, carried)| self.resolve(cx, txn, verdict, &carried))
+            }
+            GroupMessage::AskResolved { from, txns, route } => {
+                self.asked_if_resolved(cx.now, from, txns, route);
+                Ok(())
+            }
+            GroupMessage::Resolved { from, txns } => {
+                self.heard_resolved(from, txns);
+                Ok(())
             }
             GroupMessage::PushMinCommit { from, txns, at, route } => self.pushed(cx, from, txns, at, route),
             GroupMessage::CommitsAbove { txns, at } => self.commits_above(cx, txns, at),
@@ -238,6 +252,7 @@ impl Leader {
         self.tick_leases(cx)?;
         self.watch(cx.now);
         self.push_min_commit(cx.now);
+        self.ask_about_deliveries(cx.now);
         self.repeat_probes(cx.now);
         self.tick_ceiling(cx);
         self.report(cx.now);
@@ -266,7 +281,6 @@ impl Leader {
     pub fn flush(&mut self, cx: &Context) -> Batch {
         self.overlay.retire(cx.rows);
         self.log_renewals(cx);
-        self.send_verdicts();
         self.update_charge();
         let (draft, more) = self.out.take();
         let entry = draft.entry.map(|entry| {
@@ -280,6 +294,7 @@ impl Leader {
 
     pub fn flush_immediate(&mut self) -> Batch {
         self.send_probes();
+        self.send_pushes();
         let immediate = std::mem::take(&mut self.out.immediate);
         Batch { immediate, stamp: self.stamps.take_request(), more: !self.out.is_empty(), ..Batch::default() }
     }

@@ -214,9 +214,9 @@ impl Leader {
         }
         let blocked = lock.keys.iter().map(|(key, _)| key).find(|key| is_blocked(key));
         for (index, (key, expect)) in keys {
-            // A prewritten value may be committed and acknowledged already, so the stored one proves nothing.
-            let has_intent = || self.state.table.find(key).is_some_and(|held| held.lock.has_intent());
-            if blocked.is_some() && (*expect == Expect::Any && !lock.pinned || has_intent()) {
+            // Its holder may have committed and been acknowledged already, so the stored value proves nothing.
+            let in_doubt = || self.state.table.find(key).is_some_and(|held| held.is_in_doubt());
+            if blocked.is_some() && (*expect == Expect::Any && !lock.pinned || in_doubt()) {
                 continue;
             }
             match judge(index)? {
@@ -274,7 +274,12 @@ impl Leader {
             self.held_by(txn, key).map_or(Target::Free(key, version(row)), |own| Target::Held(own.number))
         };
         let targets = rows.iter().map(target).collect();
-        self.change(txn, Change::Grant { seq: lock.seq, start_ts: granted.start_ts, rows: targets });
+        granted.floor = self.vote(lock.txn, granted.start_ts, rows.iter().map(|(index, _)| &lock.keys[*index].0));
+        self.change(
+            txn,
+            Change::Grant { seq: lock.seq, start_ts: granted.start_ts, floor: granted.floor, rows: targets },
+        );
+        self.hint_to(lock.txn, to.caller);
         for (index, _) in rows {
             granted.wanted |= self.queues.taken(&lock.keys[index].0);
         }
@@ -306,22 +311,31 @@ impl Leader {
             };
             GrantedRow { index: *index as u32, value }
         });
-        Granted { start_ts, fresh: Timestamp::NONE, rows: rows.collect(), waited: false, wanted: false }
+        Granted {
+            start_ts,
+            fresh: Timestamp::NONE,
+            floor: Timestamp::NONE,
+            rows: rows.collect(),
+            waited: false,
+            wanted: false,
+        }
     }
 
     fn grant_again(&mut self, cx: &Context, from: ReplyTo, lock: Lock) -> Result {
-        let (mut rows, mut wanted) = (List::new(), false);
+        let (mut rows, mut floors, mut wanted) = (List::new(), List::new(), false);
         for (index, (key, _)) in lock.keys.iter().enumerate() {
             match self.held_by(lock.txn.id, key) {
                 Some(own) if own.lock.seq >= lock.seq || own.lock.has_intent() => {
-                    rows.push((index, self.row(cx, key)?))
+                    rows.push((index, self.row(cx, key)?));
+                    floors.push(own.lock.floor);
                 }
                 _ if matches!(lock.wait, Wait::Skip { .. }) => continue,
                 _ => return self.answer(from, Response::LockLost),
             }
             wanted |= self.queues.queue(key).is_some();
         }
-        self.answer(from, Response::Granted(Granted { wanted, ..self.granted(cx, &lock, &rows) }))
+        let floor = floors.iter().max().filter(|_| !floors.contains(&Timestamp::NONE)).copied().unwrap_or_default();
+        self.answer(from, Response::Granted(Granted { wanted, floor, ..self.granted(cx, &lock, &rows) }))
     }
 
     /// Offers each row that has come free to the head of its line.

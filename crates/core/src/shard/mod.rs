@@ -8,6 +8,7 @@
 //! Every replica keeps the applied [`State`]. A leader also keeps a speculative copy, which runs ahead of the log.
 
 mod budget;
+mod carried;
 mod ceiling;
 mod check_txn_status;
 mod checkpoint;
@@ -25,6 +26,7 @@ mod lock;
 mod outbox;
 mod overlay;
 mod prewrite;
+mod push;
 mod read;
 mod release;
 mod resolve;
@@ -37,6 +39,7 @@ mod table;
 mod tests;
 mod validate;
 pub(crate) mod versions;
+mod vote;
 mod wait_queue;
 mod watch;
 
@@ -128,7 +131,7 @@ impl Machine for Shard {
         };
         self.applied.header.clock = self.applied.header.clock.max(clock);
         puts.extend(self.puts.drain());
-        self.charge.set(self.applied.table.totals().memory.total());
+        self.charge.set(self.applied.memory());
         self.free_some_garbage();
         Ok(())
     }
@@ -144,7 +147,7 @@ impl Machine for Shard {
             Stored::V1(body) => migrate::shard_checkpoint(empty, body)?,
             Stored::Current(body) => checkpoint::read(empty, body)?,
         };
-        self.charge.set(self.applied.table.totals().memory.total());
+        self.charge.set(self.applied.memory());
         Ok(())
     }
 
@@ -172,7 +175,7 @@ impl Machine for Shard {
     fn follow(&mut self) {
         if let Some(leader) = self.leader.take() {
             self.counters = leader.counters;
-            self.garbage.push(Box::new(leader.state.table.into_garbage()));
+            self.garbage.push(Box::new(leader.state.into_garbage()));
             self.free_some_garbage();
         }
     }
@@ -214,6 +217,7 @@ impl Machine for Shard {
 
     fn flush(&mut self, cx: &Context) -> Result<Batch> {
         self.step(cx, |leader| leader.background_step(cx))?;
+        self.step(cx, Leader::send_verdicts)?;
         Ok(self.leader.as_mut().map(|leader| leader.flush(cx)).unwrap_or_default())
     }
 

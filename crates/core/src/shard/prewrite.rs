@@ -49,9 +49,7 @@ impl Leader {
             return self.refuse(from, Response::LockMemoryFull);
         }
         self.enter(txn, cx.now);
-        if txn.primary != self.id {
-            self.prewritten_by(txn.id, from.caller);
-        }
+        self.hint_to(txn, from.caller);
         if !writes.is_empty() {
             prewrite.writes.iter().for_each(|write| _ = self.queues.taken(&write.key));
             self.change(txn.id, Change::Prewrite { min_commit, writes });

@@ -3,24 +3,23 @@
 //! Invariant: what a read returns at a timestamp stays true.
 //!
 //! The read raises `max_read_ts`, so whatever is prewritten here later commits above it. A value that was
-//! prewritten earlier may still commit below it. If this shard is its primary, the raised `max_read_ts` settles
-//! that too. Otherwise the reader waits a moment for the verdict, and then asks the primary for it or
-//! for a promise to commit above the read. No reader waits out a lease, and none aborts a writer.
+//! prewritten earlier, or a vote, may still commit below it. If this shard is its primary, the raised `max_read_ts` settles
+//! that too. Otherwise the reader waits for the verdict or
+//! for the primary's [promise](super::push) to commit above the read. No reader waits out a lease, and none aborts a writer.
 //!
 //! Under the [read ceiling](super::ceiling) the answer needs no Raft round. It waits only for entries that
 //! write the rows which it read.
 
 use super::Result;
-use super::check_txn_status::TxnStatus;
 use super::leader::Leader;
 use super::overlay::{View, bounds};
 use super::versions::Row;
-use crate::machine::{Context, GroupMessage, Output, ReplyTo, Route};
+use crate::machine::{Context, ReplyTo, Route};
 use crate::rows::{ROWS_PER_STEP, Space};
 use leasehold_proto::limits::CHUNK_BYTES;
 use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// How long a reader waits for the verdict before it asks.
 const PATIENCE_MS: u64 = 10;
@@ -70,7 +69,7 @@ impl Leader {
             Request::Get(get) => {
                 let values = values(&view, &get.keys, at)?;
                 let held = get.keys[..values.len()].iter().filter_map(|key| table.find(key));
-                let holders = held.filter(|held| held.lock.has_intent()).map(|held| held.holder.txn.id);
+                let holders = held.filter(|held| held.is_in_doubt()).map(|held| held.holder.txn.id);
                 (Response::Values { at, values }, self.writers(holders, at))
             }
             Request::Scan(scan) if scan.end.as_ref().is_none_or(|end| scan.start < end) => {
@@ -86,7 +85,13 @@ impl Leader {
             self.counters.reads += 1;
             return Ok(());
         };
-        writers.iter().for_each(|writer| self.flush_hint(writer.id));
+        for &writer in &writers {
+            self.flush_hint(writer.id);
+            // An intent's verdict is about to come. A vote's may be a whole payment away.
+            if self.state.table.get(writer.id).is_some_and(|holder| holder.min_commit == Timestamp::NONE) {
+                self.pushes.add(&self.state.table, writer, at, Route::Leader, cx.now);
+            }
+        }
         if self.readers.count < MAX_BLOCKED {
             self.readers.count += 1;
             let blocked = Blocked { from, request, at, writers, ask_at: cx.now + PATIENCE_MS, route: Route::Leader };
@@ -123,50 +128,12 @@ impl Leader {
 
     /// Asks the primaries about the writers that readers have waited for long enough.
     pub fn push_min_commit(&mut self, now: LeaseTime) {
-        let mut asks = BTreeMap::<GroupId, (BTreeSet<TxnId>, Timestamp, Route)>::new();
         for blocked in self.readers.blocked.values_mut().flatten().filter(|blocked| blocked.ask_at <= now) {
-            for writer in &blocked.writers {
-                let (txns, at, route) =
-                    asks.entry(writer.primary).or_insert((BTreeSet::new(), blocked.at, blocked.route));
-                txns.insert(writer.id);
-                *at = blocked.at.max(*at);
-                if blocked.route == Route::AllReplicas {
-                    *route = blocked.route;
-                }
+            for &writer in &blocked.writers {
+                self.pushes.add(&self.state.table, writer, blocked.at, blocked.route, now);
             }
             (blocked.ask_at, blocked.route) = (now + ASK_AGAIN_MS, Route::AllReplicas);
         }
-        for (primary, (txns, at, route)) in asks {
-            let push = GroupMessage::PushMinCommit { from: self.id, txns: txns.into_iter().collect(), at, route };
-            self.out.immediate.push(Output::Group(primary, route, push));
-        }
-    }
-
-    /// As the primary. A transaction with no record gets none: if it ever commits, it is above `max_read_ts`.
-    pub fn pushed(&mut self, cx: &Context, from: GroupId, txns: Vec<TxnId>, at: Timestamp, route: Route) -> Result {
-        self.raise_max_read_ts(at);
-        let mut undecided = Vec::new();
-        for txn in txns {
-            match self.check_txn_status(cx, txn)? {
-                TxnStatus::Decided(verdict) => self.watches.tell(from, route, txn, verdict),
-                TxnStatus::Open { .. } | TxnStatus::Overdue | TxnStatus::Unknown => undecided.push(txn),
-            }
-        }
-        if !undecided.is_empty() {
-            self.out.send(Output::Group(from, route, GroupMessage::CommitsAbove { txns: undecided, at }));
-        }
-        Ok(())
-    }
-
-    pub fn commits_above(&mut self, cx: &Context, txns: Vec<TxnId>, at: Timestamp) -> Result {
-        for txn in txns {
-            if let Some(holder) = self.state.table.get_mut(txn) {
-                holder.commits_above = holder.commits_above.max(at);
-                self.confirm_before_reading();
-            }
-            self.wake_readers(cx, txn)?;
-        }
-        Ok(())
     }
 }
 

@@ -7,10 +7,11 @@
 //! rows. Whoever needs one of those waits for it, so nobody sees that the commit is applied in parts.
 
 use super::Result;
-use super::effect::{Change, List, Write};
+use super::effect::{Change, Values};
 use super::leader::Leader;
 use super::rollback::is_stand_in;
 use super::state::committed;
+use super::table::TxnState;
 use super::validate;
 use crate::machine::Context;
 use leasehold_proto::*;
@@ -18,31 +19,35 @@ use leasehold_proto::*;
 impl Leader {
     /// Gives its verdict to a transaction of this shard that has none.
     pub fn decide(&mut self, cx: &Context, txn: TxnId, verdict: Verdict) -> Result {
-        self.decide_with(cx, txn, verdict, List::new())
+        self.decide_with(cx, txn, verdict, Values::default())
     }
 
-    pub fn decide_with(&mut self, cx: &Context, txn: TxnId, verdict: Verdict, writes: List<Write>) -> Result {
+    pub fn decide_with(&mut self, cx: &Context, txn: TxnId, verdict: Verdict, values: Values) -> Result {
         match verdict {
             Verdict::Committed(_) => self.counters.commits += 1,
             Verdict::RolledBack { .. } => self.counters.rollbacks += 1,
         }
         self.watches.decided(txn, verdict);
         self.end_requests(cx, txn, verdict, Response::Decided(verdict));
-        self.finish(cx, txn, verdict, true, writes)
+        self.finish(cx, txn, verdict, true, values)
     }
 
     /// Carries out another primary's verdict.
-    pub fn resolve(&mut self, cx: &Context, txn: TxnId, verdict: Verdict) -> Result {
-        let awaits_verdict = self.state.table.get(txn).map(|holder| holder.awaits_verdict());
-        if awaits_verdict == Some(false) {
+    pub fn resolve(&mut self, cx: &Context, txn: TxnId, verdict: Verdict, carried: &[Mutation]) -> Result {
+        let holder = self.state.table.get(txn);
+        if holder.is_some_and(|holder| !holder.awaits_verdict()) {
             return Ok(());
         }
-        if awaits_verdict.is_some() && is_stand_in(verdict) {
+        let values = holder.map(|holder| Values { writes: holder.voted(verdict, carried), ..Values::default() });
+        // The primary may have dropped the verdict or the values, if this leader is deposed and its successor has them.
+        let lacks_values = |it: &TxnState| it.has_votes() && it.min_commit == Timestamp::NONE && carried.is_empty();
+        if holder.is_some_and(|it| is_stand_in(verdict) || matches!(verdict, Verdict::Committed(_)) && lacks_values(it))
+        {
             self.confirm_before_reading();
         }
         self.watches.forget(txn);
         self.end_requests(cx, txn, verdict, Response::LockLost);
-        if awaits_verdict.is_some() { self.finish(cx, txn, verdict, false, List::new()) } else { Ok(()) }
+        values.map_or(Ok(()), |values| self.finish(cx, txn, verdict, false, values))
     }
 
     /// One more step for a transaction that was too large to go with its verdict.
@@ -50,7 +55,7 @@ impl Leader {
         let Some((txn, Some(verdict))) = self.state.table.decided().map(|it| (it.txn.id, it.verdict)) else {
             return Ok(());
         };
-        self.finish(cx, txn, verdict, false, List::new())?;
+        self.finish(cx, txn, verdict, false, Values::default())?;
         if self.state.table.get(txn).is_none() { self.serve_deferred(cx) } else { Ok(()) }
     }
 
@@ -73,19 +78,12 @@ impl Leader {
         }
     }
 
-    fn finish(
-        &mut self,
-        cx: &Context,
-        txn: TxnId,
-        verdict: Verdict,
-        store_verdict: bool,
-        writes: List<Write>,
-    ) -> Result {
+    fn finish(&mut self, cx: &Context, txn: TxnId, verdict: Verdict, store_verdict: bool, values: Values) -> Result {
         let holder = self.state.table.get(txn);
         let keep = holder.map_or(0, |holder| self.state.table.last_step(holder)) as u32;
         if self.queues.waiting() > 0 {
             if let Verdict::Committed(at) = verdict {
-                for (key, _, value) in committed(holder, &writes, keep) {
+                for (key, _, value) in committed(holder, &values.writes, keep) {
                     for (to, refusal) in self.queues.turn_away(key, value, at) {
                         self.out.reply(to, refusal);
                     }
@@ -103,7 +101,7 @@ impl Leader {
                 None => {}
             }
         }
-        self.change(txn, Change::Finish { verdict, store_verdict, writes, keep });
+        self.change(txn, Change::Finish { verdict, store_verdict, values, keep });
         self.wake_readers(cx, txn)
     }
 }

@@ -5,7 +5,8 @@
 //! Nothing here reads a clock or the store. Locks that come and go between two checkpoints never
 //! reach the state store.
 
-use super::effect::{Change, Effect, Record, Target, Write};
+use super::carried::Carried;
+use super::effect::{Change, Effect, Record, Target, Values, Write};
 use super::table::{Blob, Kind, LockTable, RowLock, TxnState};
 use super::versions::Puts;
 use crate::retention::Retention;
@@ -26,18 +27,33 @@ pub struct Header {
 pub struct State {
     pub header: Header,
     pub table: LockTable,
+    pub carried: Carried,
     /// Named by the last [`Effect::Txn`].
     selected: Option<TxnId>,
 }
 
 impl State {
     pub fn new(step_bytes: usize) -> State {
-        State { header: Header::default(), table: LockTable::new(step_bytes), selected: None }
+        State {
+            header: Header::default(),
+            table: LockTable::new(step_bytes),
+            carried: Carried::default(),
+            selected: None,
+        }
     }
 
     /// A copy for a new leader to run ahead of its log.
     pub fn fork(&mut self) -> State {
-        State { header: self.header.clone(), table: self.table.fork(), selected: None }
+        State { header: self.header.clone(), table: self.table.fork(), carried: self.carried.clone(), selected: None }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.table.totals().memory.total() + self.carried.memory().total()
+    }
+
+    /// Frees a small part for each item.
+    pub fn into_garbage(self) -> impl Iterator<Item = ()> {
+        self.table.into_garbage().chain(self.carried.into_values().map(drop))
     }
 
     pub fn apply(&mut self, effect: &Effect, puts: &mut Puts) {
@@ -54,6 +70,7 @@ impl State {
                 header.retention.clone_from(retention);
                 header.high = header.high.max(max_read_ts);
             }
+            Effect::Delivered { shard, ref txns } => txns.iter().for_each(|&txn| self.carried.remove(shard, txn)),
             Effect::ReadCeiling(ceiling) => header.read_ceiling = header.read_ceiling.max(ceiling),
         }
     }
@@ -73,15 +90,21 @@ impl State {
                     record.start_ts = start_ts;
                 }
             }
-            Change::Grant { seq, start_ts, ref rows } => table.edit(id, |edit| {
+            Change::Grant { seq, start_ts, floor, ref rows } => table.edit(id, |edit| {
                 *high = start_ts.max(*high);
                 edit.txn.seq = edit.txn.seq.max(seq);
+                if edit.txn.lowest_vote == Timestamp::NONE {
+                    edit.txn.lowest_vote = floor;
+                }
                 edit.txn.locks.reserve(rows.len());
                 for &row in rows {
                     match row {
-                        Target::Held(number) => edit.update(number, |lock| lock.seq = lock.seq.max(seq)),
+                        Target::Held(number) => edit.update(number, |lock| {
+                            lock.seq = lock.seq.max(seq);
+                            lock.floor = if lock.is_vote() { lock.floor } else { floor };
+                        }),
                         Target::Free(key, version) => {
-                            edit.push(RowLock { key: key.into(), seq, version, kind: Kind::Locked });
+                            edit.push(RowLock { seq, floor, ..RowLock::new(key, version, Kind::Locked) });
                         }
                     }
                 }
@@ -98,11 +121,13 @@ impl State {
                     let kind = Kind::Intent(value.map(Blob::from));
                     match row {
                         Target::Held(number) => edit.update(number, |lock| lock.kind = kind),
-                        Target::Free(key, version) => edit.push(RowLock { key: key.into(), seq: 0, version, kind }),
+                        Target::Free(key, version) => edit.push(RowLock::new(key, version, kind)),
                     }
                 }
             }),
-            Change::Finish { verdict, store_verdict, ref writes, keep } => {
+            Change::Demote => table.get_mut(id).into_iter().for_each(|holder| holder.demoted = true),
+            Change::Finish { verdict, store_verdict, values: Values { ref writes, ref carried }, keep } => {
+                carried.iter().for_each(|(shard, writes)| self.carried.insert(*shard, id, writes.clone()));
                 *high = verdict.timestamp().max(*high);
                 if store_verdict {
                     puts.verdict(id, verdict);

@@ -137,7 +137,7 @@ impl Rig {
             if let Some(ticket) = batch.stamp {
                 self.now += 1;
                 self.with(|shard, cx| shard.stamp(cx, ticket, Timestamp::from_tick(cx.micros))).unwrap();
-            } else if !batch.more {
+            } else if !batch.more && batch.entry.is_none() {
                 return outputs;
             }
         }
@@ -156,7 +156,8 @@ impl Rig {
 
     fn commit(&mut self, txn: Txn, value: Option<&'static str>, one_shot: bool) {
         let writes = vec![Mutation { key: SEAT, value: value.map(Value::from), held: !one_shot }];
-        let commit = Commit { txn, start_ts: self.timestamp(), min_commit: Timestamp::NONE, writes, one_shot };
+        let commit =
+            Commit { txn, start_ts: self.timestamp(), min_commit: Timestamp::NONE, writes, carried: vec![], one_shot };
         self.send(txn.id.number, Request::Commit(commit));
     }
 
@@ -200,7 +201,7 @@ fn a_thousand_waiters_cost_one_watch_and_the_first_gets_the_row() {
 
     let before = rig.entries;
     let verdict = Verdict::RolledBack { reason: AbortReason::Expired, floor: rig.timestamp() };
-    rig.with(|shard, cx| shard.message(cx, GroupMessage::Verdicts(vec![(holder.id, verdict)]))).unwrap();
+    rig.with(|shard, cx| shard.message(cx, GroupMessage::Verdicts(vec![(holder.id, verdict, vec![])]))).unwrap();
     assert!(matches!(replies(&rig.settle())[..], [(2, Response::Granted(_))]));
     assert_eq!(rig.entries - before, 1);
 }

@@ -13,17 +13,18 @@ const MAX_LOGGED_BYTES: usize = 4 * CHUNK_BYTES;
 const MAX_ROWS: usize = 4_096;
 
 pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
-    let key = |key: &Key| {
+    let key_of = |shard: GroupId, key: &Key| {
         require(!key.is_empty(), "a key cannot be empty")?;
         at_most("bytes in a key", key.len(), MAX_KEY_BYTES)?;
         require(map.shard_of(key) == shard, "the key belongs to another shard")
     };
-    let writes = |start_ts: Timestamp, writes: &[Mutation]| {
+    let key = |key: &Key| key_of(shard, key);
+    let writes = |shard: GroupId, start_ts: Timestamp, writes: &[Mutation]| {
         require(start_ts != Timestamp::NONE, "a write needs a start timestamp")?;
         all_keys(writes.iter().map(|write| &write.key))?;
         let mut bytes = 0;
         for write in writes {
-            key(&write.key)?;
+            key_of(shard, &write.key)?;
             let value_bytes = write.value.as_ref().map_or(0, Value::len);
             at_most("bytes in a value", value_bytes, MAX_VALUE_BYTES)?;
             bytes += write.key.len() + value_bytes;
@@ -43,10 +44,20 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
             lock.keys.iter().try_for_each(|(wanted, _)| key(wanted))
         }
         Request::Release(release) => sequence(release.seq).and_then(|()| all_keys(release.keys.iter())),
-        Request::Prewrite(prewrite) => writes(prewrite.start_ts, &prewrite.writes),
+        Request::Prewrite(prewrite) => writes(shard, prewrite.start_ts, &prewrite.writes),
         Request::Commit(commit) => {
             require(commit.txn.primary == shard, "only the primary takes a commit")?;
-            writes(commit.start_ts, &commit.writes)
+            // Their own shards cannot refuse them after the verdict.
+            for (other, carried) in &commit.carried {
+                let are_votes = *other != shard && carried.iter().all(|write| write.held && !has_tag(&write.key));
+                require(are_votes && !commit.one_shot, "only the values of votes can be carried")?;
+                at_most("votes on a shard", carried.len(), MAX_VOTES)?;
+                writes(*other, commit.start_ts, carried)?;
+            }
+            require(commit.carried.is_sorted_by(|a, b| a.0 < b.0), "carried values must be in the order of shards")?;
+            let carried = commit.carried.iter().flat_map(|(_, writes)| writes);
+            at_most("bytes carried", carried.map(Mutation::bytes).sum(), MAX_CARRIED_BYTES)?;
+            writes(shard, commit.start_ts, &commit.writes)
         }
         Request::Detach(detach) => {
             sequence(detach.seq)?;

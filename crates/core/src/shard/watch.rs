@@ -10,7 +10,7 @@ use super::Result;
 use super::check_txn_status::TxnStatus;
 use super::leader::Leader;
 use super::sweep::Sweep;
-use super::table::Slot;
+use super::table::{LOCK_BYTES, Slot};
 use crate::machine::{Context, GroupMessage, Output, Route};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
@@ -110,6 +110,10 @@ impl Leader {
     /// Notes that a transaction is in somebody's way.
     pub fn suspect(&mut self, txn: TxnId, now: LeaseTime) {
         self.flush_hint(txn);
+        self.watch_soon(txn, now);
+    }
+
+    pub fn watch_soon(&mut self, txn: TxnId, now: LeaseTime) {
         if self.guest(txn).is_some() && self.watches.suspects.back().is_none_or(|&(_, last)| last != txn) {
             self.watches.suspects.push_back((now + PATIENCE_MS, txn));
         }
@@ -189,11 +193,19 @@ impl Leader {
         Ok(())
     }
 
-    pub fn send_verdicts(&mut self) {
+    pub fn send_verdicts(&mut self) -> Result {
         while let Some((shard, (route, verdicts))) = self.watches.verdicts.pop_first() {
-            for verdicts in verdicts.chunks(TXNS_IN_MESSAGE).map(Vec::from) {
-                self.out.send(Output::Group(shard, route, GroupMessage::Verdicts(verdicts)));
+            let (mut message, mut bytes, count) = (Vec::new(), 0, verdicts.len());
+            for (sent, (txn, verdict)) in (1..).zip(verdicts) {
+                let carried = self.state.carried.get(shard, txn)?;
+                bytes += carried.iter().map(|write| write.bytes() + LOCK_BYTES).sum::<usize>();
+                message.push((txn, verdict, carried));
+                if sent == count || message.len() == TXNS_IN_MESSAGE || bytes >= limits::CHUNK_BYTES {
+                    self.out.send(Output::Group(shard, route, GroupMessage::Verdicts(std::mem::take(&mut message))));
+                    bytes = 0;
+                }
             }
         }
+        Ok(())
     }
 }

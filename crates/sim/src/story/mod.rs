@@ -18,7 +18,7 @@ use crate::check::Violation;
 use crate::time::{MS, Micros, SECOND};
 use crate::world::{Fault, Happening, Setup, World};
 use leasehold_core::node::{Event, Tuning};
-use leasehold_proto::{DEFAULT_HISTORY_MS, GroupId, NodeId, SLOTS};
+use leasehold_proto::{DEFAULT_HISTORY_MS, NodeId, slot};
 use words::{SHARDS, Words};
 
 pub struct Telling {
@@ -75,9 +75,7 @@ impl Story {
         let mut map = setup.map();
         map.shards = vec![vec![1, 2, 3], vec![4, 5, 6], vec![7, 8, 9]];
         map.meta = vec![10, 11, 12];
-        // With a slot for each shard, the map tells which slot a tag falls in.
-        let slots = leasehold_proto::ClusterMap { slots: (0..SLOTS as GroupId).collect(), ..map.clone() };
-        (0..).zip(SHARDS).for_each(|(shard, tag)| map.slots[slots.shard_of(tag.as_bytes()) as usize] = shard);
+        (0..).zip(SHARDS).for_each(|(shard, tag)| map.slots[slot(tag.as_bytes())] = shard);
         let world = World::new(0, setup, map, trace);
         let mut story =
             Story { world, cast: vec![], faults: vec![], counted: Default::default(), log: vec![], output: vec![] };

@@ -203,6 +203,7 @@ impl Story {
     /// How much the counter has grown since it was last counted.
     fn count(&mut self, counter: &str, shard: &str) -> u64 {
         let read = |counters: Counters| match counter {
+            "demotions" => counters.demotions,
             "entries" => counters.entries,
             "heartbeats" => counters.heartbeats,
             "watches" => counters.watch_messages,

@@ -1,7 +1,7 @@
 //! How a story spells things.
 
 use crate::time::Micros;
-use leasehold_proto::{AbortReason, GroupId, Key, META, NodeId, Value};
+use leasehold_proto::{AbortReason, GroupId, Key, META, NodeId, Value, slot};
 
 pub const SHARDS: [&str; 3] = ["seat", "account", "order"];
 
@@ -36,15 +36,20 @@ pub fn node_name(node: NodeId) -> String {
     format!("{}{}", groups.copied().nth((node as usize - 1) / 3).expect("at most three spares"), (node - 1) % 3 + 1)
 }
 
-/// `seat/A1` is the key `{seat}/A1`.
+/// `seat/A1` is the key `{seat}/A1`. `account.ann` has no tag, and a suffix that puts it on its shard all the same.
 pub fn key(word: &str) -> Key {
-    let (shard, rest) = word.split_once('/').filter(|(shard, _)| SHARDS.contains(shard)).expect("a key on a shard");
-    format!("{{{shard}}}/{rest}").into()
+    let (shard, rest) =
+        word.split_once(['/', '.']).filter(|(shard, _)| SHARDS.contains(shard)).expect("a key on a shard");
+    if word.contains('/') {
+        return format!("{{{shard}}}/{rest}").into();
+    }
+    let mut keys = (0..).map(|suffix| Key::from(format!("{word}~{suffix}")));
+    keys.find(|key| slot(key) == slot(shard.as_bytes())).expect("some suffix fits")
 }
 
-/// Undoes [`key`] wherever one occurs.
+/// Undoes [`key`].
 pub fn plain(text: &[u8]) -> String {
-    String::from_utf8_lossy(text).replace(['{', '}'], "")
+    String::from_utf8_lossy(text).split('~').next().unwrap_or_default().replace(['{', '}'], "")
 }
 
 pub fn rows<'a>(rows: impl IntoIterator<Item = (&'a Key, Option<&'a Value>)>) -> String {

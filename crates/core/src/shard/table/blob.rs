@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 use std::ops::Deref;
 use std::sync::Arc;
 
-const INLINE_BYTES: usize = 30;
+const INLINE_BYTES: usize = 38;
 
 #[derive(Clone)]
 pub enum Blob {

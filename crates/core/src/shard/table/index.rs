@@ -42,6 +42,12 @@ pub struct Held<'a> {
     pub lock: &'a RowLock,
 }
 
+impl Held<'_> {
+    pub fn is_in_doubt(&self) -> bool {
+        self.lock.has_intent() || self.lock.is_vote() && !self.holder.demoted
+    }
+}
+
 pub struct Index {
     tables: Box<[HashTable<Place>; TABLES]>,
     /// In order, for scans: the keys whose holder may commit a value that the store does not show yet.
@@ -117,7 +123,7 @@ impl Index {
 
     /// A lock that is here has changed.
     pub fn update(&mut self, txn: TxnId, number: usize, lock: &RowLock) {
-        if lock.has_intent() && self.has_reached(txn, number) {
+        if lock.is_in_doubt() && self.has_reached(txn, number) {
             self.in_doubt.insert(lock.key.clone(), txn);
         }
     }
@@ -128,7 +134,7 @@ impl Index {
         if let Ok(entry) = self.tables[table].find_entry(widen(hash), |other| *other == place) {
             entry.remove();
         }
-        if lock.has_intent() {
+        if lock.is_in_doubt() {
             remove_own(&mut self.in_doubt, &lock.key, txn);
         }
         self.ordered.iter_mut().for_each(|ordered| remove_own(&mut ordered.keys, &lock.key, txn));

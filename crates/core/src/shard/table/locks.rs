@@ -23,6 +23,8 @@ pub struct RowLock {
     pub seq: u32,
     /// The row's commit timestamp, or `NONE` if nothing is stored.
     pub version: Timestamp,
+    /// Unless this is `NONE` the lock is a vote, which a commit at or above it may use.
+    pub floor: Timestamp,
     pub kind: Kind,
 }
 
@@ -36,8 +38,12 @@ pub enum Kind {
 }
 
 impl RowLock {
+    pub fn new(key: &[u8], version: Timestamp, kind: Kind) -> RowLock {
+        RowLock { key: key.into(), seq: 0, version, floor: Timestamp::NONE, kind }
+    }
+
     pub fn released() -> RowLock {
-        RowLock { key: Blob::from(&[][..]), seq: 0, version: Timestamp::NONE, kind: Kind::Released }
+        RowLock::new(&[], Timestamp::NONE, Kind::Released)
     }
 
     pub fn is_released(&self) -> bool {
@@ -50,6 +56,15 @@ impl RowLock {
 
     pub fn has_intent(&self) -> bool {
         self.intent().is_some()
+    }
+
+    pub fn is_vote(&self) -> bool {
+        self.floor != Timestamp::NONE
+    }
+
+    /// Its holder can commit a new value without this shard hearing first.
+    pub fn is_in_doubt(&self) -> bool {
+        self.has_intent() || self.is_vote()
     }
 
     fn size(&self) -> Size {

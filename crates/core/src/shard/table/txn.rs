@@ -51,6 +51,10 @@ pub struct TxnState {
     pub seq: u32,
     /// From its first prewrite: a floor that the coordinator is sure to have heard of.
     pub min_commit: Timestamp,
+    /// The floor of its first vote, or `NONE`.
+    pub lowest_vote: Timestamp,
+    /// It cannot commit with carried values. The primary logs this, and another shard's leader only remembers it.
+    pub demoted: bool,
     /// Only a transaction that takes several steps to clear is still here with its verdict.
     pub verdict: Option<Verdict>,
     /// A checkpoint has them one by one, after the rest.
@@ -75,6 +79,8 @@ impl TxnState {
             oldest,
             seq: 0,
             min_commit: Timestamp::NONE,
+            lowest_vote: Timestamp::NONE,
+            demoted: false,
             verdict: None,
             locks: Locks::default(),
             commits_above: Timestamp::NONE,
@@ -109,11 +115,15 @@ impl TxnState {
         self.record.is_none() && self.verdict.is_none()
     }
 
-    /// Whether a read at `at` may have to show its intents. At its primary the read itself pushes it above `at`.
+    /// Whether a read at `at` may have to show what it writes. At its primary the read itself pushes it above `at`.
     pub fn may_commit_by(&self, at: Timestamp) -> bool {
         match self.verdict {
             Some(Verdict::Committed(committed)) => committed <= at,
-            _ => self.awaits_verdict() && self.min_commit <= at && self.commits_above < at,
+            _ => {
+                let by_prewrite = self.min_commit != Timestamp::NONE && self.min_commit <= at;
+                let by_vote = self.has_votes() && self.lowest_vote <= at;
+                self.awaits_verdict() && (by_prewrite || by_vote) && self.commits_above < at
+            }
         }
     }
 }

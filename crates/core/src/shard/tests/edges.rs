@@ -49,7 +49,17 @@ fn a_collected_deletion_does_not_hide_a_conflict() {
     rig.rows.entries.retain(|_, all| !crate::rows::expired(&all[all.len() - 1], safe_point));
 
     let writes = vec![Mutation { key: SEAT, value: Some("lost update".into()), held: false }];
-    rig.send(1, Request::Commit(Commit { txn: late, start_ts, min_commit: Timestamp::NONE, writes, one_shot: false }));
+    rig.send(
+        1,
+        Request::Commit(Commit {
+            txn: late,
+            start_ts,
+            min_commit: Timestamp::NONE,
+            writes,
+            carried: vec![],
+            one_shot: false,
+        }),
+    );
     assert_eq!(only_reply(&mut rig), Response::TooOld);
 }
 
@@ -60,7 +70,8 @@ fn an_overloaded_shard_refuses_a_commit_that_would_begin_a_transaction() {
     rig.settle();
     let commit = |rig: &mut Rig, txn: Txn, one_shot: bool| {
         let writes = vec![Mutation { key: SEAT, value: Some("ann".into()), held: !one_shot }];
-        let commit = Commit { txn, start_ts: rig.timestamp(), min_commit: Timestamp::NONE, writes, one_shot };
+        let commit =
+            Commit { txn, start_ts: rig.timestamp(), min_commit: Timestamp::NONE, writes, carried: vec![], one_shot };
         rig.with(|shard, cx| shard.request(&Context { shed: Shed::ALL, ..*cx }, reply_to(1), Request::Commit(commit)))
             .unwrap();
         let response = only_reply(rig);

@@ -1,0 +1,27 @@
+//! Which of an identity's locks are votes, so that their values need no prewrite.
+//!
+//! Invariant: a shard has a floor here only if every key that it has granted is a vote, none with a higher floor.
+
+use leasehold_proto::*;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Votes {
+    /// `None` once the shard has granted a plain lock.
+    floors: Vec<(GroupId, Option<Timestamp>)>,
+}
+
+impl Votes {
+    pub fn granted(&mut self, shard: GroupId, granted: &Granted) {
+        let floor = Some(granted.floor).filter(|&floor| floor != Timestamp::NONE);
+        match self.floors.iter_mut().find(|(known, _)| *known == shard) {
+            _ if granted.rows.is_empty() => {}
+            Some((_, highest)) => *highest = highest.zip(floor).map(|(a, b)| a.max(b)),
+            None => self.floors.push((shard, floor)),
+        }
+    }
+
+    pub fn floor(&self, shard: GroupId) -> Option<Timestamp> {
+        self.floors.iter().find(|(known, _)| *known == shard)?.1
+    }
+}
