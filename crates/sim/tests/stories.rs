@@ -40,6 +40,11 @@ fn anomalies() {
 }
 
 #[test]
+fn costs() {
+    tell_all("costs");
+}
+
+#[test]
 fn promises() {
     tell_all("promises");
 }

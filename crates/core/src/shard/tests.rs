@@ -3,6 +3,7 @@
 mod edges;
 mod large;
 mod version_1;
+mod votes;
 
 use super::*;
 use crate::rows::{Rows, Space};

@@ -93,6 +93,11 @@ impl Story {
         self.world.submit(txn, op);
     }
 
+    pub(super) fn is_busy(&mut self, who: &str) -> bool {
+        let app = self.character(who);
+        !self.cast[app].running.is_empty()
+    }
+
     fn begin(&mut self, app: usize, words: &Words) -> TxnIndex {
         let mut options = Options { pinned: words.plain.contains(&"pinned"), ..Options::default() };
         options.lease_ms = words.duration("lease").map_or(options.lease_ms, |lease| (lease / MS) as u32);

@@ -2,14 +2,16 @@
 //!
 //! A script is blocks of commands, each followed by `---`, its output and an empty line. The cluster
 //! has the shards `seat`, `account` and `order`, and `meta`. Each has three nodes of its own, such as
-//! `seat1` to `seat3`, and the first leads at the start. A key's first word is its shard. Every
+//! `seat1` to `seat3`, and the first leads at the start. A key's first word is its shard, as a tag in `seat/A1` and without one in `account.ann`.
+//! Every
 //! character has a coordinator, which never checks a lease itself, and one transaction at a time.
 //! After each command 50 ms pass, unless it ends in `&`.
 //!
-//! The commands are listed in [`cast`], [`stage`] and [`operator`]. The checks that judge a seed also
+//! The commands are listed in [`cast`], [`cost`], [`stage`] and [`operator`]. The checks that judge a seed also
 //! judge a story.
 
 mod cast;
+mod cost;
 mod operator;
 mod stage;
 mod words;
@@ -46,6 +48,9 @@ pub fn tell(script: &str, trace: bool) -> Telling {
     let mut setup = Setup { nodes: 12, shards: 3, history_ms, ..Setup::default() };
     if script.lines().any(|line| line == "short logs") {
         setup.tuning = Tuning { checkpoint_bytes: 200, retained_bytes: 0, snapshot_chunk_bytes: 256, ..setup.tuning };
+    }
+    if script.lines().any(|line| line == "instant disks") {
+        setup.sync = (1, 1);
     }
     if let Some(time) = script.lines().find_map(|line| line.strip_prefix("dead after ")) {
         setup.tuning.dead_after_ms = words::duration(time) / MS;
@@ -91,10 +96,13 @@ impl Story {
         }
         let command = line.trim_end_matches(" &");
         match command.split_once(": ") {
-            Some((who, what)) => self.act(who, what),
+            Some((who, what)) => match who.strip_prefix("measure under ").and_then(|rest| rest.split_once(' ')) {
+                Some((limit, who)) => self.measure(limit.parse().expect("a number of messages"), who, what),
+                None => self.act(who, what),
+            },
             None => self.direct(&Words::new(command)),
         }
-        if command == line && !["advance", "await", "watch"].iter().any(|verb| line.starts_with(verb)) {
+        if command == line && !["advance", "await", "measure", "watch"].iter().any(|verb| line.starts_with(verb)) {
             let first = self.output.len();
             self.advance(50 * MS);
             // No promise says who hears first of two things that happen together.

@@ -64,7 +64,7 @@ impl Story {
 
     pub(super) fn direct(&mut self, words: &Words) {
         match words.plain[..] {
-            ["history", _] | ["short", "logs"] | ["dead", "after", _] => {}
+            ["history", _] | ["short", "logs"] | ["instant", "disks"] | ["dead", "after", _] => {}
             ["advance", time] => self.advance(words::duration(time)),
             [verb @ ("pause" | "suspend"), who] => {
                 self.strike(who, |host| Fault::Pause { host, suspend: verb != "pause" })

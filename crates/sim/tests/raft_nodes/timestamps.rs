@@ -109,7 +109,14 @@ fn no_request_from_the_future_hides_a_later_commit() {
     let key = Key::from("seat");
     let txn = |number, primary| Txn { id: TxnId { coordinator: 9, number }, primary, lease_ms: 2_000 };
     let commit_at = |start_ts, min_commit| {
-        Request::Commit(Commit { txn: txn(1, SHARD), start_ts, min_commit, writes: Vec::new(), one_shot: true })
+        Request::Commit(Commit {
+            txn: txn(1, SHARD),
+            start_ts,
+            min_commit,
+            writes: Vec::new(),
+            carried: vec![],
+            one_shot: true,
+        })
     };
     for ahead_micros in [100_000, 30_000_000] {
         for kind in 0.. {
@@ -134,7 +141,7 @@ fn no_request_from_the_future_hides_a_later_commit() {
                 commit_at(at, Timestamp::NONE),
                 commit_at(now, at),
                 Request::Rollback { txn: txn(4, SHARD).id, start_ts: at },
-                Request::Resolve { txn: txn(5, SHARD).id, verdict: Verdict::Committed(at) },
+                Request::Resolve { txn: txn(5, SHARD).id, verdict: Verdict::Committed(at), carried: vec![] },
             ];
             let Some(request) = requests.get(kind) else { break };
             // A real proof, with its tick changed.

@@ -1,0 +1,67 @@
+//! What the simulator's coordinators never send, and what no story can see.
+
+use super::*;
+use leasehold_proto::limits::*;
+
+fn write(key: impl Into<Key>, bytes: usize) -> Mutation {
+    Mutation { key: key.into(), value: Some(vec![0; bytes].into()), held: true }
+}
+
+/// Commits a transaction of this shard with these values for shard 1, which has every key but the seat.
+fn carry(rig: &mut Rig, number: u64, carried: Vec<Mutation>) -> Response {
+    rig.map.slots.fill(1);
+    rig.map.slots[slot(&SEAT)] = 0;
+    let txn = txn(number, 0);
+    rig.lock(txn, Expect::Any);
+    rig.settle();
+    let (start_ts, min_commit, carried) = (rig.timestamp(), Timestamp::NONE, vec![(1, carried)]);
+    rig.send(1, Request::Commit(Commit { txn, start_ts, min_commit, writes: vec![], carried, one_shot: false }));
+    only_reply(rig)
+}
+
+#[test]
+fn the_primary_refuses_what_the_other_shard_would_have() {
+    let too_many = (0..=MAX_VOTES).map(|number| write(format!("account{number}"), 1)).collect();
+    for carried in [
+        vec![write("", 1)],
+        vec![write(SEAT, 1)],
+        vec![write("{tag}", 1)],
+        vec![write(vec![1; MAX_KEY_BYTES + 1], 1)],
+        vec![write("account", MAX_CARRIED_BYTES)],
+        vec![write("account", 1), write("account", 2)],
+        vec![Mutation { held: false, ..write("account", 1) }],
+        too_many,
+    ] {
+        assert!(matches!(carry(&mut Rig::new(), 1, carried), Response::Invalid(_)));
+    }
+}
+
+#[test]
+fn one_question_and_one_entry_drop_all_the_values_that_a_shard_has_had() {
+    let mut rig = Rig::new();
+    for number in 1..=100 {
+        assert!(matches!(carry(&mut rig, number, vec![write("account", 500)]), Response::Decided(_)));
+    }
+    assert!(rig.rows.entries.values().flatten().all(|value| value.len() < 500), "they never reach the store");
+    let mut questions = rig.advance(400);
+    questions.retain(|output| matches!(output, Output::Group(1, ..)));
+    let [Output::Group(_, _, GroupMessage::AskResolved { txns, .. })] = &questions[..] else { panic!("{questions:?}") };
+    let (before, answer) = (rig.entries, GroupMessage::Resolved { from: 1, txns: txns.clone() });
+    assert!(rig.shard.applied.memory() > 100 * 500);
+    rig.with(|shard, cx| shard.message(cx, answer)).unwrap();
+    rig.settle();
+    assert_eq!((rig.shard.applied.memory(), rig.entries - before), (0, 1));
+}
+
+#[test]
+fn a_prewrite_keeps_the_lower_floor_of_its_vote() {
+    let (mut rig, ann) = (Rig::new(), txn(1, 1));
+    rig.lock(ann, Expect::Any);
+    rig.advance(10);
+    let between = rig.timestamp();
+    rig.advance(10);
+    rig.send(1, Request::Prewrite(Prewrite { txn: ann, start_ts: rig.timestamp(), writes: vec![write(SEAT, 1)] }));
+    assert!(matches!(only_reply(&mut rig), Response::Prewritten { min_commit } if min_commit > between));
+    rig.send(1, Request::Get(Get { at: between, keys: vec![SEAT] }));
+    assert_eq!(replies(&rig.advance(50)), []);
+}

@@ -1,0 +1,29 @@
+//! What a command costs. `measure under 20 ann: commit` tells its round trips, the messages to and from her coordinator,
+//! and whether fewer than 20 went between nodes. Messages that follow her answer count too, and heartbeats do not.
+//!
+//! The story must begin with `instant disks`, so that all the time is spent on links.
+
+use super::Story;
+use crate::net::Host;
+use crate::time::MS;
+use crate::world::{Filter, Setup};
+use leasehold_proto::wire::Lane;
+
+impl Story {
+    pub(super) fn measure(&mut self, limit: usize, who: &str, command: &str) {
+        let (hop, began) = (Setup::default().latency.0, self.world.now);
+        self.world.catch(Filter { picks: Box::new(|packet| packet.lane == Lane::Work), copies: true });
+        self.act(who, command);
+        while self.is_busy(who) {
+            self.advance(hop / 10);
+        }
+        let round_trips = ((self.world.now - began) / hop) as f64 / 2.0;
+        self.advance(5 * MS);
+        self.world.stop_catching();
+        let packets = self.world.take_caught();
+        let between = packets.iter().filter(|it| matches!((it.from, it.to), (Host::Node(_), Host::Node(_)))).count();
+        let (own, between) =
+            (packets.len() - between, if between < limit { format!("under {limit}") } else { between.to_string() });
+        self.output.push(format!("{round_trips} round trips, {own} messages, and {between} between nodes"));
+    }
+}
