@@ -37,7 +37,7 @@ pub fn run(Args { holder, key, common }: Args) -> Result<ExitCode> {
             None => holder_of(db, spelling::parse(&holder)?).await.map(|(txn, primary)| (txn, primary..primary + 1))?,
         };
         let verdict = abort(db, txn, primaries).await?;
-        let told = shards.map(|shard| db.call_leader(shard, Request::Resolve { txn, verdict }));
+        let told = shards.map(|shard| db.call_leader(shard, Request::Resolve { txn, verdict, carried: None }));
         _ = tokio::time::timeout(DELIVERY, futures_util::future::join_all(told)).await;
         match verdict {
             Verdict::Committed(at) => Err(Error::Committed { at }).context(format!("{txn} was not aborted")),

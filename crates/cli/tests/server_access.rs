@@ -95,7 +95,7 @@ fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
         }),
         Request::Release(Release { txn, seq: 99, keys: vec![key.into()] }),
         Request::Prewrite(Prewrite { txn, start_ts, writes: writes.clone() }),
-        Request::Commit(Commit { txn, start_ts, min_commit: start_ts, writes, one_shot: true }),
+        Request::Commit(Commit { txn, start_ts, min_commit: start_ts, writes, carried: vec![], one_shot: true }),
     ]
 }
 
@@ -105,9 +105,16 @@ fn keyless(txn: Txn) -> Vec<Request> {
     let heartbeat = Heartbeat { coordinator, reading: 1, ..Heartbeat::default() };
     vec![
         Request::Rollback { txn: txn.id, start_ts },
-        Request::Resolve { txn: txn.id, verdict: Verdict::Committed(Timestamp(1)) },
+        Request::Resolve { txn: txn.id, verdict: Verdict::Committed(Timestamp(1)), carried: None },
         Request::Release(Release { txn, seq: 99, keys: Vec::new() }),
-        Request::Commit(Commit { txn, start_ts, min_commit: start_ts, writes: Vec::new(), one_shot: false }),
+        Request::Commit(Commit {
+            txn,
+            start_ts,
+            min_commit: start_ts,
+            writes: Vec::new(),
+            carried: vec![],
+            one_shot: false,
+        }),
         Request::Heartbeat(Heartbeat { numbers: vec![number], ..heartbeat.clone() }),
         Request::Abort { txn: txn.id },
         Request::Detach(Detach {

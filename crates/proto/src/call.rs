@@ -57,8 +57,8 @@ pub enum Request {
     Resolve {
         txn: TxnId,
         verdict: Verdict,
-        /// All that the commit carried for this shard.
-        carried: Vec<Mutation>,
+        /// All that the commit carried for this shard. Without it, a shard that has votes asks the primary.
+        carried: Option<Vec<Mutation>>,
     },
     Heartbeat(Heartbeat),
     /// To the primary of a transaction whose record was once durable. Changes nothing.

@@ -107,7 +107,9 @@ impl Permissions {
                 let carried = carried.iter().flat_map(|(_, writes)| writes);
                 self.act(txn.id, writes.iter().chain(carried).map(|write| &write.key))
             }
-            Request::Resolve { txn, carried, verdict: _ } => self.act(*txn, carried.iter().map(|write| &write.key)),
+            Request::Resolve { txn, carried, verdict: _ } => {
+                self.act(*txn, carried.iter().flatten().map(|write| &write.key))
+            }
             Request::Rollback { txn, start_ts: _ } => self.act(*txn, []),
             Request::Heartbeat(beat) => {
                 self.write([]).and_then(|()| beat.listed().try_for_each(|(_, txn)| self.observe(txn)))

@@ -72,7 +72,7 @@ fn told_after_prewrites(took: Micros) -> Router {
     }
     router.outputs.clear();
     let (txn, verdict) = (TxnId { coordinator: 0, number: 1 }, Verdict::Committed(Timestamp::NONE));
-    router.tell_soon(SHARD, Request::Resolve { txn, verdict, carried: vec![] });
+    router.tell_soon(SHARD, Request::Resolve { txn, verdict, carried: None });
     router
 }
 

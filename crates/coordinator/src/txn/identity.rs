@@ -215,7 +215,8 @@ impl Transaction {
         let (identity, committed) = (self.identity(), matches!(verdict, Verdict::Committed(_)));
         for shard in identity.secondaries.drain(..) {
             let carried = identity.carried.iter_mut().find(|(to, _)| *to == shard && committed);
-            let carried = carried.map(|(_, writes)| std::mem::take(writes)).unwrap_or_default();
+            let carried =
+                identity.commit_sent.then(|| carried.map(|(_, writes)| std::mem::take(writes)).unwrap_or_default());
             let request = Request::Resolve { txn: identity.txn.id, verdict, carried };
             if committed && identity.patient.contains(&shard) {
                 world.router.tell_soon(shard, request);

@@ -201,7 +201,11 @@ impl Leader {
             Request::Commit(commit) => self.commit(cx, from, commit),
             Request::Rollback { txn, start_ts } => self.rollback(cx, from, txn, start_ts),
             Request::Resolve { txn, verdict, carried } => {
-                self.resolve(cx, txn, verdict, &carried)?;
+                if carried.is_none() && self.may_lack_values(txn, verdict) {
+                    self.watch_soon(txn, cx.now);
+                } else {
+                    self.resolve(cx, txn, verdict, &carried.unwrap_or_default())?;
+                }
                 self.answer(from, Response::Done)
             }
             Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now),
@@ -221,9 +225,7 @@ impl Leader {
     pub fn message(&mut self, cx: &Context, message: GroupMessage) -> Result {
         match message {
             GroupMessage::Watch { from, txns, route } => self.watched(cx, from, txns, route),
-            GroupMessage::Verdicts(verdicts) => {
-                verdicts.into_iter().try_for_each(|(txn, verdict, carried)| self.resolve(cx, txn, verdict, &carried))
-            }
+            GroupMessage::Verdicts(verdicts) => self.heard_verdicts(cx, verdicts),
             GroupMessage::AskResolved { from, txns, route } => {
                 self.asked_if_resolved(cx.now, from, txns, route);
                 Ok(())

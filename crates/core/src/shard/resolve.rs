@@ -11,7 +11,6 @@ use super::effect::{Change, Values};
 use super::leader::Leader;
 use super::rollback::is_stand_in;
 use super::state::committed;
-use super::table::TxnState;
 use super::validate;
 use crate::machine::Context;
 use leasehold_proto::*;
@@ -32,6 +31,19 @@ impl Leader {
         self.finish(cx, txn, verdict, true, values)
     }
 
+    /// From a primary. If this leader is deposed and its successor has resolved the transaction, the primary may have
+    /// dropped the values or the verdict itself.
+    pub fn heard_verdicts(&mut self, cx: &Context, verdicts: Vec<(TxnId, Verdict, Vec<Mutation>)>) -> Result {
+        for (txn, verdict, carried) in verdicts {
+            let is_here = self.state.table.get(txn).is_some_and(|holder| holder.awaits_verdict());
+            if is_here && is_stand_in(verdict) || carried.is_empty() && self.may_lack_values(txn, verdict) {
+                self.confirm_before_reading();
+            }
+            self.resolve(cx, txn, verdict, &carried)?;
+        }
+        Ok(())
+    }
+
     /// Carries out another primary's verdict.
     pub fn resolve(&mut self, cx: &Context, txn: TxnId, verdict: Verdict, carried: &[Mutation]) -> Result {
         let holder = self.state.table.get(txn);
@@ -39,12 +51,6 @@ impl Leader {
             return Ok(());
         }
         let values = holder.map(|holder| Values { writes: holder.voted(verdict, carried), ..Values::default() });
-        // The primary may have dropped the verdict or the values, if this leader is deposed and its successor has them.
-        let lacks_values = |it: &TxnState| it.has_votes() && it.min_commit == Timestamp::NONE && carried.is_empty();
-        if holder.is_some_and(|it| is_stand_in(verdict) || matches!(verdict, Verdict::Committed(_)) && lacks_values(it))
-        {
-            self.confirm_before_reading();
-        }
         self.watches.forget(txn);
         self.end_requests(cx, txn, verdict, Response::LockLost);
         values.map_or(Ok(()), |values| self.finish(cx, txn, verdict, false, values))

@@ -60,6 +60,11 @@ impl Leader {
         self.lowest_commit(start_ts).filter(|_| may_vote).unwrap_or_default()
     }
 
+    /// Whether the verdict alone may not say what becomes of the transaction's rows here.
+    pub fn may_lack_values(&self, txn: TxnId, verdict: Verdict) -> bool {
+        matches!(verdict, Verdict::Committed(_)) && self.state.table.get(txn).is_some_and(TxnState::has_votes)
+    }
+
     /// As the primary of an open transaction.
     pub fn demote(&mut self, txn: TxnId) {
         if self.state.table.get(txn).is_some_and(|holder| !holder.demoted) {

@@ -1,18 +1,23 @@
 //! What a command costs. `measure under 20 ann: commit` tells its round trips, the messages to and from her coordinator,
-//! and whether fewer than 20 went between nodes. Messages that follow her answer count too, and heartbeats do not.
+//! and whether fewer than 20 went between nodes. Messages that follow her answer count too. Heartbeats and the oracle's
+//! messages, which many transactions share, do not.
 //!
 //! The story must begin with `instant disks`, so that all the time is spent on links.
 
 use super::Story;
 use crate::net::Host;
 use crate::time::MS;
-use crate::world::{Filter, Setup};
+use crate::world::{Filter, Packet, Setup};
 use leasehold_proto::wire::Lane;
 
 impl Story {
     pub(super) fn measure(&mut self, limit: usize, who: &str, command: &str) {
+        // Between two of Raft's heartbeats.
+        self.advance(self.world.now.next_multiple_of(100 * MS) + 12 * MS - self.world.now);
+        let oracle: Vec<_> = self.world.map.meta.iter().copied().map(Host::Node).collect();
+        let counts = move |it: &Packet| it.lane == Lane::Work && !oracle.contains(&it.from) && !oracle.contains(&it.to);
         let (hop, began) = (Setup::default().latency.0, self.world.now);
-        self.world.catch(Filter { picks: Box::new(|packet| packet.lane == Lane::Work), copies: true });
+        self.world.catch(Filter { picks: Box::new(counts), copies: true });
         self.act(who, command);
         while self.is_busy(who) {
             self.advance(hop / 10);

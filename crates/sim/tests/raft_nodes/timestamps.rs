@@ -141,7 +141,7 @@ fn no_request_from_the_future_hides_a_later_commit() {
                 commit_at(at, Timestamp::NONE),
                 commit_at(now, at),
                 Request::Rollback { txn: txn(4, SHARD).id, start_ts: at },
-                Request::Resolve { txn: txn(5, SHARD).id, verdict: Verdict::Committed(at), carried: vec![] },
+                Request::Resolve { txn: txn(5, SHARD).id, verdict: Verdict::Committed(at), carried: None },
             ];
             let Some(request) = requests.get(kind) else { break };
             // A real proof, with its tick changed.

@@ -33,7 +33,10 @@ fn prewrite(rig: &mut Rig, txn: Txn) {
 fn a_large_commit_is_applied_in_steps_and_seen_whole_even_by_a_new_leader() {
     let (mut rig, large) = (Rig::new(), txn(1, 1));
     prewrite(&mut rig, large);
-    rig.send(0, Request::Resolve { txn: large.id, verdict: Verdict::Committed(rig.timestamp()), carried: vec![] });
+    rig.send(
+        0,
+        Request::Resolve { txn: large.id, verdict: Verdict::Committed(rig.timestamp()), carried: Some(vec![]) },
+    );
     rig.flush();
     rig.restart();
     let (at, keys) = (rig.timestamp(), vec![key(0), key(ROWS - 1)]);
@@ -47,7 +50,10 @@ fn a_large_commit_is_applied_in_steps_and_seen_whole_even_by_a_new_leader() {
 fn a_lock_that_would_not_wait_is_not_refused_for_a_commit_that_is_being_applied() {
     let (mut rig, large) = (Rig::new(), txn(1, 1));
     prewrite(&mut rig, large);
-    rig.send(0, Request::Resolve { txn: large.id, verdict: Verdict::Committed(rig.timestamp()), carried: vec![] });
+    rig.send(
+        0,
+        Request::Resolve { txn: large.id, verdict: Verdict::Committed(rig.timestamp()), carried: Some(vec![]) },
+    );
     assert_eq!(lock(&mut rig, txn(2, 0), [key(0)].into_iter()), None);
 }
 
@@ -58,7 +64,7 @@ fn a_large_rollback_frees_a_wanted_row_in_its_first_entry() {
     rig.lock(txn(2, 0), Expect::Any);
     rig.settle();
     let verdict = Verdict::RolledBack { reason: AbortReason::Expired, floor: rig.timestamp() };
-    rig.send(0, Request::Resolve { txn: large.id, verdict, carried: vec![] });
+    rig.send(0, Request::Resolve { txn: large.id, verdict, carried: None });
     assert!(matches!(replies(&rig.flush().after_commit)[..], [(2, Response::Granted(_))]));
     assert!(rig.shard.applied.table.totals().locks > ROWS / 2, "the rest is cleared later");
     rig.settle();

@@ -65,3 +65,14 @@ fn a_prewrite_keeps_the_lower_floor_of_its_vote() {
     rig.send(1, Request::Get(Get { at: between, keys: vec![SEAT] }));
     assert_eq!(replies(&rig.advance(50)), []);
 }
+
+#[test]
+fn a_commits_verdict_without_its_values_clears_no_vote() {
+    let (mut rig, ann) = (Rig::new(), txn(1, 1));
+    rig.lock(ann, Expect::Any);
+    rig.advance(10);
+    rig.send(0, Request::Resolve { txn: ann.id, verdict: Verdict::Committed(rig.timestamp()), carried: None });
+    let watch = GroupMessage::Watch { from: 0, txns: vec![ann.id], route: Route::Leader };
+    assert!(rig.advance(100).contains(&Output::Group(1, Route::Leader, watch)));
+    assert_eq!(rig.shard.applied.table.totals().locks, 1);
+}
