@@ -130,6 +130,7 @@ const BY_GROUP: &[(&str, &str, Reading)] = &[
     ("grants_total", "Lock requests granted", |replica| replica.activity.counters.grants),
     ("lock_waits_total", "Lock requests that had to wait", |replica| replica.activity.counters.lock_waits),
     ("deadlocks_total", "Lock requests failed to break a cycle", |replica| replica.activity.counters.deadlocks),
+    ("demotions_total", "Transactions whose votes became plain locks", |replica| replica.activity.counters.demotions),
     ("reads_total", "Gets and scans", |replica| replica.activity.counters.reads),
     ("refusals_total", "Requests refused under overload", |replica| replica.activity.counters.overloaded),
 ];
