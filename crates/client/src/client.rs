@@ -121,11 +121,11 @@ impl Client {
 
     /// The newest cluster map that this client has seen.
     pub fn map(&self) -> Arc<ClusterMap> {
-        self.driver().state.lock().coordinator.map().clone()
+        self.driver().update(|state, _| state.coordinator.map().clone())
     }
 
     pub fn stats(&self) -> Stats {
-        self.driver().state.lock().coordinator.stats()
+        self.driver().update(|state, _| state.coordinator.stats())
     }
 
     /// Sends a raw request to a group's leader, wherever that is. It may arrive more than once.

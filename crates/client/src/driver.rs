@@ -1,9 +1,10 @@
 //! Runs the coordinator on tokio.
 //!
-//! Invariant: the coordinator's outputs are carried out before its mutex is released.
+//! Invariant: each thread's inputs reach the coordinator in order, and its outputs are carried out in order.
 //!
-//! There is no actor to hop to. Whichever task has input, the application's or a connection's, takes
-//! the mutex, steps the coordinator, and wakes those who have something to do. One timer serves all calls.
+//! Whichever task has input, the application's or a connection's, steps the coordinator itself, so a call crosses no
+//! thread. If another is doing so, it leaves its input for that one and goes on (*flat combining*). So busy threads never
+//! queue for the coordinator, and its state stays in one core's cache. One timer serves all calls.
 
 use crate::Result;
 use crate::causes::Causes;
@@ -12,26 +13,36 @@ use crate::link::{Link, LinkId};
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
 use leasehold_proto::ClusterMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Duration;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
 /// How long a closing client goes on delivering rollbacks and verdicts. Leases make up for the rest.
 const LINGER: Duration = Duration::from_secs(2);
+
+/// How many batches of others' input a task serves, before it leaves the rest to a task of their own.
+const BATCHES: usize = 4;
+
+type Input = Box<dyn FnOnce(&mut State, Micros) + Send>;
+type Caller = oneshot::Sender<Result<Answer>>;
 
 pub(crate) fn micros(duration: Duration) -> Micros {
     duration.as_micros().try_into().unwrap_or(Micros::MAX)
 }
 
 pub(crate) struct Driver {
-    pub state: Mutex<State>,
+    state: Mutex<State>,
+    /// What arrived while `state` was taken.
+    inbox: Mutex<Vec<Input>>,
+    last_handle: AtomicU64,
     pub dialer: Arc<Dialer>,
     pub runtime: tokio::runtime::Handle,
-    /// A transaction has reached the step at which a test stops it.
+    /// [`State::stopped`] has grown.
     pub stops: Notify,
     rearm: Notify,
 }
@@ -40,19 +51,21 @@ pub(crate) struct State {
     pub coordinator: Coordinator,
     pub links: FxHashMap<LinkId, Link>,
     pub causes: Causes,
-    pub slots: FxHashMap<Handle, Slot>,
+    /// Who waits for each running operation.
+    pub callers: FxHashMap<Handle, Caller>,
+    /// The transactions that have reached the step at which a test stops them.
+    pub stopped: FxHashMap<Handle, Step>,
     pub clock: Clock,
     closed: bool,
     /// When the timer will next fire.
     armed: Option<Micros>,
 }
 
-/// Where an operation's result waits for the application.
+/// Those to wake once the state has been released.
 #[derive(Default)]
-pub(crate) struct Slot {
-    pub result: Option<Result<Answer>>,
-    pub waker: Option<Waker>,
-    pub stopped: Option<Step>,
+struct Wakeups {
+    writers: Vec<Waker>,
+    callers: Vec<(Caller, Result<Answer>)>,
 }
 
 /// The time since `origin`, suspended time included, which a test can stop or shift.
@@ -78,59 +91,98 @@ impl Driver {
             coordinator: Coordinator::new(config, Arc::new(map), clock.now()),
             links: FxHashMap::default(),
             causes: Causes::default(),
-            slots: FxHashMap::default(),
+            callers: FxHashMap::default(),
+            stopped: FxHashMap::default(),
             clock,
             closed: false,
             armed: None,
         };
-        let runtime = tokio::runtime::Handle::current();
-        let driver =
-            Arc::new(Driver { state: Mutex::new(state), dialer, runtime, stops: Notify::new(), rearm: Notify::new() });
+        let driver = Arc::new(Driver {
+            state: Mutex::new(state),
+            inbox: Mutex::default(),
+            last_handle: AtomicU64::new(0),
+            dialer,
+            runtime: tokio::runtime::Handle::current(),
+            stops: Notify::new(),
+            rearm: Notify::new(),
+        });
         driver.runtime.spawn(driver.clone().keep_time());
         driver
     }
 
-    pub fn status(&self, handle: Handle) -> Option<Status> {
-        let state = self.state.lock();
-        state.coordinator.status(state.clock.now(), handle)
+    pub fn new_handle(&self) -> Handle {
+        Handle(self.last_handle.fetch_add(1, Ordering::Relaxed) + 1)
     }
 
-    /// Gives the coordinator input, and carries out what follows.
-    pub fn update<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
-        let mut guard = self.state.lock();
-        let state = &mut *guard;
-        let now = state.clock.now();
-        let value = input(state, now);
-        let mut wakers = Vec::new();
-        while let Some(output) = state.coordinator.poll() {
-            wakers.extend(self.carry_out(state, output));
+    pub fn status(self: &Arc<Self>, handle: Handle) -> Option<Status> {
+        self.update(|state, now| state.coordinator.status(now, handle))
+    }
+
+    /// Gives the coordinator input without waiting for it. Any later call on any thread comes after this one.
+    pub fn post(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) + Send + 'static) {
+        match self.state.try_lock() {
+            Some(state) => self.step(state, input),
+            None => self.inbox.lock().push(Box::new(input)),
         }
+        self.serve_inbox();
+    }
+
+    /// Like [`Driver::post`], but waits for its turn. For what is rare, or needs an answer at once.
+    pub fn update<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
+        let value = self.step(self.state.lock(), input);
+        self.serve_inbox();
+        value
+    }
+
+    /// Follows every release of the state and every addition to the inbox, so that no input is left behind.
+    fn serve_inbox(self: &Arc<Self>) {
+        for _ in 0..BATCHES {
+            let waiting = !self.inbox.lock().is_empty();
+            let Some(state) = waiting.then(|| self.state.try_lock()).flatten() else { return };
+            self.step(state, |_, _| {});
+        }
+        let driver = self.clone();
+        self.runtime.spawn(async move { driver.serve_inbox() });
+    }
+
+    fn step<T>(self: &Arc<Self>, mut guard: MutexGuard<State>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
+        let (state, mut wakeups) = (&mut *guard, Wakeups::default());
+        let earlier = std::mem::take(&mut *self.inbox.lock());
+        let now = state.clock.now();
+        for input in earlier {
+            input(state, now);
+            // Or a result could go to whoever runs the handle's next operation.
+            self.carry_out(state, &mut wakeups);
+        }
+        let value = input(state, now);
+        self.carry_out(state, &mut wakeups);
         let due = state.coordinator.next_tick();
         let sooner = due.is_some_and(|due| state.armed.is_none_or(|armed| due < armed));
         if sooner {
             state.armed = due;
         }
         drop(guard);
-        wakers.into_iter().for_each(Waker::wake);
+        wakeups.writers.into_iter().for_each(Waker::wake);
+        wakeups.callers.into_iter().for_each(|(caller, result)| _ = caller.send(result));
         if sooner {
             self.rearm.notify_one();
         }
         value
     }
 
-    fn carry_out(self: &Arc<Self>, state: &mut State, output: Output) -> Option<Waker> {
-        match output {
-            Output::Send { .. } if state.closed => None,
-            Output::Send { node, lane, call } => self.link(state, (node, lane)).push(&call),
-            Output::Done { handle, result } => {
-                let slot = state.slots.get_mut(&handle)?;
-                slot.result = Some(result.map_err(|error| state.causes.explain(error)));
-                slot.waker.take()
-            }
-            Output::Stopped { handle, step } => {
-                state.slots.get_mut(&handle)?.stopped = Some(step);
-                self.stops.notify_waiters();
-                None
+    fn carry_out(self: &Arc<Self>, state: &mut State, wakeups: &mut Wakeups) {
+        while let Some(output) = state.coordinator.poll() {
+            match output {
+                Output::Send { .. } if state.closed => {}
+                Output::Send { node, lane, call } => wakeups.writers.extend(self.link(state, (node, lane)).push(&call)),
+                Output::Done { handle, result } => {
+                    let result = result.map_err(|error| state.causes.explain(error));
+                    wakeups.callers.extend(state.callers.remove(&handle).map(|caller| (caller, result)));
+                }
+                Output::Stopped { handle, step } => {
+                    state.stopped.insert(handle, step);
+                    self.stops.notify_waiters();
+                }
             }
         }
     }
@@ -156,11 +208,9 @@ impl Driver {
     }
 
     /// Waits, for a bounded time, until ended transactions are settled and all calls are written.
-    pub async fn flush(&self) {
-        let flushed = || {
-            let state = self.state.lock();
-            state.coordinator.is_settled() && state.links.values().all(Link::is_flushed)
-        };
+    pub async fn flush(self: &Arc<Self>) {
+        let flushed =
+            || self.update(|state, _| state.coordinator.is_settled() && state.links.values().all(Link::is_flushed));
         let wait = async {
             while !flushed() {
                 sleep(Duration::from_millis(1)).await;
@@ -172,10 +222,10 @@ impl Driver {
     /// Flushes, then ends every task. For when the application holds no handle any more.
     pub async fn shut_down(self: Arc<Self>) {
         self.flush().await;
-        let mut state = self.state.lock();
-        state.closed = true;
-        let links = std::mem::take(&mut state.links);
-        drop(state);
+        let links = self.update(|state, _| {
+            state.closed = true;
+            std::mem::take(&mut state.links)
+        });
         drop(links);
         self.rearm.notify_one();
     }

@@ -9,6 +9,7 @@ use crate::driver::{Driver, State};
 use leasehold_coordinator::Micros;
 use leasehold_proto::wire::{self, Hello, Lane, STALL};
 use leasehold_proto::{Call, NodeId};
+use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
@@ -26,18 +27,24 @@ const KEPT_BYTES: usize = 256 << 10;
 pub(crate) type LinkId = (NodeId, Lane);
 
 pub(crate) struct Link {
+    outbox: Arc<Mutex<Outbox>>,
+    task: AbortHandle,
+}
+
+#[derive(Default)]
+struct Outbox {
     queued: Vec<u8>,
     /// Present while the writer has nothing to write.
     idle: Option<Waker>,
-    task: AbortHandle,
 }
 
 impl Link {
     pub fn open(driver: &Arc<Driver>, id: LinkId, address: String, cluster: u64) -> Link {
+        let outbox = Arc::new(Mutex::default());
         let task = driver.runtime.spawn({
-            let driver = driver.clone();
+            let (driver, outbox) = (driver.clone(), outbox.clone());
             async move {
-                let served = serve(&driver, id, &address, cluster).await;
+                let served = serve(&driver, id, &address, cluster, &outbox).await;
                 driver.update(|state, now| {
                     note(state, now, |causes| match served {
                         Ok(()) => causes.disconnected(),
@@ -48,19 +55,20 @@ impl Link {
                 });
             }
         });
-        Link { queued: Vec::new(), idle: None, task: task.abort_handle() }
+        Link { outbox, task: task.abort_handle() }
     }
 
     /// Returns the writer's waker, if it needs waking.
     pub fn push(&mut self, call: &Call) -> Option<Waker> {
-        if self.queued.len() < MAX_BACKLOG_BYTES {
-            wire::encode(call, &mut self.queued);
+        let mut outbox = self.outbox.lock();
+        if outbox.queued.len() < MAX_BACKLOG_BYTES {
+            wire::encode(call, &mut outbox.queued);
         }
-        self.idle.take()
+        outbox.idle.take()
     }
 
     pub fn is_flushed(&self) -> bool {
-        self.idle.is_some()
+        self.outbox.lock().idle.is_some()
     }
 }
 
@@ -71,11 +79,17 @@ impl Drop for Link {
 }
 
 /// Fails if no connection is made. Otherwise returns when that breaks.
-async fn serve(driver: &Arc<Driver>, id: LinkId, address: &str, cluster: u64) -> io::Result<()> {
+async fn serve(
+    driver: &Arc<Driver>,
+    id: LinkId,
+    address: &str,
+    cluster: u64,
+    outbox: &Mutex<Outbox>,
+) -> io::Result<()> {
     let hello = Hello { callee: Some((id.0, address.to_owned())), ..Hello::new(cluster, None, id.1) };
     let (frames, writer) = driver.dialer.dial(address, hello).await?;
     driver.update(|state, now| note(state, now, |causes| causes.connected(id.0)));
-    if let Err(error) = tokio::try_join!(biased; read(driver, id, frames), write(driver, id, writer)) {
+    if let Err(error) = tokio::try_join!(biased; read(driver, id, frames), write(outbox, writer)) {
         tracing::debug!(address, %error, "lost a connection to a node");
     }
     Ok(())
@@ -90,21 +104,22 @@ fn note(state: &mut State, now: Micros, change: impl FnOnce(&mut Causes)) {
 async fn read(driver: &Arc<Driver>, id: LinkId, mut frames: Frames) -> io::Result<()> {
     loop {
         let notices = frames.notices().await?;
-        driver.update(|state, now| notices.into_iter().for_each(|notice| state.coordinator.receive(now, id.0, notice)));
+        driver.post(move |state, now| {
+            notices.into_iter().for_each(|notice| state.coordinator.receive(now, id.0, notice))
+        });
     }
 }
 
-async fn write(driver: &Driver, id: LinkId, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+async fn write(outbox: &Mutex<Outbox>, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
     let mut batch = Vec::new();
     loop {
         poll_fn(|cx| {
-            let mut state = driver.state.lock();
-            let Some(link) = state.links.get_mut(&id) else { return Poll::Pending };
-            if link.queued.is_empty() {
-                link.idle = Some(cx.waker().clone());
+            let mut outbox = outbox.lock();
+            if outbox.queued.is_empty() {
+                outbox.idle = Some(cx.waker().clone());
                 return Poll::Pending;
             }
-            std::mem::swap(&mut batch, &mut link.queued);
+            std::mem::swap(&mut batch, &mut outbox.queued);
             Poll::Ready(())
         })
         .await;

@@ -3,11 +3,9 @@
 //! Invariant: dropping a call cancels it, and dropping the session ends its transaction, so neither
 //! leaves a lock behind.
 
-use crate::driver::Slot;
 use crate::{Client, Key, Page, Range, Result, Value};
 use leasehold_coordinator::{Answer, Handle, Op, Options, PAGE_BYTES, Status};
-use std::future::poll_fn;
-use std::task::Poll;
+use tokio::sync::oneshot;
 
 pub(crate) struct Session {
     pub client: Client,
@@ -27,9 +25,10 @@ pub(crate) use ask;
 
 impl Session {
     pub fn begin(client: &Client, options: Options) -> Result<Session> {
-        let mut state = client.driver().state.lock();
-        let handle = state.coordinator.begin(Options { permissions: client.permissions.clone(), ..options })?;
-        state.slots.insert(handle, Slot::default());
+        options.check()?;
+        let (handle, options) =
+            (client.driver().new_handle(), Options { permissions: client.permissions.clone(), ..options });
+        client.driver().post(move |state, _| state.coordinator.begin_as(handle, options));
         Ok(Session { client: client.clone(), handle })
     }
 
@@ -39,24 +38,13 @@ impl Session {
     }
 
     pub async fn run(&mut self, op: Op) -> Result<Answer> {
-        let (driver, handle) = (self.client.driver(), self.handle);
-        let mut op = Some(op);
+        let (handle, (caller, result)) = (self.handle, oneshot::channel());
+        self.client.driver().post(move |state, now| {
+            state.callers.insert(handle, caller);
+            state.coordinator.submit(now, handle, op);
+        });
         let running = Running(self);
-        let result = poll_fn(|cx| {
-            if let Some(op) = op.take() {
-                driver.update(|state, now| {
-                    state.slots.entry(handle).or_default().waker = Some(cx.waker().clone());
-                    state.coordinator.submit(now, handle, op);
-                });
-                return Poll::Pending;
-            }
-            let mut state = driver.state.lock();
-            let slot = state.slots.entry(handle).or_default();
-            let result = slot.result.take();
-            slot.waker = result.is_none().then(|| cx.waker().clone());
-            result.map_or(Poll::Pending, Poll::Ready)
-        })
-        .await;
+        let result = result.await.expect("an operation ends unless it is cancelled");
         std::mem::forget(running);
         result
     }
@@ -83,20 +71,19 @@ struct Running<'a>(&'a Session);
 
 impl Drop for Running<'_> {
     fn drop(&mut self) {
-        let Session { client, handle } = self.0;
-        client.driver().update(|state, now| {
-            state.coordinator.cancel(now, *handle);
-            state.slots.insert(*handle, Slot::default());
+        let handle = self.0.handle;
+        self.0.client.driver().post(move |state, now| {
+            state.coordinator.cancel(now, handle);
+            state.callers.remove(&handle);
+            state.stopped.remove(&handle);
         });
     }
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.client.driver().update(|state, now| {
-            state.coordinator.end(now, self.handle);
-            state.slots.remove(&self.handle);
-        });
+        let handle = self.handle;
+        self.client.driver().post(move |state, now| state.coordinator.end(now, handle));
     }
 }
 

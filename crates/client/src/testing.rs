@@ -19,7 +19,7 @@ impl Control {
 
     pub fn thaw(&self) {
         self.client.driver().update(|state, now| {
-            state.slots.entry(self.handle).and_modify(|slot| slot.stopped = None);
+            state.stopped.remove(&self.handle);
             state.coordinator.thaw(now, self.handle);
         });
     }
@@ -39,7 +39,7 @@ impl Control {
         let driver = self.client.driver();
         loop {
             let stop = driver.stops.notified();
-            if let Some(step) = driver.state.lock().slots.get(&self.handle).and_then(|slot| slot.stopped) {
+            if let Some(step) = driver.update(|state, _| state.stopped.get(&self.handle).copied()) {
                 return step;
             }
             stop.await;

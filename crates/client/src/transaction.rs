@@ -74,10 +74,6 @@ pub struct Transaction {
     lock_wait: Duration,
     /// Why the latest call failed, if it did.
     pub(crate) failure: Option<Error>,
-    /// A write that was refused, which the commit must not leave out.
-    refused: Option<Error>,
-    /// A commit has been asked for.
-    ending: bool,
 }
 
 impl Transaction {
@@ -87,7 +83,7 @@ impl Transaction {
             session.run(Op::Stamp).await?;
         }
         let lock_wait = options.lock_wait.unwrap_or(client.settings().lock_wait);
-        Ok(Transaction { session, lock_wait, failure: None, refused: None, ending: false })
+        Ok(Transaction { session, lock_wait, failure: None })
     }
 
     pub(crate) async fn resume(client: &Client, handle: HoldHandle, options: TxnOptions) -> Result<Transaction> {
@@ -148,24 +144,29 @@ impl Transaction {
 
     /// Buffers a write until the commit. If it breaks a limit the commit fails, and nothing is sent.
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
-        self.refused = self.refused.take().or(self.try_put(key, value).err());
+        self.write(owned(key), Some(owned(value)));
     }
 
     pub fn delete(&mut self, key: impl AsRef<[u8]>) {
-        self.refused = self.refused.take().or(self.try_delete(key).err());
+        self.write(owned(key), None);
     }
 
     /// Like [`Transaction::put`], but a write that breaks a limit is refused now, and changes nothing.
     pub fn try_put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
-        self.write(owned(key), Some(owned(value)))
+        self.try_write(owned(key), Some(owned(value)))
     }
 
     pub fn try_delete(&mut self, key: impl AsRef<[u8]>) -> Result<()> {
-        self.write(owned(key), None)
+        self.try_write(owned(key), None)
     }
 
-    fn write(&mut self, key: Key, value: Option<Value>) -> Result<()> {
-        self.session.client.driver().state.lock().coordinator.write(self.session.handle, key, value)
+    fn write(&mut self, key: Key, value: Option<Value>) {
+        let handle = self.session.handle;
+        self.session.client.driver().post(move |state, _| state.coordinator.write_or_fail_commit(handle, key, value));
+    }
+
+    fn try_write(&mut self, key: Key, value: Option<Value>) -> Result<()> {
+        self.session.client.driver().update(|state, _| state.coordinator.write(self.session.handle, key, value))
     }
 
     /// Gives the commit timestamp. After [`Error::Unknown`] the transaction may have committed, as it
@@ -177,11 +178,6 @@ impl Transaction {
     /// Like [`Transaction::commit`], but leaves [`Transaction::start_ts`] and the like to be read afterwards.
     /// A second call only settles the outcome of the first.
     pub async fn commit_in_place(&mut self) -> Result<Timestamp> {
-        let first = !std::mem::replace(&mut self.ending, true);
-        if let Some(refused) = self.refused.take().filter(|_| first) {
-            _ = self.session.run(Op::Rollback).await;
-            return Err(refused);
-        }
         let op = Op::Commit { wait: micros(self.lock_wait) };
         let result = ask!(self.session, op, Timestamp);
         let result = self.session.client.name_holder(result).await;
@@ -193,9 +189,6 @@ impl Transaction {
     ///
     /// After [`Error::Invalid`] the transaction is as it was. After any other error it may have been rolled back.
     pub async fn detach(&mut self, ttl: Duration) -> Result<HoldHandle> {
-        if let Some(refused) = &self.refused {
-            return Err(refused.clone());
-        }
         self.token().await?;
         let result = ask!(self.session, Op::Detach { ttl: micros(ttl), secret: rand::random() }, Detached);
         self.note(result)

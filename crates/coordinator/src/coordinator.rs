@@ -29,6 +29,8 @@ struct Entry {
     /// An operation that was submitted while the transaction was frozen.
     deferred: Option<Op>,
     timer: Option<Micros>,
+    /// Why a write was left out, which must keep the rest from committing.
+    refused_write: Option<Box<Error>>,
     /// The handle has been given back, and the entry lives only to settle a commit.
     ended: bool,
 }
@@ -92,15 +94,31 @@ impl Coordinator {
         options.check()?;
         self.last_handle += 1;
         let handle = Handle(self.last_handle);
-        let txn = Transaction::new(handle, options, self.world.now());
-        self.entries.insert(handle, Box::new(Entry { txn, running: None, deferred: None, timer: None, ended: false }));
+        self.begin_as(handle, options);
         Ok(handle)
+    }
+
+    /// Like [`Coordinator::begin`], for a caller that numbers all handles itself and has checked the options.
+    pub fn begin_as(&mut self, handle: Handle, options: Options) {
+        let txn = Transaction::new(handle, options, self.world.now());
+        self.entries.insert(
+            handle,
+            Box::new(Entry { txn, running: None, deferred: None, timer: None, refused_write: None, ended: false }),
+        );
     }
 
     /// Buffers a write. `None` deletes.
     pub fn write(&mut self, handle: Handle, key: Key, value: Option<Value>) -> Result<(), Error> {
         let Some(entry) = self.entries.get_mut(&handle) else { return Err(self.forgotten(handle)) };
         entry.txn.write(key, value).map_err(|error| entry.txn.commit_error().unwrap_or(error))
+    }
+
+    /// Like [`Coordinator::write`], but if it is refused then so is the commit.
+    pub fn write_or_fail_commit(&mut self, handle: Handle, key: Key, value: Option<Value>) {
+        let Some(entry) = self.entries.get_mut(&handle) else { return };
+        if let Err(error) = entry.txn.write(key, value) {
+            entry.refused_write.get_or_insert(Box::new(error));
+        }
     }
 
     /// What a transaction's failure must be reported as, if it has committed or may have.
@@ -134,6 +152,15 @@ impl Coordinator {
             let result = Err(self.forgotten(handle));
             return self.world.router.outputs.push_back(Output::Done { handle, result });
         };
+        if let (Some(error), Op::Commit { .. } | Op::Detach { .. }) = (&entry.refused_write, &op)
+            && entry.txn.check_usable().is_ok()
+        {
+            if let Op::Commit { .. } = op {
+                entry.txn.start_ending();
+                entry.txn.abort(&mut self.world);
+            }
+            return self.world.router.outputs.push_back(Output::Done { handle, result: Err(Error::clone(error)) });
+        }
         entry.deferred = Some(op);
         self.pin_at = self.pin_at.or(Some(self.world.now() + self.pin_period()));
         self.advance(handle);
