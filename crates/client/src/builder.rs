@@ -1,7 +1,8 @@
 //! A client's settings, and its first contact with the cluster.
 
 use crate::dial::Dialer;
-use crate::driver::{Driver, micros};
+use crate::driver::micros;
+use crate::pool::Pool;
 use crate::{Client, Error, Result, TxnOptions};
 use leasehold_coordinator::Config;
 use leasehold_net::parse_address;
@@ -94,8 +95,8 @@ impl ClientBuilder {
         let address = |text: &str| parse_address(text).map_err(|error| Error::Invalid(format!("{text:?}: {error}")));
         let endpoints = endpoints.into_iter().map(|endpoint| address(endpoint.as_ref())).collect::<Result<_>>()?;
         let map = first_map(&dialer, endpoints, self.timeout).await?;
-        let config = Config { id: rand::random(), timeout: micros(self.timeout), check_lease: self.check_lease };
-        Ok(Client::new(Driver::start(config, map, dialer), self))
+        let config = Config { timeout: micros(self.timeout), check_lease: self.check_lease, ..Config::new(0) };
+        Ok(Client::new(Pool::start(config, map, dialer), self))
     }
 }
 

@@ -1,15 +1,17 @@
 //! A connection to a cluster.
 
-use crate::driver::Driver;
+use crate::driver::{Driver, LINGER};
+use crate::pool::Pool;
 use crate::session::{Session, ask};
 use crate::{ClientBuilder, HoldHandle, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions};
-use leasehold_coordinator::{Op, Options};
+use leasehold_coordinator::{Handle, Op, Options};
 use leasehold_proto::{ClusterMap, GroupId, META, Permissions, Reply, Request};
 use std::fmt;
 use std::sync::Arc;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
-/// One coordinator. Clones share it, with its connections and heartbeats.
+/// Runs transactions. Clones share its connections and heartbeats.
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,
@@ -18,13 +20,15 @@ pub struct Client {
 }
 
 struct Shared {
-    driver: Arc<Driver>,
+    pool: Pool,
     settings: ClientBuilder,
 }
 
 impl Drop for Shared {
     fn drop(&mut self) {
-        self.driver.runtime.spawn(self.driver.clone().shut_down());
+        for driver in &self.pool.drivers {
+            driver.runtime.spawn(driver.clone().shut_down());
+        }
     }
 }
 
@@ -38,8 +42,8 @@ impl Client {
         Client::builder().connect(endpoints).await
     }
 
-    pub(crate) fn new(driver: Arc<Driver>, settings: ClientBuilder) -> Client {
-        Client { permissions: driver.dialer.permissions(), shared: Arc::new(Shared { driver, settings }) }
+    pub(crate) fn new(pool: Pool, settings: ClientBuilder) -> Client {
+        Client { permissions: pool.drivers[0].dialer.permissions(), shared: Arc::new(Shared { pool, settings }) }
     }
 
     /// A clone that may do only this, for a gateway's application. This client's own certificate must have no limits.
@@ -48,8 +52,12 @@ impl Client {
         Client { shared: self.shared.clone(), permissions: permissions.is_limited().then(|| permissions.clone()) }
     }
 
-    pub(crate) fn driver(&self) -> &Arc<Driver> {
-        &self.shared.driver
+    pub(crate) fn pool(&self) -> &Pool {
+        &self.shared.pool
+    }
+
+    pub(crate) fn driver(&self, handle: Handle) -> &Arc<Driver> {
+        self.pool().driver(handle)
     }
 
     pub(crate) fn settings(&self) -> &ClientBuilder {
@@ -111,7 +119,10 @@ impl Client {
     /// Waits up to 2 s for the last rollbacks and verdicts to be delivered. Call it before the process
     /// ends, or other transactions may have to wait for those locks.
     pub async fn flush(&self) {
-        self.driver().flush().await;
+        let deadline = Instant::now() + LINGER;
+        for driver in &self.pool().drivers {
+            driver.flush(deadline).await;
+        }
     }
 
     /// Flushes, and drops this clone. The connections end with the last clone and its transactions.
@@ -121,11 +132,11 @@ impl Client {
 
     /// The newest cluster map that this client has seen.
     pub fn map(&self) -> Arc<ClusterMap> {
-        self.driver().update(|state, _| state.coordinator.map().clone())
+        self.pool().map()
     }
 
     pub fn stats(&self) -> Stats {
-        self.driver().update(|state, _| state.coordinator.stats())
+        self.pool().drivers.iter().map(|driver| driver.update(|state, _| state.coordinator.stats())).sum()
     }
 
     /// Sends a raw request to a group's leader, wherever that is. It may arrive more than once.

@@ -1,10 +1,9 @@
-//! Runs the coordinator on tokio.
+//! Runs one coordinator on tokio.
 //!
-//! Invariant: each thread's inputs reach the coordinator in order, and its outputs are carried out in order.
+//! Invariant: inputs reach the coordinator in the order they were given, and its outputs are carried out in order.
 //!
-//! Whichever task has input, the application's or a connection's, steps the coordinator itself, so a call crosses no
-//! thread. If another is doing so, it leaves its input for that one and goes on (*flat combining*). So busy threads never
-//! queue for the coordinator, and its state stays in one core's cache. One timer serves all calls.
+//! Tasks leave their input in an inbox, and one task steps the coordinator through all that has gathered. So busy threads
+//! never queue for the coordinator, and its state stays in one core's cache. One timer serves all calls.
 
 use crate::Result;
 use crate::causes::Causes;
@@ -13,20 +12,19 @@ use crate::link::{Link, LinkId};
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
 use leasehold_proto::ClusterMap;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// How long a closing client goes on delivering rollbacks and verdicts. Leases make up for the rest.
-const LINGER: Duration = Duration::from_secs(2);
+pub(crate) const LINGER: Duration = Duration::from_secs(2);
 
-/// How many batches of others' input a task serves, before it leaves the rest to a task of their own.
-const BATCHES: usize = 4;
+/// A task that fills the inbox this far empties it itself, since it may never yield to the one that would.
+const MAX_INBOX: usize = 4_096;
 
 type Input = Box<dyn FnOnce(&mut State, Micros) + Send>;
 type Caller = oneshot::Sender<Result<Answer>>;
@@ -37,9 +35,9 @@ pub(crate) fn micros(duration: Duration) -> Micros {
 
 pub(crate) struct Driver {
     state: Mutex<State>,
-    /// What arrived while `state` was taken.
     inbox: Mutex<Vec<Input>>,
-    last_handle: AtomicU64,
+    /// The inbox is no longer empty.
+    mail: Notify,
     pub dialer: Arc<Dialer>,
     pub runtime: tokio::runtime::Handle,
     /// [`State::stopped`] has grown.
@@ -56,6 +54,8 @@ pub(crate) struct State {
     /// The transactions that have reached the step at which a test stops them.
     pub stopped: FxHashMap<Handle, Step>,
     pub clock: Clock,
+    /// Empty. It takes turns with the inbox, so that neither is allocated again.
+    spare_inbox: Vec<Input>,
     closed: bool,
     /// When the timer will next fire.
     armed: Option<Micros>,
@@ -85,33 +85,31 @@ impl Clock {
 }
 
 impl Driver {
-    pub fn start(config: Config, map: ClusterMap, dialer: Arc<Dialer>) -> Arc<Driver> {
+    pub fn start(config: Config, map: Arc<ClusterMap>, dialer: Arc<Dialer>) -> Arc<Driver> {
         let clock = Clock { origin: BootInstant::now(), shift: 0, frozen: None };
         let state = State {
-            coordinator: Coordinator::new(config, Arc::new(map), clock.now()),
+            coordinator: Coordinator::new(config, map, clock.now()),
             links: FxHashMap::default(),
             causes: Causes::default(),
             callers: FxHashMap::default(),
             stopped: FxHashMap::default(),
             clock,
+            spare_inbox: Vec::new(),
             closed: false,
             armed: None,
         };
         let driver = Arc::new(Driver {
             state: Mutex::new(state),
             inbox: Mutex::default(),
-            last_handle: AtomicU64::new(0),
+            mail: Notify::new(),
             dialer,
             runtime: tokio::runtime::Handle::current(),
             stops: Notify::new(),
             rearm: Notify::new(),
         });
+        driver.runtime.spawn(driver.clone().serve_inbox());
         driver.runtime.spawn(driver.clone().keep_time());
         driver
-    }
-
-    pub fn new_handle(&self) -> Handle {
-        Handle(self.last_handle.fetch_add(1, Ordering::Relaxed) + 1)
     }
 
     pub fn status(self: &Arc<Self>, handle: Handle) -> Option<Status> {
@@ -120,40 +118,37 @@ impl Driver {
 
     /// Gives the coordinator input without waiting for it. Any later call on any thread comes after this one.
     pub fn post(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) + Send + 'static) {
-        match self.state.try_lock() {
-            Some(state) => self.step(state, input),
-            None => self.inbox.lock().push(Box::new(input)),
+        let input = Box::new(input);
+        let waiting = {
+            let mut inbox = self.inbox.lock();
+            inbox.push(input);
+            inbox.len()
+        };
+        match waiting {
+            1 => self.mail.notify_one(),
+            MAX_INBOX.. => self.update(|_, _| {}),
+            _ => {}
         }
-        self.serve_inbox();
     }
 
-    /// Like [`Driver::post`], but waits for its turn. For what is rare, or needs an answer at once.
+    async fn serve_inbox(self: Arc<Self>) {
+        while self.update(|state, _| !state.closed) {
+            self.mail.notified().await;
+        }
+    }
+
+    /// Steps the coordinator here and now, after the inbox. For what is rare, or needs an answer at once.
     pub fn update<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
-        let value = self.step(self.state.lock(), input);
-        self.serve_inbox();
-        value
-    }
-
-    /// Follows every release of the state and every addition to the inbox, so that no input is left behind.
-    fn serve_inbox(self: &Arc<Self>) {
-        for _ in 0..BATCHES {
-            let waiting = !self.inbox.lock().is_empty();
-            let Some(state) = waiting.then(|| self.state.try_lock()).flatten() else { return };
-            self.step(state, |_, _| {});
-        }
-        let driver = self.clone();
-        self.runtime.spawn(async move { driver.serve_inbox() });
-    }
-
-    fn step<T>(self: &Arc<Self>, mut guard: MutexGuard<State>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
+        let mut guard = self.state.lock();
         let (state, mut wakeups) = (&mut *guard, Wakeups::default());
-        let earlier = std::mem::take(&mut *self.inbox.lock());
+        let mut earlier = std::mem::replace(&mut *self.inbox.lock(), std::mem::take(&mut state.spare_inbox));
         let now = state.clock.now();
-        for input in earlier {
+        for input in earlier.drain(..) {
             input(state, now);
             // Or a result could go to whoever runs the handle's next operation.
             self.carry_out(state, &mut wakeups);
         }
+        state.spare_inbox = earlier;
         let value = input(state, now);
         self.carry_out(state, &mut wakeups);
         let due = state.coordinator.next_tick();
@@ -207,8 +202,8 @@ impl Driver {
         }
     }
 
-    /// Waits, for a bounded time, until ended transactions are settled and all calls are written.
-    pub async fn flush(self: &Arc<Self>) {
+    /// Waits, up to the deadline, until ended transactions are settled and all calls are written.
+    pub async fn flush(self: &Arc<Self>, deadline: Instant) {
         let flushed =
             || self.update(|state, _| state.coordinator.is_settled() && state.links.values().all(Link::is_flushed));
         let wait = async {
@@ -216,17 +211,18 @@ impl Driver {
                 sleep(Duration::from_millis(1)).await;
             }
         };
-        _ = timeout(LINGER, wait).await;
+        _ = timeout_at(deadline, wait).await;
     }
 
     /// Flushes, then ends every task. For when the application holds no handle any more.
     pub async fn shut_down(self: Arc<Self>) {
-        self.flush().await;
+        self.flush(Instant::now() + LINGER).await;
         let links = self.update(|state, _| {
             state.closed = true;
             std::mem::take(&mut state.links)
         });
         drop(links);
+        self.mail.notify_one();
         self.rearm.notify_one();
     }
 }

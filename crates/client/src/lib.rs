@@ -22,6 +22,7 @@ mod dial;
 mod driver;
 mod holds;
 mod link;
+mod pool;
 mod run;
 mod session;
 mod snapshot;

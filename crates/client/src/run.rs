@@ -90,9 +90,9 @@ impl Client {
         let (handle, (lender, mut returned)) = (txn.session.handle, oneshot::channel());
         let result = work(Attempt(Some((txn, lender)))).await;
         // The closure may have committed by itself, and then no other error may hide that.
-        let commit_error = || self.driver().update(|state, _| state.coordinator.commit_error(handle));
+        let commit_error = || self.driver(handle).update(|state, _| state.coordinator.commit_error(handle));
         let Ok(mut txn) = returned.try_recv() else {
-            self.driver().update(|state, now| state.coordinator.revoke(now, handle));
+            self.driver(handle).update(|state, now| state.coordinator.revoke(now, handle));
             let kept = Error::Invalid("the closure given to `run` kept its transaction".into());
             return Err(failed(commit_error().unwrap_or(kept)));
         };

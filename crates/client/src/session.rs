@@ -27,19 +27,19 @@ impl Session {
     pub fn begin(client: &Client, options: Options) -> Result<Session> {
         options.check()?;
         let (handle, options) =
-            (client.driver().new_handle(), Options { permissions: client.permissions.clone(), ..options });
-        client.driver().post(move |state, _| state.coordinator.begin_as(handle, options));
+            (client.pool().new_handle(), Options { permissions: client.permissions.clone(), ..options });
+        client.driver(handle).post(move |state, _| state.coordinator.begin_as(handle, options));
         Ok(Session { client: client.clone(), handle })
     }
 
     /// `None` once a test has abandoned the transaction.
     pub fn status(&self) -> Option<Status> {
-        self.client.driver().status(self.handle)
+        self.client.driver(self.handle).status(self.handle)
     }
 
     pub async fn run(&mut self, op: Op) -> Result<Answer> {
         let (handle, (caller, result)) = (self.handle, oneshot::channel());
-        self.client.driver().post(move |state, now| {
+        self.client.driver(handle).post(move |state, now| {
             state.callers.insert(handle, caller);
             state.coordinator.submit(now, handle, op);
         });
@@ -72,7 +72,7 @@ struct Running<'a>(&'a Session);
 impl Drop for Running<'_> {
     fn drop(&mut self) {
         let handle = self.0.handle;
-        self.0.client.driver().post(move |state, now| {
+        self.0.client.driver(handle).post(move |state, now| {
             state.coordinator.cancel(now, handle);
             state.callers.remove(&handle);
             state.stopped.remove(&handle);
@@ -83,7 +83,7 @@ impl Drop for Running<'_> {
 impl Drop for Session {
     fn drop(&mut self) {
         let handle = self.handle;
-        self.client.driver().post(move |state, now| state.coordinator.end(now, handle));
+        self.client.driver(handle).post(move |state, now| state.coordinator.end(now, handle));
     }
 }
 

@@ -1,8 +1,9 @@
 //! Faults for an application's own tests: a coordinator that is paused or dies, or whose clock is wrong.
 
+use crate::driver::State;
 use crate::{Client, ClientBuilder, Transaction};
-use leasehold_coordinator::Handle;
 pub use leasehold_coordinator::Step;
+use leasehold_coordinator::{Handle, Micros};
 
 /// Acts on one transaction from outside, also while one of its calls is running.
 #[derive(Clone)]
@@ -14,11 +15,11 @@ pub struct Control {
 impl Control {
     /// Stops the transaction's messages and renewals, as if its coordinator were paused. Its calls wait.
     pub fn freeze(&self) {
-        self.client.driver().update(|state, _| state.coordinator.freeze(self.handle));
+        self.client.driver(self.handle).update(|state, _| state.coordinator.freeze(self.handle));
     }
 
     pub fn thaw(&self) {
-        self.client.driver().update(|state, now| {
+        self.client.driver(self.handle).update(|state, now| {
             state.stopped.remove(&self.handle);
             state.coordinator.thaw(now, self.handle);
         });
@@ -26,17 +27,17 @@ impl Control {
 
     /// Forgets the transaction without a word to the store, as if its coordinator had died.
     pub fn abandon(&self) {
-        self.client.driver().update(|state, _| state.coordinator.abandon(self.handle));
+        self.client.driver(self.handle).update(|state, _| state.coordinator.abandon(self.handle));
     }
 
     /// Freezes the transaction when it next reaches `step`.
     pub fn stop_at(&self, step: Step) {
-        self.client.driver().update(|state, _| state.coordinator.stop_at(self.handle, step));
+        self.client.driver(self.handle).update(|state, _| state.coordinator.stop_at(self.handle, step));
     }
 
     /// Completes once the transaction is frozen at the step given to [`Control::stop_at`].
     pub async fn stopped(&self) -> Step {
-        let driver = self.client.driver();
+        let driver = self.client.driver(self.handle);
         loop {
             let stop = driver.stops.notified();
             if let Some(step) = driver.update(|state, _| state.stopped.get(&self.handle).copied()) {
@@ -75,14 +76,18 @@ impl ClientBuilder {
 }
 
 impl Client {
+    fn update_all(&self, input: impl Fn(&mut State, Micros)) {
+        self.pool().drivers.iter().for_each(|driver| driver.update(&input));
+    }
+
     /// Stops the coordinator's clock, and with it heartbeats and timeouts.
     pub fn freeze_clock(&self) {
-        self.driver().update(|state, now| state.clock.frozen = Some(now));
+        self.update_all(|state, now| state.clock.frozen = Some(now));
     }
 
     /// Lets the clock run on from where it stopped.
     pub fn resume_clock(&self) {
-        self.driver().update(|state, now| {
+        self.update_all(|state, now| {
             state.clock.frozen = None;
             state.clock.shift += now as i64 - state.clock.now() as i64;
         });
@@ -91,7 +96,7 @@ impl Client {
     /// Moves the coordinator's clock forward, or back if `millis` is negative.
     pub fn jump_clock(&self, millis: i64) {
         let micros = millis.saturating_mul(1_000);
-        self.driver().update(|state, _| {
+        self.update_all(|state, _| {
             state.clock.shift = state.clock.shift.saturating_add(micros);
             state.clock.frozen = state.clock.frozen.map(|at| at.saturating_add_signed(micros));
             state.coordinator.tick(state.clock.now());

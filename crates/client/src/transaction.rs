@@ -1,6 +1,6 @@
 //! A transaction, as the application sees it.
 
-use crate::driver::micros;
+use crate::driver::{State, micros};
 use crate::session::{Session, ask, owned, owned_keys};
 use crate::{
     Client, ClientBuilder, Error, Expect, HoldHandle, Key, Lease, Page, Range, Result, Timestamp, Token, Value,
@@ -10,6 +10,9 @@ use leasehold_proto::Txn;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::time::Duration;
+
+/// A larger write is held to the limits at once, or those past them could pile up in the inbox.
+const MAX_POSTED_BYTES: usize = 4 << 10;
 
 /// What one transaction does differently from its client's settings.
 #[derive(Clone, Debug, Default)]
@@ -161,12 +164,17 @@ impl Transaction {
     }
 
     fn write(&mut self, key: Key, value: Option<Value>) {
-        let handle = self.session.handle;
-        self.session.client.driver().post(move |state, _| state.coordinator.write_or_fail_commit(handle, key, value));
+        let (handle, driver) = (self.session.handle, self.session.client.driver(self.session.handle));
+        let small = key.len() + value.as_ref().map_or(0, Value::len) <= MAX_POSTED_BYTES;
+        let write = move |state: &mut State, _| state.coordinator.write_or_fail_commit(handle, key, value);
+        if small { driver.post(write) } else { driver.update(write) }
     }
 
     fn try_write(&mut self, key: Key, value: Option<Value>) -> Result<()> {
-        self.session.client.driver().update(|state, _| state.coordinator.write(self.session.handle, key, value))
+        self.session
+            .client
+            .driver(self.session.handle)
+            .update(|state, _| state.coordinator.write(self.session.handle, key, value))
     }
 
     /// Gives the commit timestamp. After [`Error::Unknown`] the transaction may have committed, as it
@@ -240,7 +248,10 @@ impl Transaction {
     pub fn until_lease_lost(&self) -> impl Future<Output = ()> + Send + use<> {
         let (client, handle) = (self.session.client.clone(), self.session.handle);
         async move {
-            while client.driver().status(handle).is_some_and(|status| matches!(status.lease, Lease::None | Lease::Held))
+            while client
+                .driver(handle)
+                .status(handle)
+                .is_some_and(|status| matches!(status.lease, Lease::None | Lease::Held))
             {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
@@ -252,7 +263,8 @@ impl Transaction {
     /// the age of each such sign, at least five times a lease. This call is the first.
     pub fn on_behalf(&self) -> impl Fn(Duration) + Send + Sync + use<> {
         let (client, handle) = (self.session.client.clone(), self.session.handle);
-        let vouch = move |ago| client.driver().update(|state, now| state.coordinator.vouch(now, handle, micros(ago)));
+        let vouch =
+            move |ago| client.driver(handle).update(|state, now| state.coordinator.vouch(now, handle, micros(ago)));
         vouch(Duration::ZERO);
         vouch
     }

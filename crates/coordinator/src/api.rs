@@ -234,3 +234,18 @@ pub struct Stats {
     /// Times a lock call gave back keys that it held out of order.
     pub yields: u64,
 }
+
+impl std::iter::Sum for Stats {
+    fn sum<I: Iterator<Item = Stats>>(all: I) -> Stats {
+        all.fold(Stats::default(), |total, one| Stats {
+            messages: total.messages + one.messages,
+            heartbeats: total.heartbeats + one.heartbeats,
+            probes: total.probes + one.probes,
+            resends: total.resends + one.resends,
+            relayed: total.relayed + one.relayed,
+            restarts: total.restarts + one.restarts,
+            refreshes: total.refreshes + one.refreshes,
+            yields: total.yields + one.yields,
+        })
+    }
+}

@@ -77,6 +77,12 @@ impl Coordinator {
         &self.world.router.map
     }
 
+    /// Takes a map that was learnt elsewhere, if it is newer.
+    pub fn offer_map(&mut self, now: Micros, map: &ClusterMap) {
+        self.set_time(now);
+        self.world.router.adopt_map(map);
+    }
+
     pub fn stats(&self) -> Stats {
         self.world.router.stats
     }

@@ -215,7 +215,7 @@ impl Router {
         }
     }
 
-    fn adopt_map(&mut self, map: &ClusterMap) {
+    pub fn adopt_map(&mut self, map: &ClusterMap) {
         let same_shards = map.cluster == self.map.cluster && map.shards.len() == self.map.shards.len();
         if map.epoch <= self.map.epoch || !same_shards || !map.is_valid() {
             return;

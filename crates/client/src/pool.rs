@@ -1,0 +1,74 @@
+//! Spreads a very busy client's transactions over several coordinators.
+//!
+//! Invariant: a transaction stays with the coordinator that its handle names.
+//!
+//! One coordinator runs on one core at a time. Each has connections and heartbeats of its own, so the others are used only
+//! while one would be too few, and never on a runtime with too few threads to run them.
+
+use crate::dial::Dialer;
+use crate::driver::Driver;
+use leasehold_coordinator::{Config, Handle};
+use leasehold_proto::ClusterMap;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Instant;
+
+const MOST_COORDINATORS: usize = 16;
+/// Another coordinator is used for each this many transactions a second.
+const RATE: f64 = 20_000.0;
+/// The rate is measured over this many.
+const SAMPLE: u64 = 4_096;
+/// A handle's bits from here up name its coordinator.
+const INDEX_SHIFT: u32 = 56;
+
+pub(crate) struct Pool {
+    pub drivers: Vec<Arc<Driver>>,
+    /// How many of the first take new transactions.
+    in_use: AtomicUsize,
+    begun: AtomicU64,
+    sampled_at: Mutex<Instant>,
+}
+
+impl Pool {
+    pub fn start(config: Config, map: ClusterMap, dialer: Arc<Dialer>) -> Pool {
+        let (map, threads) = (Arc::new(map), tokio::runtime::Handle::current().metrics().num_workers());
+        let start = |_| Driver::start(Config { id: rand::random(), ..config }, map.clone(), dialer.clone());
+        Pool {
+            drivers: (0..(threads / 2).clamp(1, MOST_COORDINATORS)).map(start).collect(),
+            in_use: AtomicUsize::new(1),
+            begun: AtomicU64::new(0),
+            sampled_at: Mutex::new(Instant::now()),
+        }
+    }
+
+    pub fn new_handle(&self) -> Handle {
+        let number = self.begun.fetch_add(1, Relaxed) + 1;
+        if number.is_multiple_of(SAMPLE) {
+            self.resize();
+        }
+        Handle((number % self.in_use.load(Relaxed) as u64) << INDEX_SHIFT | number)
+    }
+
+    pub fn driver(&self, handle: Handle) -> &Arc<Driver> {
+        &self.drivers[(handle.0 >> INDEX_SHIFT) as usize]
+    }
+
+    /// As the first coordinator knows it, since that one is always in use.
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.drivers[0].update(|state, _| state.coordinator.map().clone())
+    }
+
+    fn resize(&self) {
+        let now = Instant::now();
+        let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.sampled_at.lock(), now));
+        let wanted = ((SAMPLE as f64 / elapsed.as_secs_f64() / RATE).ceil() as usize).clamp(1, self.drivers.len());
+        // All the nodes that an unused one knows of may be gone.
+        for driver in self.drivers[..wanted].iter().skip(self.in_use.load(Relaxed)) {
+            let map = self.map();
+            driver.post(move |state, now| state.coordinator.offer_map(now, &map));
+        }
+        self.in_use.store(wanted, Relaxed);
+    }
+}
