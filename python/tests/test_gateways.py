@@ -187,6 +187,17 @@ def test_only_a_certificate_from_the_authority_gets_in(spawn: Spawn, tmp_path: P
         with leasehold.Client(gateway.address, tls=stranger) as db, pytest.raises(leasehold.Unavailable):
             db.get("seat")
 
+    limits = ["--role", "client", "--name", "map", "--read-only", "--prefix", "seat"]
+    subprocess.check_call([BINARY, "certs", "--dir", ours, *limits])
+    with leasehold.Client(gateway.address, tls=ours / "map") as db:
+        assert db.run(lambda txn: txn.get("seat")) == b"ann"
+        with pytest.raises(leasehold.Forbidden, match="does not cover"):
+            db.get("account")
+        with pytest.raises(leasehold.Forbidden, match="read-only"):
+            db.put("seat", "bob")
+    with leasehold.Client(gateway.address, tls=ours / "monitor") as db, pytest.raises(leasehold.Forbidden):
+        db.get("seat")
+
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 @pytest.mark.parametrize("then", ["read", "raise"])
