@@ -16,13 +16,21 @@ The "before" column is from the reports of those faults.
 The first idea was for the dialler to compare the number in the answering hello. That is not enough. An empty node has no
 number, and takes the one that its first message names, so behind a stale name it would become the wrong node before its
 hello was even read. The dialler therefore says whom it means, by number and advertised address, and the acceptor
-judges: by number if it has one, by address if not. That is also one place for nodes and clients.
+judges: the address must be its own, and the number no lower than its own. That is also one place for nodes and clients.
 
 The refusal travels in the hello as a typed cause. `status` and the client's errors got their causes from that for free.
 A hello of another version has another length, so the magic and version are decoded first, by themselves.
 
 A client now waits for the node's hello before it sends calls. That costs one round trip for each new connection. It is what
 lets a race between addresses be won by the right node, and not by whoever completes TCP first.
+
+## A reused address
+
+An emptied node at a removed node's address could learn the old number from a peer whose map or send queue was behind, and
+`add-node` then refused it. No rule for the empty node can prevent that, since a wiped member looks exactly the same. So it is
+allowed, and mended: a node that is dialled at its own address under a higher number drops its replicas, and then takes that number like an
+empty one. The first version waited until the node knew that it had been removed, and the test hung: a running node is told so only
+when it opens a new connection.
 
 ## Addresses
 

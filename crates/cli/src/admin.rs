@@ -66,7 +66,10 @@ fn add(dialler: &Dialler, address: &str) -> Result<String> {
     if status.cluster == map.cluster && map.node(status.node).is_some() {
         return Ok(format!("{address} is in the cluster already."));
     }
-    ensure!(status.cluster == 0, "{address} has been in a cluster before: start it on an empty folder");
+    ensure!(
+        [0, map.cluster].contains(&status.cluster),
+        "{address} has been in another cluster: start it on an empty folder"
+    );
     tell_meta(dialler, Command::AddNode { address: status.address, zone: status.zone })?;
     Ok(format!("Added {address}. Replicas move to it in the background: see `leasehold status`."))
 }

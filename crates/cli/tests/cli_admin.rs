@@ -42,6 +42,27 @@ fn a_node_that_was_removed_while_it_was_down_is_told_and_deletes_its_replicas() 
     assert_eq!(site.ok(&["get", "seat"]), "ann\n");
 }
 
+/// An emptied node is in the same state once a peer with an old map has dialled it.
+#[test]
+fn a_node_that_still_has_its_old_number_is_added_again_at_once() {
+    let mut site = Site::start(4, 2);
+    site.ok(&["put", "seat", "ann"]);
+    let [again, _, _, other] = site.cluster.endpoints().try_into().unwrap();
+    for command in ["drain-node", "remove-node", "add-node"] {
+        site.ok(&[command, &again]);
+    }
+    site.ok(&["drain-node", &other, "--no-wait"]);
+    eventually(|| site.run(&["remove-node", &other]), |ran| ran.code == 0);
+    let status = eventually(|| site.report(&["status"]), |status| status["healthy"] == true);
+    assert_eq!((&status["nodes"][2]["id"], &status["nodes"][2]["address"]), (&5.into(), &again.into()));
+
+    // Every majority now needs it, and its restart must find the new number.
+    site.cluster.kill(0);
+    site.cluster.restart(0).unwrap();
+    site.cluster.kill(1);
+    assert_eq!(site.ok(&["get", "seat"]), "ann\n");
+}
+
 #[test]
 fn only_an_explicit_yes_accepts_the_risk_of_an_empty_disk() {
     let mut site = Site::start(3, 2);

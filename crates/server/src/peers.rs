@@ -58,6 +58,8 @@ struct Peer {
 }
 
 pub struct Peers {
+    /// The node's cluster and number at the last sweep.
+    own: Option<(u64, NodeId)>,
     peers: Vec<Peer>,
     index: FxHashMap<(NodeId, Lane), usize>,
     dirty: Vec<usize>,
@@ -68,7 +70,7 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(routes: Routes, tls: Option<Tls>, registry: Registry) -> Peers {
-        Peers { peers: Vec::new(), index: FxHashMap::default(), dirty: Vec::new(), routes, tls, registry }
+        Peers { own: None, peers: Vec::new(), index: FxHashMap::default(), dirty: Vec::new(), routes, tls, registry }
     }
 
     pub fn send(&mut self, node: &Node, now: u64, lane: Lane, message: &PeerMessage) {
@@ -128,6 +130,11 @@ impl Peers {
 
     /// Keeps the connections to fellows open, sets the tripwires, and drops the connections that have brought no hello.
     pub fn sweep(&mut self, node: &Node, now: u64) {
+        if self.own.is_some_and(|own| node.identity() != Some(own)) {
+            // Their hellos gave a number that this node no longer has.
+            self.peers.iter_mut().for_each(|peer| peer.state = State::Down { until: 0 });
+        }
+        self.own = node.identity();
         for id in fellows(node) {
             if let Some(at) = self.reach(node, now, id, Lane::Work) {
                 self.mark_dirty(at);

@@ -4,7 +4,8 @@
 //! replicas that are trusted.
 //!
 //! Any other empty node learns its number from the peers that dial it. It cannot know what it once
-//! acknowledged, so its replicas start as bad.
+//! acknowledged, so its replicas start as bad. A peer with an old map may give it the number of a node that was
+//! removed from its address. So a removed node, too, takes a new number from those who dial it.
 
 use super::disk::{Change, Position, StoreId};
 use super::io::Io;
@@ -13,6 +14,7 @@ use super::record::{self, NodeRecord, RecoveryState, ReplicaRecord};
 use super::replica::Replica;
 use super::snapshot::Throttle;
 use super::transport::Transport;
+use super::transport::message::Part;
 use super::wal::Wal;
 use super::{Config, Disk, Event, Node};
 use crate::rows::StoreError;
@@ -121,9 +123,30 @@ impl Node {
     pub(super) fn join(&mut self, id: NodeId, map: ClusterMap, starts: Vec<u64>) {
         let founding = Founding { map, starts };
         if self.init(founding.clone()).is_err() && founding.map.is_valid() && founding.map.node(id).is_some() {
-            (self.io.id, self.io.map) = (id, founding.map.into());
-            self.joined();
+            self.join_as(id, founding.map);
         }
+    }
+
+    /// A peer has dialled this node under a higher number. If its map has that at this address, the node has been removed
+    /// and added again. It drops its replicas first, and takes the number from a later offer of the map.
+    pub(super) fn rejoin(&mut self, id: NodeId, parts: Vec<Part>) {
+        for part in parts {
+            let Part::Map { map, .. } = part else { continue };
+            let own = &self.io.map;
+            let listed = map.node(id).is_some_and(|node| node.address == self.address);
+            if !listed || map.cluster != own.cluster || map.epoch < own.epoch || !map.is_valid() {
+                return;
+            } else if own.node(self.io.id).is_some() {
+                return self.adopt_map(*map);
+            } else if self.orphans.is_empty() {
+                return self.join_as(id, *map);
+            }
+        }
+    }
+
+    fn join_as(&mut self, id: NodeId, map: ClusterMap) {
+        (self.io.id, self.io.map) = (id, map.into());
+        self.joined();
     }
 
     fn joined(&mut self) -> u64 {

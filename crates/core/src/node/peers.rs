@@ -42,6 +42,9 @@ impl Node {
     pub fn peer(&mut self, micros: u64, message: PeerMessage) {
         self.advance(micros);
         let PeerMessage { cluster, from, to, epoch, issued, .. } = message;
+        if self.io.id != 0 && to > self.io.id {
+            return self.rejoin(to, message.parts);
+        }
         if self.io.id != 0 && ((cluster, to) != (self.io.map.cluster, self.io.id) || from == to || from == 0) {
             return;
         }

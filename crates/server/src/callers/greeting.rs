@@ -58,11 +58,8 @@ impl Greeter {
         Ok((Kind::Client, if theirs.lane == Lane::Pulse { Class::ClientPulse } else { Class::Client }))
     }
 
-    /// A node that is empty or has been removed learns its number from those who dial its address.
+    /// A node that is empty, or has been removed and added again, learns its number from those who dial its address.
     fn answers_to(&self, callee: NodeId, address: &str, node: &Node) -> bool {
-        match node.identity().zip(node.map()).and_then(|((_, own), map)| map.node(own)) {
-            Some(own) => own.id == callee,
-            None => address == self.address,
-        }
+        address == self.address && node.identity().is_none_or(|(_, own)| callee >= own)
     }
 }
