@@ -1,9 +1,9 @@
 //! The record of a run, which the checks judge once it is over.
 
 use crate::time::{Micros, NEVER};
-use leasehold_coordinator::Error;
+use leasehold_coordinator::{Error, HoldHandle};
 use leasehold_proto::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 
 /// A transaction's writes. `None` deletes.
@@ -20,7 +20,11 @@ pub struct History {
     pub asked: FxHashMap<(TxnId, GroupId), BTreeMap<Key, Vec<Micros>>>,
     /// When a commit request first reached a node.
     pub commit_arrived: FxHashMap<TxnId, Micros>,
+    /// When each request to resume reached a node, in order.
+    pub resumes_arrived: FxHashMap<TxnId, Vec<Micros>>,
+    pub aborts_arrived: FxHashSet<TxnId>,
     pub inspections: Vec<Inspection>,
+    pub listings: Vec<Listing>,
 }
 
 /// One transaction, or one snapshot, as its application saw it.
@@ -32,6 +36,10 @@ pub struct TxnRecord {
     /// It was given an old start timestamp.
     pub historic: bool,
     pub pinned: bool,
+    pub max_hold: Option<Micros>,
+    /// If it began with a resume: when that succeeded, or `NEVER`.
+    pub resumed: Option<Micros>,
+    pub detach: Option<Detach>,
     /// Its identities, each with its primary. Only the last can have held what the application saw.
     pub identities: Vec<(TxnId, GroupId)>,
     pub reads: Vec<Read>,
@@ -48,6 +56,25 @@ pub struct TxnRecord {
     pub ended: Option<Micros>,
     /// Everything that anybody was told of its outcome.
     pub told: Vec<(Told, Micros)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Detach {
+    pub asked: Micros,
+    pub ttl: Micros,
+    /// Both are `Some` once it has succeeded.
+    pub answered: Option<Micros>,
+    pub handle: Option<HoldHandle>,
+    /// The places in [`History::txns`] of those that resumed it.
+    pub resumers: Vec<usize>,
+}
+
+/// All the held keys of one shard, as an application was told them.
+pub struct Listing {
+    pub shard: GroupId,
+    pub asked: Micros,
+    pub answered: Micros,
+    pub keys: Vec<Key>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +126,8 @@ impl History {
                 self.commit_arrived.entry(commit.txn.id).or_insert(now);
                 return;
             }
+            Request::Resume(resume) => return self.resumes_arrived.entry(resume.txn).or_default().push(now),
+            Request::Abort { txn } => return self.aborts_arrived.extend([*txn]),
             _ => return,
         };
         let asked = self.asked.entry((txn.id, group)).or_default();
@@ -121,6 +150,11 @@ impl History {
         logged.filter(|(verdict, _)| Some(*verdict) == won).map(|&(_, when)| when).min().unwrap_or(NEVER)
     }
 
+    /// A holder has its rows until it has a verdict or, if it never commits, lets go.
+    pub fn held_until(&self, txn: &TxnRecord) -> Micros {
+        self.undecided_until(txn).min(txn.let_go.filter(|_| self.commit_arrived(txn).is_none()).unwrap_or(NEVER))
+    }
+
     pub fn committed_at(&self, txn: &TxnRecord) -> Option<Timestamp> {
         match self.verdict(txn)?.0 {
             Verdict::Committed(at) => Some(at),
@@ -130,6 +164,16 @@ impl History {
 }
 
 impl TxnRecord {
+    /// Whether its lease rests on this owner alone, from this moment on.
+    pub fn is_owned_from(&self, moment: Micros) -> bool {
+        self.resumed.unwrap_or(self.began) <= moment && self.detach.is_none()
+    }
+
+    /// Its locks and writes are now in its resumer's record.
+    pub fn is_handed_on(&self) -> bool {
+        self.detach.as_ref().is_some_and(|detach| !detach.resumers.is_empty())
+    }
+
     /// The timestamp that all its reads must hold at.
     pub fn start_ts(&self) -> Option<Timestamp> {
         self.reads.last().map(|read| read.at)

@@ -346,7 +346,7 @@ impl Acquire {
 
     pub fn undo(mut self, txn: &mut Transaction, world: &mut World) {
         txn.set_locked_bytes(world, self.held_bytes);
-        if self.first {
+        if self.first && !txn.verdict().is_some_and(|verdict| ended(verdict).is_deliberate()) {
             txn.discard_identity(world);
         } else if txn.verdict().is_none() {
             self.give_back(txn, world);

@@ -38,7 +38,9 @@ struct Silenced<'a> {
 pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
     let run = Run { history, timeline };
     for txn in &history.txns {
-        for &silence in timeline.spells(Trouble::Silent(txn.app)).iter().filter(|silence| txn.began <= silence.from) {
+        for &silence in
+            timeline.spells(Trouble::Silent(txn.app)).iter().filter(|silence| txn.is_owned_from(silence.from))
+        {
             run.decided(txn, silence, findings);
             for &(id, primary) in &txn.identities {
                 let silenced = Silenced { txn, id, primary, silence };
@@ -50,22 +52,22 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
     history.inspections.iter().for_each(|inspection| run.led(inspection, findings));
 }
 
-impl Run<'_> {
-    /// Whether P4 applies to a lease that ran from `from`: both shards kept a majority, and each lost at
-    /// most one leader as the lease ran out.
-    fn promised(&self, shards: [GroupId; 2], from: Micros, lease: Micros) -> bool {
-        let due = from + lease + HANDOFF;
-        shards.into_iter().all(|shard| {
-            self.timeline.majority(shard, from.saturating_sub(SECOND), due)
-                && self.timeline.failures(shard, from + lease - SECOND, due).count() <= 1
-        })
-    }
+/// Whether P4 applies to a lease that ran from `from`: both shards kept a majority, and each lost at
+/// most one leader as the lease ran out.
+pub fn promised(timeline: &Timeline, shards: [GroupId; 2], from: Micros, lease: Micros) -> bool {
+    let due = from + lease + HANDOFF;
+    shards.into_iter().all(|shard| {
+        timeline.majority(shard, from.saturating_sub(SECOND), due)
+            && timeline.failures(shard, (from + lease).saturating_sub(SECOND), due).count() <= 1
+    })
+}
 
+impl Run<'_> {
     fn decided(&self, txn: &TxnRecord, silence: Spell, findings: &mut Findings) {
         if let (Some(&(id, primary)), Some((_, decided))) = (txn.identities.last(), self.history.verdict(txn))
             && txn.locks.first().is_some_and(|(_, granted)| *granted <= silence.from)
             && decided.min(silence.until) > silence.from + lease(txn) + HANDOFF
-            && self.promised([primary; 2], silence.from, lease(txn))
+            && promised(self.timeline, [primary; 2], silence.from, lease(txn))
         {
             let (from, decided) = (At(silence.from), At(decided));
             findings.broken(Promise::Freed, format!("{id}, silent since {from}, had no verdict until {decided}"));
@@ -96,7 +98,9 @@ impl Run<'_> {
             let Some(rows) = self.history.asked.get(&(id, shard)) else { continue };
             let looks = || timely().filter(|inspection| inspection.shard == shard);
             // A run plans inspections for this deadline only if a transaction with this lease was open.
-            if looks().all(|look| look.at != due - LAST_LOOK) || !self.promised([primary, shard], silence.from, lease) {
+            if looks().all(|look| look.at != due - LAST_LOOK)
+                || !promised(self.timeline, [primary, shard], silence.from, lease)
+            {
                 continue;
             }
             for key in rows.keys().filter(|key| self.ran_from(it, shard, key, due) == silence.from) {
@@ -119,7 +123,7 @@ impl Run<'_> {
         for look in self.history.inspections.iter().filter(late) {
             for lock in look.locks.iter().flatten().filter(|lock| lock.holder == id) {
                 let from = self.ran_from(it, look.shard, &lock.key, look.answered);
-                if look.at >= from + lease + HANDOFF && self.promised([primary, look.shard], from, lease) {
+                if look.at >= from + lease + HANDOFF && promised(self.timeline, [primary, look.shard], from, lease) {
                     let (from, at) = (At(silence.from), At(look.at));
                     findings.broken(Promise::Freed, format!("{id}, silent since {from}, held {:?} at {at}", lock.key));
                 }

@@ -12,7 +12,7 @@ use leasehold_proto::{AbortReason, Verdict};
 const ZOMBIE: Micros = 8 * SECOND;
 
 /// How far replicas' lease clocks may be from true time, on a timely network.
-const CLOCK_ERROR: Micros = 50 * MS;
+pub const CLOCK_ERROR: Micros = 50 * MS;
 
 struct Run<'a> {
     history: &'a History,
@@ -23,7 +23,8 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
     let run = Run { history, timeline };
     for txn in &history.txns {
         run.kept(txn, findings);
-        for silence in timeline.spells(Trouble::Silent(txn.app)).iter().filter(|silence| txn.began <= silence.from) {
+        let owned = txn.resumed.unwrap_or(txn.began);
+        for silence in timeline.spells(Trouble::Silent(txn.app)).iter().filter(|silence| owned <= silence.from) {
             run.no_zombie(txn, silence, findings);
         }
     }
@@ -41,7 +42,8 @@ impl Run<'_> {
             let mut errors = txn.errors.iter().filter(|(_, when)| called < decided && called < *when);
             errors.any(|(error, _)| *error != Error::RolledBack(AbortReason::Expired))
         });
-        let abandoned = failed_otherwise || txn.ended.is_some_and(|when| when < decided);
+        let abandoned = failed_otherwise
+            || txn.ended.into_iter().chain(txn.detach.as_ref().map(|it| it.asked)).any(|when| when < decided);
         if abandoned || !self.timeline.reached(txn.app, primary, from, decided) {
             return;
         }
@@ -59,7 +61,7 @@ impl Run<'_> {
         }
     }
 
-    /// A holder that falls silent before it asks to commit, and stays so for too long, never commits.
+    /// A holder that falls silent before it asks to commit or detach, and stays so for too long, can do neither.
     fn no_zombie(&self, txn: &TxnRecord, silence: &Spell, findings: &mut Findings) {
         let (Some(&(_, primary)), Some((_, granted))) = (txn.identities.last(), txn.locks.first()) else { return };
         let due = silence.from + lease(txn);
@@ -71,15 +73,17 @@ impl Run<'_> {
             (false, true) => due + ZOMBIE,
             (false, false) => return,
         };
-        let woke = self.history.commit_arrived(txn).or(txn.let_go).is_some_and(|when| when >= limit);
+        let detach = txn.detach.as_ref();
+        let asked = detach.map(|detach| detach.asked).or(self.history.commit_arrived(txn)).or(txn.let_go);
+        let woke = asked.is_some_and(|when| when >= limit);
         if *granted > silence.from || silence.until < limit || !woke {
             return;
         }
         findings.tally.count("judged: zombies");
-        if self.history.committed_at(txn).is_some() {
+        if self.history.committed_at(txn).is_some() || detach.is_some_and(|detach| detach.answered.is_some()) {
             let (from, until) = (At(silence.from), At(silence.until));
             findings
-                .broken(Promise::NoZombies, format!("{} was silent from {from} to {until}, and committed", name(txn)));
+                .broken(Promise::NoZombies, format!("{} was silent from {from} to {until}, and went on", name(txn)));
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Judges a finished run against the promises. Nothing here shares logic with the store.
 
 mod freed;
+mod holds;
 mod leases;
 mod outcomes;
 mod service;
@@ -77,6 +78,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     snapshots::check(history, findings);
     freed::check(history, timeline, findings);
     leases::check(history, timeline, findings);
+    holds::check(history, timeline, findings);
     service::check(history, timeline, findings);
 }
 

@@ -4,7 +4,7 @@
 
 use super::{Findings, Promise, name};
 use crate::history::{History, Told, TxnRecord};
-use crate::time::{At, Micros, NEVER};
+use crate::time::{At, Micros};
 use leasehold_proto::{Key, Verdict};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
@@ -42,12 +42,11 @@ fn told_the_verdict(history: &History, txn: &TxnRecord, findings: &mut Findings)
     }
 }
 
-/// A holder has its row from when it hears so until it has a verdict or, if it never commits, lets go.
+/// A holder has its row from when it hears so.
 fn one_holder(history: &History, findings: &mut Findings) {
     let mut tenures: BTreeMap<&Key, Vec<(Micros, Micros, &TxnRecord)>> = BTreeMap::new();
-    for txn in &history.txns {
-        let decided = history.undecided_until(txn);
-        let until = decided.min(txn.let_go.filter(|_| history.commit_arrived(txn).is_none()).unwrap_or(NEVER));
+    for txn in history.txns.iter().filter(|txn| !txn.is_handed_on()) {
+        let until = history.held_until(txn);
         for (key, from) in txn.locks.iter().filter(|(_, from)| *from < until) {
             tenures.entry(key).or_default().push((*from, until, txn));
         }

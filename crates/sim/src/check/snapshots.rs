@@ -48,7 +48,7 @@ pub fn check(history: &History, findings: &mut Findings) {
     let acknowledged = acknowledgements(history);
     for txn in &history.txns {
         txn.refusals.iter().for_each(|refusal| refused_rightly(history, &versions, txn, refusal, findings));
-        if let Some(committed) = history.committed_at(txn) {
+        if let Some(committed) = history.committed_at(txn).filter(|_| !txn.is_handed_on()) {
             wrote_past_nobody(&versions, txn, committed, findings);
         }
         let Some(start) = txn.start_ts() else { continue };
@@ -64,7 +64,8 @@ pub fn check(history: &History, findings: &mut Findings) {
                 .into_iter()
                 .for_each(|at| read_rightly(&versions, txn, read, at, findings));
         }
-        let earlier = acknowledged.partition_point(|&(when, ..)| when < txn.began && !txn.historic);
+        let earlier =
+            acknowledged.partition_point(|&(when, ..)| when < txn.began && !txn.historic && txn.resumed.is_none());
         if let Some(&(_, at, writer)) = acknowledged[..earlier].last().filter(|newest| newest.1 > txn.reads[0].at) {
             let (reader, writer, start) = (name(txn), name(writer), txn.reads[0].at);
             let evidence = format!("{reader} read at {start}, though {writer} had been acknowledged at {at}");

@@ -3,6 +3,7 @@
 use super::mix::pick;
 use super::plan::{Action, Planner};
 use super::{Cue, Run};
+use crate::check::HANDOFF;
 use crate::time::{MS, SECOND};
 use crate::world::TxnIndex;
 use leasehold_coordinator::{Answer, Error, Op, Step};
@@ -56,7 +57,7 @@ impl Run {
         let Some(txn) = worker.txn else { return self.begin(index) };
         if let Some(op) = worker.running.take() {
             self.world.cancel(txn);
-            if matches!(op, Op::Commit { .. } | Op::Rollback) {
+            if matches!(op, Op::Commit { .. } | Op::Rollback | Op::Resume(_)) {
                 worker.steps.clear();
             }
         }
@@ -137,6 +138,10 @@ impl Run {
                 }
             }
             (_, Ok(Answer::Token(token)) | Err(Error::Unknown { token })) => self.gossip.tokens.push(token),
+            (Op::Detach { ttl, .. }, Ok(Answer::Detached(handle))) => {
+                self.gossip.handles.push(handle);
+                self.cues.push(self.world.now + ttl + HANDOFF, Cue::Inspect);
+            }
             (Op::Get(_), Ok(_)) => self.gossip.stamps.extend(self.world.history.txns[txn].start_ts()),
             // Most applications give up at an error, but the transaction must be usable if they do not.
             (_, Err(_)) if self.world.rng.random() => worker.steps.clear(),

@@ -2,8 +2,8 @@
 
 use super::mix::{Mix, pick};
 use crate::time::{MS, Micros, SECOND};
-use leasehold_coordinator::{Op, Options, Token};
-use leasehold_proto::{Expect, Key, Timestamp, Value};
+use leasehold_coordinator::{HoldHandle, Op, Options, Token};
+use leasehold_proto::{Expect, Key, Request, Timestamp, Value};
 use rand::seq::IndexedRandom;
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -28,6 +28,10 @@ pub enum Kind {
     Historian,
     /// Asks about another transaction.
     Inquirer,
+    /// Detaches a checkout, or resumes one that another has detached.
+    Webhook,
+    /// Lists a shard's held keys, or aborts another transaction.
+    Operator,
     /// Any steps in any order.
     Erratic,
     /// Locks, reads other rows, and after a while locks and writes more. Only some shapes draw it.
@@ -35,9 +39,23 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 11] = {
+    pub const ALL: [Kind; 13] = {
         use Kind::*;
-        [Checkout, Payment, TwoCalls, Insistent, BestAvailable, Optimistic, Blind, Reader, Historian, Inquirer, Erratic]
+        [
+            Checkout,
+            Payment,
+            TwoCalls,
+            Insistent,
+            BestAvailable,
+            Optimistic,
+            Blind,
+            Reader,
+            Historian,
+            Inquirer,
+            Webhook,
+            Operator,
+            Erratic,
+        ]
     };
 }
 
@@ -57,6 +75,7 @@ pub enum Action {
 pub struct Gossip {
     pub values: FxHashMap<Key, Value>,
     pub tokens: Vec<Token>,
+    pub handles: Vec<HoldHandle>,
     pub stamps: Vec<Timestamp>,
 }
 
@@ -71,6 +90,7 @@ impl Planner<'_> {
         use Action::*;
         let lease_ms = if self.rng.random_ratio(1, 20) { 2_500 } else { self.mix.lease_ms };
         let mut options = Options { lease_ms, pinned: self.rng.random_ratio(1, 10), ..Options::default() };
+        options.max_hold_ms = self.rng.random_ratio(1, 15).then(|| pick(self.rng, &[30, 300, 3_000]));
         let mut steps = match pick(self.rng, &self.mix.kinds) {
             Kind::Checkout => vec![self.lock(0.5), self.hold(), WriteHeld, self.write(), self.finish()],
             Kind::Payment => vec![self.lock(0.0), WriteHeld, self.finish()],
@@ -92,6 +112,8 @@ impl Planner<'_> {
                 vec![self.read(), self.read()]
             }
             Kind::Inquirer => self.inquiry().into_iter().collect(),
+            Kind::Webhook => return (options, self.webhook().into()),
+            Kind::Operator => vec![self.operation()],
             Kind::Erratic => {
                 let count = self.rng.random_range(1..8);
                 let mut steps: Vec<_> = (0..count).map(|_| self.anything()).collect();
@@ -103,6 +125,39 @@ impl Planner<'_> {
             steps.insert(self.rng.random_range(0..steps.len()), Run(Op::Token));
         }
         (options, steps.into())
+    }
+
+    /// Handles are tried again and again, so resumers race. The old owner tries to go on too.
+    fn webhook(&mut self) -> Vec<Action> {
+        let handles = &self.gossip.handles;
+        let recent = &handles[handles.len().saturating_sub(pick(self.rng, &[1, 1, 4]))..];
+        let mut steps = match recent.choose(self.rng).filter(|_| self.rng.random_ratio(2, 3)) {
+            Some(&handle) => vec![self.run(Op::Resume(handle))],
+            None => vec![self.lock(0.2), Action::WriteHeld],
+        };
+        let is_first = steps.len() > 1;
+        steps.extend((0..self.rng.random_range(0..3)).map(|_| self.anything()).collect::<Vec<_>>());
+        if is_first || self.rng.random_ratio(1, 4) {
+            let (ttl, secret) = (pick(self.rng, &[50 * MS, SECOND, 4 * SECOND]), self.rng.random());
+            steps.extend([self.hold(), self.run(Op::Detach { ttl, secret })]);
+        }
+        steps.extend([self.hold(), Action::WriteHeld, self.finish()]);
+        steps
+    }
+
+    fn operation(&mut self) -> Action {
+        let group = self.rng.random_range(0..self.mix.setup.shards);
+        let targets = [
+            self.gossip.tokens.last().map(|it| (it.txn, it.primary)),
+            self.gossip.handles.last().map(|it| (it.txn, it.primary)),
+            None,
+        ];
+        Action::Run(match pick(self.rng, &targets) {
+            Some((txn, primary)) => {
+                Op::Raw { group: pick(self.rng, &[primary, group]), request: Request::Abort { txn } }
+            }
+            None => Op::Raw { group, request: Request::Held { start: Key::new(), end: None, limit: u32::MAX } },
+        })
     }
 
     fn anything(&mut self) -> Action {

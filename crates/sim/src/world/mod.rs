@@ -7,6 +7,7 @@
 
 mod app;
 mod fault;
+mod handing_on;
 mod links;
 mod server;
 mod session;

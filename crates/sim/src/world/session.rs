@@ -1,10 +1,10 @@
 //! Runs a driver's operations, and records what the application saw.
 
 use super::{Happening, World};
-use crate::history::{Read, Refusal, Seen, Told, TxnRecord};
-use crate::time::Micros;
-use leasehold_coordinator::{Answer, Error, Handle, Op, Options, Outcome, PAGE_BYTES, Status, Step, Token};
-use leasehold_proto::{Key, Timestamp, Value};
+use crate::history::{Listing, Read, Refusal, Seen, Told, TxnRecord};
+use crate::time::{MS, Micros};
+use leasehold_coordinator::{Answer, Error, Handle, Op, Options, Outcome, PAGE_BYTES, Status, Step};
+use leasehold_proto::{Key, Request, Response, Timestamp, TxnId, Value, Verdict};
 
 /// A transaction's place in [`crate::history::History::txns`].
 pub type TxnIndex = usize;
@@ -17,13 +17,22 @@ pub(super) struct Session {
 
 impl World {
     pub fn begin(&mut self, app: usize, options: Options) -> TxnIndex {
-        let (lease_ms, historic) = (options.lease_ms, options.start_ts != Timestamp::NONE);
+        let (max_hold, historic) = (options.max_hold_ms.map(|ms| ms * MS), options.start_ts != Timestamp::NONE);
         let pinned = options.pinned;
         let handle = self.coordinate(app, |coordinator, _| coordinator.begin(options)).expect("valid options");
         let txn = self.sessions.len();
         self.sessions.push(Session { app, handle, running: None });
         self.apps[app].txns.insert(handle, txn);
-        self.history.txns.push(TxnRecord { app, lease_ms, historic, pinned, began: self.now, ..TxnRecord::default() });
+        let lease_ms = self.txn_status(txn).expect("it has just begun").lease_ms;
+        self.history.txns.push(TxnRecord {
+            app,
+            lease_ms,
+            historic,
+            pinned,
+            max_hold,
+            began: self.now,
+            ..TxnRecord::default()
+        });
         txn
     }
 
@@ -38,8 +47,11 @@ impl World {
     pub fn submit(&mut self, txn: TxnIndex, op: Op) {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} starts {op:?}"));
-        if matches!(op, Op::Commit { .. } | Op::Rollback) {
-            self.history.txns[txn].let_go.get_or_insert(self.now);
+        match op {
+            Op::Commit { .. } | Op::Rollback => self.lets_go(txn),
+            Op::Detach { ttl, .. } => self.detach_asked(txn, ttl),
+            Op::Resume(_) => self.resume_asked(txn),
+            _ => {}
         }
         if let Op::Rollback = op {
             self.history.txns[txn].ended.get_or_insert(self.now);
@@ -67,11 +79,18 @@ impl World {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} ends"));
         self.note_identity(txn);
-        let record = &mut self.history.txns[txn];
-        record.let_go.get_or_insert(self.now);
-        record.ended.get_or_insert(self.now);
+        self.lets_go(txn);
+        self.history.txns[txn].ended.get_or_insert(self.now);
         self.apps[app].txns.remove(&handle);
         self.coordinate(app, |coordinator, now| coordinator.end(now, handle));
+    }
+
+    /// Once it has detached, it has nothing to let go of.
+    fn lets_go(&mut self, txn: TxnIndex) {
+        let record = &mut self.history.txns[txn];
+        if record.detach.as_ref().is_none_or(|detach| detach.answered.is_none()) {
+            record.let_go.get_or_insert(self.now);
+        }
     }
 
     /// The coordinator forgets the transaction, and tells nobody.
@@ -122,21 +141,40 @@ impl World {
         };
         prompt_calls.extend((!may_wait).then_some((started, self.now)));
         match (op, &result) {
-            (Op::Outcome(token) | Op::Settle(token), Ok(Answer::Outcome(outcome))) => self.heard_of(token, *outcome),
+            (Op::Outcome(token) | Op::Settle(token), Ok(Answer::Outcome(outcome))) => {
+                self.heard_of(token.txn, *outcome)
+            }
+            (Op::Detach { .. }, _) => self.detach_answered(txn, started, &result),
+            (Op::Resume(handle), Ok(_)) => self.resumed(txn, handle),
+            (Op::Resume(handle), &Err(Error::Committed { at })) => self.heard_of(handle.txn, Outcome::Committed(at)),
+            (Op::Resume(handle), &Err(Error::RolledBack(why))) => self.heard_of(handle.txn, Outcome::RolledBack(why)),
+            (Op::Raw { group, request }, Ok(Answer::Reply(reply))) => match (request, reply.response.clone()) {
+                (Request::Abort { txn }, Response::Decided(Verdict::Committed(at))) => {
+                    self.heard_of(txn, Outcome::Committed(at))
+                }
+                (Request::Abort { txn }, Response::Decided(Verdict::RolledBack { reason, .. })) => {
+                    self.heard_of(txn, Outcome::RolledBack(reason))
+                }
+                (Request::Held { .. }, Response::Held { keys, resume: None }) => {
+                    self.history.listings.push(Listing { shard: group, asked: started, answered: self.now, keys });
+                }
+                _ => {}
+            },
+            (_, Err(Error::Detached)) => {}
             (Op::Outcome(_) | Op::Settle(_), _) => {}
             (op, result) => record(&mut self.history.txns[txn], self.now, status.start_ts, op, result),
         }
         self.happenings.push_back(Happening::Done(txn, result));
     }
 
-    fn heard_of(&mut self, token: Token, outcome: Outcome) {
+    fn heard_of(&mut self, txn: TxnId, outcome: Outcome) {
         let told = match outcome {
             Outcome::Committed(at) => Told::Committed(at),
             Outcome::RolledBack(_) => Told::RolledBack,
             Outcome::Undecided => return,
         };
         let mut txns = self.history.txns.iter_mut().rev();
-        let subject = txns.find(|txn| txn.identities.iter().any(|(id, _)| *id == token.txn));
+        let subject = txns.find(|it| !it.is_handed_on() && it.identities.iter().any(|(id, _)| *id == txn));
         subject.expect("a token of no transaction").told.push((told, self.now));
     }
 }

@@ -1,0 +1,46 @@
+//! Records how a transaction passes from one owner to the next. Each owner has a record of its own.
+
+use super::{TxnIndex, World};
+use crate::history::{Detach, TxnRecord};
+use crate::time::{Micros, NEVER};
+use leasehold_coordinator::{Answer, Error, HoldHandle};
+
+impl World {
+    /// From here until it is known to have worked, the owner counts as letting go.
+    pub(super) fn detach_asked(&mut self, txn: TxnIndex, ttl: Micros) {
+        let record = &mut self.history.txns[txn];
+        if record.let_go.is_none() && record.detach.is_none() {
+            record.let_go = Some(self.now);
+            record.detach = Some(Detach { asked: self.now, ttl, answered: None, handle: None, resumers: Vec::new() });
+        }
+    }
+
+    pub(super) fn detach_answered(&mut self, txn: TxnIndex, asked: Micros, result: &Result<Answer, Error>) {
+        let record = &mut self.history.txns[txn];
+        let Some(detach) = record.detach.as_mut().filter(|detach| detach.answered.is_none()) else { return };
+        match *result {
+            Ok(Answer::Detached(handle)) => {
+                (detach.answered, detach.handle, record.let_go) = (Some(self.now), Some(handle), None);
+            }
+            Err(Error::Invalid(_)) if detach.asked == asked => (record.detach, record.let_go) = (None, None),
+            _ => {}
+        }
+    }
+
+    pub(super) fn resume_asked(&mut self, txn: TxnIndex) {
+        let record = &mut self.history.txns[txn];
+        (record.resumed, record.historic, record.max_hold) = (Some(NEVER), true, None);
+    }
+
+    /// The resumer takes over all that the old owner had, so that its reads and its commit are judged as one transaction's.
+    pub(super) fn resumed(&mut self, txn: TxnIndex, handle: HoldHandle) {
+        let gave_it = |old: &&mut TxnRecord| old.detach.as_ref().is_some_and(|detach| detach.handle == Some(handle));
+        let old = self.history.txns.iter_mut().rfind(gave_it).expect("a handle of no transaction");
+        old.detach.iter_mut().for_each(|detach| detach.resumers.push(txn));
+        let (writes, reads, locks) = (std::mem::take(&mut old.writes), old.reads.clone(), old.locks.clone());
+        let TxnRecord { lease_ms, historic, pinned, max_hold, .. } = *old;
+        let new = &mut self.history.txns[txn];
+        let resumed = Some(self.now);
+        *new = TxnRecord { lease_ms, historic, pinned, max_hold, resumed, writes, reads, locks, ..std::mem::take(new) };
+    }
+}
