@@ -40,11 +40,15 @@ pub enum Event {
         clock_error_us: Micros,
     },
     /// Names the storage nodes, and states that every fault is on record.
-    Cluster { nodes: Vec<String> },
+    Cluster {
+        nodes: Vec<String>,
+    },
     /// Something that was done to nodes or clients.
     Fault(Fault),
     /// All faults have been undone, and the store is expected to serve again.
-    Calm { t: Micros },
+    Calm {
+        t: Micros,
+    },
     /// A transaction is about to begin. Without a lease it is a read-only snapshot.
     Begin {
         t: Micros,
@@ -58,9 +62,42 @@ pub enum Event {
         /// Its start timestamp never moves, as a snapshot's does not.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pinned: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        max_hold_ms: Option<u32>,
+    },
+    /// A client is about to resume the detached transaction `of`, which goes on under the new name if it succeeds.
+    Resume {
+        t: Micros,
+        txn: String,
+        client: String,
+        of: String,
+    },
+    /// The resume has succeeded. Otherwise it is answered as `failed`.
+    Resumed {
+        t: Micros,
+        txn: String,
+    },
+    /// The transaction is about to detach. If that fails, its next line is a rollback.
+    Detach {
+        t: Micros,
+        txn: String,
+        ttl_ms: u32,
+    },
+    Detached {
+        t: Micros,
+        txn: String,
+    },
+    /// An operator is about to abort the transaction.
+    Abort {
+        t: Micros,
+        txn: String,
     },
     /// A read of single keys, without locks.
-    Get { t: Micros, txn: String, keys: Vec<String> },
+    Get {
+        t: Micros,
+        txn: String,
+        keys: Vec<String>,
+    },
     /// A read of the first `limit` rows in `from..to`.
     Scan {
         t: Micros,
@@ -85,8 +122,13 @@ pub enum Event {
         take: Option<u32>,
     },
     /// The answer to the transaction's last get, scan or lock.
-    Rows { t: Micros, txn: String, start_ts: u64, rows: Vec<(String, Option<String>)> },
-    /// The transaction's last get, scan or lock failed.
+    Rows {
+        t: Micros,
+        txn: String,
+        start_ts: u64,
+        rows: Vec<(String, Option<String>)>,
+    },
+    /// The transaction's last get, scan, lock or resume failed.
     Failed {
         t: Micros,
         txn: String,
@@ -109,7 +151,10 @@ pub enum Event {
         token: Option<String>,
     },
     /// The transaction is about to be rolled back or dropped.
-    Rollback { t: Micros, txn: String },
+    Rollback {
+        t: Micros,
+        txn: String,
+    },
     /// What any client was told of the transaction's end.
     Outcome {
         t: Micros,
@@ -135,6 +180,12 @@ pub enum Failure {
     Conflict,
     /// The transaction's lease ran out.
     Expired,
+    /// An operator or its `max_hold` ended the transaction.
+    Aborted,
+    /// Another had resumed the transaction.
+    Resumed,
+    /// The transaction to resume had been rolled back, or forgotten.
+    Lapsed,
     /// The client stopped waiting for the answer.
     Cancelled,
     TooOld,
@@ -150,6 +201,8 @@ pub enum Outcome {
     RolledBack,
     /// Rolled back because its lease ran out.
     Expired,
+    /// Rolled back by an operator, or by its `max_hold`.
+    Aborted,
     /// No answer, not decided yet, or too old to tell.
     Unknown,
 }

@@ -97,6 +97,19 @@ impl Story {
         self.step(txn, json!({"type": "rollback"}))
     }
 
+    fn detach(self, txn: &str, ttl_ms: u32) -> Self {
+        self.step(txn, json!({"type": "detach", "ttl_ms": ttl_ms})).step(txn, json!({"type": "detached"}))
+    }
+
+    fn try_resume(mut self, txn: &str, of: &str) -> Self {
+        self.begun.push(txn.to_owned());
+        self.step(txn, json!({"type": "resume", "client": txn, "of": of}))
+    }
+
+    fn resume(self, txn: &str, of: &str) -> Self {
+        self.try_resume(txn, of).step(txn, json!({"type": "resumed"}))
+    }
+
     fn fault(self, kind: &str, target: &str, peers: &[&str], ms: std::ops::Range<u64>) -> Self {
         let (from, to) = (ms.start * 1000, ms.end * 1000);
         self.line(json!({"type": "fault", "kind": kind, "target": target, "peers": peers, "from": from, "until": to}))
@@ -318,7 +331,7 @@ fn the_store_does_not_recover() {
 
 #[test]
 fn an_empty_check_says_so() {
-    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 9);
+    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 11);
     let text = held().at(20_000).commit_is("ann", "expired").text;
     let unvouched: String = text.split_inclusive('\n').filter(|line| !line.contains("cluster")).collect();
     let report = check_text(&unvouched).unwrap();
@@ -343,4 +356,46 @@ fn bad_files_get_clear_errors() {
     refused(&sold().fault("cut", "a", &["d"], 0..1).text, "\"d\" is not one of the cluster's nodes");
     let torn = check_text(&(sold().text + "{\"type\":\"beg")).unwrap();
     assert!(torn.notes[0].contains("story.jsonl:8: ignored a last line"), "{torn}");
+}
+
+#[test]
+fn a_detached_transaction_has_one_resumer_who_commits_all_of_it() {
+    let resumed =
+        || held().detach("ann", 30_000).fault("kill", "ann", &[], 2_000..99_000).at(20_000).resume("bob", "ann");
+    let bought = || resumed().put("bob", "y").commit("bob", 10);
+    let whole = bought().try_resume("cat", "ann").failed("cat", "resumed").get("dee", 11, "x", "ann");
+    assert_eq!(whole.passes().judged.resumes, 1);
+    bought().get("dee", 11, "x", "").shows(&[Kind::LostCommit]);
+    resumed().resume("cat", "ann").shows(&[Kind::TwoHolders]);
+    resumed().lock("cat", 2, "x", "").rollback("cat").commit("bob", 10).shows(&[Kind::TwoHolders]);
+    resumed().at(30_000).commit_is("bob", "expired").shows(&[Kind::LostLiveLock]);
+}
+
+#[test]
+fn a_detached_hold_lasts_for_its_time_and_no_longer() {
+    let detached = || held().detach("ann", 30_000);
+    detached().at(20_000).try_resume("bob", "ann").failed("bob", "lapsed").shows(&[Kind::LostLiveLock]);
+    detached().at(20_000).lock("bob", 2, "x", "").shows(&[Kind::LostLiveLock]);
+    detached().at(32_000).try_resume("bob", "ann").failed("bob", "lapsed").passes();
+    detached().at(34_000).resume("bob", "ann").shows(&[Kind::ZombieCommit]);
+    let waits_until = |ms| detached().at(20_000).ask("bob", "x", 30_000).at(ms).rows("bob", 2, &[("x", "")]);
+    assert_eq!(waits_until(32_000).passes().judged.p4_handoffs, 1);
+    waits_until(34_000).shows(&[Kind::LateHandoff]);
+    held().fault("pause", "ann", &[], 2_000..15_000).at(15_000).detach("ann", 9_000).shows(&[Kind::ZombieCommit]);
+}
+
+#[test]
+fn only_an_operator_or_its_own_limit_ends_a_live_holder() {
+    let aborted = || held().step("ann", json!({"type": "abort"})).told("ann", "aborted");
+    assert_eq!(aborted().lock("bob", 2, "x", "").commit_is("ann", "aborted").passes().judged.aborts, 1);
+    aborted().commit("ann", 10).shows(&[Kind::TwoOutcomes]);
+    held().commit_is("ann", "aborted").shows(&[Kind::LostLiveLock]);
+
+    let limited = |ms| {
+        let begin = json!({"type": "begin", "t": 1_000_000, "txn": "ann", "client": "ann", "lease_ms": 5000, "max_hold_ms": 9000});
+        Story { begun: vec!["ann".into()], ..Story::new().line(begin) }.lock("ann", 1, "x", "").put("ann", "x").at(ms)
+    };
+    limited(10_000).commit_is("ann", "aborted").passes();
+    limited(5_000).commit_is("ann", "aborted").shows(&[Kind::LostLiveLock]);
+    limited(13_000).commit("ann", 10).shows(&[Kind::ZombieCommit]);
 }

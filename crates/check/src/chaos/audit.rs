@@ -73,7 +73,7 @@ async fn persist(mut step: impl AsyncFnMut() -> Result<bool>) -> Result<bool> {
     Ok(false)
 }
 
-async fn lock_and_release(session: &Session, keys: &[String], wait: Duration) -> Result<bool> {
+pub async fn lock_and_release(session: &Session, keys: &[String], wait: Duration) -> Result<bool> {
     let Some(mut txn) = session.begin(LEASE, Start::Usual).await? else { return Ok(false) };
     let granted = txn.lock(keys, Mode::Wait(wait)).await?.is_some();
     txn.rollback(true).await.map(|()| granted)

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::handles::Handles;
 use super::recorded::Session;
 use super::tail::Tail;
 use super::workload::Workload;
@@ -64,7 +65,15 @@ pub fn run(args: &Args, name: &str, dir: &Path, seed: u64) -> Result<()> {
                     () = told_to_stop() => Err(anyhow::anyhow!("interrupted")),
                 };
             }
-            load(args, &session, name, seed, timeout(Duration::from_secs(args.secs), told_to_stop())).await
+            load(
+                args,
+                &session,
+                Handles::new(dir, name),
+                name,
+                seed,
+                timeout(Duration::from_secs(args.secs), told_to_stop()),
+            )
+            .await
         };
         tokio::select! {
             done = work => done?,
@@ -92,13 +101,21 @@ pub async fn connect(endpoints: &[String], name: &str, recorder: &Arc<Recorder>,
     }
 }
 
-async fn load(args: &Args, session: &Arc<Session>, name: &str, seed: u64, end: impl Future) -> Result<()> {
+async fn load(
+    args: &Args,
+    session: &Arc<Session>,
+    handles: Handles,
+    name: &str,
+    seed: u64,
+    end: impl Future,
+) -> Result<()> {
     let (stop, stopped) = watch::channel(false);
-    let mut tasks = JoinSet::new();
+    let (mut tasks, handles) = (JoinSet::new(), Arc::new(handles));
     for task in 0..HOLDERS + args.tasks {
         let (session, stopped, think, rng) = (session.clone(), stopped.clone(), args.think, rng(seed, (name, task)));
+        let handles = handles.clone();
         tasks.spawn(async move {
-            let mut workload = Workload::new(&session, seed, rng, stopped);
+            let mut workload = Workload::new(&session, &handles, seed, rng, stopped);
             while workload.think(think).await {
                 if task < HOLDERS { workload.long().await } else { workload.short().await }?;
             }

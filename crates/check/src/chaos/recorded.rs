@@ -8,7 +8,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use leasehold::{AbortReason, Bytes, Client, Error, Expect, Snapshot, Timestamp, Token, Transaction, TxnOptions};
+use leasehold::proto::{Request, Response, Txn, Verdict};
+use leasehold::{
+    AbortReason, Bytes, Client, Error, Expect, HoldHandle, Snapshot, Timestamp, Token, Transaction, TxnOptions,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::history::{Event, Failure, Outcome, Recorder, now};
@@ -33,6 +36,8 @@ pub enum Start {
     Usual,
     Pinned,
     Now,
+    /// As usual, with a `max_hold` of one lease.
+    Limited,
 }
 
 /// How to lock.
@@ -67,8 +72,12 @@ impl Session {
         &self.db
     }
 
+    fn next_name(&self) -> String {
+        format!("{}:{}", self.name, self.count.fetch_add(1, Ordering::Relaxed))
+    }
+
     fn announce(&self, lease: Option<Duration>, start: Start) -> Result<String> {
-        let txn = format!("{}:{}", self.name, self.count.fetch_add(1, Ordering::Relaxed));
+        let txn = self.next_name();
         let lease_ms = lease.map(|lease| lease.as_millis() as u32);
         self.recorder.record(&Event::Begin {
             t: now(),
@@ -77,6 +86,7 @@ impl Session {
             lease_ms,
             start_now: start == Start::Now,
             pinned: start == Start::Pinned,
+            max_hold_ms: lease.filter(|_| start == Start::Limited).map(|lease| lease.as_millis() as u32),
         })?;
         Ok(txn)
     }
@@ -87,9 +97,43 @@ impl Session {
             Start::Usual => TxnOptions::default(),
             Start::Pinned => TxnOptions::default().pinned(),
             Start::Now => TxnOptions::default().start_now(),
+            Start::Limited => TxnOptions::default().max_hold(lease),
         };
         let txn = self.db.begin_with(options.lease(lease)).await.ok();
         Ok(txn.map(|txn| Recorded { session: self, name, view: View::Txn(Box::new(txn)), deletes: false }))
+    }
+
+    pub async fn resume(&self, of: String, handle: HoldHandle) -> Result<Option<Recorded<'_>>> {
+        let name = self.next_name();
+        self.recorder.record(&Event::Resume { t: now(), txn: name.clone(), client: self.name.clone(), of })?;
+        match self.db.resume(handle).await {
+            Ok(txn) => {
+                self.recorder.record(&Event::Resumed { t: now(), txn: name.clone() })?;
+                // An earlier owner may have deleted a row.
+                Ok(Some(Recorded { session: self, name, view: View::Txn(Box::new(txn)), deletes: true }))
+            }
+            Err(error) => {
+                let detail = error.to_string();
+                let error = match error {
+                    Error::AlreadyResumed | Error::Committed { .. } => Failure::Resumed,
+                    Error::RolledBack(_) | Error::TooOld => Failure::Lapsed,
+                    error => failure(&error),
+                };
+                self.recorder.record(&Event::Failed { t: now(), txn: name, error, detail }).map(|()| None)
+            }
+        }
+    }
+
+    /// Aborts a transaction, as an operator would.
+    pub async fn abort(&self, txn: &str, Txn { id, primary, .. }: Txn) -> Result<()> {
+        self.recorder.record(&Event::Abort { t: now(), txn: txn.to_owned() })?;
+        match self.db.call_leader(primary, Request::Abort { txn: id }).await.map(|reply| reply.response) {
+            Ok(Response::Decided(Verdict::Committed(at))) => self.told(txn, Ok(at)).map(drop),
+            Ok(Response::Decided(Verdict::RolledBack { reason, .. })) => {
+                self.told(txn, Err(Error::RolledBack(reason))).map(drop)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub async fn snapshot(&self) -> Result<Option<Recorded<'_>>> {
@@ -127,6 +171,7 @@ impl Session {
             Ok(_) => Outcome::Committed,
             Err(Error::Unknown { .. }) => Outcome::Unknown,
             Err(Error::RolledBack(AbortReason::Expired | AbortReason::NeverOpened)) => Outcome::Expired,
+            Err(Error::RolledBack(AbortReason::Aborted | AbortReason::MaxHold)) => Outcome::Aborted,
             Err(_) => Outcome::RolledBack,
         };
         let detail = result.as_ref().err().map(|error| error.kind().to_owned()).unwrap_or_default();
@@ -247,6 +292,19 @@ impl Recorded<'_> {
         Ok((outcome, token))
     }
 
+    /// Once it holds a lock.
+    pub fn identity(&mut self) -> Result<Option<Txn>> {
+        let txn = self.txn()?;
+        Ok(txn.identity().filter(|_| txn.lease() != leasehold::Lease::None))
+    }
+
+    /// Drops the transaction if that fails.
+    pub async fn detach(mut self, ttl: Duration) -> Result<Option<HoldHandle>> {
+        self.record(|t, txn| Event::Detach { t, txn, ttl_ms: ttl.as_millis() as u32 })?;
+        let Ok(handle) = self.txn()?.detach(ttl).await else { return self.rollback(false).await.map(|()| None) };
+        self.record(|t, txn| Event::Detached { t, txn }).map(|()| Some(handle))
+    }
+
     /// Rolls back and waits for the verdict, or just drops the transaction.
     pub async fn rollback(self, wait: bool) -> Result<()> {
         self.record(|t, txn| Event::Rollback { t, txn })?;
@@ -269,21 +327,25 @@ impl Recorded<'_> {
             }
             Err(error) => error,
         };
-        let failure = match error {
-            Error::Locked { .. } | Error::LockTimeout { .. } => Failure::Busy,
-            Error::Unexpected { .. } => Failure::Condition,
-            Error::Conflict { .. } => Failure::Conflict,
-            Error::Deadlock => Failure::Deadlock,
-            Error::RolledBack(_) => Failure::Expired,
-            Error::Overloaded | Error::Unavailable(_) => Failure::Unavailable,
-            Error::TooOld => Failure::TooOld,
-            _ => Failure::Other,
-        };
-        self.failed(failure, error.to_string())
+        self.failed(failure(&error), error.to_string())
     }
 
     fn failed(&mut self, error: Failure, detail: String) -> Result<Option<Rows>> {
         self.record(|t, txn| Event::Failed { t, txn, error, detail }).map(|()| None)
+    }
+}
+
+fn failure(error: &Error) -> Failure {
+    match error {
+        Error::Locked { .. } | Error::LockTimeout { .. } => Failure::Busy,
+        Error::Unexpected { .. } => Failure::Condition,
+        Error::Conflict { .. } => Failure::Conflict,
+        Error::Deadlock => Failure::Deadlock,
+        Error::RolledBack(AbortReason::Aborted | AbortReason::MaxHold) => Failure::Aborted,
+        Error::RolledBack(_) => Failure::Expired,
+        Error::Overloaded | Error::Unavailable(_) => Failure::Unavailable,
+        Error::TooOld => Failure::TooOld,
+        _ => Failure::Other,
     }
 }
 

@@ -53,7 +53,9 @@ impl Tail {
                 Event::Write { txn, key, .. } => self.touch(&txn, vec![key]),
                 Event::Commit { txn, token, .. } => self.open.entry(txn).or_default().token = token,
                 Event::Outcome { outcome: Outcome::Unknown, .. } => {}
-                Event::Outcome { txn, .. } | Event::Rollback { txn, .. } => drop(self.open.remove(&txn)),
+                Event::Outcome { txn, .. } | Event::Rollback { txn, .. } | Event::Detached { txn, .. } => {
+                    drop(self.open.remove(&txn))
+                }
                 _ => {}
             }
         }

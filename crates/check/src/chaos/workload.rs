@@ -14,6 +14,8 @@ use rand::seq::IndexedRandom;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::audit::lock_and_release;
+use super::handles::Handles;
 use super::recorded::{Mode, Recorded, Rows, Session, Start};
 use crate::history::Outcome;
 
@@ -42,6 +44,7 @@ pub fn prefix(seed: u64) -> String {
 /// One task's source of transactions.
 pub struct Workload<'a> {
     session: &'a Session,
+    handles: &'a Handles,
     prefix: String,
     rng: SmallRng,
     values: u64,
@@ -49,8 +52,14 @@ pub struct Workload<'a> {
 }
 
 impl<'a> Workload<'a> {
-    pub fn new(session: &'a Session, seed: u64, rng: SmallRng, stopped: watch::Receiver<bool>) -> Self {
-        Self { session, prefix: prefix(seed), rng, values: 0, stopped }
+    pub fn new(
+        session: &'a Session,
+        handles: &'a Handles,
+        seed: u64,
+        rng: SmallRng,
+        stopped: watch::Receiver<bool>,
+    ) -> Self {
+        Self { session, handles, prefix: prefix(seed), rng, values: 0, stopped }
     }
 
     /// Pauses between two transactions, and returns whether to go on.
@@ -67,6 +76,9 @@ impl<'a> Workload<'a> {
     /// Runs one transaction that holds nothing for long.
     pub async fn short(&mut self) -> Result<()> {
         let shape = self.rng.random_range(0..100);
+        if shape < 3 {
+            return self.webhook().await;
+        }
         if shape < 15 {
             return self.snapshot(Duration::ZERO).await;
         }
@@ -79,7 +91,55 @@ impl<'a> Workload<'a> {
             70..77 => self.browse(&mut txn).await?,
             _ => Some(self.arbitrary(&mut txn).await?),
         };
-        self.finish(txn, to_write).await
+        match (self.rng.random_range(0..50), to_write) {
+            (0, Some(keys)) => self.detach(txn, keys).await,
+            (1, keys) => self.finish_while_aborted(txn, keys).await,
+            (_, keys) => self.finish(txn, keys).await,
+        }
+    }
+
+    /// Tries the latest handle that any coordinator has published, as others do.
+    async fn webhook(&mut self) -> Result<()> {
+        let Some((of, handle)) = self.handles.latest()? else { return Ok(()) };
+        let Some(mut txn) = self.session.resume(of, handle).await? else { return Ok(()) };
+        let keys = if self.chance(0.5) { self.arbitrary(&mut txn).await? } else { Vec::new() };
+        if self.chance(0.2) { self.detach(txn, keys).await } else { self.finish(txn, Some(keys)).await }
+    }
+
+    /// The time is short, since a handle may be replaced before anybody has tried it.
+    async fn detach(&mut self, mut txn: Recorded<'_>, keys: Vec<String>) -> Result<()> {
+        keys.iter().try_for_each(|key| self.write(&mut txn, key))?;
+        let name = txn.name().to_owned();
+        txn.detach(self.millis(1..200)).await?.map_or(Ok(()), |handle| self.handles.publish(&name, handle))
+    }
+
+    /// Detaches for seconds, and then resumes in time or too late, or waits in line for the row.
+    async fn park(&mut self, mut txn: Recorded<'_>, keys: Vec<String>) -> Result<()> {
+        keys.iter().try_for_each(|key| self.write(&mut txn, key))?;
+        let (name, own, ttl) = (txn.name().to_owned(), self.own(&txn, 1), self.millis(500..7_000));
+        let Some(handle) = txn.detach(ttl).await? else { return Ok(()) };
+        if self.chance(0.3) {
+            return lock_and_release(self.session, &[own], ttl + LEASE).await.map(drop);
+        }
+        let away = self.millis(0..ttl.as_millis() as u64 + 3_000);
+        self.pause(away).await;
+        let Some(mut txn) = self.session.resume(name, handle).await? else { return Ok(()) };
+        let hold = self.millis(0..6_000);
+        self.pause(hold).await;
+        self.read(&mut txn).await?;
+        self.finish(txn, Some(Vec::new())).await
+    }
+
+    /// An operator's abort races the commit.
+    async fn finish_while_aborted(&mut self, mut txn: Recorded<'_>, keys: Option<Vec<String>>) -> Result<()> {
+        let (session, name, identity, delay) =
+            (self.session, txn.name().to_owned(), txn.identity()?, self.millis(0..3));
+        let Some(identity) = identity else { return self.finish(txn, keys).await };
+        let finish = async {
+            sleep(delay).await;
+            self.finish(txn, keys).await
+        };
+        tokio::try_join!(finish, session.abort(&name, identity)).map(drop)
     }
 
     /// Runs one transaction that is big or outlasts its lease, or one snapshot that outlasts the history window.
@@ -106,7 +166,7 @@ impl<'a> Workload<'a> {
             1 => held.extend(txn.lock(&self.some_keys(), self.mode()).await?.into_iter().flat_map(keys_of)),
             _ => {}
         }
-        self.finish(txn, Some(held)).await
+        if self.chance(0.25) { self.park(txn, held).await } else { self.finish(txn, Some(held)).await }
     }
 
     async fn begin(&mut self) -> Result<Option<Recorded<'a>>> {
@@ -114,6 +174,7 @@ impl<'a> Workload<'a> {
         let start = match self.rng.random_range(0..20) {
             0 => Start::Pinned,
             1 => Start::Now,
+            2 => Start::Limited,
             _ => Start::Usual,
         };
         self.session.begin(lease, start).await

@@ -8,7 +8,7 @@
 use rustc_hash::FxHashMap;
 
 use super::conditions::{Conditions, HANDOFF};
-use super::model::{Call, History, Key, Line, NEVER, Reply, Request, Txn, TxnId};
+use super::model::{Call, Detach, History, Key, Line, NEVER, Reply, Request, Txn, TxnId};
 use super::report::{Findings, Kind};
 use crate::history::{Failure, Micros, SECOND};
 
@@ -37,9 +37,18 @@ pub fn check(history: &History, conditions: &Conditions, findings: &mut Findings
     }
     let mut claims = FxHashMap::<Key, Vec<Claim>>::default();
     for (id, txn) in history.each_txn() {
-        for call in &txn.calls {
+        for (index, call) in txn.calls.iter().enumerate() {
             if let Request::Lock { keys, .. } = &call.request {
-                let made = claims_from(id, txn, call.sent.t, call.sent.line, conditions);
+                let (sent, asked) = (call.sent.t, call.sent.line);
+                let from = if index < txn.inherited { txn.owned_from().t } else { sent };
+                let mut made = claims_from(id, txn, from, asked, conditions);
+                made[0].from = sent;
+                // One that may have resumed it unawares has had a lease too.
+                for attempt in txn.attempts.iter().map(|&attempt| history.txn(attempt)) {
+                    if attempt.resume.as_ref().is_some_and(|resume| !resume.has_lost()) {
+                        made.extend(claims_from(id, attempt, attempt.owned_from().t, asked, conditions));
+                    }
+                }
                 keys.iter().for_each(|&key| claims.entry(key).or_default().extend(&made));
             }
         }
@@ -51,7 +60,7 @@ pub fn check(history: &History, conditions: &Conditions, findings: &mut Findings
     claims.retain(|_, claims| claims.iter().any(|claim| claim.txn != claims[0].txn));
     let longest: FxHashMap<Key, Vec<Longest>> = claims.into_iter().map(|(key, list)| (key, longest(list))).collect();
     for (id, txn) in history.each_txn() {
-        for call in &txn.calls {
+        for call in txn.own_calls() {
             let (Request::Lock { keys, take: None, .. }, Some((answered, _))) = (&call.request, &call.reply) else {
                 continue;
             };
@@ -69,9 +78,20 @@ pub fn check(history: &History, conditions: &Conditions, findings: &mut Findings
 /// The claims that follow from asking for a row at `from`. A silence ends one claim, and its end
 /// starts another, because requests that were held up may still arrive.
 fn claims_from(id: TxnId, txn: &Txn, mut from: Micros, asked: Line, conditions: &Conditions) -> Vec<Claim> {
-    let allowed = txn.lease.unwrap_or(0) + HANDOFF;
+    if let Some(Detach { ttl, answered: Some(at), .. }) = txn.detach
+        && conditions.undisturbed(txn, txn.owned_from().t, at.t)
+        && conditions.majority(at.t, at.t + ttl + HANDOFF)
+    {
+        return vec![Claim { txn: id, from, free_by: at.t + ttl + HANDOFF, asked, reason: at.line, silenced: true }];
+    }
+    let allowed = txn.lease.unwrap_or(0).max(txn.detach.map_or(0, |detach| detach.ttl)) + HANDOFF;
     let spans = |start: Micros| (0..LOOK_AHEAD).map(move |n| (start + n * SECOND, start + n * SECOND + allowed));
-    let end = if txn.commit.is_some() { txn.told.first().map(|told| told.at) } else { txn.rollback };
+    let refused = txn.resume.as_ref().and_then(|resume| resume.answer).filter(|(_, failure)| failure.is_some());
+    let let_go = txn.rollback.or(txn.detach.and_then(|detach| detach.answered)).or(refused.map(|(at, _)| at));
+    let end = match txn.commit {
+        Some(commit) => txn.told.iter().map(|told| told.at).find(|&at| at >= commit),
+        None => let_go,
+    };
     let free_after_end = |from: Micros| {
         let span = end.and_then(|end| spans(end.t.max(from)).find(|span| conditions.undisturbed(txn, span.0, span.1)));
         span.map_or(NEVER, |span| span.1)

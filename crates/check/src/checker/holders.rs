@@ -86,40 +86,52 @@ fn two_holders(history: &History, key: Key, holder: &Span, rival: &Span, finding
 
 /// The last moment at which P5 had to keep the locks of a transaction that did not commit.
 fn held_until(txn: &Txn, conditions: &Conditions) -> Option<Moment> {
-    let first = txn.grants().next()?;
+    let first = txn.first_held?;
     // A failed call leaves the transaction and its earlier locks alone, unless it says otherwise.
-    let harmless = |why| !matches!(why, Failure::Expired | Failure::Other);
-    let later = txn.calls.iter().filter(|call| call.sent > first.answered);
+    let harmless = |why| !matches!(why, Failure::Expired | Failure::Aborted | Failure::Other);
+    let later = txn.calls.iter().filter(|call| call.sent > first);
     let mut ends = later.filter(|call| call.failure().is_some_and(|(_, why)| !harmless(why))).map(|call| call.sent);
     let until = ends.next().or(txn.ending())?;
-    conditions.in_touch(txn, txn.began.t, until.t).then_some(until)
+    let mut kept = until;
+    if let Some(detach) = txn.detach.filter(|detach| detach.answered.is_some() && txn.attempts.is_empty()) {
+        kept.t = until.t.max(detach.kept_until());
+    }
+    kept.t = kept.t.min(txn.may_be_ended_from());
+    let in_touch =
+        conditions.in_touch(txn, txn.owned_from().t, txn.detach.and_then(|it| it.answered).unwrap_or(until).t);
+    (in_touch && conditions.majority(until.t, kept.t.max(until.t))).then_some(kept)
 }
 
 fn kept(txn: &Txn, conditions: &Conditions, findings: &mut Findings) {
-    let (Some(first), Some(lease)) = (txn.grants().next(), txn.lease) else { return };
+    let (Some(first), Some(lease)) = (txn.first_held, txn.lease) else { return };
     // A verdict that comes after the client let go of the transaction shows nothing about its lease.
     let expired = txn.expired().filter(|at| txn.rollback.is_none_or(|rollback| at.t <= rollback.t));
-    let expired = expired.filter(|at| at.t >= first.answered.t);
+    let expired = expired.filter(|at| at.t >= first.t);
+    let expired = expired.filter(|at| txn.detach.is_none_or(|detach| at.t <= detach.asked.t));
     let gave_up = txn.told.iter().find(|told| told.outcome == Outcome::Unknown);
     let expired = expired.filter(|at| gave_up.is_none_or(|told| at.t < told.at.t));
     let Some(end) = expired.or(txn.acknowledged().map(|ack| ack.at)) else { return };
-    if !conditions.in_touch(txn, txn.began.t, end.t) {
+    if !conditions.in_touch(txn, txn.owned_from().t, end.t) {
         return;
     }
     findings.judged.p5_live_holders += 1;
-    findings.judged.p5_beyond_lease += u64::from(end.t > first.answered.t + lease);
-    findings.judged.p5_through_faults += u64::from(conditions.any_fault(txn, first.answered.t, end.t));
+    findings.judged.p5_beyond_lease += u64::from(end.t > first.t + lease);
+    findings.judged.p5_through_faults += u64::from(conditions.any_fault(txn, first.t, end.t));
     if expired.is_some() {
         let message = format!("the lease of {:?} ran out although its client was in touch with the shards", txn.name);
-        let lines = [txn.began.line, first.answered.line, end.line];
-        findings.violation(Kind::LostLiveLock, message, conditions.faults_during(txn, txn.began.t, end.t).chain(lines));
+        let lines = [txn.began.line, first.line, end.line];
+        findings.violation(
+            Kind::LostLiveLock,
+            message,
+            conditions.faults_during(txn, txn.owned_from().t, end.t).chain(lines),
+        );
     }
 }
 
 /// A live transaction holds garbage collection back.
 fn snapshot_kept(txn: &Txn, conditions: &Conditions, findings: &mut Findings) {
-    let refused = txn.calls.iter().filter_map(Call::failure).find(|(_, why)| *why == Failure::TooOld);
-    if let Some((at, _)) = refused.filter(|(at, _)| conditions.undisturbed(txn, txn.began.t, at.t)) {
+    let refused = txn.own_calls().iter().filter_map(Call::failure).find(|(_, why)| *why == Failure::TooOld);
+    if let Some((at, _)) = refused.filter(|(at, _)| conditions.undisturbed(txn, txn.owned_from().t, at.t)) {
         let message = format!("{:?} was told that it is too old, although its client was healthy", txn.name);
         findings.violation(Kind::LostSnapshot, message, [txn.began.line, at.line]);
     }
@@ -127,18 +139,20 @@ fn snapshot_kept(txn: &Txn, conditions: &Conditions, findings: &mut Findings) {
 
 /// P6 needs no majority. With one, P4 already has the lease over by its own, shorter limit.
 fn zombie(txn: &Txn, committed: Option<Line>, conditions: &Conditions, findings: &mut Findings) {
-    let (Some(first), Some(lease), Some(commit)) = (txn.grants().next(), txn.lease, txn.commit) else { return };
+    let asked = txn.commit.or(txn.detach.map(|detach| detach.asked));
+    let (Some(first), Some(lease), Some(commit)) = (txn.first_held, txn.lease, asked) else { return };
     let fatal = conditions.silences(txn).iter().find(|silence| {
-        let start = silence.start(lease).max(first.answered.t);
+        let start = silence.start(lease).max(first.t);
         let silent_until = silence.until.min(commit.t);
         start + lease + ZOMBIE <= silent_until
             || (start + lease + HANDOFF <= silent_until && conditions.majority(silence.from, start + lease + HANDOFF))
     });
-    let Some(silence) = fatal.filter(|_| !txn.writes.is_empty()) else { return };
+    let Some(silence) = fatal.filter(|_| !txn.writes.is_empty() || txn.detach.is_some()) else { return };
     findings.judged.p6_zombies += 1;
-    if let Some(proof) = committed {
-        let message = format!("{:?} committed after its client had been silent for longer than its lease", txn.name);
-        let lines = [txn.began.line, first.answered.line, silence.line, commit.line, proof];
+    if let Some(proof) = committed.or(txn.detach.and_then(|detach| Some(detach.answered?.line))) {
+        let message =
+            format!("{:?} committed or detached after its client had been silent for longer than its lease", txn.name);
+        let lines = [txn.began.line, first.line, silence.line, commit.line, proof];
         findings.violation(Kind::ZombieCommit, message, lines);
     }
 }

@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustc_hash::FxHashMap;
 
-use super::model::{Call, History, Key, Line, Moment, NEVER, Reply, Request, Told, Txn, TxnId, Value, Write};
+use super::model::{
+    Call, Detach, History, Key, Line, Moment, NEVER, Reply, Request, Resume, Told, Txn, TxnId, Value, Write,
+};
 use crate::history::{self, Event, Fault, FaultKind, Micros, Outcome, VERSION};
 
 /// The longest line, which bounds the memory spent on a file that is no history.
@@ -59,6 +61,9 @@ struct Loader {
     writers: FxHashMap<(Key, u64), TxnId>,
     /// Outcomes that were read before the file that begins their transaction.
     early: Vec<(String, Told)>,
+    /// These too may name a transaction of a later file.
+    resumes: Vec<(String, TxnId)>,
+    aborts: Vec<(String, Moment)>,
 }
 
 impl Loader {
@@ -111,23 +116,38 @@ impl Loader {
                 self.history.faults.push((fault, line));
             }
             Event::Calm { t } => self.history.calm = self.history.calm.max(Some(at(t)?)),
-            Event::Begin { t, txn, client, lease_ms, start_now, pinned } => {
-                let earlier = self.txns.insert(txn.clone(), self.history.txns.len() as TxnId);
-                ensure!(earlier.is_none(), "transaction {txn:?} begins twice; is a file given twice?");
-                self.history.txns.push(Txn {
-                    name: txn.into(),
-                    client: self.clients.number(client),
-                    lease: lease_ms.map(micros),
-                    start_now: start_now || lease_ms.is_none(),
-                    pinned: pinned || lease_ms.is_none(),
-                    began: at(t)?,
-                    calls: Vec::new(),
-                    writes: Vec::new(),
-                    commit: None,
-                    rollback: None,
-                    told: Vec::new(),
-                });
+            Event::Begin { t, txn, client, lease_ms, start_now, pinned, max_hold_ms } => {
+                self.begin(
+                    txn,
+                    client,
+                    Txn {
+                        lease: lease_ms.map(micros),
+                        start_now: start_now || lease_ms.is_none(),
+                        pinned: pinned || lease_ms.is_none(),
+                        began: at(t)?,
+                        max_hold: max_hold_ms.map(micros),
+                        ..Txn::default()
+                    },
+                )?;
             }
+            Event::Resume { t, txn, client, of } => {
+                ensure!(txn != of, "{txn:?} resumes itself; each owner needs a name of its own");
+                self.resumes.push((of, self.history.txns.len() as TxnId));
+                let resume = Some(Resume { asked: at(t)?, answer: None });
+                self.begin(txn, client, Txn { began: at(t)?, lease: Some(0), resume, ..Txn::default() })?;
+            }
+            Event::Resumed { t, txn } => {
+                let resume = self.resuming(&txn)?.ok_or_else(|| anyhow!("{txn:?} has no resume under way"))?;
+                resume.answer = Some((at(t)?, None));
+            }
+            Event::Detach { t, txn, ttl_ms } => {
+                self.idle(&txn)?.detach = Some(Detach { asked: at(t)?, ttl: micros(ttl_ms), answered: None });
+            }
+            Event::Detached { t, txn } => {
+                let detach = self.begun(&txn)?.detach.as_mut().filter(|detach| detach.answered.is_none());
+                detach.ok_or_else(|| anyhow!("{txn:?} has no detach under way"))?.answered = Some(at(t)?);
+            }
+            Event::Abort { t, txn } => self.aborts.push((txn, at(t)?)),
             Event::Get { t, txn, keys } => {
                 let keys = self.number_keys(keys);
                 self.call(&txn, at(t)?, Request::Get { keys })?;
@@ -143,7 +163,10 @@ impl Loader {
                 let rows = self.number_rows(rows);
                 self.reply(&txn, at(t)?, Reply::Rows { ts: start_ts, rows })?;
             }
-            Event::Failed { t, txn, error, .. } => self.reply(&txn, at(t)?, Reply::Failed(error))?,
+            Event::Failed { t, txn, error, .. } => match self.resuming(&txn)? {
+                Some(resume) => resume.answer = Some((at(t)?, Some(error))),
+                None => self.reply(&txn, at(t)?, Reply::Failed(error))?,
+            },
             Event::Write { txn, key, value } => {
                 let (key, value) = (self.keys.number(key), hash(value));
                 self.idle(&txn)?.writes.push(Write { key, value, line });
@@ -154,7 +177,10 @@ impl Loader {
                 }
             }
             Event::Commit { t, txn, .. } => self.idle(&txn)?.commit = Some(at(t)?),
-            Event::Rollback { t, txn } => self.idle(&txn)?.rollback = Some(at(t)?),
+            Event::Rollback { t, txn } => {
+                let detach_failed = self.begun(&txn)?.detach.is_some_and(|detach| detach.answered.is_none());
+                if detach_failed { self.begun(&txn)? } else { self.idle(&txn)? }.rollback = Some(at(t)?);
+            }
             Event::Outcome { t, txn, outcome, commit_ts, .. } => {
                 let told = Told { at: at(t)?, outcome, commit_ts };
                 match self.txns.get(&txn) {
@@ -164,6 +190,17 @@ impl Loader {
             }
         }
         Ok(())
+    }
+
+    fn begin(&mut self, name: String, client: String, txn: Txn) -> Result<()> {
+        let earlier = self.txns.insert(name.clone(), self.history.txns.len() as TxnId);
+        ensure!(earlier.is_none(), "transaction {name:?} begins twice; is a file given twice?");
+        self.history.txns.push(Txn { name: name.into(), client: self.clients.number(client), ..txn });
+        Ok(())
+    }
+
+    fn resuming(&mut self, name: &str) -> Result<Option<&mut Resume>> {
+        Ok(self.begun(name)?.resume.as_mut().filter(|resume| resume.answer.is_none()))
     }
 
     fn number_keys(&mut self, keys: Vec<String>) -> Box<[Key]> {
@@ -182,7 +219,8 @@ impl Loader {
     /// A transaction that may take its next step.
     fn idle(&mut self, name: &str) -> Result<&mut Txn> {
         let txn = self.begun(name)?;
-        ensure!(txn.ending().is_none(), "transaction {name:?} goes on after its commit or rollback");
+        ensure!(txn.ending().is_none(), "transaction {name:?} goes on after its commit, rollback or detach");
+        ensure!(txn.resume.is_none() || txn.resumed().is_some(), "{name:?} goes on, but has not resumed anything");
         ensure!(txn.calls.last().is_none_or(|call| call.reply.is_some()), "the last call of {name:?} has no reply");
         Ok(txn)
     }
@@ -208,6 +246,17 @@ impl Loader {
         for (name, told) in std::mem::take(&mut self.early) {
             self.begun(&name).with_context(|| place(told.at.line))?.told.push(told);
         }
+        for (name, attempt) in std::mem::take(&mut self.resumes) {
+            let line = self.history.txn(attempt).began.line;
+            let old = self.begun(&name).with_context(|| place(line))?;
+            ensure!(old.detach.is_some_and(|it| it.answered.is_some()), "{}: {name:?} was never detached", place(line));
+            old.attempts.push(attempt);
+        }
+        for (name, at) in std::mem::take(&mut self.aborts) {
+            let aborted = &mut self.begun(&name).with_context(|| place(at.line))?.aborted;
+            *aborted = Some(aborted.map_or(at, |earlier| earlier.min(at)));
+        }
+        super::owners::join(&mut self.history);
         for txn in &mut self.history.txns {
             txn.told.sort_by_key(|told| told.at);
             for told in txn.told.iter().filter(|told| told.outcome == Outcome::Committed) {

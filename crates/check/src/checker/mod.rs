@@ -9,6 +9,7 @@ mod holders;
 mod load;
 mod model;
 mod outcomes;
+mod owners;
 mod reads;
 mod report;
 mod versions;
@@ -32,6 +33,7 @@ pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
     reads::check(&history, &versions, &mut findings);
     writes::check(&history, &versions, &mut findings);
     holders::check(&history, &versions, &conditions, &mut findings);
+    owners::check(&history, &conditions, &mut findings);
     handoff::check(&history, &conditions, &mut findings);
     findings.into_report(&history)
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use crate::history::{Failure, Fault, Micros, Outcome};
+use crate::history::{Failure, Fault, Micros, Outcome, SECOND};
 
 pub type Key = u32;
 pub type TxnId = u32;
@@ -14,14 +14,14 @@ pub type Value = Option<u64>;
 pub const NEVER: Micros = u64::MAX / 4;
 
 /// Where an event stands in the history's files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Line {
     pub file: u32,
     pub number: u32,
 }
 
 /// When an event happened, and the line that says so.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment {
     pub t: Micros,
     pub line: Line,
@@ -54,12 +54,18 @@ impl History {
         (0..).zip(&self.txns)
     }
 
+    /// Those that were told that they had resumed this one.
+    pub fn winners(&self, id: TxnId) -> impl Iterator<Item = TxnId> {
+        self.txn(id).attempts.iter().copied().filter(|&attempt| self.txn(attempt).resumed().is_some())
+    }
+
     /// Whether `a` came before `b`, whichever clocks took the two times.
     pub fn before(&self, a: Micros, b: Micros) -> bool {
         a + self.clock_error < b
     }
 }
 
+#[derive(Default)]
 pub struct Txn {
     pub name: Box<str>,
     pub client: u32,
@@ -76,6 +82,49 @@ pub struct Txn {
     pub rollback: Option<Moment>,
     /// Earliest first.
     pub told: Vec<Told>,
+    pub max_hold: Option<Micros>,
+    /// When an operator first asked to abort it.
+    pub aborted: Option<Moment>,
+    pub detach: Option<Detach>,
+    /// Those that tried to resume it.
+    pub attempts: Vec<TxnId>,
+    pub resume: Option<Resume>,
+    /// How many of its calls earlier owners made.
+    pub inherited: usize,
+    /// When this owner first heard that it held a lock.
+    pub first_held: Option<Moment>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Detach {
+    pub asked: Moment,
+    pub ttl: Micros,
+    /// If it succeeded.
+    pub answered: Option<Moment>,
+}
+
+impl Detach {
+    /// A request that was delayed may count from a heartbeat interval earlier.
+    pub fn kept_until(&self) -> Micros {
+        (self.asked.t + self.ttl).saturating_sub(SECOND)
+    }
+}
+
+pub struct Resume {
+    pub asked: Moment,
+    /// Without a failure, it succeeded.
+    pub answer: Option<(Moment, Option<Failure>)>,
+}
+
+impl Resume {
+    /// Whether it is known never to have had the transaction.
+    pub fn has_lost(&self) -> bool {
+        // A copy of the request may have won, but no lease is so short that it could have lapsed since.
+        self.answer.is_some_and(|(at, failure)| match failure {
+            Some(Failure::Lapsed) => at.t < self.asked.t + SECOND,
+            failure => failure == Some(Failure::Resumed),
+        })
+    }
 }
 
 pub struct Write {
@@ -139,6 +188,26 @@ impl Call {
 }
 
 impl Txn {
+    pub fn resumed(&self) -> Option<Moment> {
+        self.resume.as_ref()?.answer.filter(|(_, failure)| failure.is_none()).map(|(at, _)| at)
+    }
+
+    /// When its present owner began it, or asked to resume it.
+    pub fn owned_from(&self) -> Moment {
+        self.resume.as_ref().map_or(self.began, |resume| resume.asked)
+    }
+
+    /// The calls of its present owner.
+    pub fn own_calls(&self) -> &[Call] {
+        &self.calls[self.inherited..]
+    }
+
+    /// The earliest that an operator or its `max_hold` may have ended it. A lease clock may be a little ahead.
+    pub fn may_be_ended_from(&self) -> Micros {
+        let limit = self.max_hold.map(|limit| (self.began.t + limit).saturating_sub(SECOND));
+        limit.into_iter().chain(self.aborted.map(|at| at.t)).min().unwrap_or(NEVER)
+    }
+
     pub fn reads(&self) -> impl DoubleEndedIterator<Item = Read<'_>> {
         self.calls.iter().filter_map(Call::read)
     }
@@ -155,7 +224,7 @@ impl Txn {
     /// Whether this read of its own reached a row that it neither held nor had written.
     pub fn is_plain(&self, read: &Read) -> bool {
         let is_own = |key: &Key| {
-            let mut held = self.grants().take_while(|grant| grant.answered.line < read.answered.line);
+            let mut held = self.grants().take_while(|grant| grant.answered < read.answered);
             self.writes[..read.call.writes_before].iter().any(|write| write.key == *key)
                 || held.any(|grant| grant.rows.iter().any(|row| row.0 == *key))
         };
@@ -178,7 +247,7 @@ impl Txn {
 
     /// The first time anybody heard that it had been rolled back.
     pub fn rolled_back(&self) -> Option<&Told> {
-        self.told.iter().find(|told| matches!(told.outcome, Outcome::RolledBack | Outcome::Expired))
+        self.told.iter().find(|told| matches!(told.outcome, Outcome::RolledBack | Outcome::Expired | Outcome::Aborted))
     }
 
     /// Whether it asked to commit, and nobody heard what came of that.
@@ -193,9 +262,9 @@ impl Txn {
         calls.map(|(at, _)| at).chain(told.map(|told| told.at)).min()
     }
 
-    /// When its client asked to end it.
+    /// When its client asked to end it, or to detach it.
     pub fn ending(&self) -> Option<Moment> {
-        self.commit.or(self.rollback)
+        self.detach.map(|detach| detach.asked).or(self.commit).or(self.rollback)
     }
 
     /// The last write to each key, ordered by key number, among the first `count` writes.

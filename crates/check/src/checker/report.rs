@@ -57,6 +57,10 @@ pub struct Judged {
     pub p5_through_faults: u64,
     /// Commits tried after the lease had to be over.
     pub p6_zombies: u64,
+    /// Detached transactions that were resumed.
+    pub resumes: u64,
+    /// Transactions that an operator or their `max_hold` ended.
+    pub aborts: u64,
     /// One if the history says when the faults stopped.
     pub recoveries: u64,
 }
@@ -181,6 +185,8 @@ impl fmt::Display for Report {
                 format!("holders, {long} beyond their lease, {faulted} through faults"),
             ),
             ("P6 No zombies", judged.p6_zombies, "late commits".to_owned()),
+            ("One resumer", judged.resumes, "transactions resumed".to_owned()),
+            ("Abort", judged.aborts, "holds ended on purpose".to_owned()),
             ("Recovery", judged.recoveries, "after the last fault".to_owned()),
         ] {
             writeln!(f, "  {promise:<15}{count:>10}  {}", if count == 0 { "NOT JUDGED" } else { &what })?;
