@@ -33,6 +33,9 @@ That second check is also all that a gateway needs: it gives each call a client 
 of its own. Both checks are exhaustive matches over the same few predicates. Within minutes they stopped the build twice, for a new
 request and a new reply, and the request (`SkipPast`, which moves the oracle) did have to be refused.
 
+An exhaustive match does not catch what travels as opaque bytes. A detached transaction saves its buffered writes that way, so a limited
+holder could have saved a write to any key and had a gateway resume and commit it. A resume now checks all that it restores.
+
 ## Reloading
 
 Checking every connection's chain after a new revocation list would cost a signature check for each, on the node's loop. Connections

@@ -240,7 +240,8 @@ async fn a_gateway_holds_each_application_to_its_certificate() {
     let call = |call| api::Request { call: Some(call), ..Default::default() };
     let reads = |key: &'static str| {
         let scan = api::Scan { start: key.into(), end: prefix_end(key.as_bytes()), ..Default::default() };
-        vec![call(Grpc::Get(api::Get { keys: vec![key.into()] })), call(Grpc::Scan(scan))]
+        let held = api::Held { start: scan.start.clone(), end: scan.end.clone(), limit: None };
+        vec![call(Grpc::Get(api::Get { keys: vec![key.into()] })), call(Grpc::Scan(scan)), call(Grpc::Held(held))]
     };
     let writes = |key: &'static str| {
         let lock = api::Lock { keys: vec![api::LockKey { key: key.into(), expect: None }], ..Default::default() };
@@ -287,6 +288,33 @@ async fn a_gateway_holds_each_application_to_its_certificate() {
     let refused = shop.gateway("monitor").await.transact(tokio_stream::iter(reads(SEAT))).await.unwrap_err();
     assert_eq!(refused.code(), tonic::Code::PermissionDenied);
     checkout.commit().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_brings_a_limited_application_nothing_beyond_its_limits() {
+    let shop = Shop::open();
+    let (seats, unlimited, ttl) = (shop.client("seats").await, shop.client("client").await, PATIENCE);
+    let detached = async |db: &Client, seat: &str| {
+        let mut txn = db.begin().await.unwrap();
+        txn.lock([seat]).await.unwrap();
+        txn.detach(ttl).await.unwrap()
+    };
+    // A limited holder could save the same with a raw request.
+    let mut txn = unlimited.resume(detached(&seats, "seat/1").await).await.unwrap();
+    txn.put(ACCOUNT, "paid");
+    let smuggled = txn.detach(ttl).await.unwrap();
+    let (ours, theirs) = (detached(&seats, "seat/2").await, detached(&unlimited, "seat/3").await);
+
+    let forbidden = Some("forbidden");
+    for (name, handle, error) in [
+        ("seats", smuggled, forbidden),
+        ("seats", theirs, forbidden),
+        ("reader", ours, forbidden),
+        ("seats", ours, None),
+    ] {
+        let resume = api::Request { call: Some(Grpc::Resume(handle.to_string())), ..Default::default() };
+        assert_eq!(transact(&mut shop.gateway(name).await, resume).await.0.as_deref(), error, "{name}: {handle}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

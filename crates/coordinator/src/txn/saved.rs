@@ -108,6 +108,10 @@ impl Transaction {
             secondaries,
             votes,
         } = postcard::from_bytes(saved).map_err(unreadable)?;
+        // Whoever detached it chose these bytes, and a gateway would act on them with its own certificate.
+        let permissions = self.options.permissions();
+        permissions.write(writes.keys().chain(held.keys()).chain(reads.keys.keys()))?;
+        reads.ranges.iter().try_for_each(|range| permissions.read_range(&range.start, range.end.as_deref()))?;
         (self.phase, self.start_ts, self.pinned, self.met_holder) = (Phase::Established, start_ts, pinned, met_holder);
         (self.reads, self.held, self.writes) = (reads.into_owned(), held.into_owned(), writes.into_owned());
         (self.write_bytes, self.unheld_writes) = (write_bytes, unheld_writes);
