@@ -96,7 +96,7 @@ fn the_comparisons_share_a_cluster_and_the_audit_notices_a_strangers_write() {
 
 #[test]
 fn locks_change_hands_in_the_quick_cases() {
-    let report = run_locally("handoff --nodes 3 --shards 4 --case cut-holder,seat,deadlock");
+    let report = run_locally("handoff --nodes 3 --shards 4 --case cut-holder,seat,deadlock,detached,aborted,seat-map");
     assert!((3_000.0..=7_000.0).contains(&number(&report, "cut_holder_freed_ms")));
     assert_eq!(report["released_to_first_in_line"], true);
 }

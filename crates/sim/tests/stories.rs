@@ -45,6 +45,11 @@ fn costs() {
 }
 
 #[test]
+fn holds() {
+    tell_all("holds");
+}
+
+#[test]
 fn promises() {
     tell_all("promises");
 }

@@ -3,20 +3,22 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `begin [pinned] [lease:2s] [as of bob]` | Drops the last transaction, and begins another |
+//! | `begin [pinned] [lease:2s] [hold:9s] [as of bob]` | Drops the last transaction, and begins another |
 //! | `lock KEY[=VALUE\|=free].. [wait:3s]` | Waits a minute unless told otherwise |
 //! | `take N of KEY..` | Skips locked rows |
 //! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes |
 //! | `commit`, `rollback`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
+//! | `detach 30s`, `resume bob`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret |
+//! | `abort bob`, `held SHARD` | |
 //! | `stop at STEP`, `go on` | `STEP` is a [`Step`] |
 
 use super::Story;
 use super::words::{self, Words, key, plain};
 use crate::time::{MS, SECOND};
 use crate::world::{TxnIndex, World};
-use leasehold_coordinator::{Answer, Error, Op, Options, Outcome, Step, Token};
-use leasehold_proto::{AbortReason, Expect, Key, TxnId, Value, Verdict};
+use leasehold_coordinator::{Answer, Error, HoldHandle, Op, Options, Outcome, Step, Token};
+use leasehold_proto::{AbortReason, Expect, Key, Request, Response, TxnId, Value, Verdict};
 use rustc_hash::FxHashMap;
 
 pub(super) struct Character {
@@ -24,6 +26,7 @@ pub(super) struct Character {
     txn: Option<TxnIndex>,
     running: FxHashMap<TxnIndex, Op>,
     token: Option<Token>,
+    handle: Option<HoldHandle>,
 }
 
 fn expectation(word: &&str) -> (Key, Expect) {
@@ -38,7 +41,13 @@ impl Story {
     /// A character's place in the cast is also its application's.
     pub(super) fn character(&mut self, name: &str) -> usize {
         self.cast.iter().position(|it| it.name == name).unwrap_or_else(|| {
-            self.cast.push(Character { name: name.into(), txn: None, running: FxHashMap::default(), token: None });
+            self.cast.push(Character {
+                name: name.into(),
+                txn: None,
+                running: FxHashMap::default(),
+                token: None,
+                handle: None,
+            });
             self.world.add_app(SECOND, false)
         })
     }
@@ -54,7 +63,7 @@ impl Story {
         }
         let (app, words) = (self.character(who), &Words::new(command));
         let txn = match self.cast[app].txn {
-            Some(txn) if words.plain[0] != "begin" => txn,
+            Some(txn) if !["begin", "resume", "guess"].contains(&words.plain[0]) => txn,
             _ => self.begin(app, words),
         };
         let wait = words.duration("wait").unwrap_or(60 * SECOND);
@@ -82,6 +91,27 @@ impl Story {
                 let token = self.cast[other].token.expect("a token");
                 if ask == "settle" { Op::Settle(token) } else { Op::Outcome(token) }
             }
+            ["detach", ttl] => Op::Detach { ttl: words::duration(ttl), secret: 1 + txn as u128 },
+            [verb @ ("resume" | "guess"), other] => {
+                let other = self.character(other);
+                let mut handle = self.cast[other].handle.expect("a handle").to_string();
+                if verb == "guess" {
+                    handle.replace_range(handle.len() - 32.., &"0".repeat(32));
+                }
+                Op::Resume(handle.parse().expect("a handle"))
+            }
+            ["abort", other] => {
+                let other = self.character(other);
+                let status = self.cast[other].txn.and_then(|txn| self.world.txn_status(txn));
+                let open = status.and_then(|status| status.identity).map(|txn| (txn.id, txn.primary));
+                let (txn, group) =
+                    open.or(self.cast[other].handle.map(|it| (it.txn, it.primary))).expect("a transaction");
+                Op::Raw { group, request: Request::Abort { txn } }
+            }
+            ["held", shard] => {
+                let request = Request::Held { start: Key::new(), end: None, limit: 100 };
+                Op::Raw { group: words::group(shard).expect("a shard"), request }
+            }
             ["stop", "at", step] => {
                 let step = Step::ALL.into_iter().find(|it| format!("{it:?}") == step).expect("a step");
                 return self.world.stop_at(txn, step);
@@ -101,6 +131,7 @@ impl Story {
     fn begin(&mut self, app: usize, words: &Words) -> TxnIndex {
         let mut options = Options { pinned: words.plain.contains(&"pinned"), ..Options::default() };
         options.lease_ms = words.duration("lease").map_or(options.lease_ms, |lease| (lease / MS) as u32);
+        options.max_hold_ms = words.duration("hold").map(|hold| hold / MS);
         if let [.., "as", "of", other] = words.plain[..] {
             let other = self.character(other);
             let read = self.world.history.txns.iter().filter(|txn| txn.app == other).find_map(|txn| txn.start_ts());
@@ -142,6 +173,21 @@ impl Story {
             (_, Ok(Answer::Outcome(Outcome::Committed(_)))) => "learns that it committed".into(),
             (_, Ok(Answer::Outcome(Outcome::RolledBack(why)))) => format!("learns that it {}", words::rolled_back(why)),
             (_, Ok(Answer::Outcome(Outcome::Undecided))) => "learns that it is undecided".into(),
+            (_, Ok(Answer::Detached(handle))) => {
+                self.cast[self.world.history.txns[txn].app].handle = Some(handle);
+                "detached".into()
+            }
+            (Op::Resume(_), Ok(_)) => "resumed".into(),
+            (_, Ok(Answer::Reply(reply))) => match reply.response {
+                Response::Held { keys, .. } => {
+                    format!("sees held: {:?}", Vec::from_iter(keys.iter().map(|key| plain(key))))
+                }
+                Response::Decided(Verdict::RolledBack { reason, .. }) => {
+                    format!("learns that it {}", words::rolled_back(reason))
+                }
+                Response::Decided(Verdict::Committed(_)) => "learns that it committed".into(),
+                other => format!("hears {other:?}"),
+            },
             (_, Ok(_)) => return,
             (_, Err(Error::RolledBack(why))) => words::rolled_back(why),
             (_, Err(Error::Locked { key, .. })) => format!("{} is locked", plain(&key)),
@@ -157,7 +203,11 @@ impl Story {
 
     /// Tells of the verdicts that a primary reaches by itself.
     pub(super) fn announce(&mut self, id: TxnId, verdict: Verdict) {
-        if let Verdict::RolledBack { reason: why @ (AbortReason::Expired | AbortReason::NeverOpened), .. } = verdict {
+        if let Verdict::RolledBack {
+            reason: why @ (AbortReason::Expired | AbortReason::NeverOpened | AbortReason::MaxHold),
+            ..
+        } = verdict
+        {
             self.output.push(format!("verdict: {} {}", self.name_of(id), words::rolled_back(why)));
         }
     }

@@ -2,6 +2,7 @@
 
 mod dead;
 mod deadlocks;
+mod holds;
 mod live;
 mod nodes;
 mod queues;
@@ -49,6 +50,12 @@ enum Case {
     Deadlock,
     /// Eight clients lock two rows, one time in a hundred in the reverse order
     ReverseOrder,
+    /// Checkouts are detached, and resumed or left
+    Detached,
+    /// An operator aborts live holders
+    Aborted,
+    /// A seat map asks which seats are held, beside 100,000 other locks
+    SeatMap,
 }
 
 /// The variants that were `chosen`, or all of them.
@@ -69,6 +76,9 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
             Case::Reader => dead::reader(leader).await?,
             Case::Seat => queues::seat(leader).await?,
             Case::HotRow => queues::hot_row(leader, &bystanders, args.secs / 12).await?,
+            Case::Detached => holds::detached(leader).await?,
+            Case::Aborted => holds::aborted(leader).await?,
+            Case::SeatMap => holds::seat_map(leader).await?,
             Case::Deadlock => deadlocks::deadlock(leader).await?,
             Case::ReverseOrder => deadlocks::reverse_order(leader, args.secs / 12).await?,
         }
