@@ -134,12 +134,13 @@ async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello) -> io::Resu
     };
     let (reader, mut writer) = tokio::io::split(stream);
     send(&mut writer, &hello).await?;
-    let mut frames = Frames { reader, buffer: Vec::new() };
+    let mut frames = Frames { reader, buffer: Vec::new(), reactors: 1 };
     let theirs = frames.hello().await?;
     theirs.check(hello.cluster)?;
     if theirs.cluster == 0 && hello.cluster != 0 {
         return Err(io::Error::other("it is in no cluster yet"));
     }
+    frames.reactors = usize::from(theirs.reactor).max(1);
     Ok((frames, writer))
 }
 
@@ -154,6 +155,8 @@ async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl serde::Seri
 pub(crate) struct Frames {
     reader: ReadHalf<Box<dyn Stream>>,
     buffer: Vec<u8>,
+    /// How many the node has.
+    pub reactors: usize,
 }
 
 impl Frames {

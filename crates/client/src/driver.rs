@@ -11,7 +11,8 @@ use crate::dial::Dialer;
 use crate::link::{Link, LinkId};
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
-use leasehold_proto::ClusterMap;
+use leasehold_proto::wire::reactor_of;
+use leasehold_proto::{ClusterMap, NodeId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -48,6 +49,8 @@ pub(crate) struct Driver {
 pub(crate) struct State {
     pub coordinator: Coordinator,
     pub links: FxHashMap<LinkId, Link>,
+    /// How many reactors each node has said that it has.
+    pub reactors: FxHashMap<NodeId, usize>,
     pub causes: Causes,
     /// Who waits for each running operation.
     pub callers: FxHashMap<Handle, Caller>,
@@ -90,6 +93,7 @@ impl Driver {
         let state = State {
             coordinator: Coordinator::new(config, map, clock.now()),
             links: FxHashMap::default(),
+            reactors: FxHashMap::default(),
             causes: Causes::default(),
             callers: FxHashMap::default(),
             stopped: FxHashMap::default(),
@@ -169,7 +173,10 @@ impl Driver {
         while let Some(output) = state.coordinator.poll() {
             match output {
                 Output::Send { .. } if state.closed => {}
-                Output::Send { node, lane, call } => wakeups.writers.extend(self.link(state, (node, lane)).push(&call)),
+                Output::Send { node, lane, call } => {
+                    let reactor = reactor_of(call.group, state.reactors.get(&node).copied().unwrap_or(1));
+                    wakeups.writers.extend(self.link(state, (node, lane, reactor)).push(&call));
+                }
                 Output::Done { handle, result } => {
                     let result = result.map_err(|error| state.causes.explain(error));
                     wakeups.callers.extend(state.callers.remove(&handle).map(|caller| (caller, result)));

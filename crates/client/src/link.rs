@@ -24,7 +24,8 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// A write buffer that has grown past this is not kept.
 const KEPT_BYTES: usize = 256 << 10;
 
-pub(crate) type LinkId = (NodeId, Lane);
+/// With the number of the node's reactor.
+pub(crate) type LinkId = (NodeId, Lane, usize);
 
 pub(crate) struct Link {
     outbox: Arc<Mutex<Outbox>>,
@@ -86,9 +87,13 @@ async fn serve(
     cluster: u64,
     outbox: &Mutex<Outbox>,
 ) -> io::Result<()> {
-    let hello = Hello { callee: Some((id.0, address.to_owned())), ..Hello::new(cluster, None, id.1) };
+    let hello =
+        Hello { callee: Some((id.0, address.to_owned())), reactor: id.2 as u8, ..Hello::new(cluster, None, id.1) };
     let (frames, writer) = driver.dialer.dial(address, hello).await?;
-    driver.update(|state, now| note(state, now, |causes| causes.connected(id.0)));
+    driver.update(|state, now| {
+        state.reactors.insert(id.0, frames.reactors);
+        note(state, now, |causes| causes.connected(id.0));
+    });
     if let Err(error) = tokio::try_join!(biased; read(driver, id, frames), write(outbox, writer)) {
         tracing::debug!(address, %error, "lost a connection to a node");
     }

@@ -48,6 +48,23 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
 }
 
+impl NodeStatus {
+    /// Adds what another reactor of the same node reports.
+    pub fn merge(&mut self, other: NodeStatus) {
+        let (own, more) = (&mut self.traffic, other.traffic);
+        own.calls += more.calls;
+        own.heartbeats += more.heartbeats;
+        own.peer_messages_sent += more.peer_messages_sent;
+        own.log_writes += more.log_writes;
+        own.oracle_requests += more.oracle_requests;
+        own.snapshots_sent += more.snapshots_sent;
+        own.snapshots_installed += more.snapshots_installed;
+        self.overloaded |= other.overloaded;
+        self.replicas.extend(other.replicas);
+        self.replicas.sort_by_key(|replica| replica.group);
+    }
+}
+
 /// Totals since the node started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {

@@ -2,8 +2,8 @@
 //!
 //! Each side of a connection sends a [`Hello`] first.
 
-use crate::NodeId;
 use crate::limits::MAX_FRAME_BYTES;
+use crate::{GroupId, META, NodeId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
 use std::time::Duration;
@@ -29,6 +29,9 @@ pub struct Hello {
     /// The number and advertised address of the node that was dialled, unless any will do.
     pub callee: Option<(NodeId, String)>,
     pub purpose: Purpose,
+    /// From the side that dials: the node's reactor that should have the connection, modulo their number. From the node:
+    /// that number. Any reactor takes any message, but one for a group of another costs a hop between threads.
+    pub reactor: u8,
     /// From a node that was dialled, and now closes the connection.
     pub refusal: Option<Refusal>,
 }
@@ -36,7 +39,7 @@ pub struct Hello {
 impl Hello {
     pub fn new(cluster: u64, node: Option<NodeId>, lane: Lane) -> Hello {
         let purpose = Purpose::Application;
-        Hello { magic: MAGIC, version: VERSION, cluster, node, lane, callee: None, purpose, refusal: None }
+        Hello { magic: MAGIC, version: VERSION, cluster, node, lane, callee: None, purpose, reactor: 0, refusal: None }
     }
 
     /// Like [`decode`], for the first bytes from a stranger.
@@ -62,6 +65,13 @@ impl Hello {
         }
         self.refusal.clone().map_or(Ok(()), Err)
     }
+}
+
+pub const MAX_REACTORS: usize = 64;
+
+/// The reactor that runs `group` on a node that has so many.
+pub fn reactor_of(group: GroupId, reactors: usize) -> usize {
+    if group == META { 0 } else { group as usize % reactors }
 }
 
 /// What a client connects for. A node keeps room for the later ones when the earlier ones have filled theirs.

@@ -1,25 +1,24 @@
 //! A node on real sockets, disks and clocks.
 //!
-//! One thread, the loop, runs the node. In each round it reads the sockets that are ready, steps the node, and writes
-//! each socket once, so the busier it is, the less each request costs.
+//! A node has a thread, its *reactor*, for every few cores. Each owns some of the groups, and runs their requests to the end.
 
 mod admission;
 mod buffer;
 mod callers;
+mod clock;
 pub mod command;
-mod couriers;
-mod crew;
-mod doorbell;
-mod driver;
 mod frames;
 pub mod http;
+mod intake;
 mod link;
 pub mod logging;
+mod mailbox;
 mod metrics;
 mod peers;
+mod reactor;
 pub mod security;
+mod shared;
 mod stopwatch;
-mod threads;
 mod tripwire;
 
 /// Builds can talk if their wire formats are the same, whatever their versions.

@@ -1,7 +1,6 @@
 //! One non-blocking connection, with or without TLS, and its two buffers.
 
 use crate::buffer::{self, Buffer};
-use crate::couriers::Outlet;
 use crate::frames::{self, Limit};
 use leasehold_net::{Access, Credential, Tls, rustls};
 use leasehold_proto::wire::{self, Hello, Refusal};
@@ -13,10 +12,11 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::sync::Arc;
 
 pub struct Link {
-    outlet: Arc<Outlet>,
+    socket: TcpStream,
     tls: Option<Box<rustls::Connection>>,
     credential: Option<Arc<Credential>>,
     inbox: Buffer,
+    outbox: Buffer,
     /// Frames that are still to be encrypted.
     plain: Vec<u8>,
     /// The poll reports only changes, so these remember what it last said.
@@ -26,23 +26,32 @@ pub struct Link {
 
 impl Link {
     pub fn new(
-        mut socket: TcpStream,
+        socket: TcpStream,
         tls: Option<rustls::Connection>,
         registry: &Registry,
         token: Token,
     ) -> io::Result<Link> {
         socket.set_nodelay(true)?;
-        registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        let (outlet, tls) = (Arc::new(Outlet::new(socket)), tls.map(Box::new));
-        Ok(Link {
-            outlet,
-            tls,
+        let mut link = Link {
+            socket,
+            tls: tls.map(Box::new),
+            outbox: Buffer::default(),
             credential: None,
             inbox: Buffer::default(),
             plain: Vec::new(),
             readable: false,
             hung_up: false,
-        })
+        };
+        link.register(registry, token)?;
+        Ok(link)
+    }
+
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
     }
 
     pub fn note(&mut self, event: &Event) {
@@ -55,7 +64,7 @@ impl Link {
     }
 
     pub fn socket(&self) -> &TcpStream {
-        &self.outlet.socket
+        &self.socket
     }
 
     /// What the other side may do, once its hello has been taken.
@@ -78,7 +87,7 @@ impl Link {
         if !self.readable {
             return Ok(0);
         }
-        let count = match (&self.outlet.socket).read(scratch) {
+        let count = match (&self.socket).read(scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => count,
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
@@ -104,7 +113,7 @@ impl Link {
     /// Has TCP acknowledge every second segment instead of each. That lasts until the connection is idle for a moment.
     pub fn acknowledge_lazily(&self) {
         // A broken connection shows when it is read.
-        let _ = socket2::SockRef::from(&self.outlet.socket).set_tcp_quickack(false);
+        let _ = socket2::SockRef::from(&self.socket).set_tcp_quickack(false);
     }
 
     /// The first frame, once it has been read. `tls` is what the connection was made with.
@@ -127,13 +136,12 @@ impl Link {
     pub fn push(&mut self, message: &impl Serialize) {
         match self.tls {
             Some(_) => wire::encode(message, &mut self.plain),
-            None => self.outlet.queue(|queued| wire::encode(message, queued)),
+            None => wire::encode(message, &mut self.outbox.bytes),
         }
     }
 
-    /// The outlet, with all that has been pushed and can be sent.
-    pub fn seal(&mut self) -> io::Result<&Arc<Outlet>> {
-        let Some(tls) = &mut self.tls else { return Ok(&self.outlet) };
+    fn encrypt(&mut self) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else { return Ok(()) };
         let mut taken = 0;
         loop {
             if taken < self.plain.len() {
@@ -142,19 +150,28 @@ impl Link {
             if !tls.wants_write() {
                 break;
             }
-            self.outlet.queue(|queued| tls.write_tls(queued))?;
+            tls.write_tls(&mut self.outbox.bytes)?;
         }
         self.plain.drain(..taken);
-        Ok(&self.outlet)
+        Ok(())
     }
 
     /// Writes all that the socket will take.
     pub fn flush(&mut self) -> io::Result<()> {
-        self.seal()?.send()
+        self.encrypt()?;
+        while !self.outbox.rest().is_empty() {
+            match self.socket.write(self.outbox.rest()) {
+                Ok(count) => self.outbox.taken += count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        self.outbox.compact();
+        Ok(())
     }
 
     pub fn unsent(&self) -> usize {
-        self.plain.len() + self.outlet.unsent()
+        self.plain.len() + self.outbox.rest().len()
     }
 
     pub fn buffered(&self) -> usize {
@@ -164,12 +181,12 @@ impl Link {
     /// Gives back the memory that a burst took.
     pub fn shrink(&mut self) {
         self.inbox.shrink();
-        self.outlet.shrink();
+        self.outbox.shrink();
         buffer::shrink(&mut self.plain);
     }
 }
 
 pub fn hello(node: &leasehold_core::node::Node, lane: wire::Lane) -> Hello {
     let (cluster, id) = node.identity().unzip();
-    Hello::new(cluster.unwrap_or(0), id, lane)
+    Hello { reactor: node.reactor() as u8, ..Hello::new(cluster.unwrap_or(0), id, lane) }
 }

@@ -1,33 +1,50 @@
-//! A node's `/metrics`, `/health` and `/ready`. Each asks the loop, so a stuck loop shows.
+//! A node's `/metrics`, `/health` and `/ready`. Each asks every reactor, so a stuck one shows.
 
-use crate::doorbell::Doorbell;
+use crate::callers::Callers;
 use crate::http::{Page, StatusCode};
-use crate::stopwatch::Histograms;
+use crate::mailbox::Letter;
+use crate::shared::Shared;
 use leasehold_net::Tls;
 use leasehold_proto::{META, NodeId, NodeStatus, ReplicaStatus, Role};
 use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::SyncSender;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use tokio::sync::oneshot;
 
 pub type Probe = oneshot::Sender<Report>;
 
 pub struct Report {
-    pub status: NodeStatus,
-    /// The peers to which this node's own connections work.
-    pub reached: Vec<NodeId>,
-    pub connections: usize,
-    pub buffered: usize,
-    pub busy_micros: u64,
-    pub stopping: bool,
+    status: NodeStatus,
+    /// Why one of the replicas is not ready.
+    waiting: Option<String>,
+    connections: usize,
+    buffered: usize,
+    busy_micros: u64,
+}
+
+impl Report {
+    /// `reached` are the peers to which the reactor's own connections work.
+    pub fn new(status: NodeStatus, reached: &[NodeId], callers: &Callers, busy_micros: u64) -> Report {
+        let waiting = not_ready(&status, reached);
+        Report { status, waiting, connections: callers.count(), buffered: callers.buffered(), busy_micros }
+    }
+
+    fn merge(mut self, other: Report) -> Report {
+        self.status.merge(other.status);
+        Report {
+            status: self.status,
+            waiting: self.waiting.or(other.waiting),
+            connections: self.connections + other.connections,
+            buffered: self.buffered + other.buffered,
+            busy_micros: self.busy_micros.max(other.busy_micros),
+        }
+    }
 }
 
 pub struct Endpoints {
-    pub probes: SyncSender<Probe>,
-    pub doorbell: Arc<Doorbell>,
-    pub histograms: Histograms,
+    pub shared: Arc<Shared>,
     pub dir: PathBuf,
     pub tls: Option<Tls>,
 }
@@ -40,24 +57,28 @@ impl Endpoints {
         let Some(report) = self.ask().await else {
             return Page::text(StatusCode::SERVICE_UNAVAILABLE, "the node does not answer");
         };
-        match (path, not_ready(&report)) {
+        let stopping = self.shared.stop.load(SeqCst).then_some("the node is stopping");
+        match (path, stopping.or(report.waiting.as_deref())) {
             ("/metrics", _) => Page::metrics(&self.registry(&report).expect("the metrics are well named")),
-            ("/ready", Some(why)) => Page::text(StatusCode::SERVICE_UNAVAILABLE, &why),
+            ("/ready", Some(why)) => Page::text(StatusCode::SERVICE_UNAVAILABLE, why),
             _ => Page::text(StatusCode::OK, "ok"),
         }
     }
 
     async fn ask(&self) -> Option<Report> {
-        let (probe, report) = oneshot::channel();
-        self.probes.try_send(probe).ok()?;
-        self.doorbell.ring();
-        tokio::time::timeout(Duration::from_secs(2), report).await.ok()?.ok()
+        let mut reports = Vec::new();
+        for mailbox in &self.shared.mailboxes {
+            let (probe, report) = oneshot::channel();
+            mailbox.post([Letter::Probe(probe)]);
+            reports.push(tokio::time::timeout(Duration::from_secs(2), report).await.ok()?.ok()?);
+        }
+        reports.into_iter().reduce(Report::merge)
     }
 
     fn registry(&self, report: &Report) -> prometheus::Result<Registry> {
         let registry = Registry::new_custom(Some("leasehold".to_owned()), None)?;
-        registry.register(Box::new(self.histograms.commits.clone()))?;
-        registry.register(Box::new(self.histograms.lock_waits.clone()))?;
+        registry.register(Box::new(self.shared.histograms.commits.clone()))?;
+        registry.register(Box::new(self.shared.histograms.lock_waits.clone()))?;
         crate::security::register_expiry(&registry, self.tls.as_ref())?;
 
         let (status, traffic) = (&report.status, report.status.traffic);
@@ -66,7 +87,11 @@ impl Endpoints {
             ("overloaded", "1 while new transactions are refused", status.overloaded.into()),
             ("connections", "Accepted connections", report.connections as u64),
             ("buffered_bytes", "Requests and replies in connections' buffers", report.buffered as u64),
-            ("loop_busy_milliseconds_total", "Time in which the node's loop worked", report.busy_micros / 1000),
+            (
+                "loop_busy_milliseconds_total",
+                "Time in which the node's busiest reactor worked",
+                report.busy_micros / 1000,
+            ),
             ("calls_total", "Calls from clients", traffic.calls),
             ("heartbeats_total", "Heartbeat messages from coordinators", traffic.heartbeats),
             ("peer_messages_total", "Messages to other nodes", traffic.peer_messages_sent),
@@ -140,18 +165,15 @@ fn label(replica: &ReplicaStatus) -> String {
 }
 
 /// A node is ready when every replica on it is a full member of a group whose leader it can reach.
-fn not_ready(report: &Report) -> Option<String> {
-    if report.stopping {
-        return Some("the node is stopping".to_owned());
-    }
-    if report.status.cluster == 0 {
+fn not_ready(status: &NodeStatus, reached: &[NodeId]) -> Option<String> {
+    if status.cluster == 0 {
         return Some("the node is in no cluster".to_owned());
     }
-    report.status.replicas.iter().find_map(|replica| {
+    status.replicas.iter().find_map(|replica| {
         let why = match (&replica.waiting, replica.leader) {
             (Some(why), _) => why,
             (None, None) => "it has no leader",
-            (None, Some(leader)) if leader == report.status.node || report.reached.contains(&leader) => return None,
+            (None, Some(leader)) if leader == status.node || reached.contains(&leader) => return None,
             (None, Some(_)) => "this node cannot connect to its leader",
         };
         Some(format!("group {}: {why}", label(replica)))

@@ -139,6 +139,9 @@ impl Peers {
             if let Some(at) = self.reach(node, now, id, Lane::Work) {
                 self.mark_dirty(at);
             }
+            if node.reactor() > 0 {
+                continue;
+            }
             let Some(at) = self.reach(node, now, id, Lane::Tripwire) else { continue };
             match self.peers[at].keep_set() {
                 Ok(()) => self.mark_dirty(at),
@@ -298,8 +301,9 @@ mod tests {
         let (dir, listener) = (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("localhost:0").unwrap());
         let options = Options { markers: dir.path().into(), ..Options::default() };
         let disk = DataFolder::open(&dir.path().join("data"), options, drop).unwrap();
-        let config = Config { address: "own:1".into(), zone: String::new(), seed: 1, tuning: Tuning::default() };
-        let mut node = Node::start(config, Box::new(disk), 0).unwrap();
+        let config =
+            Config { address: "own:1".into(), zone: String::new(), seed: 1, reactors: 1, tuning: Tuning::default() };
+        let mut node = Node::start(config, Box::new(disk), 0).unwrap().remove(0);
         let addresses = ["own:1".into(), format!("localhost:{}", listener.local_addr().unwrap().port())];
         let map = ClusterMap::new(1, addresses.map(|address| (address, String::new())).into(), 1, 1, 60_000).unwrap();
         let init = Command::Init(Founding { map, starts: vec![node.status().start, 2] });

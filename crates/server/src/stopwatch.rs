@@ -27,24 +27,27 @@ pub struct Stopwatch {
     /// By connection and call.
     running: FxHashMap<(u64, u64), (Stage, u64)>,
     next_sweep: u64,
-    pub histograms: Histograms,
+    histograms: Histograms,
 }
 
-impl Default for Stopwatch {
-    fn default() -> Stopwatch {
+impl Default for Histograms {
+    fn default() -> Histograms {
         let histogram = |name, help| {
             let buckets = exponential_buckets(25e-5, std::f64::consts::SQRT_2, 36).expect("the buckets grow");
             Histogram::with_opts(HistogramOpts::new(name, help).buckets(buckets)).expect("the name is valid")
         };
-        let histograms = Histograms {
+        Histograms {
             commits: histogram("commit_seconds", "From a commit's arrival at its primary to its acknowledgement"),
             lock_waits: histogram("lock_wait_seconds", "From the arrival of a lock request that queued to its answer"),
-        };
-        Stopwatch { running: FxHashMap::default(), next_sweep: 0, histograms }
+        }
     }
 }
 
 impl Stopwatch {
+    pub fn new(histograms: Histograms) -> Stopwatch {
+        Stopwatch { running: FxHashMap::default(), next_sweep: 0, histograms }
+    }
+
     pub fn start(&mut self, connection: u64, call: &Call, now: u64) {
         let stage = match call.request {
             Request::Commit(_) => Stage::Commit,

@@ -1,27 +1,35 @@
 //! Takes clients' calls to the replica or the node that can answer them.
 
-use super::Node;
 use super::io::Helpers;
 use super::oracle::Waiter;
+use super::reactors::Order;
 use super::transport::message::{Part, Work};
+use super::{Mail, Node};
 use crate::machine::{Caller, ReplyTo};
 use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 
 impl Node {
     /// A client's call. `connection` is below `1 << 32`, and not used again while the node runs.
-    pub fn call(&mut self, micros: u64, connection: u64, Call { id, group, relay, issued, request }: Call) {
+    pub fn call(&mut self, micros: u64, connection: u64, call: Call) {
         self.advance(micros);
+        let owner = self.io.place.of_call(&call);
+        if owner != self.reactor() {
+            return self.io.outputs.mail.push((owner, Mail::Call(connection, call)));
+        }
+        let Call { id, group, relay, issued, request } = call;
         self.io.traffic.calls += 1;
         self.io.issued.hear(self.io.map.cluster, issued);
         let from = ReplyTo { caller: self.io.caller(connection), id };
         let response = match request {
             Request::Map => Response::Map(self.map().cloned()),
-            Request::Status => Response::Status(Box::new(self.status())),
-            Request::Command(command) if matches!(*command, Command::Init(_) | Command::AcceptRisk { .. }) => {
-                match self.command(*command) {
-                    Ok(write) if !self.io.wal.is_synced(write) => return self.after_sync.push((write, from)),
-                    Ok(_) => Response::Done,
+            Request::Status => return self.pass_status(from, Box::new(self.status())),
+            Request::Command(ref command) if let Command::AcceptRisk { group } = **command => {
+                return self.accept_risk(from, group, false);
+            }
+            Request::Command(ref command) if let Command::Init(founding) = &**command => {
+                match self.init(founding.clone()) {
+                    Ok(write) => return self.after_sync.push_back((write, from)),
                     Err(why) => Response::Invalid(why),
                 }
             }
@@ -50,9 +58,10 @@ impl Node {
     }
 
     pub fn leads(&self, group: GroupId) -> bool {
-        self.leader_of(group) == Some(self.io.id)
+        self.io.place.owns(group) && self.leader_of(group) == Some(self.io.id)
     }
 
+    /// For each of the node's reactors.
     pub fn closed(&mut self, micros: u64, connection: u64) {
         self.advance(micros);
         let caller = self.io.caller(connection);
@@ -67,19 +76,6 @@ impl Node {
         for (&group, replica) in self.replicas.iter_mut().filter(|(_, replica)| replica.raft.is_leader()) {
             replica.exec.disconnected(&mut self.io, &mut replica.raft, caller);
             self.woken.push(group);
-        }
-    }
-
-    /// Returns the log write to wait for.
-    fn command(&mut self, command: Command) -> Result<u64, String> {
-        match command {
-            Command::Init(founding) => self.init(founding),
-            Command::AcceptRisk { group } => {
-                let chosen = self.replicas.iter_mut().filter(|(own, _)| group.is_none_or(|group| group == **own));
-                let writes = chosen.filter_map(|(_, replica)| replica.raft.accept_risk(&mut self.io));
-                writes.max().ok_or_else(|| "no such replica of this node is waiting for proof".into())
-            }
-            _ => Err("that command is for the meta group".into()),
         }
     }
 
@@ -116,6 +112,9 @@ impl Node {
 
     pub(super) fn ask_oracle(&mut self) {
         let Some(request) = self.io.oracle.request(self.io.now, self.io.map.nodes.len()) else { return };
+        if !self.io.place.is_first() {
+            return self.io.order(0, Order::AskTimestamp { reactor: self.reactor(), id: request.id });
+        }
         self.io.traffic.oracle_requests += 1;
         let (own, id) = (self.io.id, request.id);
         let work = |witness| Work::Timestamp { asker: own, id, witness };
@@ -144,6 +143,7 @@ impl Node {
             self.io.issued.raise(self.io.map.cluster, at);
             match waiter {
                 Waiter::Call(to) => self.reply(to, META, Response::Timestamp(at)),
+                Waiter::Reactor { reactor, id } => self.io.order(reactor, Order::Timestamp { id, at }),
                 Waiter::Stamp { group, term, ticket } => {
                     if let Some((replica, io)) = self.wake(group).filter(|(replica, _)| replica.raft.term() == term) {
                         replica.exec.with_machine(io, &mut replica.raft, |machine, cx| machine.stamp(cx, ticket, at));

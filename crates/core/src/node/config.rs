@@ -9,6 +9,8 @@ pub struct Config {
     pub zone: String,
     /// All the node's randomness. It must differ at every start.
     pub seed: u64,
+    /// How many parts to divide its groups into, from 1 to [`leasehold_proto::wire::MAX_REACTORS`].
+    pub reactors: usize,
     pub tuning: Tuning,
 }
 

@@ -10,8 +10,10 @@
 use super::disk::{Change, Position, StoreId};
 use super::io::Io;
 use super::oracle::Oracle;
+use super::reactors::{Place, Share, Stored};
 use super::record::{self, NodeRecord, RecoveryState, ReplicaRecord};
 use super::replica::Replica;
+use super::shared_disk::SharedDisk;
 use super::snapshot::Throttle;
 use super::transport::Transport;
 use super::transport::message::Part;
@@ -23,8 +25,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 impl Node {
-    /// Fails if the log cannot be read. A damaged store is rebuilt from peers instead.
-    pub fn start(config: Config, mut disk: Box<dyn Disk>, micros: u64) -> Result<Node, StoreError> {
+    /// Returns a part for each reactor. Fails if the log cannot be read. A damaged store is rebuilt from peers instead.
+    pub fn start(config: Config, mut disk: Box<dyn Disk>, micros: u64) -> Result<Vec<Node>, StoreError> {
         let mut rng = SmallRng::seed_from_u64(config.seed);
         let recovered = disk.recover()?;
         let NodeRecord { id, map, founding } = match &recovered.node {
@@ -43,21 +45,53 @@ impl Node {
             ),
         };
         let start = rng.random::<u64>() | 1 << 32;
+        let (disk, throttle) = (SharedDisk::new(disk, position), Throttle::new(config.tuning.snapshot_bytes_per_sec));
+        let empty = |number| {
+            let (config, rng) = (config.clone(), SmallRng::seed_from_u64(rng.random()));
+            Node::empty(config, number, start, micros, rng, disk.clone(), throttle.clone())
+        };
+        let mut reactors: Vec<_> = (0..config.reactors).map(empty).collect();
+        let (first, mut replicas) = (&mut reactors[0], Vec::new());
+        let mut orphans = recovered.stores;
+        for replica in recovered.replicas {
+            let (mut record, _): (ReplicaRecord, _) = record::decode(&replica.record)?;
+            record.recovery = record.recovery.max(recovery);
+            orphans.retain(|store| (store.group, Some(store.generation)) != (replica.group, record.generation));
+            replicas.push((replica.group, record, replica.last_index));
+        }
+        (first.io.id, first.io.map, first.io.founding) = (id, map.into(), founding);
+        first.share_out(replicas, orphans);
+        if id != 0 {
+            first.save();
+        }
+        Ok(reactors)
+    }
+
+    fn empty(
+        config: Config,
+        number: usize,
+        start: u64,
+        micros: u64,
+        mut rng: SmallRng,
+        disk: SharedDisk,
+        throttle: Throttle,
+    ) -> Node {
         let io = Io {
-            id,
-            map: map.into(),
-            founding,
+            id: 0,
+            map: Default::default(),
+            founding: None,
+            place: Place { number, reactors: config.reactors },
             start,
             now: micros,
             waking_until: 0,
-            throttle: Throttle::new(config.tuning.snapshot_bytes_per_sec),
+            throttle,
             tuning: config.tuning,
             disk,
-            wal: Wal::new(position),
+            wal: Wal::new(),
             oracle: Oracle::new(rng.random::<u64>() >> 8),
             issued: Default::default(),
             rng,
-            transport: Transport::new(start),
+            transport: Transport::new(start, number),
             local: Default::default(),
             unrouted: Vec::new(),
             outputs: Default::default(),
@@ -67,7 +101,7 @@ impl Node {
             shed: Default::default(),
             next_transfer_at: 0,
         };
-        let mut node = Node {
+        Node {
             address: config.address,
             zone: config.zone,
             started_at: micros,
@@ -77,25 +111,13 @@ impl Node {
             leaders: Default::default(),
             peers: Default::default(),
             relayed: Default::default(),
-            after_sync: Vec::new(),
+            after_sync: Default::default(),
             orphans: Vec::new(),
             map_adopted_at: 0,
             next_tick: micros,
             next_heartbeat: micros,
             next_greeting: micros,
-        };
-        let mut orphans = recovered.stores;
-        for replica in recovered.replicas {
-            let (mut record, _): (ReplicaRecord, _) = record::decode(&replica.record)?;
-            record.recovery = record.recovery.max(recovery);
-            orphans.retain(|store| (store.group, Some(store.generation)) != (replica.group, record.generation));
-            node.add_replica(replica.group, record, replica.last_index);
         }
-        node.orphans = orphans.into_iter().map(|store| (0, store)).collect();
-        if id != 0 {
-            node.follow_map();
-        }
-        Ok(node)
     }
 
     /// Returns the log write that makes it durable.
@@ -112,11 +134,12 @@ impl Node {
         let (own, _) = own.ok_or("this node is not one of the founders, or has restarted since it was asked")?;
         let (id, map) = (own.id, founding.map.clone());
         (self.io.id, self.io.map, self.io.founding) = (id, map.clone().into(), Some(founding));
+        let mut replicas = Vec::new();
         for group in map.groups().filter(|&group| map.replicas(group).contains(&id)) {
             let generation = Some(self.io.new_generation());
-            self.add_replica(group, ReplicaRecord { generation, ..ReplicaRecord::founding(map.replicas(group)) }, None);
+            replicas.push((group, ReplicaRecord { generation, ..ReplicaRecord::founding(map.replicas(group)) }, None));
         }
-        Ok(self.joined())
+        Ok(self.joined(replicas))
     }
 
     /// A peer has dialled this empty node as `id`.
@@ -146,13 +169,14 @@ impl Node {
 
     fn join_as(&mut self, id: NodeId, map: ClusterMap) {
         (self.io.id, self.io.map) = (id, map.into());
-        self.joined();
+        self.joined(Vec::new());
     }
 
-    fn joined(&mut self) -> u64 {
+    fn joined(&mut self, replicas: Vec<Stored>) -> u64 {
         self.io.outputs.events.push(Event::Joined { cluster: self.io.map.cluster, node: self.io.id });
         (self.next_tick, self.next_greeting) = (self.io.now, self.io.now);
-        self.follow_map()
+        self.share_out(replicas, Vec::new());
+        self.save()
     }
 
     pub(super) fn adopt_map(&mut self, map: ClusterMap) {
@@ -163,14 +187,19 @@ impl Node {
             }
             self.io.map = map.into();
             self.map_adopted_at = self.io.now;
-            self.follow_map();
+            self.share_out(Vec::new(), Vec::new());
+            self.save();
         }
     }
 
     /// The map lists a replica before its group counts on it, and until its group no longer does.
-    fn follow_map(&mut self) -> u64 {
+    pub(super) fn follow(&mut self, Share { id, map, replicas, orphans }: Share) {
+        (self.io.id, self.io.map) = (id, map);
+        self.orphans.extend(orphans.into_iter().map(|store| (0, store)));
+        replicas.into_iter().for_each(|(group, record, last_index)| self.add_replica(group, record, last_index));
         self.io.transport.follow_map(&self.io.map);
-        for group in self.io.map.groups() {
+        let place = self.io.place;
+        for group in self.io.map.groups().filter(|&group| id != 0 && place.owns(group)) {
             let listed = self.io.map.replicas(group).contains(&self.io.id);
             if listed && !self.replicas.contains_key(&group) {
                 self.add_replica(group, ReplicaRecord::empty(), None);
@@ -180,7 +209,6 @@ impl Node {
                 self.io.tell(group, "the replica has moved to another node");
             }
         }
-        self.save()
     }
 
     fn add_replica(&mut self, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) {

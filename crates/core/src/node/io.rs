@@ -1,12 +1,14 @@
-//! What all the replicas of a node share: its identity, its disk, its links, and the output of this round.
+//! What the replicas of one reactor share: the node's identity and disk, the links, and the output of this round.
 
 use super::issued::KnownIssued;
 use super::oracle::{Asker, Oracle};
+use super::reactors::Place;
+use super::shared_disk::SharedDisk;
 use super::snapshot::Throttle;
 use super::transport::Transport;
 use super::transport::message::{Part, Work};
 use super::wal::Wal;
-use super::{Disk, Event, Outputs, Tuning};
+use super::{Event, Outputs, Tuning};
 use crate::machine::{Caller, ReplyTo};
 use crate::timing::MS;
 use leasehold_proto::shed::Shed;
@@ -20,7 +22,9 @@ pub(super) struct Io {
     /// Zero, with an empty map, while the node is in no cluster.
     pub id: NodeId,
     pub map: Arc<ClusterMap>,
+    /// On the first reactor.
     pub founding: Option<Founding>,
+    pub place: Place,
     /// Names this start of the node. Its high half is never zero.
     pub start: u64,
     pub tuning: Tuning,
@@ -36,7 +40,7 @@ pub(super) struct Io {
     pub shed: Shed,
 
     pub rng: SmallRng,
-    pub disk: Box<dyn Disk>,
+    pub disk: SharedDisk,
     pub wal: Wal,
     pub transport: Transport,
     pub throttle: Throttle,
@@ -138,12 +142,13 @@ impl Io {
 
     /// Hands the round's WAL write to the disk, and its output to the driver.
     pub fn finish_round(&mut self, outputs: &mut Outputs) {
-        self.traffic.log_writes += u64::from(self.wal.write(&mut *self.disk, self.now));
+        self.traffic.log_writes += u64::from(self.wal.write(&self.disk, self.now));
         let before = outputs.peers.len();
         self.transport.flush(self.now, self.id, &self.map, self.issued.proof(), &mut outputs.peers);
         self.traffic.peer_messages_sent += (outputs.peers.len() - before) as u64;
         outputs.notices.append(&mut self.outputs.notices);
         outputs.broadcasts.append(&mut self.outputs.broadcasts);
+        outputs.mail.append(&mut self.outputs.mail);
         outputs.events.append(&mut self.outputs.events);
     }
 }

@@ -10,6 +10,7 @@
 //! | [`exec`] | A replica's machine, store and lease clock; a leader's answers |
 //! | [`snapshot`] | Snapshots on their way out and in |
 //! | [`transport`] | Messages, the table of whom the node can reach, and the way round a link that is down |
+//! | [`reactors`] | Which of the node's threads has which group, and the mail between them |
 //! | [`wal`] | The node's writes to the log that its replicas share |
 
 mod calls;
@@ -23,8 +24,10 @@ mod oracle;
 mod output;
 mod peers;
 mod raft;
+mod reactors;
 mod record;
 mod replica;
+mod shared_disk;
 mod snapshot;
 mod transport;
 mod wal;
@@ -32,6 +35,7 @@ mod wal;
 pub use config::{Config, Tuning};
 pub use disk::Disk;
 pub use output::{Event, Outputs};
+pub use reactors::Mail;
 pub use transport::message::PeerMessage;
 
 use crate::machine::ReplyTo;
@@ -41,7 +45,7 @@ use io::Io;
 use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use replica::Replica;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use transport::Leaders;
 
 /// A node whose tick is this late has stood still, and gives its peers as long to be heard again.
@@ -53,6 +57,8 @@ const GREETING: u64 = 1_000 * MS;
 /// Work that a node sends to itself is followed this far in one round.
 const MAX_PASSES: usize = 4;
 
+/// The part of a node that one reactor runs.
+///
 /// Every `micros` is a reading of the node's monotonic clock, taken after the input arrived.
 pub struct Node {
     address: String,
@@ -67,7 +73,7 @@ pub struct Node {
     /// The connections that have had calls relayed, and where to.
     relayed: BTreeSet<(u64, NodeId)>,
     /// Commands that are done once a log write is.
-    after_sync: Vec<(u64, ReplyTo)>,
+    after_sync: VecDeque<(u64, ReplyTo)>,
     /// Stores that no record names, and the log write that said so.
     orphans: Vec<(u64, StoreId)>,
     map_adopted_at: u64,
@@ -90,10 +96,15 @@ impl Node {
     pub fn synced(&mut self, micros: u64, sequence: u64) {
         self.advance(micros);
         let io = &mut self.io;
-        io.wal.sync(&mut *io.disk, (io.map.cluster, io.id), sequence, &mut self.woken);
-        for (_, to) in self.after_sync.extract_if(.., |(write, _)| *write <= sequence) {
+        io.wal.sync(&io.disk, (io.map.cluster, io.id), sequence, &mut self.woken);
+        while let Some((_, to)) = self.after_sync.pop_front_if(|(write, _)| io.wal.is_synced(*write)) {
             io.reply(to, META, (0, 0), Response::Done);
         }
+    }
+
+    /// The sequence that [`Node::synced`] must reach before it has anything to do.
+    pub fn awaited_sync(&self) -> Option<u64> {
+        self.io.wal.awaited()
     }
 
     /// Ends a round. Returns when to call it again if no input arrives, which may be at once.
@@ -118,6 +129,7 @@ impl Node {
         if self.is_settled() { next } else { now }
     }
 
+    /// Of this reactor alone.
     pub fn status(&self) -> NodeStatus {
         NodeStatus {
             cluster: self.io.map.cluster,
@@ -188,7 +200,9 @@ impl Node {
         }
         if now >= self.next_greeting {
             self.next_greeting = now + GREETING;
-            self.survey();
+            if self.io.place.is_first() {
+                self.survey();
+            }
             self.greet();
             self.destroy_orphans();
         }

@@ -43,7 +43,16 @@ impl Asker {
 
 pub(super) enum Waiter {
     Call(ReplyTo),
-    Stamp { group: GroupId, term: u64, ticket: u64 },
+    /// Another reactor of this node, with the number of its own request.
+    Reactor {
+        reactor: usize,
+        id: u64,
+    },
+    Stamp {
+        group: GroupId,
+        term: u64,
+        ticket: u64,
+    },
 }
 
 pub(super) struct Request {
@@ -96,7 +105,11 @@ impl Oracle {
             Waiter::Stamp { group, .. } if self.is_full() => {
                 self.waiters.retain(|(_, old)| !matches!(old, Waiter::Stamp { group: other, .. } if *other == group));
             }
-            Waiter::Stamp { .. } => {}
+            Waiter::Reactor { reactor, .. } if self.is_full() => {
+                self.waiters
+                    .retain(|(_, old)| !matches!(old, Waiter::Reactor { reactor: other, .. } if *other == reactor));
+            }
+            Waiter::Stamp { .. } | Waiter::Reactor { .. } => {}
         }
         self.waiters.push_back((self.next, waiter));
     }

@@ -1,6 +1,6 @@
 //! What a node hands to its driver after a round.
 
-use super::PeerMessage;
+use super::{Mail, PeerMessage};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{AbortReason, GroupId, META, NodeId, Notice, TxnId};
 use std::fmt;
@@ -15,6 +15,8 @@ pub struct Outputs {
     /// For the node [`PeerMessage::to`], at its address in [`super::Node::map`]. A message may be
     /// dropped, and should be when its link is down or full. Each fits in a frame.
     pub peers: Vec<(Lane, PeerMessage)>,
+    /// For the node's other reactors.
+    pub mail: Vec<(usize, Mail)>,
     pub events: Vec<Event>,
 }
 

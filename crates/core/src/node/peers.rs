@@ -10,7 +10,7 @@
 use super::io::Helpers;
 use super::transport::Delivery;
 use super::transport::message::{Leadership, Part};
-use super::{Node, PeerMessage};
+use super::{Mail, Node, PeerMessage};
 use crate::machine::Caller;
 use crate::meta::Health;
 use crate::timing::MS;
@@ -41,6 +41,10 @@ impl Node {
     /// A message from another node, on any lane. One that is for another cluster or node is ignored.
     pub fn peer(&mut self, micros: u64, message: PeerMessage) {
         self.advance(micros);
+        let owner = usize::from(message.reactor) % self.io.place.reactors;
+        if owner != self.reactor() {
+            return self.io.outputs.mail.push((owner, Mail::Peer(message)));
+        }
         let PeerMessage { cluster, from, to, epoch, issued, .. } = message;
         if self.io.id != 0 && to > self.io.id {
             return self.rejoin(to, message.parts);
@@ -61,11 +65,11 @@ impl Node {
         let peer = self.peers.entry(from).or_default();
         (peer.silent_secs, peer.heard) = (0, true);
         // A new map is still on its way from the meta leader, and need not come from every other node too.
-        if epoch < self.io.map.epoch && self.io.now >= self.map_adopted_at + MAP_INTERVAL {
+        if self.io.place.is_first() && epoch < self.io.map.epoch && self.io.now >= self.map_adopted_at + MAP_INTERVAL {
             self.offer_map(from);
         }
-        if let Some(Delivery { from, fresh, parts }) = self.io.transport.receive(self.io.now, &self.io.map, message) {
-            parts.into_iter().for_each(|part| self.receive(from, fresh, part));
+        if let Some(delivery) = self.io.transport.receive(self.io.now, &self.io.map, message) {
+            self.deliver(delivery);
         }
     }
 
@@ -88,8 +92,13 @@ impl Node {
         }
     }
 
+    pub(super) fn receive(&mut self, delivery: Delivery) {
+        let fresh = self.io.transport.accept(self.io.now, &delivery);
+        delivery.parts.into_iter().for_each(|part| self.receive_part(delivery.from, fresh, part));
+    }
+
     /// `fresh`: the part is known to have been sent a moment ago.
-    fn receive(&mut self, from: NodeId, fresh: bool, part: Part) {
+    fn receive_part(&mut self, from: NodeId, fresh: bool, part: Part) {
         match part {
             Part::Replica { group, term, gossip, body } => {
                 if let Some((replica, io)) = self.wake(group) {
@@ -122,8 +131,9 @@ impl Node {
                 self.io.send_to_replicas(Helpers::Nodes(&[]), group, work);
             }
         }
-        while let Some(part) = self.io.local.pop_front() {
-            self.receive(self.io.id, true, part);
+        while !self.io.local.is_empty() {
+            let parts = self.io.local.drain(..).collect();
+            self.deliver(Delivery::local(self.io.id, parts));
         }
     }
 
@@ -131,7 +141,9 @@ impl Node {
     pub(super) fn leader_of(&self, group: GroupId) -> Option<NodeId> {
         match self.replicas.get(&group).filter(|replica| replica.raft.takes_part()) {
             Some(replica) => replica.raft.leader(),
-            None => self.leaders.of(self.io.now, group).filter(|&leader| leader != self.io.id),
+            None => {
+                self.leaders.of(self.io.now, group).filter(|&leader| leader != self.io.id || !self.io.place.owns(group))
+            }
         }
     }
 
@@ -162,8 +174,15 @@ impl Node {
 
     pub(super) fn greet(&mut self) {
         let serving = self.replicas.iter().filter(|(_, replica)| replica.exec.is_serving());
-        let led: Vec<_> =
+        let mut led: Vec<_> =
             serving.map(|(&group, it)| Leadership { group, term: it.raft.term(), leader: self.io.id }).collect();
+        if !self.io.place.is_first() {
+            return self.io.send(self.io.id, Part::Leaders(led));
+        }
+        let (own, place) = (self.io.id, self.io.place);
+        let siblings = self.leaders.recent(self.io.now).filter(|hint| hint.leader == own && !place.owns(hint.group));
+        let own_led = led.clone();
+        led.extend(siblings);
         let mut known = led.clone();
         if self.leader_of(META) == Some(self.io.id) {
             known.extend(self.leaders.recent(self.io.now).filter(|hint| hint.leader != self.io.id));
@@ -173,7 +192,13 @@ impl Node {
                 self.offer_map(to);
             }
             // Meta replicas hear only first-hand, or they could keep an old hint alive between them.
-            let leaders = if self.io.map.meta.contains(&to) { &led } else { &known };
+            let leaders = if to == own {
+                &own_led
+            } else if self.io.map.meta.contains(&to) {
+                &led
+            } else {
+                &known
+            };
             self.io.send(to, Part::Leaders(leaders.clone()));
         }
     }

@@ -3,15 +3,11 @@
 //! Invariant: nothing reaches the node before a matching hello, a peer's message only under a node's certificate, and
 //! a client's call only if its certificate allows it.
 
-use super::greeting::Greeter;
 use crate::frames::Limit;
+use crate::intake::Intake;
 use crate::link::Link;
 use crate::stopwatch::Stopwatch;
-use leasehold_core::node::Node;
-use leasehold_proto::wire::STALL;
 use leasehold_proto::{Call, NodeId, Notice, Reply, Response};
-use leasehold_store::ReadAhead;
-use socket2::SockRef;
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
@@ -75,27 +71,12 @@ impl Connection {
     }
 
     /// Hands the node the next frame that has been read, if there is a whole one.
-    pub fn deliver(
-        &mut self,
-        id: u64,
-        now: u64,
-        node: &mut Node,
-        ahead: &mut ReadAhead,
-        stopwatch: &mut Stopwatch,
-        greeter: &mut Greeter,
-    ) -> io::Result<bool> {
+    pub fn deliver(&mut self, id: u64, now: u64, intake: &mut Intake, stopwatch: &mut Stopwatch) -> io::Result<bool> {
         match self.kind {
-            Kind::Stranger { .. } => {
-                let Some(seat) = greeter.greet(id, &mut self.link, node)? else { return Ok(false) };
-                (self.kind, self.class) = seat;
-                if self.kind == Kind::Client {
-                    SockRef::from(self.link.socket()).set_tcp_user_timeout(Some(STALL))?;
-                }
-            }
+            Kind::Stranger { .. } => return Ok(false),
             Kind::Peer(_) => {
-                let Some(mut message) = self.link.take(Limit::PEER)? else { return Ok(false) };
-                ahead.admit_relayed(now, &mut message, |group| node.leads(group));
-                node.peer(now, message);
+                let Some(message) = self.link.take(Limit::PEER)? else { return Ok(false) };
+                intake.peer(now, message);
             }
             Kind::Client => {
                 let Some(mut call) = self.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
@@ -105,10 +86,7 @@ impl Connection {
                 }
                 call.request.sent_from(self.from);
                 stopwatch.start(id, &call, now);
-                let due = if node.leads(call.group) { ahead.admit(now, id, call) } else { Some(call) };
-                if let Some(call) = due {
-                    node.call(now, id, call);
-                }
+                intake.call(now, id, call);
             }
         }
         Ok(true)

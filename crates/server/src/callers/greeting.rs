@@ -3,27 +3,36 @@
 //! Invariant: a connection that was meant for another node is refused, so that its caller looks the name up again.
 
 use super::connection::{Class, Kind};
-use super::room::Room;
 use crate::link::{Link, hello};
+use crate::shared::Shared;
 use leasehold_core::node::Node;
-use leasehold_net::{Role, Tls};
+use leasehold_net::Role;
 use leasehold_proto::NodeId;
 use leasehold_proto::wire::{Hello, Lane, Purpose, Refusal};
 
-pub struct Greeter {
-    pub tls: Option<Tls>,
-    /// What this node advertises.
-    pub address: String,
-    pub room: Room,
+pub struct Seat {
+    pub kind: Kind,
+    pub class: Class,
+    pub reactor: usize,
 }
 
-impl Greeter {
+pub struct Greeter<'a>(pub &'a Shared);
+
+impl Greeter<'_> {
     /// Who is calling, once their hello has been read. They get an answer either way.
-    pub fn greet(&mut self, id: u64, link: &mut Link, node: &Node) -> Result<Option<(Kind, Class)>, Refusal> {
-        let Some(theirs) = link.take_hello(self.tls.as_ref()).transpose() else { return Ok(None) };
-        let seat = theirs.and_then(|theirs| self.seat(id, &theirs, link.access().role, node));
-        link.push(&Hello { refusal: seat.clone().err(), ..hello(node, Lane::Work) });
-        if let Ok((Kind::Peer(peer), _)) = seat
+    pub fn greet(&self, id: u64, link: &mut Link, node: &Node) -> Result<Option<Seat>, Refusal> {
+        let settings = &self.0.settings;
+        let Some(theirs) = link.take_hello(settings.tls.as_ref()).transpose() else { return Ok(None) };
+        let seat = theirs.and_then(|theirs| {
+            let (kind, class) = self.seat(id, &theirs, link.access().role, node)?;
+            Ok(Seat { kind, class, reactor: usize::from(theirs.reactor) % settings.reactors })
+        });
+        link.push(&Hello {
+            refusal: seat.as_ref().err().cloned(),
+            reactor: settings.reactors as u8,
+            ..hello(node, Lane::Work)
+        });
+        if let Ok(Seat { kind: Kind::Peer(peer), .. }) = seat
             && let Some(farewell) = node.farewell(peer)
         {
             link.push(&farewell);
@@ -31,16 +40,16 @@ impl Greeter {
         seat.map(Some)
     }
 
-    fn seat(&mut self, id: u64, theirs: &Hello, role: Role, node: &Node) -> Result<(Kind, Class), Refusal> {
+    fn seat(&self, id: u64, theirs: &Hello, role: Role, node: &Node) -> Result<(Kind, Class), Refusal> {
         theirs.check(node.map().map_or(0, |map| map.cluster))?;
         if theirs.callee.as_ref().is_some_and(|(callee, address)| !self.answers_to(*callee, address, node)) {
-            return Err(Refusal::OtherNode(self.address.clone()));
+            return Err(Refusal::OtherNode(self.0.settings.address.clone()));
         }
         if role < if theirs.node.is_some() { Role::Node } else { Role::Client } {
             return Err(Refusal::Role);
         }
         if let Some(peer) = theirs.node {
-            self.room.seat_peer(id);
+            self.0.room().seat_peer(id);
             let class = match theirs.lane {
                 Lane::Pulse => Class::PeerPulse,
                 Lane::Tripwire => Class::Tripwire,
@@ -52,7 +61,7 @@ impl Greeter {
             Purpose::Operator if role < Role::Operator => Purpose::Application,
             purpose => purpose,
         };
-        if !self.room.seat_client(id, purpose, node.map().map_or(0, |map| map.nodes.len())) {
+        if !self.0.room().seat_client(id, purpose, node.map().map_or(0, |map| map.nodes.len())) {
             return Err(Refusal::Full);
         }
         Ok((Kind::Client, if theirs.lane == Lane::Pulse { Class::ClientPulse } else { Class::Client }))
@@ -60,6 +69,6 @@ impl Greeter {
 
     /// A node that is empty, or has been removed and added again, learns its number from those who dial its address.
     fn answers_to(&self, callee: NodeId, address: &str, node: &Node) -> bool {
-        address == self.address && node.identity().is_none_or(|(_, own)| callee >= own)
+        address == self.0.settings.address && node.identity().is_none_or(|(_, own)| callee >= own)
     }
 }

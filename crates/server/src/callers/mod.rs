@@ -1,4 +1,4 @@
-//! The connections that this node has accepted, from clients and from other nodes.
+//! The accepted connections that one reactor serves, from clients and from other nodes.
 //!
 //! Invariant: no connection can take more than its turn of the loop's time, or an unbounded share of its memory.
 //!
@@ -10,31 +10,37 @@ mod connection;
 mod greeting;
 mod room;
 
-use crate::couriers::Couriers;
-use crate::doorbell::Clock;
+use crate::clock::Clock;
 use crate::frames::invalid;
+use crate::intake::Intake;
 use crate::link::Link;
 use crate::logging::limited;
+use crate::mailbox::Letter;
+use crate::shared::Shared;
 use crate::stopwatch::Stopwatch;
-use connection::{Class, Connection, Kind};
-use greeting::Greeter;
+use connection::{Class, Kind};
+use greeting::{Greeter, Seat};
 use leasehold_core::node::Node;
-use leasehold_net::{Tls, rustls};
-use leasehold_proto::{NodeId, Notice, Reply, Response};
-use leasehold_store::{Held, ReadAhead, Ready};
+use leasehold_net::rustls;
+use leasehold_proto::wire::STALL;
+use leasehold_proto::{Notice, Reply, Response};
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Registry, Token};
-use room::Room;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-/// Accepted connections have the tokens from this one up, each used once.
-pub const FIRST_TOKEN: u64 = 16;
+pub use connection::Connection;
+pub use room::Room;
+
+/// Accepted connections have the tokens from this one up, each used once. A token modulo the number of reactors
+/// is the reactor that has the connection.
+const FIRST_TOKEN: u64 = 16;
 
 const HELLO_MICROS: u64 = 10_000_000;
 /// How long each class of connections may be served in one round.
@@ -46,22 +52,14 @@ const READ_BYTES: usize = 256 << 10;
 const PAUSE_BYTES: usize = 4 << 20;
 /// Past this, its reads are refused instead of answered.
 const REFUSE_BYTES: usize = 32 << 20;
-const COURIER_BYTES: usize = 256 << 10;
 const CLOSE_BYTES: usize = 96 << 20;
 
-pub struct Bounds {
-    pub connections: usize,
-    /// For all clients' buffers together.
-    pub buffer_bytes: usize,
-}
-
 pub struct Callers {
-    listener: TcpListener,
+    shared: Arc<Shared>,
     registry: Registry,
-    greeter: Greeter,
-    bounds: Bounds,
+    /// This reactor's share of the memory for clients' buffers.
+    buffer_bytes: usize,
     clock: Clock,
-    couriers: Couriers,
     connections: FxHashMap<u64, Connection>,
     next_id: u64,
     /// For each class, the connections that may have input.
@@ -71,40 +69,28 @@ pub struct Callers {
     /// Clients' turns, and the sum of their waits.
     waits: (u64, u64),
     scratch: Vec<u8>,
-    /// The node has not been told of these yet.
-    closed: Vec<(u64, Kind)>,
-    /// The peers that have connected, for the driver to drain.
-    pub appeared: Vec<NodeId>,
-    pub stopwatch: Stopwatch,
+    /// For reactors, this one too. Its reactor posts them at the end of the round.
+    pub letters: Vec<(usize, Letter)>,
+    stopwatch: Stopwatch,
 }
 
 impl Callers {
-    pub fn new(
-        listener: TcpListener,
-        address: String,
-        registry: Registry,
-        tls: Option<Tls>,
-        bounds: Bounds,
-        clock: Clock,
-        couriers: Couriers,
-    ) -> Callers {
+    pub fn new(reactor: usize, shared: Arc<Shared>, registry: Registry) -> Callers {
+        let reactors = shared.settings.reactors;
         Callers {
-            listener,
             registry,
-            greeter: Greeter { tls, address, room: Room::new(bounds.connections) },
-            bounds,
-            clock,
-            couriers,
+            buffer_bytes: (shared.settings.buffer_bytes / reactors).max(CLOSE_BYTES),
+            clock: shared.clock,
             connections: FxHashMap::default(),
-            next_id: FIRST_TOKEN,
+            next_id: FIRST_TOKEN * reactors as u64 + reactor as u64,
             ready: Default::default(),
             dirty: Vec::new(),
             buffered: 0,
             waits: (0, 0),
             scratch: vec![0; READ_BYTES],
-            closed: Vec::new(),
-            appeared: Vec::new(),
-            stopwatch: Stopwatch::default(),
+            letters: Vec::new(),
+            stopwatch: Stopwatch::new(shared.histograms.clone()),
+            shared,
         }
     }
 
@@ -118,7 +104,7 @@ impl Callers {
 
     /// Whether another round is due without waiting for a socket.
     pub fn has_work(&self) -> bool {
-        !self.closed.is_empty() || self.ready.iter().any(|queue| !queue.is_empty())
+        !self.letters.is_empty() || self.ready.iter().any(|queue| !queue.is_empty())
     }
 
     /// How long the calls that were served since this was last asked had waited, on average over the turns.
@@ -127,18 +113,15 @@ impl Callers {
         total / turns.max(1)
     }
 
-    /// Takes in some new connections, and says whether more may wait. Fails once their numbers have run out.
-    pub fn accept(&mut self) -> io::Result<bool> {
+    /// Takes in some new connections, and says whether more may wait.
+    pub fn accept(&mut self, listener: &TcpListener) -> bool {
         for _ in 0..64 {
-            let admitted = match self.listener.accept() {
-                Ok(_) if self.next_id > u64::from(u32::MAX) => {
-                    return Err(io::Error::other("the node has used up its connection numbers, and must restart"));
-                }
+            let admitted = match listener.accept() {
                 Ok((socket, from)) => self.admit(socket, from),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
                 Err(error) => {
                     limited!(warn, %error, "cannot accept a connection");
-                    return Ok(false);
+                    return false;
                 }
             };
             match admitted {
@@ -154,7 +137,7 @@ impl Callers {
                 Err(error) => limited!(warn, %error, "refused a connection"),
             }
         }
-        Ok(true)
+        true
     }
 
     pub fn note(&mut self, event: &Event, now: u64) {
@@ -171,32 +154,15 @@ impl Callers {
     }
 
     /// Gives the node this round's input.
-    pub fn serve(&mut self, node: &mut Node, ahead: &mut ReadAhead) {
-        for (id, kind) in self.closed.drain(..) {
-            match kind {
-                Kind::Peer(peer) => node.peer_closed(self.clock.now(), peer),
-                _ => node.closed(self.clock.now(), id),
-            }
-        }
-        while let Some(ready) = ahead.next_ready() {
-            let now = self.clock.now();
-            let deliver = |node: &mut Node, held| match held {
-                Held::Call(id, call) if self.connections.contains_key(&id) => node.call(now, id, call),
-                Held::Call(..) => {}
-                Held::Relayed(message) => node.peer(now, message),
-            };
-            match ready {
-                Ready::Read(held) => deliver(node, held),
-                Ready::GivenUp(held) => node.refusing_new_work(|node| deliver(node, held)),
-            }
-        }
+    pub fn serve(&mut self, intake: &mut Intake) {
+        while intake.resume(self.clock.now()) {}
         for class in 0..self.ready.len() {
             if self.ready[class].is_empty() {
                 continue;
             }
             let deadline = self.clock.now() + ROUND_MICROS;
             while let Some(id) = self.ready[class].pop_front() {
-                if let Err(error) = self.turn(id, node, ahead) {
+                if let Err(error) = self.turn(id, intake) {
                     self.close(id, &error);
                 }
                 if self.clock.now() > deadline {
@@ -214,7 +180,7 @@ impl Callers {
             if let Response::Status(status) = response {
                 status.commit_latency = self.stopwatch.commit_latency();
             }
-            let crowded = connection.link.unsent() > REFUSE_BYTES || self.buffered > self.bounds.buffer_bytes / 2;
+            let crowded = connection.link.unsent() > REFUSE_BYTES || self.buffered > self.buffer_bytes / 2;
             if crowded
                 && connection.link.unsent() > PAUSE_BYTES
                 && matches!(response, Response::Values { .. } | Response::Rows { .. })
@@ -245,12 +211,7 @@ impl Callers {
         for id in dirty.drain(..) {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.dirty = false;
-            // The loop must see for itself when a long backlog has drained.
-            let flushed = if connection.link.unsent() > COURIER_BYTES {
-                connection.link.flush()
-            } else {
-                connection.link.seal().map(|outlet| self.couriers.add(outlet))
-            };
+            let flushed = connection.link.flush();
             connection.recount(&mut self.buffered);
             if connection.paused && connection.link.unsent() <= PAUSE_BYTES {
                 // It has waited for itself, and not for the loop.
@@ -263,19 +224,20 @@ impl Callers {
             }
         }
         self.dirty = dirty;
-        self.couriers.dispatch();
         self.enforce_budget();
     }
 
     /// Gives back memory, and closes the connections that never said hello or whose certificate has been withdrawn.
-    pub fn sweep(&mut self, now: u64) {
+    /// Fails once the connections' numbers are running out.
+    pub fn sweep(&mut self, now: u64) -> io::Result<()> {
+        if self.next_id > u64::from(u32::MAX - (1 << 24)) {
+            return Err(io::Error::other("the node has used up its connection numbers, and must restart"));
+        }
         let mut unwanted = Vec::new();
         for (&id, connection) in &mut self.connections {
             match (connection.kind, std::mem::take(&mut connection.heard)) {
                 // No data goes back to a peer for its acknowledgements to ride on.
                 (Kind::Peer(_), true) => connection.link.acknowledge_lazily(),
-                // A courier may have drained it unseen.
-                _ if connection.paused => connection.mark_dirty(id, &mut self.dirty),
                 (Kind::Stranger { since }, _) if now > since + HELLO_MICROS => {
                     unwanted.push((id, invalid("it never said hello".to_owned())));
                 }
@@ -287,33 +249,82 @@ impl Callers {
         }
         unwanted.into_iter().for_each(|(id, error)| self.close(id, &error));
         self.stopwatch.sweep(now);
+        Ok(())
+    }
+
+    /// Takes over a connection that has said hello.
+    pub fn adopt(&mut self, mut connection: Connection) {
+        let id = self.new_id();
+        let registered = connection.link.register(&self.registry, Token(id as usize));
+        connection.mark_ready(id, &mut self.ready);
+        self.connections.insert(id, connection);
+        if let Err(error) = registered {
+            self.close(id, &error);
+        }
+    }
+
+    fn new_id(&mut self) -> u64 {
+        self.next_id += self.shared.settings.reactors as u64;
+        self.next_id
+    }
+
+    fn tell_all(&mut self, letter: impl Fn() -> Letter) {
+        self.letters.extend((0..self.shared.settings.reactors).map(|to| (to, letter())));
+    }
+
+    /// Reads a stranger's hello, and sends the connection to the reactor that it asks for.
+    fn greet(&mut self, id: u64, node: &Node) -> io::Result<()> {
+        let connection = self.connections.get_mut(&id).expect("it is its turn");
+        connection.link.fill(&mut self.scratch)?;
+        let Some(Seat { kind, class, reactor }) = Greeter(&self.shared).greet(id, &mut connection.link, node)? else {
+            if connection.link.readable() {
+                connection.mark_ready(id, &mut self.ready);
+            }
+            connection.mark_dirty(id, &mut self.dirty);
+            return Ok(());
+        };
+        (connection.kind, connection.class) = (kind, class);
+        if kind == Kind::Client {
+            SockRef::from(connection.link.socket()).set_tcp_user_timeout(Some(STALL))?;
+        }
+        connection.link.deregister(&self.registry)?;
+        let mut connection = self.connections.remove(&id).expect("it is its turn");
+        self.buffered -= std::mem::take(&mut connection.counted);
+        connection.dirty = false;
+        self.letters.push((reactor, Letter::Connection(connection.into())));
+        if let Kind::Peer(peer) = kind {
+            self.tell_all(|| Letter::PeerAppeared(peer));
+        }
+        Ok(())
     }
 
     /// Returns the connection that must make way for this one.
     fn admit(&mut self, socket: TcpStream, from: SocketAddr) -> io::Result<Option<u64>> {
         let probe = Duration::from_secs(10);
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))?;
-        let tls = self.greeter.tls.as_ref().map(|tls| rustls::ServerConnection::new(tls.server_config()));
+        let tls = self.shared.settings.tls.as_ref().map(|tls| rustls::ServerConnection::new(tls.server_config()));
         let tls = tls.transpose().map_err(io::Error::other)?.map(Into::into);
-        let id = self.next_id;
-        self.next_id += 1;
+        let id = self.new_id();
         let link = Link::new(socket, tls, &self.registry, Token(id as usize))?;
         self.connections.insert(id, Connection::new(link, from, self.clock.now()));
-        Ok(self.greeter.room.enter(id))
+        Ok(self.shared.room().enter(id))
     }
 
     /// Hands the node what one connection has sent, from at most one read.
-    fn turn(&mut self, id: u64, node: &mut Node, ahead: &mut ReadAhead) -> io::Result<()> {
+    fn turn(&mut self, id: u64, intake: &mut Intake) -> io::Result<()> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
         connection.ready = false;
+        if connection.class == Class::Stranger {
+            return self.greet(id, &intake.node);
+        }
         connection.paused = connection.link.unsent() > PAUSE_BYTES;
         if connection.paused {
             return Ok(());
         }
-        let (start, was, mut filled, mut served) = (self.clock.now(), connection.kind, false, false);
+        let (start, mut filled, mut served) = (self.clock.now(), false, false);
         let mut now = start;
         let unfinished = loop {
-            if connection.deliver(id, now, node, ahead, &mut self.stopwatch, &mut self.greeter)? {
+            if connection.deliver(id, now, intake, &mut self.stopwatch)? {
                 (served, now) = (true, self.clock.now());
                 if now > start + TURN_MICROS {
                     break true;
@@ -325,9 +336,6 @@ impl Callers {
                 connection.arrived = std::mem::replace(&mut connection.readable_since, now);
             }
         };
-        if let (Kind::Stranger { .. }, Kind::Peer(peer)) = (was, connection.kind) {
-            self.appeared.push(peer);
-        }
         if connection.class == Class::Client && served {
             self.waits = (self.waits.0 + 1, self.waits.1 + now - connection.arrived);
         }
@@ -339,7 +347,7 @@ impl Callers {
     }
 
     fn enforce_budget(&mut self) {
-        while self.buffered > self.bounds.buffer_bytes {
+        while self.buffered > self.buffer_bytes {
             let (&largest, _) = self.connections.iter().max_by_key(|(_, other)| other.counted).expect("one holds them");
             self.close(largest, &invalid("it holds the most of the node's buffers, which are full".to_owned()));
         }
@@ -348,16 +356,16 @@ impl Callers {
     fn close(&mut self, id: u64, error: &io::Error) {
         let Some(mut connection) = self.connections.remove(&id) else { return };
         self.buffered -= connection.counted;
-        self.greeter.room.leave(id, matches!(connection.kind, Kind::Peer(_)));
+        self.shared.room().leave(id, matches!(connection.kind, Kind::Peer(_)));
         if error.kind() == ErrorKind::InvalidData {
             limited!(warn, from = %connection.from, %error, "closed a connection");
         }
         if connection.kind == Kind::Client {
-            self.closed.push((id, connection.kind));
-        } else if matches!(connection.class, Class::PeerPulse | Class::Tripwire) {
+            self.tell_all(|| Letter::ClientClosed(id));
+        } else if let (Kind::Peer(peer), Class::PeerPulse | Class::Tripwire) = (connection.kind, connection.class) {
             let replaced = |other: &Connection| (other.kind, other.class) == (connection.kind, connection.class);
             if !self.connections.values().any(replaced) {
-                self.closed.push((id, connection.kind));
+                self.tell_all(|| Letter::PeerClosed(peer));
             }
         } else {
             // Our hello, or a TLS alert, tells the other side what was wrong.

@@ -9,19 +9,20 @@
 use leasehold_proto::wire::Purpose;
 use std::collections::BTreeSet;
 
-/// The connections that one node dials to another: one for each lane.
-const PER_PEER: usize = 4;
+/// The connections that one reactor dials to another node: one for each lane.
+const LANES: usize = 4;
 
 pub struct Room {
     limit: usize,
+    per_peer: usize,
     clients: usize,
     peers: usize,
     strangers: BTreeSet<u64>,
 }
 
 impl Room {
-    pub fn new(limit: usize) -> Room {
-        Room { limit, clients: 0, peers: 0, strangers: BTreeSet::new() }
+    pub fn new(limit: usize, reactors: usize) -> Room {
+        Room { limit, per_peer: LANES * reactors, clients: 0, peers: 0, strangers: BTreeSet::new() }
     }
 
     /// Counts a new connection. Returns the one that must close to make way for it.
@@ -39,7 +40,7 @@ impl Room {
 
     /// Whether there was room for the client, in a cluster of so many nodes.
     pub fn seat_client(&mut self, id: u64, purpose: Purpose, nodes: usize) -> bool {
-        let for_peers = self.peers.max((PER_PEER * nodes).min(self.limit / 2));
+        let for_peers = self.peers.max((self.per_peer * nodes).min(self.limit / 2));
         let for_others = match purpose {
             Purpose::Application => self.limit / 4,
             Purpose::Gateway => self.limit / 8,
@@ -66,7 +67,7 @@ mod tests {
 
     #[test]
     fn each_kind_has_room_that_the_kinds_before_it_cannot_fill() {
-        let (mut room, mut ids) = (Room::new(128), 0..);
+        let (mut room, mut ids) = (Room::new(128, 1), 0..);
         let mut fill = |room: &mut Room, purpose| {
             let seated = |&id: &u64| room.enter(id).is_none() && room.seat_client(id, purpose, 3);
             ids.by_ref().take_while(seated).count()

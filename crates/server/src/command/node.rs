@@ -1,15 +1,17 @@
 //! `leasehold node`.
 
-use crate::callers::Bounds;
-use crate::driver::Driver;
-use crate::threads::Threads;
+use crate::metrics::Endpoints;
+use crate::reactor::Reactor;
+use crate::shared::{Settings, Shared};
 use crate::{http, logging, security};
 use anyhow::{Context, Result, ensure};
 use leasehold_core::node::{Config, Node, Tuning};
 use leasehold_core::shard::{LockBudget, TableTuning};
 use leasehold_flags as flags;
 use leasehold_net::{Role, Routes, Tls};
+use leasehold_proto::wire::MAX_REACTORS;
 use leasehold_store::DataFolder;
+use signal_hook::consts::{SIGINT, SIGTERM};
 use socket2::{Domain, Socket, Type};
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
@@ -19,6 +21,8 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// The rest is for the WAL, compaction and the kernel's networking.
+const CORES_FOR_EACH_REACTOR: usize = 7;
 const MAX_CONNECTIONS: u64 = 70_000;
 
 /// Run one storage node until SIGTERM
@@ -39,7 +43,7 @@ pub struct Args {
     /// Memory for cached rows and recent writes. Connections' buffers may take a quarter as much again
     #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = flags::size(flags::MIB, 16..=1 << 24))]
     pub memory_mib: u64,
-    /// Cores that it may count on. From 8 it spends more processor time to serve more [default: the machine's]
+    /// Cores that it may count on. They decide how many threads serve its shards [default: the machine's]
     #[arg(long)]
     pub cores: Option<NonZeroUsize>,
     /// How long another node may be silent before its replicas are rebuilt elsewhere
@@ -80,39 +84,58 @@ pub fn run(args: Args) -> Result<ExitCode> {
     grow_descriptor_table(&listener, 2 * connections);
     let _log = logging::start();
     security::watch(tls.clone())?;
-    let bounds = Bounds { connections, buffer_bytes: (memory_bytes / 4).max(128 << 20) };
-    let threads = Threads::for_cores(args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get());
-    let mut driver = Driver::new(
-        mio::net::TcpListener::from_std(listener),
-        address.clone(),
-        tls.clone(),
-        Routes::from_env()?,
-        bounds,
-        threads,
-    )?;
+    let reactors = reactors(args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get());
+    let (routes, buffer_bytes) = (Routes::from_env()?, (memory_bytes / 4).max(128 << 20));
+    let (shared, polls) = Shared::new(Settings {
+        reactors,
+        address: address.clone(),
+        tls: tls.clone(),
+        routes,
+        connections,
+        buffer_bytes,
+    })?;
+    signal_hook::flag::register(SIGTERM, shared.stop.clone())?;
+    signal_hook::flag::register(SIGINT, shared.stop.clone())?;
 
-    let syncs = driver.syncs.clone();
     let options = leasehold_store::Options { memory_bytes, ..Default::default() };
-    let disk = DataFolder::open(&args.dir, options, move |event| syncs.report(event))?;
-    let doorbell = driver.doorbell.clone();
-    let read_ahead = disk.read_ahead(move || doorbell.ring())?;
-    let started = Node::start(config(&args, &address)?, Box::new(disk), driver.clock.now());
-    driver.syncs.check()?;
-    let mut node = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
-    check_address(&node, &address, &args)?;
+    let listening = shared.clone();
+    let disk = DataFolder::open(&args.dir, options, move |event| listening.report(event))?;
+    let read_ahead = |reactor: usize| {
+        let shared = shared.clone();
+        disk.read_ahead(move || shared.mailboxes[reactor].wake())
+    };
+    let read_aheads = (0..reactors).map(read_ahead).collect::<Result<Vec<_>, _>>()?;
+    let started = Node::start(config(&args, &address, reactors), Box::new(disk), shared.clock.now());
+    shared.check()?;
+    let nodes = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
+    check_address(&nodes[0], &address, &args)?;
     if let Some(address) = args.metrics {
-        observe(&mut driver, address, tls, args.dir.clone())?;
+        observe(shared.clone(), address, tls, args.dir.clone())?;
     }
 
-    tracing::info!(%bound, dir = ?args.dir, connections, version = crate::version(), "started");
+    tracing::info!(%bound, dir = ?args.dir, connections, reactors, version = crate::version(), "started");
     // Whoever started the node may wait for this line, or may be gone.
     let _ = writeln!(std::io::stdout(), "Listening on {bound}.");
-    driver.run(&mut node, read_ahead)?;
+    let mut listener = Some(mio::net::TcpListener::from_std(listener));
+    std::thread::scope(|scope| {
+        for ((poll, node), ahead) in polls.into_iter().zip(nodes).zip(read_aheads) {
+            let (shared, reactor) = (&shared, Reactor::new(shared.clone(), poll, listener.take(), node, ahead));
+            let run = move || reactor.and_then(Reactor::run).unwrap_or_else(|error| shared.fail(format!("{error:#}")));
+            if let Err(error) = std::thread::Builder::new().name("reactor".to_owned()).spawn_scoped(scope, run) {
+                shared.fail(format!("cannot start a thread: {error}"));
+            }
+        }
+    });
+    shared.check()?;
     tracing::info!("stopped");
     Ok(ExitCode::SUCCESS)
 }
 
-fn config(args: &Args, address: &str) -> Result<Config> {
+fn reactors(cores: usize) -> usize {
+    (cores / CORES_FOR_EACH_REACTOR).clamp(1, MAX_REACTORS)
+}
+
+fn config(args: &Args, address: &str, reactors: usize) -> Config {
     let tuning = Tuning {
         dead_after_ms: args.dead_after.as_millis().min(u32::MAX.into()) as u64,
         snapshot_bytes_per_sec: args.copy_rate_mib << 20,
@@ -121,12 +144,13 @@ fn config(args: &Args, address: &str) -> Result<Config> {
         lock_table: TableTuning { budget: LockBudget::of((args.memory_mib << 20) as usize), ..TableTuning::default() },
         ..Tuning::default()
     };
-    Ok(Config {
+    Config {
+        reactors,
         address: address.to_owned(),
         zone: args.zone.clone().unwrap_or_default(),
         seed: rand::random(),
         tuning,
-    })
+    }
 }
 
 /// With a queue long enough for a whole fleet of coordinators that reconnect at once.
@@ -159,8 +183,8 @@ fn check_address(node: &Node, address: &str, args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn observe(driver: &mut Driver, address: SocketAddr, tls: Option<Tls>, dir: PathBuf) -> Result<()> {
-    let endpoints = Arc::new(driver.endpoints(dir, tls.clone()));
+fn observe(shared: Arc<Shared>, address: SocketAddr, tls: Option<Tls>, dir: PathBuf) -> Result<()> {
+    let endpoints = Arc::new(Endpoints { shared, dir, tls: tls.clone() });
     let bound = http::serve(address, tls, move |path| {
         let endpoints = endpoints.clone();
         async move { endpoints.get(&path).await }

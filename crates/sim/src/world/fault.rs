@@ -146,7 +146,9 @@ impl World {
             Fault::StallLog(node) => self.server(node).stalls += 1,
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = true,
             Fault::Sick(node, sickness) => self.sicken(node, sickness),
-            Fault::Overload(node) => self.server(node).node.iter_mut().for_each(|it| it.set_shed(Shed::ALL)),
+            Fault::Overload(node) => {
+                self.server(node).node.iter_mut().for_each(|it| it.each(|it| it.set_shed(Shed::ALL)))
+            }
             Fault::Noise(noise) => self.net.noise = noise,
         }
     }
@@ -190,7 +192,9 @@ impl World {
             }
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = false,
             Fault::Sick(node, sickness) => self.cure(node, sickness),
-            Fault::Overload(node) => self.server(node).node.iter_mut().for_each(|it| it.set_shed(Shed::NONE)),
+            Fault::Overload(node) => {
+                self.server(node).node.iter_mut().for_each(|it| it.each(|it| it.set_shed(Shed::NONE)))
+            }
             Fault::Noise(_) => self.net.noise = Noise::default(),
         }
     }
@@ -248,7 +252,7 @@ impl World {
         self.note(format_args!("! n{node} hands over"));
         self.findings.tally.count("fault: node terminated");
         self.timeline.add(Trouble::Node(node), Spell { from: self.now, until: self.now + RECOVERY });
-        self.server(node).node.as_mut().expect("it runs").hand_over();
+        self.server(node).node.as_mut().expect("it runs").each(leasehold_core::node::Node::hand_over);
     }
 
     /// Copies the node's folder as a crash would leave it.

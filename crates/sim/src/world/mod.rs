@@ -9,6 +9,7 @@ mod app;
 mod fault;
 mod handing_on;
 mod links;
+mod reactors;
 mod server;
 mod session;
 mod sickness;
@@ -49,6 +50,8 @@ pub struct Setup {
     pub sync: (Micros, Micros),
     /// The most that a store's writes take to become visible.
     pub store_lag: Micros,
+    /// Each start of a node draws its number of reactors, up to this, so peers seldom have the same.
+    pub reactors: u64,
     /// The most that a process takes to notice input, which decides how much one round handles.
     pub round: Micros,
     /// How far a node's clock may be from the true speed, in parts per million.
@@ -65,6 +68,7 @@ impl Default for Setup {
             latency: (500, 500),
             sync: (MS, MS),
             store_lag: 0,
+            reactors: 1,
             round: 0,
             drift: 0,
         }

@@ -1,6 +1,7 @@
 //! Drives each [`Node`] as the server does: all the input, one poll, then the outputs and a sync.
 
 use super::links::{Message, Packet, on_app};
+use super::reactors::Reactors;
 use super::{Event, Happening, Process, World};
 use crate::disk::{Folder, MemoryDisk};
 use crate::net::Host;
@@ -19,7 +20,7 @@ const NEWS: Micros = 100 * MS;
 
 pub(super) struct Server {
     pub process: Process,
-    pub node: Option<Node>,
+    pub node: Option<Reactors>,
     pub disk: MemoryDisk,
     pub backup: Folder,
     /// Counts its crashes.
@@ -54,7 +55,7 @@ impl World {
 
     /// `None` while it is down.
     pub fn status(&self, node: NodeId) -> Option<NodeStatus> {
-        self.servers[node as usize - 1].node.as_ref().map(Node::status)
+        self.servers[node as usize - 1].node.as_ref().map(Reactors::status)
     }
 
     /// The running node that leads the group in the highest term.
@@ -108,11 +109,13 @@ impl World {
         let (now, drift, tuning) = (self.now, self.setup.drift, self.setup.tuning.clone());
         let speed = self.rng.random_range(SECOND - drift..=SECOND + drift);
         let clock = self.clock(speed);
-        let config = Config { address: address(id), zone: String::new(), seed: self.rng.random(), tuning };
+        let seed: u64 = self.rng.random();
+        let reactors = 1 + (seed % self.setup.reactors) as usize;
+        let config = Config { address: address(id), zone: String::new(), seed, reactors, tuning };
         let server = self.server(id);
         server.disk.medium().advance(now);
         let node = Node::start(config, Box::new(server.disk.clone()), clock.read(now));
-        server.node = Some(node.unwrap_or_else(|error| panic!("n{id} cannot start: {error}")));
+        server.node = Some(Reactors::new(node.unwrap_or_else(|error| panic!("n{id} cannot start: {error}"))));
         (server.process.clock, server.powered) = (clock, true);
         self.wake_soon(Host::Node(id));
     }
@@ -149,7 +152,7 @@ impl World {
         let micros = server.process.clock.read(now);
         server.disk.medium().advance(now);
         if let Some(sequence) = server.synced.take() {
-            node.synced(micros, sequence);
+            node.each(|reactor| reactor.synced(micros, sequence));
         }
         for packet in server.process.inbox.drain(..) {
             match packet.message {
@@ -157,12 +160,12 @@ impl World {
                     message.relayed().for_each(|(group, request)| self.history.note_request(now, group, request));
                     node.peer(micros, message);
                 }
-                Message::PeerClosed(peer) => node.peer_closed(micros, peer),
+                Message::PeerClosed(peer) => node.each(|reactor| reactor.peer_closed(micros, peer)),
                 Message::Call(connection, call) => {
                     self.history.note_request(now, call.group, &call.request);
-                    node.call(micros, connection as u64, call);
+                    node.of_connection(connection).call(micros, connection as u64, call);
                 }
-                Message::Closed(connection) => node.closed(micros, connection as u64),
+                Message::Closed(connection) => node.each(|reactor| reactor.closed(micros, connection as u64)),
                 Message::Notice(..) => unreachable!("only nodes send notices"),
             }
         }
@@ -189,7 +192,8 @@ impl World {
                 }
                 node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
                 node::Event::Map { .. } => {
-                    let map = self.servers[id as usize - 1].node.as_ref().and_then(Node::map).expect("it has a map");
+                    let map =
+                        self.servers[id as usize - 1].node.as_ref().and_then(Reactors::map).expect("it has a map");
                     if map.epoch > self.newest_map.epoch {
                         self.newest_map = map.clone();
                     }

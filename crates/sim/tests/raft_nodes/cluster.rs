@@ -93,9 +93,10 @@ impl Cluster {
             dead_after_ms: 5_000,
             ..Tuning::default()
         };
-        let config = Config { address: format!("n{id}:1"), zone: String::new(), seed: self.rng.random(), tuning };
+        let config =
+            Config { address: format!("n{id}:1"), zone: String::new(), seed: self.rng.random(), reactors: 1, tuning };
         let (micros, host) = (self.now_ms * 1_000, self.host(id));
-        host.node = Some(Node::start(config, Box::new(host.disk.clone()), micros).unwrap());
+        host.node = Node::start(config, Box::new(host.disk.clone()), micros).unwrap().pop();
     }
 
     pub fn kill(&mut self, id: NodeId) {

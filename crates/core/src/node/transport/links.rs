@@ -27,13 +27,6 @@ const TEST_INTERVAL: u64 = 500 * MS;
 /// How long a helper is remembered that has relayed a peer's message. A waiter repeats its call every second.
 const WAY_BACK: u64 = 3_000 * MS;
 
-/// How a message has come.
-#[derive(Clone, Copy)]
-pub enum Way {
-    Direct(Lane),
-    Relayed { helper: NodeId },
-}
-
 /// Times on the clock of the node that issued them, plus a number that it draws at each start. Zero is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stamps {
@@ -45,7 +38,8 @@ pub struct Stamps {
 struct Echoes {
     work: u64,
     other: u64,
-    relayed: u64,
+    /// By any way, to any reactor. It shows only that a message is fresh.
+    any: u64,
 }
 
 #[derive(Default)]
@@ -97,6 +91,13 @@ impl Links {
         (now < at + LINK_TIMEOUT || now < at + WAY_BACK && !self.is_sure(now, peer)).then_some(helper)
     }
 
+    /// What the peer sent with these stamps has reached this reactor, perhaps through another.
+    pub fn delivered(&mut self, now: u64, peer: NodeId, stamps: Stamps, helper: Option<NodeId>) {
+        let link = self.links.entry(peer).or_default();
+        link.heard.any = stamps.sent;
+        link.helper = helper.map(|helper| (helper, now)).or(link.helper);
+    }
+
     /// The peers whose echoes can wait no longer.
     pub fn owed(&self, now: u64) -> impl Iterator<Item = NodeId> {
         self.links
@@ -124,22 +125,28 @@ impl Links {
         lane != Lane::Work && link.padded_since.is_some()
     }
 
-    /// Returns whether the message is known to have been sent a moment ago.
-    pub fn received(&mut self, now: u64, from: NodeId, way: Way, stamps: Stamps, wants_echo: bool) -> bool {
-        let (link, Stamps { sent, echoes }) = (self.links.entry(from).or_default(), stamps);
-        // An echo of an earlier start of this node is all but certain to fall outside this range.
-        let own = |echo: u64| echo.checked_sub(self.base).filter(|&at| at <= now);
-        match way {
-            Way::Relayed { helper } => (link.heard.relayed, link.helper) = (sent, Some((helper, now))),
-            Way::Direct(lane) => {
-                *(if lane == Lane::Work { &mut link.heard.work } else { &mut link.heard.other }) = sent;
-                if wants_echo {
-                    link.owed_since.get_or_insert(now);
-                }
-                link.echoed(now, own(echoes.work).unwrap_or(0), own(echoes.other).unwrap_or(0));
-            }
+    /// A message has come directly.
+    pub fn received(&mut self, now: u64, from: NodeId, lane: Lane, Stamps { sent, echoes }: Stamps, wants_echo: bool) {
+        let [work, other] = [echoes.work, echoes.other].map(|echo| self.own(now, echo).unwrap_or(0));
+        let link = self.links.entry(from).or_default();
+        *(if lane == Lane::Work { &mut link.heard.work } else { &mut link.heard.other }) = sent;
+        if wants_echo {
+            link.owed_since.get_or_insert(now);
         }
-        [echoes.work, echoes.other, echoes.relayed].into_iter().filter_map(own).any(|at| now - at <= FRESH)
+        link.echoed(now, work, other);
+    }
+
+    /// Whether a message with these stamps is known to have been sent a moment ago.
+    pub fn is_fresh(&self, now: u64, Stamps { echoes, .. }: Stamps) -> bool {
+        [echoes.work, echoes.other, echoes.any]
+            .into_iter()
+            .filter_map(|echo| self.own(now, echo))
+            .any(|at| now - at <= FRESH)
+    }
+
+    /// An echo of an earlier start of this node is all but certain to fall outside this range.
+    fn own(&self, now: u64, echo: u64) -> Option<u64> {
+        echo.checked_sub(self.base).filter(|&at| at <= now)
     }
 }
 

@@ -19,6 +19,8 @@ pub struct PeerMessage {
     pub cluster: u64,
     pub from: NodeId,
     pub to: NodeId,
+    /// The reactor whose table of links the stamps belong to. Each node takes this modulo its number of reactors.
+    pub reactor: u8,
     /// Of the sender's map.
     pub(in crate::node) epoch: u64,
     pub(super) stamps: Stamps,
@@ -41,7 +43,7 @@ impl PeerMessage {
     pub(in crate::node) fn with_map(from: NodeId, to: NodeId, map: &ClusterMap) -> PeerMessage {
         let parts = vec![Part::Map { map: Box::new(map.clone()), starts: Vec::new() }];
         let (stamps, issued) = Default::default();
-        PeerMessage { cluster: map.cluster, from, to, epoch: map.epoch, stamps, issued, relay: None, parts }
+        PeerMessage { cluster: map.cluster, from, to, reactor: 0, epoch: map.epoch, stamps, issued, relay: None, parts }
     }
 
     /// The clients' requests that it carries.
@@ -299,6 +301,7 @@ mod tests {
             cluster: 7,
             from: 2,
             to: 1,
+            reactor: 0,
             epoch: 3,
             stamps: Stamps::default(),
             relay: None,

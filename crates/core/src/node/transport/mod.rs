@@ -6,6 +6,9 @@
 //! There is one way to relay. While [`Links`] has a peer down, what is sent to it also goes in an [`Envelope`] to a few
 //! helpers, which pass it straight on. The peer answers through the same helper. The helpers are the other replicas of
 //! the group that the message is sent for, so a leader never keeps its majority by nodes outside its group.
+//!
+//! Each reactor has a table of its own, and talks to the peer's reactor of the same number. Where a peer has more reactors,
+//! one of this node's also returns the echoes that another number is owed.
 
 mod leaders;
 mod links;
@@ -15,7 +18,7 @@ pub(super) use leaders::Leaders;
 
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Bytes, ClusterMap, Issued, NodeId};
-use links::{Links, Way};
+use links::{Links, Stamps};
 use message::{Envelope, Part, PeerMessage};
 use std::collections::BTreeMap;
 
@@ -26,14 +29,90 @@ const MESSAGE_BYTES: usize = 2 << 20;
 static PADDING: [u8; 9_000] = [0; _];
 
 /// What has come from a peer for this node.
+#[derive(Debug)]
 pub(super) struct Delivery {
     pub from: NodeId,
-    /// It is known to have been sent a moment ago.
-    pub fresh: bool,
+    /// `None` if it is from this node.
+    stamps: Option<Stamps>,
+    /// Who relayed it.
+    helper: Option<NodeId>,
     pub parts: Vec<Part>,
 }
 
+impl Delivery {
+    pub fn local(own: NodeId, parts: Vec<Part>) -> Delivery {
+        Delivery { from: own, stamps: None, helper: None, parts }
+    }
+
+    pub fn with_parts(&self, parts: Vec<Part>) -> Delivery {
+        Delivery { parts, ..*self }
+    }
+}
+
 pub(super) struct Transport {
+    start: u64,
+    own: u8,
+    /// By [`PeerMessage::reactor`].
+    channels: BTreeMap<u8, Channel>,
+}
+
+impl Transport {
+    /// `start` is drawn anew at each start of the node.
+    pub fn new(start: u64, reactor: usize) -> Transport {
+        Transport { start, own: reactor as u8, channels: BTreeMap::new() }
+    }
+
+    /// Also through `helpers` if the link is down. An `urgent` part cannot wait to find that out, and goes through them
+    /// at the least doubt.
+    pub fn send(&mut self, now: u64, to: NodeId, part: Part, urgent: bool, helpers: impl Iterator<Item = NodeId>) {
+        self.channel(self.own).send(now, to, part, urgent, helpers);
+    }
+
+    /// For a message from a node that `map` has. `None` if it is only passing through.
+    pub fn receive(&mut self, now: u64, map: &ClusterMap, message: PeerMessage) -> Option<Delivery> {
+        self.channel(message.reactor).receive(now, map, message)
+    }
+
+    /// On the reactor that takes its parts, whose answers then echo it and go back the same way. Returns whether it is
+    /// known to have been sent a moment ago.
+    pub fn accept(&mut self, now: u64, delivery: &Delivery) -> bool {
+        let (Some(stamps), links) = (delivery.stamps, &mut self.channel(self.own).links) else { return true };
+        links.delivered(now, delivery.from, stamps, delivery.helper);
+        links.is_fresh(now, stamps)
+    }
+
+    /// Sends the echoes that have found no message to ride on.
+    pub fn tick(&mut self, now: u64) {
+        for Channel { links, outbox, .. } in self.channels.values_mut() {
+            links.owed(now).for_each(|to| _ = outbox.entry((to, Lane::Pulse, None)).or_default());
+        }
+    }
+
+    pub fn follow_map(&mut self, map: &ClusterMap) {
+        self.channels.values_mut().for_each(|channel| channel.links.retain(|id| map.node(id).is_some()));
+    }
+
+    /// Ends a round of the node `from`.
+    pub fn flush(
+        &mut self,
+        now: u64,
+        from: NodeId,
+        map: &ClusterMap,
+        issued: Issued,
+        messages: &mut Vec<(Lane, PeerMessage)>,
+    ) {
+        self.channels.values_mut().for_each(|channel| channel.flush(now, from, map, issued, messages));
+    }
+
+    fn channel(&mut self, reactor: u8) -> &mut Channel {
+        let links = Links::new(self.start >> 16);
+        self.channels.entry(reactor).or_insert(Channel { reactor, links, outbox: BTreeMap::new(), passing: Vec::new() })
+    }
+}
+
+/// The messages and links of one reactor's number.
+struct Channel {
+    reactor: u8,
     links: Links,
     /// By the next node and the lane, and by the last node if that is another.
     outbox: BTreeMap<(NodeId, Lane, Option<NodeId>), Vec<Part>>,
@@ -41,15 +120,8 @@ pub(super) struct Transport {
     passing: Vec<(Lane, Envelope, Vec<Part>)>,
 }
 
-impl Transport {
-    /// `start` is drawn anew at each start of the node.
-    pub fn new(start: u64) -> Transport {
-        Transport { links: Links::new(start >> 16), outbox: BTreeMap::new(), passing: Vec::new() }
-    }
-
-    /// Also through `helpers` if the link is down. An `urgent` part cannot wait to find that out, and goes through them
-    /// at the least doubt.
-    pub fn send(&mut self, now: u64, to: NodeId, part: Part, urgent: bool, helpers: impl Iterator<Item = NodeId>) {
+impl Channel {
+    fn send(&mut self, now: u64, to: NodeId, part: Part, urgent: bool, helpers: impl Iterator<Item = NodeId>) {
         let (lane, links) = (part.lane(), &self.links);
         if part.wants_echo() {
             let doubted = links.is_down(now, to) || urgent && !links.is_sure(now, to);
@@ -62,15 +134,13 @@ impl Transport {
         self.outbox.entry((to, lane, None)).or_default().push(part);
     }
 
-    /// For a message from a node that `map` has. `None` if it is only passing through.
-    pub fn receive(&mut self, now: u64, map: &ClusterMap, message: PeerMessage) -> Option<Delivery> {
+    fn receive(&mut self, now: u64, map: &ClusterMap, message: PeerMessage) -> Option<Delivery> {
         let PeerMessage { from, to, stamps, relay, parts, .. } = message;
         let lane = parts.first().map_or(Lane::Pulse, Part::lane);
-        let fresh = self.links.received(now, from, Way::Direct(lane), stamps, parts.iter().any(Part::wants_echo));
-        let Some(envelope) = relay else { return Some(Delivery { from, fresh, parts }) };
+        self.links.received(now, from, lane, stamps, parts.iter().any(Part::wants_echo));
+        let Some(envelope) = relay else { return Some(Delivery { from, stamps: Some(stamps), helper: None, parts }) };
         if envelope.to == to && envelope.from != to && map.node(envelope.from).is_some() {
-            let fresh = self.links.received(now, envelope.from, Way::Relayed { helper: from }, envelope.stamps, false);
-            return Some(Delivery { from: envelope.from, fresh, parts });
+            return Some(Delivery { from: envelope.from, stamps: Some(envelope.stamps), helper: Some(from), parts });
         }
         if envelope.from == from && map.node(envelope.to).is_some() {
             self.passing.push((lane, envelope, parts));
@@ -78,17 +148,7 @@ impl Transport {
         None
     }
 
-    /// Sends the echoes that have found no message to ride on.
-    pub fn tick(&mut self, now: u64) {
-        self.links.owed(now).for_each(|to| _ = self.outbox.entry((to, Lane::Pulse, None)).or_default());
-    }
-
-    pub fn follow_map(&mut self, map: &ClusterMap) {
-        self.links.retain(|id| map.node(id).is_some());
-    }
-
-    /// Ends a round of the node `from`.
-    pub fn flush(
+    fn flush(
         &mut self,
         now: u64,
         from: NodeId,
@@ -96,12 +156,13 @@ impl Transport {
         issued: Issued,
         messages: &mut Vec<(Lane, PeerMessage)>,
     ) {
+        let reactor = self.reactor;
         let mut emit = |links: &mut Links, to, lane, relay, mut parts: Vec<Part>| {
             if links.sending(now, to, lane, parts.iter().any(Part::wants_echo)) {
                 parts.push(Part::Padding(Bytes::from_static(&PADDING)));
             }
             let (cluster, epoch, stamps) = (map.cluster, map.epoch, links.stamps(now, to));
-            messages.push((lane, PeerMessage { cluster, from, to, epoch, stamps, issued, relay, parts }));
+            messages.push((lane, PeerMessage { cluster, from, to, reactor, epoch, stamps, issued, relay, parts }));
         };
         while let Some(((next, lane, last), mut parts)) = self.outbox.pop_first() {
             let relay = last.map(|to| Envelope { from, to, stamps: self.links.stamps(now, to) });

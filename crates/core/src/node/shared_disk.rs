@@ -1,0 +1,65 @@
+//! The one disk that a node's reactors share.
+//!
+//! Invariant: the WAL has their writes in the order in which they were made, and the synced-position marker only advances.
+
+use super::disk::{Change, Disk, Entry, LogWrite, Opened, Position, StoreId};
+use crate::rows::StoreError;
+use leasehold_proto::{GroupId, NodeId};
+use std::sync::mpsc::Receiver;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+struct Inner {
+    disk: Box<dyn Disk>,
+    last: Position,
+    marked: u64,
+}
+
+#[derive(Clone)]
+pub(super) struct SharedDisk(Arc<Mutex<Inner>>);
+
+impl SharedDisk {
+    pub fn new(disk: Box<dyn Disk>, last: Position) -> SharedDisk {
+        SharedDisk(Arc::new(Mutex::new(Inner { disk, last, marked: last.sequence })))
+    }
+
+    /// Returns the write's [`Position::sequence`].
+    pub fn write(&self, changes: Vec<Change>) -> u64 {
+        let Inner { disk, last, .. } = &mut *self.lock();
+        last.sequence += 1;
+        disk.write(LogWrite { position: *last, changes });
+        last.sequence
+    }
+
+    pub fn mark_synced(&self, (cluster, node): (u64, NodeId), sequence: u64) {
+        let Inner { disk, last, marked } = &mut *self.lock();
+        assert!(sequence <= last.sequence, "a write was synced before it was made");
+        if sequence > *marked {
+            *marked = sequence;
+            disk.set_mark(cluster, node, Position { sequence, ..*last });
+        }
+    }
+
+    pub fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
+        self.lock().disk.entries(group, low, high, max_bytes)
+    }
+
+    pub fn entries_later(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Receiver<Vec<Entry>> {
+        self.lock().disk.entries_later(group, low, high, max_bytes)
+    }
+
+    pub fn open(&self, id: StoreId) -> Result<Opened, StoreError> {
+        self.lock().disk.open(id)
+    }
+
+    pub fn destroy(&self, id: StoreId) {
+        self.lock().disk.destroy(id);
+    }
+
+    pub fn stop(&self, why: &str) {
+        self.lock().disk.stop(why);
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Inner> {
+        self.0.lock().expect("a node that panics stops")
+    }
+}

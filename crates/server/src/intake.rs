@@ -1,0 +1,46 @@
+//! Gives a reactor's part of the node its input, by way of the read-ahead where rows may have to come from the disk.
+
+use leasehold_core::node::{Mail, Node, PeerMessage};
+use leasehold_proto::Call;
+use leasehold_store::{Held, ReadAhead, Ready};
+
+pub struct Intake {
+    pub node: Node,
+    pub ahead: ReadAhead,
+}
+
+impl Intake {
+    pub fn call(&mut self, now: u64, connection: u64, call: Call) {
+        let due = if self.node.leads(call.group) { self.ahead.admit(now, connection, call) } else { Some(call) };
+        if let Some(call) = due {
+            self.node.call(now, connection, call);
+        }
+    }
+
+    pub fn peer(&mut self, now: u64, mut message: PeerMessage) {
+        self.ahead.admit_relayed(now, &mut message, |group| self.node.leads(group));
+        self.node.peer(now, message);
+    }
+
+    pub fn mail(&mut self, now: u64, mail: Mail) {
+        match mail {
+            Mail::Call(connection, call) => self.call(now, connection, call),
+            Mail::Peer(message) => self.peer(now, message),
+            Mail::Sibling(_) => self.node.mail(now, mail),
+        }
+    }
+
+    /// Takes the next call whose rows have been read, if there is one.
+    pub fn resume(&mut self, now: u64) -> bool {
+        let deliver = |node: &mut Node, held| match held {
+            Held::Call(id, call) => node.call(now, id, call),
+            Held::Relayed(message) => node.peer(now, message),
+        };
+        match self.ahead.next_ready() {
+            Some(Ready::Read(held)) => deliver(&mut self.node, held),
+            Some(Ready::GivenUp(held)) => self.node.refusing_new_work(|node| deliver(node, held)),
+            None => return false,
+        }
+        true
+    }
+}

@@ -1,0 +1,198 @@
+//! One of a node's threads. It owns some groups and the connections that were opened for them.
+//!
+//! In each round it reads its mailbox and the sockets that are ready, runs each request to its end, and writes each
+//! socket once. So the busier it is, the less each request costs.
+
+use crate::admission::Admission;
+use crate::callers::Callers;
+use crate::intake::Intake;
+use crate::logging;
+use crate::mailbox::{Letter, Mailbox};
+use crate::metrics::Report;
+use crate::peers::{self, Peers};
+use crate::shared::{MAILBOX, Shared};
+use anyhow::Result;
+use leasehold_core::node::{Node, Outputs};
+use leasehold_store::ReadAhead;
+use mio::net::TcpListener;
+use mio::{Events, Interest, Poll, Token};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+const LISTENER: Token = Token(0);
+const SWEEP_MICROS: u64 = 200_000;
+const SLOW_ROUND_MICROS: u64 = 150_000;
+/// How long letters may be served in one round.
+const LETTERS_MICROS: u64 = 2_000;
+const TRANSFER_MICROS: u64 = 2_000_000;
+/// After the leaders have been transferred, clients still have to hear of the new ones.
+const LINGER_MICROS: u64 = 100_000;
+
+pub struct Reactor {
+    number: usize,
+    shared: Arc<Shared>,
+    poll: Poll,
+    /// The first reactor accepts every connection, and hands it on after its hello.
+    listener: Option<TcpListener>,
+    callers: Callers,
+    peers: Peers,
+    intake: Intake,
+    admission: Admission,
+    outputs: Outputs,
+    /// This round's letters, for each reactor.
+    letters: Vec<Vec<Letter>>,
+    busy_micros: u64,
+    exit_at: Option<u64>,
+}
+
+impl Reactor {
+    pub fn new(
+        shared: Arc<Shared>,
+        poll: Poll,
+        mut listener: Option<TcpListener>,
+        node: Node,
+        ahead: ReadAhead,
+    ) -> Result<Reactor> {
+        if let Some(listener) = &mut listener {
+            poll.registry().register(listener, LISTENER, Interest::READABLE)?;
+        }
+        let (number, settings) = (node.reactor(), &shared.settings);
+        Ok(Reactor {
+            number,
+            listener,
+            callers: Callers::new(number, shared.clone(), poll.registry().try_clone()?),
+            peers: Peers::new(settings.routes.clone(), settings.tls.clone(), poll.registry().try_clone()?),
+            intake: Intake { node, ahead },
+            admission: Admission::default(),
+            outputs: Outputs::default(),
+            letters: shared.mailboxes.iter().map(|_| Vec::new()).collect(),
+            busy_micros: 0,
+            exit_at: None,
+            poll,
+            shared,
+        })
+    }
+
+    /// Returns once the node has been asked to stop and other nodes have taken over.
+    pub fn run(mut self) -> Result<()> {
+        let (shared, mut events) = (self.shared.clone(), Events::with_capacity(1024));
+        let (clock, mailbox) = (shared.clock, &shared.mailboxes[self.number]);
+        let (mut due, mut next_sweep, mut accepting) = (0u64, 0, true);
+        loop {
+            let busy = accepting || self.callers.has_work();
+            let idle = if busy { 0 } else { due.min(next_sweep).saturating_sub(clock.now()) };
+            mailbox.wait(&mut self.poll, &mut events, Duration::from_micros(idle))?;
+
+            let now = clock.now();
+            for event in &events {
+                match event.token() {
+                    LISTENER => accepting = true,
+                    MAILBOX => {}
+                    Token(peers::FIRST_TOKEN..) => self.peers.note(event, &mut self.intake.node, now),
+                    _ => self.callers.note(event, now),
+                }
+            }
+            accepting = accepting && self.listener.as_ref().is_some_and(|listener| self.callers.accept(listener));
+            self.callers.serve(&mut self.intake);
+            self.read_letters(mailbox);
+            let node = &mut self.intake.node;
+            node.synced(clock.now(), shared.synced());
+            due = node.poll(clock.now(), &mut self.outputs);
+            // The node cannot tell a failing disk from a damaged replica, so nothing that it concluded may leave.
+            shared.check()?;
+            if now >= next_sweep {
+                next_sweep = now + SWEEP_MICROS;
+                self.callers.sweep(now)?;
+                self.peers.sweep(node, now);
+                // After a failure to accept, the listener reports nothing new for those that already wait.
+                accepting = self.listener.is_some();
+            }
+            self.send();
+            let awaited = self.intake.node.awaited_sync().unwrap_or(u64::MAX);
+            mailbox.awaited_sync.store(awaited, SeqCst);
+            if awaited <= shared.synced() {
+                due = now;
+            }
+            self.account(now);
+            if shared.stop.load(SeqCst) {
+                if self.may_exit(now) {
+                    return Ok(());
+                }
+                due = due.min(now + 1_000);
+            }
+        }
+    }
+
+    fn read_letters(&mut self, mailbox: &Mailbox) {
+        let clock = self.shared.clock;
+        let deadline = clock.now() + LETTERS_MICROS;
+        while let Some(letter) = mailbox.take() {
+            let now = clock.now();
+            match letter {
+                Letter::Mail(mail) => self.intake.mail(now, mail),
+                Letter::Notice(id, notice) => self.callers.notify(id, now, notice),
+                Letter::Broadcast(notice) => self.callers.broadcast(&notice),
+                Letter::Connection(connection) => self.callers.adopt(*connection),
+                Letter::ClientClosed(id) => self.intake.node.closed(now, id),
+                // After the sockets, and so after what the peer sent before it died.
+                Letter::PeerClosed(peer) => self.intake.node.peer_closed(now, peer),
+                Letter::PeerAppeared(peer) => self.peers.appeared(peer),
+                Letter::Probe(probe) => _ = probe.send(self.report()),
+            }
+            if now > deadline {
+                return mailbox.wake();
+            }
+        }
+    }
+
+    fn send(&mut self) {
+        let (now, outputs, reactors) = (self.shared.clock.now(), &mut self.outputs, self.letters.len() as u64);
+        outputs.peers.drain(..).for_each(|(lane, message)| self.peers.send(&self.intake.node, now, lane, &message));
+        self.peers.flush(now);
+        outputs.mail.drain(..).for_each(|(to, mail)| self.letters[to].push(Letter::Mail(mail)));
+        for (id, notice) in outputs.notices.drain(..) {
+            match (id % reactors) as usize {
+                owner if owner == self.number => self.callers.notify(id, now, notice),
+                owner => self.letters[owner].push(Letter::Notice(id, notice)),
+            }
+        }
+        for notice in outputs.broadcasts.drain(..) {
+            self.letters.iter_mut().for_each(|letters| letters.push(Letter::Broadcast(notice.clone())));
+        }
+        self.callers.letters.drain(..).for_each(|(to, letter)| self.letters[to].push(letter));
+        self.shared.mailboxes.iter().zip(&mut self.letters).for_each(|(to, letters)| to.post(letters.drain(..)));
+        self.callers.flush();
+        outputs.events.drain(..).for_each(|event| logging::event(&event));
+    }
+
+    fn account(&mut self, began: u64) {
+        let now = self.shared.clock.now();
+        self.busy_micros += now - began;
+        if now - began > SLOW_ROUND_MICROS {
+            logging::limited!(warn, ms = (now - began) / 1_000, "the node was held up");
+        }
+        self.intake.node.set_shed(self.admission.after_round(now, now - began, self.callers.take_wait()));
+    }
+
+    /// Transfers its groups' leaders, and waits for the other reactors to do the same.
+    fn may_exit(&mut self, now: u64) -> bool {
+        let node = &mut self.intake.node;
+        let exit_at = self.exit_at.get_or_insert_with(|| {
+            if self.number == 0 {
+                tracing::info!("handing over before stopping");
+            }
+            node.hand_over();
+            now + TRANSFER_MICROS
+        });
+        self.shared.leading[self.number].store(!node.handed_over(), SeqCst);
+        if !self.shared.leading.iter().any(|leading| leading.load(SeqCst)) {
+            *exit_at = (now + LINGER_MICROS).min(*exit_at);
+        }
+        now >= *exit_at
+    }
+
+    fn report(&self) -> Report {
+        Report::new(self.intake.node.status(), &self.peers.reached(), &self.callers, self.busy_micros)
+    }
+}

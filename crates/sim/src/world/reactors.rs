@@ -1,0 +1,48 @@
+//! A node's reactors, which take their rounds in turn. Mail waits for the receiver's next round.
+
+use leasehold_core::node::{Mail, Node, Outputs, PeerMessage};
+use leasehold_proto::{ClusterMap, NodeStatus};
+
+pub(super) struct Reactors(Vec<(Node, Vec<Mail>)>);
+
+impl Reactors {
+    pub fn new(reactors: Vec<Node>) -> Reactors {
+        Reactors(reactors.into_iter().map(|reactor| (reactor, Vec::new())).collect())
+    }
+
+    pub fn map(&self) -> Option<&ClusterMap> {
+        self.0[0].0.map()
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let mut status = self.0[0].0.status();
+        self.0[1..].iter().for_each(|(reactor, _)| status.merge(reactor.status()));
+        status
+    }
+
+    pub fn each(&mut self, act: impl FnMut(&mut Node)) {
+        self.0.iter_mut().map(|(reactor, _)| reactor).for_each(act);
+    }
+
+    /// The reactor that has a client's connection.
+    pub fn of_connection(&mut self, connection: usize) -> &mut Node {
+        let reactors = self.0.len();
+        &mut self.0[connection % reactors].0
+    }
+
+    /// Any reactor takes any message.
+    pub fn peer(&mut self, micros: u64, message: PeerMessage) {
+        self.of_connection(message.from as usize).peer(micros, message);
+    }
+
+    pub fn poll(&mut self, micros: u64, outputs: &mut Outputs) -> u64 {
+        let mut deadline = u64::MAX;
+        for number in 0..self.0.len() {
+            let (reactor, mailbox) = &mut self.0[number];
+            mailbox.drain(..).for_each(|mail| reactor.mail(micros, mail));
+            deadline = deadline.min(reactor.poll(micros, outputs));
+            outputs.mail.drain(..).for_each(|(to, mail)| self.0[to].1.push(mail));
+        }
+        if self.0.iter().all(|(_, mailbox)| mailbox.is_empty()) { deadline } else { micros }
+    }
+}
