@@ -4,6 +4,7 @@
 //! at its end, and a struct may not change.
 
 mod admin;
+pub mod admission;
 mod call;
 mod hold;
 mod ids;
@@ -14,7 +15,6 @@ mod permissions;
 mod pins;
 pub mod shed;
 mod txn;
-pub mod valve;
 pub mod wire;
 
 pub use admin::*;

@@ -7,8 +7,8 @@
 //! and a fixed number of tasks, however many, which cannot have more calls open than there are of them.
 
 use crate::{MS, Micros};
+use leasehold_proto::admission::{Aim, Controller};
 use leasehold_proto::shed::Shed;
-use leasehold_proto::valve::{Aim, Valve};
 
 /// A node that answers quicker than this is not watched.
 pub(super) const SLOW: Micros = 150 * MS;
@@ -67,7 +67,7 @@ pub(super) struct Backlog {
     /// The mean of both kinds at the last tick.
     wait: Micros,
     ticked_at: Micros,
-    valve: Valve,
+    controller: Controller,
 }
 
 impl Backlog {
@@ -83,7 +83,7 @@ impl Backlog {
             // Where calls are few, most ticks have nothing to go by.
             self.wait = wait.max(self.wait.min(AIM.span).saturating_sub(elapsed / 2));
         }
-        self.valve.adjust(&AIM, now, self.wait);
+        self.controller.adjust(&AIM, now, self.wait);
         self.is_throttling() || self.streak.is_some() && owed.count > 0
     }
 
@@ -96,13 +96,13 @@ impl Backlog {
         streak.new_highs = streak.new_highs << 1 | u32::from(calls > streak.most_calls);
         streak.most_calls = streak.most_calls.max(calls);
         let growing = streak.new_highs & 1 == 1 && streak.new_highs.count_ones() >= NEW_HIGHS;
-        if self.valve.is_strict() {
+        if self.controller.is_strict() {
             if !crowded && now - streak.since > HOPELESS {
-                (self.valve, streak.usual) = (Valve::default(), 2 * took);
+                (self.controller, streak.usual) = (Controller::default(), 2 * took);
             }
         } else if crowded && growing && took >= streak.usual + if swamped { SLOW } else { GROWTH } {
             streak.since = now;
-            self.valve.make_strict(&AIM, now);
+            self.controller.make_strict(&AIM, now);
         }
     }
 
@@ -113,10 +113,10 @@ impl Backlog {
     }
 
     pub fn is_throttling(&self) -> bool {
-        self.valve.is_strict()
+        self.controller.is_strict()
     }
 
     pub fn shed(&self) -> Shed {
-        self.valve.shed()
+        self.controller.shed()
     }
 }

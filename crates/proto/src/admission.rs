@@ -1,4 +1,5 @@
-//! Finds the share of new work to refuse, so that a queue stays short. Nodes and coordinators each use one.
+//! Admission control: finds the share of new work to refuse, so that a queue stays short. A node has a controller for
+//! the calls that wait in it, and a coordinator one for those that wait on the way.
 //!
 //! Invariant: it refuses nothing until it has been made strict, and a load that leaves the wait under [`Aim::busy`]
 //! ends that.
@@ -29,7 +30,7 @@ pub struct Aim {
 const LEAST_ADMITTED: f64 = 0.02;
 
 #[derive(Default)]
-pub struct Valve(Option<Strict>);
+pub struct Controller(Option<Strict>);
 
 struct Strict {
     /// The share that it admits while the wait is no longer than its aim.
@@ -39,7 +40,7 @@ struct Strict {
     refused_at: u64,
 }
 
-impl Valve {
+impl Controller {
     pub fn make_strict(&mut self, aim: &Aim, now: u64) {
         self.0.get_or_insert(Strict { admits: aim.start, shed: Shed::NONE, adjusted_at: now, refused_at: now });
     }
