@@ -23,7 +23,7 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn new(bound: u64, micros: u64) -> Oracle {
-        Oracle { began: (bound, micros), last: Timestamp::from_tick(bound - 1), unsent: false, bound }
+        Oracle { began: (bound, micros), last: Timestamp::from_tick(bound.saturating_sub(1)), unsent: false, bound }
     }
 
     /// Timestamps go on above `past`, as close together as they can be until the clock has caught up.

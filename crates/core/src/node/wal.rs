@@ -30,7 +30,6 @@ pub(super) struct Wal {
     bytes: usize,
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: usize,
-    written_at: u64,
 }
 
 impl Wal {
@@ -44,7 +43,6 @@ impl Wal {
             bytes: 0,
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
-            written_at: 0,
         }
     }
 
@@ -76,7 +74,6 @@ impl Wal {
         self.unsynced.push_back(Unsynced { number: self.next, sequence, since: now, bytes, groups });
         self.unsynced_bytes += bytes;
         self.next += 1;
-        self.written_at = now;
         true
     }
 
@@ -111,11 +108,6 @@ impl Wal {
     /// How long the oldest write has waited for its sync.
     pub fn delay(&self, now: u64) -> u64 {
         self.unsynced.front().map_or(0, |write| now - write.since)
-    }
-
-    /// How long ago the last write was made, or zero while one is under way.
-    pub fn idle_for(&self, now: u64) -> u64 {
-        if self.changes.is_empty() && self.unsynced.is_empty() { now - self.written_at } else { 0 }
     }
 
     pub fn unsynced_bytes(&self) -> usize {

@@ -5,8 +5,8 @@ drain seat2
 await seat1 learners [13]
 cut spare1 from meta &
 cut seat from meta &
-advance 5s
+watch seat for 5s voters
 heal seat
 watch seat for 1s voters
 ---
-seat: never fewer than 3 voters
+seat: never fewer than 3 voters [2 times]

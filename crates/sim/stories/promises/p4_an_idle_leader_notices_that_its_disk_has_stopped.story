@@ -1,4 +1,4 @@
-# The leader has lost one follower, so every entry needs its own disk. That stops while nobody writes.
+# The leader has lost its link to one follower, and its own disk stops while nobody writes.
 cut seat1 from seat3
 advance 1s
 stall seat1

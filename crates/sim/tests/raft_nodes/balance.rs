@@ -37,6 +37,17 @@ fn a_replica_that_is_few_entries_but_a_long_time_behind_is_left_to_catch_up() {
 }
 
 #[test]
+fn a_replica_that_falls_silent_begins_its_probation_again() {
+    let mut cluster = returned(Cluster::new(23));
+    load(&mut cluster, 1_000);
+    let paused = cluster.host(1).node.take();
+    load(&mut cluster, 1_000);
+    cluster.host(1).node = paused;
+    assert_eq!(load(&mut cluster, 1_400), 0);
+    assert_eq!(cluster.leader(SHARD), Some(2));
+}
+
+#[test]
 fn a_node_gives_its_groups_back_one_at_a_time() {
     let mut cluster = returned(Cluster::with_shards(21, 30));
     let led = |cluster: &Cluster| (0..30).filter(|&shard| cluster.leader(shard) == Some(1)).count();

@@ -5,12 +5,9 @@ use super::catch_up::CatchUp;
 use super::transfer::Probation;
 use crate::node::io::Io;
 use crate::node::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
-use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT};
+use crate::timing::ELECTION_TIMEOUT;
 use leasehold_proto::NodeId;
 use raft::eraftpb::{Message, MessageType};
-
-/// How long the WAL may be idle while a follower is missing.
-const WAL_PROBE: u64 = 2 * HEARTBEAT;
 
 /// A follower that lacks more entries than this is not close behind.
 const MAX_LAG: u64 = 256;
@@ -86,7 +83,9 @@ impl Consensus {
         let (term, last, committed) = (self.term(), self.log_end().index, self.committed());
         let (matched, first_cached) = (self.matched(from), self.log().first_cached());
         let follower = self.followers.iter_mut().find(|follower| follower.id == from)?;
-        let was_live = follower.is_live(io.now);
+        if !follower.is_live(io.now) {
+            follower.probation = Probation::default();
+        }
         follower.heard_at = io.now;
         let message = Message { from, term, ..Default::default() };
         match body {
@@ -101,9 +100,6 @@ impl Consensus {
             Body::HeartbeatAck(ack) => {
                 self.read_index.confirm(from, ack.round);
                 follower.last_ack = ack;
-                if !was_live {
-                    follower.probation = Probation::default();
-                }
                 follower.probation.observe(io.now, ack, committed, self.transfer.usual_lag());
                 let stuck = std::mem::replace(&mut follower.matched_at_heartbeat, matched) == matched;
                 let progress = self.raft.mut_prs().get_mut(from).expect("it is a member");
@@ -141,12 +137,6 @@ impl Consensus {
         self.tick_transfer(io);
         if heartbeat && self.is_leader() {
             self.send_heartbeats();
-            // A WAL that has nothing to write shows no stall. That matters once a follower is missing, since the next
-            // entry then needs this disk, and would have to wait for the stall to be noticed.
-            if io.wal.idle_for(io.now) >= WAL_PROBE && self.voting_followers().any(|it| !it.is_live(io.now)) {
-                self.stable.changed = true;
-                self.persist(io);
-            }
         }
     }
 }

@@ -12,6 +12,7 @@ use crate::node::disk::Entry;
 use crate::node::io::Io;
 use crate::node::record::{self, Members};
 use crate::node::transport::message::Work;
+use crate::node::wal::Wal;
 use leasehold_proto::*;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
@@ -26,6 +27,8 @@ pub(super) struct Membership {
     pub current: Members,
     /// Later ones in the log.
     pub proposed: Vec<Members>,
+    /// The WAL write that records `current`.
+    pub recorded_in: u64,
 }
 
 impl Membership {
@@ -37,6 +40,11 @@ impl Membership {
         let new = entries.iter().filter(|entry| entry.members && entry.index > self.current.index);
         self.proposed.extend(new.filter_map(of_entry));
         kept != old || kept != self.proposed.len()
+    }
+
+    /// The index of the members that it would go by after a loss of power too, or zero while that is in doubt.
+    pub fn durable_index(&self, wal: &Wal) -> u64 {
+        if wal.is_synced(self.recorded_in) { self.current.index } else { 0 }
     }
 
     pub fn is_being_removed(&self, id: NodeId) -> bool {
@@ -72,6 +80,7 @@ impl Consensus {
             }
             io.tell(self.group, format!("the voters are {:?} and the learners {:?}", new.voters, new.learners));
             (self.members.current, self.stable.changed) = (new, true);
+            self.members.recorded_in = io.wal.next_write();
             self.track_members(io);
         }
     }
@@ -128,8 +137,8 @@ impl Consensus {
                 new.voters.retain(|&id| id != from);
                 new.learners.retain(|&id| id != from);
             }
-            // The old replica is deleted once the map drops it, so those who stay must no longer count on it.
-            (None, Some(done)) if live().all(informed) => {
+            // The old replica is deleted once the map drops it, so those who stay must never count on it again.
+            (None, Some(done)) if live().all(informed) && self.members.durable_index(&io.wal) == old.index => {
                 return io.unrouted.push((self.group, META, Work::Moved(done)));
             }
             (None, _) => return,

@@ -113,7 +113,7 @@ impl Consensus {
             outbox: Vec::new(),
             raft: start_raft(io.id, log, (term, vote), &members),
             stable: Stable::new((term, vote), generation),
-            members: Membership { current: members, proposed },
+            members: Membership { current: members, proposed, recorded_in: 0 },
             election: Election::default(),
             transfer: Transfer::default(),
             read_index: ReadIndex::default(),
@@ -329,7 +329,7 @@ impl Consensus {
             let old = std::mem::replace(&mut self.raft, new);
             self.raft.become_follower(old.term, old.leader_id);
             self.raft.msgs = old.msgs;
-            self.members = Membership { current: members, proposed: Vec::new() };
+            self.members = Membership { current: members, proposed: Vec::new(), recorded_in: io.wal.next_write() };
             self.stable.forget_entries();
         }
         self.persist(io)

@@ -72,7 +72,7 @@ impl Consensus {
                     fit: self.is_fit(io),
                     applied: self.execution.applied.unwrap_or(0),
                     needs_snapshot: self.execution.applied.is_none(),
-                    members: self.members().index,
+                    members: self.members.durable_index(&io.wal),
                 };
                 self.send(from, Body::HeartbeatAck(ack));
             }

@@ -215,7 +215,7 @@ impl Consensus {
     /// Reports only what is durable, since the asker will wait for a log that new.
     pub(super) fn report(&mut self, io: &mut Io, to: NodeId, nonce: u64) {
         let (write, term) = (self.persist(io), self.term());
-        let Membership { current: members, proposed } = self.members.clone();
+        let Membership { current: members, proposed, .. } = self.members.clone();
         let report =
             Report { term, log: self.log_end(), bad: self.recovery.state == RecoveryState::Bad, members, proposed };
         let body = Body::Report { nonce, report: Box::new(report) };

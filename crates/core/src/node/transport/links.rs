@@ -56,6 +56,7 @@ struct Link {
     /// When the first work left since any was last echoed.
     work_sent_at: Option<u64>,
     padded_since: Option<u64>,
+    work_padded_at: u64,
     next_test_at: u64,
     helper: Option<(NodeId, u64)>,
 }
@@ -122,7 +123,12 @@ impl Links {
         } else if link.work_sent_at.is_some_and(|at| now >= link.next_test_at.max(at + LINK_TIMEOUT)) {
             link.padded_since.get_or_insert(now);
         }
-        lane != Lane::Work && link.padded_since.is_some()
+        // Work is padded too, or small entries could keep a leader in office. Now and then is enough to jam its connection.
+        let pad = link.padded_since.is_some() && (lane != Lane::Work || now >= link.work_padded_at + HEARTBEAT);
+        if pad && lane == Lane::Work {
+            link.work_padded_at = now;
+        }
+        pad
     }
 
     /// A message has come directly.

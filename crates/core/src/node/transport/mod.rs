@@ -127,7 +127,8 @@ impl Channel {
             let doubted = links.is_down(now, to) || urgent && !links.is_sure(now, to);
             let back = links.way_back(now, to).filter(|_| !matches!(part, Part::Replica { .. }));
             let helpers = helpers.filter(|&helper| doubted && helper != to && Some(helper) != back).chain(back);
-            for helper in helpers.filter(|&helper| !links.is_down(now, helper)) {
+            // Even one whose own link is down: that may carry messages in this direction.
+            for helper in helpers {
                 self.outbox.entry((helper, lane, Some(to))).or_default().push(part.clone());
             }
         }
