@@ -42,7 +42,7 @@ function shard(group) {
 }
 
 function countdown(lock, sampledAt) {
-  const max = lock.lease_ms;
+  const max = Math.max(lock.lease_ms, lock.lease_left_ms);
   const meter = element("meter", { max, low: max * 0.2, high: max * 0.4, optimum: max });
   const text = element("span", {});
   const update = () => {
