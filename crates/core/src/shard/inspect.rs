@@ -3,8 +3,9 @@
 use super::Result;
 use super::leader::Leader;
 use super::table::{Blob, Cursor, Held, START, Slot};
-use crate::machine::ReplyTo;
+use crate::machine::{Context, ReplyTo};
 use leasehold_proto::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
+use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
@@ -63,7 +64,10 @@ impl Leader {
         self.out.reply(to, Response::Locks(locks));
     }
 
-    pub fn list_held(&mut self, to: ReplyTo, start: Key, end: Option<Key>, limit: u32) -> Result {
+    pub fn list_held(&mut self, cx: &Context, to: ReplyTo, start: Key, end: Option<Key>, limit: u32) -> Result {
+        if self.out.is_full() || cx.shed.refuses(Priority::of_read(to.id)) {
+            return self.refuse_as_overloaded(to);
+        }
         self.state.table.keep_in_order();
         if self.state.table.is_ordering() {
             return self.defer(to, Request::Held { start, end, limit });

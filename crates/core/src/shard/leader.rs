@@ -213,7 +213,7 @@ impl Leader {
             Request::Abort { txn } => self.abort(cx, from, txn),
             Request::Detach(detach) => self.detach(cx, from, detach),
             Request::Resume(resume) => self.resume(cx, from, resume),
-            Request::Held { start, end, limit } => self.list_held(from, start, end, limit),
+            Request::Held { start, end, limit } => self.list_held(cx, from, start, end, limit),
             Request::Get(_) | Request::Scan(_) => self.read(cx, from, request, fresh),
             Request::Locks { prefix, limit } => self.list_locks(from, prefix, limit),
             Request::Leases { txns } => self.answer(from, Response::Leases(self.list_leases(cx.now, &txns))),

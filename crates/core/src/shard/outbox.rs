@@ -141,6 +141,8 @@ fn value_bytes(response: &Response) -> usize {
         Response::Values { values, .. } => values.iter().flatten().map(|value| value.len()).sum(),
         Response::Rows { rows, .. } => rows.iter().map(|(key, value)| key.len() + value.len()).sum(),
         Response::Granted(granted) => granted.value_bytes(),
+        Response::Held { keys, .. } => keys.iter().map(|key| key.len()).sum(),
+        Response::Resumed(resumed) => resumed.saved.len(),
         _ => 0,
     }
 }
