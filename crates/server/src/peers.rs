@@ -35,6 +35,9 @@ const REDIAL_MICROS: u64 = 20_000;
 /// After a peer has answered, but wrongly, or its name has led nowhere.
 const SLOW_REDIAL_MICROS: u64 = 500_000;
 const SILENCE_MICROS: u64 = 1_000_000;
+/// A connection that nobody has needed for this long is closed, unless it is to a fellow, which would take that
+/// for this node's death.
+const IDLE_MICROS: u64 = 30_000_000;
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 /// The messages that may wait for a name to be looked up.
 const MAX_WAITING: usize = 16;
@@ -55,6 +58,7 @@ struct Peer {
     /// The log says that it cannot be reached.
     reported: bool,
     dirty: bool,
+    needed_at: u64,
 }
 
 pub struct Peers {
@@ -135,7 +139,8 @@ impl Peers {
             self.peers.iter_mut().for_each(|peer| peer.state = State::Down { until: 0 });
         }
         self.own = node.identity();
-        for id in fellows(node) {
+        let fellows = fellows(node);
+        for &id in &fellows {
             if let Some(at) = self.reach(node, now, id, Lane::Work) {
                 self.mark_dirty(at);
             }
@@ -155,6 +160,8 @@ impl Peers {
                 peer.fail(now, &ErrorKind::TimedOut.into());
             } else if let Err(error) = link.check_trust() {
                 peer.fail(now, &error);
+            } else if now > peer.needed_at + IDLE_MICROS && link.unsent() == 0 && !fellows.contains(&peer.id) {
+                peer.state = State::Down { until: 0 };
             }
         }
     }
@@ -165,6 +172,7 @@ impl Peers {
             Some(&at) => at,
             None => self.add(node.map()?.node(id)?.id, lane),
         };
+        self.peers[at].needed_at = now;
         if matches!(self.peers[at].state, State::Down { until } if now >= until)
             && let Err(error) = self.dial(at, node, now)
         {
@@ -175,7 +183,7 @@ impl Peers {
 
     fn add(&mut self, id: NodeId, lane: Lane) -> usize {
         let state = State::Down { until: 0 };
-        self.peers.push(Peer { id, lane, state, candidates: Vec::new(), reported: false, dirty: false });
+        self.peers.push(Peer { id, lane, state, candidates: Vec::new(), reported: false, dirty: false, needed_at: 0 });
         self.index.insert((id, lane), self.peers.len() - 1);
         self.peers.len() - 1
     }

@@ -4,7 +4,7 @@
 //! the shards and coordinators keep telling it.
 
 mod oracle;
-mod placement;
+pub(crate) mod placement;
 mod planner;
 mod repair;
 mod safe_point;
@@ -70,6 +70,11 @@ impl Meta {
 
     pub fn map(&self) -> &ClusterMap {
         &self.applied.map
+    }
+
+    /// Whether every later leader will go on above `at`.
+    pub(crate) fn has_reserved(&self, at: Timestamp) -> bool {
+        at.tick() < self.applied.bound
     }
 
     /// For the leader: a group's members have completed this move.
@@ -256,8 +261,9 @@ impl Machine for Meta {
     fn tick(&mut self, cx: &Context) -> Result {
         let Some(leader) = &mut self.leader else { return Ok(()) };
         leader.notice_repair(cx);
-        if let Some(repair) = &mut leader.repair {
-            repair.ask(cx.micros, &mut leader.batch.immediate);
+        match &mut leader.repair {
+            Some(repair) => repair.ask(cx.micros, &mut leader.batch.immediate),
+            None => leader.effects.extend(leader.oracle.reserve(cx.micros).map(Effect::Bound)),
         }
         Ok(())
     }

@@ -8,8 +8,9 @@
 
 use leasehold_proto::Timestamp;
 
-/// How far ahead the logged bound is, and so the most that an election adds to the timestamps.
-const RESERVE_MICROS: u64 = 500_000;
+/// How far ahead a new bound is, and so the most that an election adds to the timestamps. It is raised when half is
+/// left, so that no timestamp waits for the log.
+const RESERVE_MICROS: u64 = 1_000_000;
 
 pub struct Oracle {
     /// A tick, and the monotonic time at which the oracle's clock showed it.
@@ -43,14 +44,21 @@ impl Oracle {
         self.began.0 + micros.saturating_sub(self.began.1)
     }
 
-    /// A timestamp, and perhaps a new bound that must be in the log before the timestamp leaves.
+    /// A timestamp, and perhaps a new bound. The timestamp may leave once a bound above it is committed.
     pub fn issue(&mut self, micros: u64) -> (Timestamp, Option<u64>) {
         if !std::mem::replace(&mut self.unsent, true) {
             self.last = Timestamp(self.last.max(Timestamp::from_tick(self.clock(micros))).last_step().0 + 1);
         }
-        let raised = (self.last.tick() >= self.bound).then_some(self.last.tick() + RESERVE_MICROS);
-        self.bound = raised.unwrap_or(self.bound);
-        (self.last, raised)
+        (self.last, self.reserve(micros))
+    }
+
+    /// A new bound to log, if one is due.
+    pub fn reserve(&mut self, micros: u64) -> Option<u64> {
+        let tick = self.clock(micros).max(self.last.tick());
+        (tick + RESERVE_MICROS / 2 >= self.bound).then(|| {
+            self.bound = tick + RESERVE_MICROS;
+            self.bound
+        })
     }
 
     /// What has been issued is on its way out.

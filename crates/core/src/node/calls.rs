@@ -111,9 +111,12 @@ impl Node {
     }
 
     pub(super) fn ask_oracle(&mut self) {
-        let Some(request) = self.io.oracle.request(self.io.now, self.io.map.nodes.len()) else { return };
+        let Some(request) = self.io.oracle.request(self.io.now) else { return };
         if !self.io.place.is_first() {
             return self.io.order(0, Order::AskTimestamp { reactor: self.reactor(), id: request.id });
+        }
+        if let Some(combiner) = request.combiner {
+            return self.io.send(combiner, Part::AskTimestamp { id: request.id });
         }
         self.io.traffic.oracle_requests += 1;
         let (own, id) = (self.io.id, request.id);
@@ -143,6 +146,7 @@ impl Node {
             self.io.issued.raise(self.io.map.cluster, at);
             match waiter {
                 Waiter::Call(to) => self.reply(to, META, Response::Timestamp(at)),
+                Waiter::Node { node, id } => self.io.send(node, Part::Timestamp { id, at }),
                 Waiter::Reactor { reactor, id } => self.io.order(reactor, Order::Timestamp { id, at }),
                 Waiter::Stamp { group, term, ticket } => {
                     if let Some((replica, io)) = self.wake(group).filter(|(replica, _)| replica.raft.term() == term) {

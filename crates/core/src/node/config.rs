@@ -31,6 +31,8 @@ pub struct Tuning {
     pub snapshot_bytes_per_sec: u64,
     /// How long a node may be silent before its replicas are rebuilt elsewhere.
     pub dead_after_ms: u64,
+    /// If more nodes lead shards, this many of them ask the oracle for the rest.
+    pub oracle_askers: usize,
 }
 
 impl Default for Tuning {
@@ -44,6 +46,7 @@ impl Default for Tuning {
             snapshot_chunk_bytes: 128 << 10,
             snapshot_bytes_per_sec: 48 << 20,
             dead_after_ms: 300_000,
+            oracle_askers: 64,
         }
     }
 }

@@ -60,6 +60,7 @@ impl Node {
             replicas.push((replica.group, record, replica.last_index));
         }
         (first.io.id, first.io.map, first.io.founding) = (id, map.into(), founding);
+        first.greetings.follow_map(id, &first.io.map, &first.io.map);
         first.share_out(replicas, orphans);
         if id != 0 {
             first.save();
@@ -94,6 +95,7 @@ impl Node {
             transport: Transport::new(start, number),
             local: Default::default(),
             unrouted: Vec::new(),
+            elected: Vec::new(),
             outputs: Default::default(),
             alarms: Vec::new(),
             traffic: Traffic::default(),
@@ -109,11 +111,11 @@ impl Node {
             replicas: Default::default(),
             woken: Vec::new(),
             leaders: Default::default(),
-            peers: Default::default(),
+            greetings: Default::default(),
             relayed: Default::default(),
             after_sync: Default::default(),
             orphans: Vec::new(),
-            map_adopted_at: 0,
+            maps: Default::default(),
             next_tick: micros,
             next_heartbeat: micros,
             next_greeting: micros,
@@ -175,6 +177,8 @@ impl Node {
     fn joined(&mut self, replicas: Vec<Stored>) -> u64 {
         self.io.outputs.events.push(Event::Joined { cluster: self.io.map.cluster, node: self.io.id });
         (self.next_tick, self.next_greeting) = (self.io.now, self.io.now);
+        (self.greetings, self.maps) = Default::default();
+        self.greetings.follow_map(self.io.id, &self.io.map, &self.io.map);
         self.share_out(replicas, Vec::new());
         self.save()
     }
@@ -185,8 +189,9 @@ impl Node {
             if map.node(self.io.id).is_none() {
                 self.io.outputs.events.push(Event::Removed);
             }
+            self.maps.record(self.io.now, &self.io.map, &map);
+            self.greetings.follow_map(self.io.id, &self.io.map, &map);
             self.io.map = map.into();
-            self.map_adopted_at = self.io.now;
             self.share_out(Vec::new(), Vec::new());
             self.save();
         }
@@ -198,6 +203,7 @@ impl Node {
         self.orphans.extend(orphans.into_iter().map(|store| (0, store)));
         replicas.into_iter().for_each(|(group, record, last_index)| self.add_replica(group, record, last_index));
         self.io.transport.follow_map(&self.io.map);
+        self.io.oracle.follow_map(id, &self.io.map, self.io.tuning.oracle_askers);
         let place = self.io.place;
         for group in self.io.map.groups().filter(|&group| id != 0 && place.owns(group)) {
             let listed = self.io.map.replicas(group).contains(&self.io.id);

@@ -6,7 +6,7 @@ use super::reactors::Place;
 use super::shared_disk::SharedDisk;
 use super::snapshot::Throttle;
 use super::transport::Transport;
-use super::transport::message::{Part, Work};
+use super::transport::message::{Leadership, Part, Work};
 use super::wal::Wal;
 use super::{Event, Outputs, Tuning};
 use crate::machine::{Caller, ReplyTo};
@@ -51,6 +51,8 @@ pub(super) struct Io {
     pub local: VecDeque<Part>,
     /// Work from one group for another's leader, which the node routes.
     pub unrouted: Vec<(GroupId, GroupId, Work)>,
+    /// Replicas that have begun to serve, which the node announces.
+    pub elected: Vec<Leadership>,
     /// Replicas that want a round at a time between two ticks.
     pub alarms: Vec<(u64, GroupId)>,
     pub outputs: Outputs,
@@ -65,10 +67,6 @@ impl Io {
     /// Names this start too, so that a late reply cannot reach a later client with the same number.
     pub fn caller(&self, connection: u64) -> Caller {
         Caller { node: self.id, connection: self.start_tag() << 32 | connection }
-    }
-
-    pub fn node_ids(&self) -> Vec<NodeId> {
-        self.map.nodes.iter().map(|node| node.id).collect()
     }
 
     /// For a new store.

@@ -17,9 +17,11 @@ mod calls;
 mod config;
 pub mod disk;
 mod exec;
+mod greetings;
 mod identity;
 mod io;
 mod issued;
+mod map_history;
 mod oracle;
 mod output;
 mod peers;
@@ -69,14 +71,14 @@ pub struct Node {
     /// The replicas that have had input in this round, with repeats.
     woken: Vec<GroupId>,
     leaders: Leaders,
-    peers: BTreeMap<NodeId, peers::Peer>,
+    greetings: greetings::Greetings,
     /// The connections that have had calls relayed, and where to.
     relayed: BTreeSet<(u64, NodeId)>,
     /// Commands that are done once a log write is.
     after_sync: VecDeque<(u64, ReplyTo)>,
     /// Stores that no record names, and the log write that said so.
     orphans: Vec<(u64, StoreId)>,
-    map_adopted_at: u64,
+    maps: map_history::MapHistory,
     next_tick: u64,
     next_heartbeat: u64,
     next_greeting: u64,
@@ -200,12 +202,10 @@ impl Node {
         }
         if now >= self.next_greeting {
             self.next_greeting = now + GREETING;
-            if self.io.place.is_first() {
-                self.survey();
-            }
-            self.greet();
+            self.begin_greetings();
             self.destroy_orphans();
         }
+        self.greet();
     }
 
     fn settle_woken(&mut self) {
@@ -222,7 +222,8 @@ impl Node {
         if let Some(map) = newer_map {
             self.adopt_map(map);
             if self.leader_of(META) == Some(self.io.id) {
-                self.io.node_ids().into_iter().for_each(|to| self.send_map(to));
+                self.greet_everybody();
+                self.greet();
             }
         }
     }

@@ -9,16 +9,22 @@
 //! leader confirm that, which takes a second round trip, the node asks a *witness* for its term at
 //! the same time. The leader and the witness are a majority, so a later leader would have needed one of
 //! their votes. A node with a meta follower is its own witness.
+//!
+//! Where many nodes lead shards, a fixed number of them are *combiners*. The others ask one of those as a client would,
+//! which costs them a round trip more, and keeps the oracle's load from growing with the cluster.
 
 use crate::machine::ReplyTo;
 use crate::timing::MS;
-use leasehold_proto::{GroupId, Timestamp};
-use std::collections::VecDeque;
+use leasehold_proto::{ClusterMap, GroupId, NodeId, Timestamp};
+use std::collections::{BTreeSet, VecDeque};
 
 /// With up to this many nodes each may have two requests unanswered. With more, one, to spare the leader.
 const FEW_NODES: usize = 16;
 const RETRY: u64 = 40 * MS;
 const MAX_CALLS: usize = 100_000;
+
+/// While no combiner answers, one request in this many goes to the meta group itself.
+const TRIES_FOR_DETOUR: u64 = 4;
 
 /// After a retry, requests take every way to the leader for this long, since a link may be cut.
 const DETOUR: u64 = 1_000 * MS;
@@ -48,6 +54,11 @@ pub(super) enum Waiter {
         reactor: usize,
         id: u64,
     },
+    /// A node that this one is a combiner for, likewise.
+    Node {
+        node: NodeId,
+        id: u64,
+    },
     Stamp {
         group: GroupId,
         term: u64,
@@ -55,8 +66,22 @@ pub(super) enum Waiter {
     },
 }
 
+impl Waiter {
+    /// Whether an answer to this one serves the `older` too.
+    fn replaces(&self, older: &Waiter) -> bool {
+        match (self, older) {
+            (Waiter::Reactor { reactor: new, .. }, Waiter::Reactor { reactor: old, .. }) => new == old,
+            (Waiter::Node { node: new, .. }, Waiter::Node { node: old, .. }) => new == old,
+            (Waiter::Stamp { group: new, .. }, Waiter::Stamp { group: old, .. }) => new == old,
+            _ => false,
+        }
+    }
+}
+
 pub(super) struct Request {
     pub id: u64,
+    /// The node to ask in place of the meta group.
+    pub combiner: Option<NodeId>,
     /// It should go to every replica.
     pub detour: bool,
     /// Grows with each retry, so that another witness is tried.
@@ -85,6 +110,11 @@ pub(super) struct Oracle {
     lost: bool,
     waiters: VecDeque<(u64, Waiter)>,
     calls: usize,
+    /// Up to this request, another node waits.
+    combines_until: u64,
+    /// Those that this node may ask, its first choice first. Empty if it asks the meta group.
+    combiners: Vec<NodeId>,
+    is_one_of_few: bool,
     served: Vec<(Waiter, Timestamp)>,
 }
 
@@ -98,28 +128,39 @@ impl Oracle {
         self.calls >= MAX_CALLS || self.waiters.len() >= 2 * MAX_CALLS
     }
 
+    pub fn follow_map(&mut self, own: NodeId, map: &ClusterMap, most_askers: usize) {
+        let leaders = map.shards.iter().map(|replicas| replicas[0]).filter(|id| !map.meta.contains(id));
+        let mut askers = Vec::from_iter(BTreeSet::from_iter(leaders));
+        let is_crowded = askers.len() > most_askers;
+        askers.truncate(most_askers);
+        self.is_one_of_few = map.nodes.len() <= FEW_NODES;
+        self.combiners.clear();
+        if is_crowded && !askers.contains(&own) && !map.meta.contains(&own) {
+            askers.rotate_left(own as usize % most_askers);
+            self.combiners = askers;
+        }
+    }
+
     pub fn wait(&mut self, waiter: Waiter) {
-        match waiter {
-            Waiter::Call(_) => self.calls += 1,
-            // A ticket serves all lower ones, so when the oracle is away one for each group is enough.
-            Waiter::Stamp { group, .. } if self.is_full() => {
-                self.waiters.retain(|(_, old)| !matches!(old, Waiter::Stamp { group: other, .. } if *other == group));
-            }
-            Waiter::Reactor { reactor, .. } if self.is_full() => {
-                self.waiters
-                    .retain(|(_, old)| !matches!(old, Waiter::Reactor { reactor: other, .. } if *other == reactor));
-            }
-            Waiter::Stamp { .. } | Waiter::Reactor { .. } => {}
+        if let Waiter::Node { .. } = waiter {
+            self.combines_until = self.next;
+        }
+        if let Waiter::Call(_) = waiter {
+            self.calls += 1;
+        } else if self.is_full() {
+            self.waiters.retain(|(_, older)| !waiter.replaces(older));
         }
         self.waiters.push_back((self.next, waiter));
     }
 
     /// The request to send now, if any.
-    pub fn request(&mut self, now: u64, nodes: usize) -> Option<Request> {
+    pub fn request(&mut self, now: u64) -> Option<Request> {
         let (newest, _) = self.waiters.back()?;
         let in_flight = self.next - 1 - self.answered;
-        let retry = in_flight > 0 && now >= self.sent_at + RETRY;
-        let has_room = in_flight < if nodes <= FEW_NODES { 2 } else { 1 };
+        // Nodes with different maps must not ask each other in a circle.
+        let is_combined = !self.combiners.is_empty() && self.combines_until <= self.answered;
+        let retry = in_flight > 0 && now >= self.sent_at + if is_combined { 2 * RETRY } else { RETRY };
+        let has_room = in_flight < if self.is_one_of_few || is_combined { 2 } else { 1 };
         if !(retry || self.lost || *newest == self.next && has_room) {
             return None;
         }
@@ -128,7 +169,9 @@ impl Oracle {
         if retry {
             (self.detour_until, self.retries) = (now + DETOUR, self.retries + 1);
         }
-        Some(Request { id: self.next - 1, detour: now < self.detour_until, turn: self.retries })
+        let combiner = (is_combined && in_flight % TRIES_FOR_DETOUR != TRIES_FOR_DETOUR - 1)
+            .then(|| self.combiners[self.retries % self.combiners.len()]);
+        Some(Request { id: self.next - 1, combiner, detour: now < self.detour_until, turn: self.retries })
     }
 
     pub fn leader_changed(&mut self) {

@@ -1,41 +1,15 @@
-//! Takes in other nodes' messages, and keeps track of who leads what and which map they have.
-//!
-//! Invariant: every hint heals. Each node greets its neighbours every second with the groups that it
-//! leads, and sends its map to one that is silent or shows an older epoch.
-//!
-//! Two nodes are neighbours if they share a group, or if either has a meta replica. So the meta leader
-//! hears of every leader, and its greetings pass that on to the rest. Without it their hints run out, and
-//! they send to all of a group's replicas.
+//! Takes in other nodes' messages, and routes work to leaders.
 
 use super::io::Helpers;
+use super::oracle::Waiter;
 use super::transport::Delivery;
-use super::transport::message::{Leadership, Part};
+use super::transport::message::{Leadership, Part, Work};
 use super::{Mail, Node, PeerMessage};
 use crate::machine::Caller;
-use crate::meta::Health;
-use crate::timing::MS;
 use leasehold_proto::*;
-use std::collections::BTreeSet;
-
-const MAP_INTERVAL: u64 = 200 * MS;
 
 /// A replica passes work on at most this often, so stale hints cannot send it round in circles.
 const MAX_HOPS: u8 = 2;
-
-/// What a node knows of another.
-#[derive(Default)]
-pub(super) struct Peer {
-    /// The seconds since it was heard, counted in ticks, which stand still while this node does.
-    silent_secs: u64,
-    heard: bool,
-    map_sent_at: Option<u64>,
-}
-
-impl Peer {
-    fn is_silent(&self) -> bool {
-        !self.heard || self.silent_secs >= 2
-    }
-}
 
 impl Node {
     /// A message from another node, on any lane. One that is for another cluster or node is ignored.
@@ -62,11 +36,8 @@ impl Node {
             return;
         }
         self.io.issued.hear(cluster, issued);
-        let peer = self.peers.entry(from).or_default();
-        (peer.silent_secs, peer.heard) = (0, true);
-        // A new map is still on its way from the meta leader, and need not come from every other node too.
-        if self.io.place.is_first() && epoch < self.io.map.epoch && self.io.now >= self.map_adopted_at + MAP_INTERVAL {
-            self.offer_map(from);
+        if self.io.place.is_first() {
+            self.heard_from(from, epoch);
         }
         if let Some(delivery) = self.io.transport.receive(self.io.now, &self.io.map, message) {
             self.deliver(delivery);
@@ -107,7 +78,26 @@ impl Node {
             }
             Part::Leaders(leaders) => leaders.into_iter().for_each(|leadership| self.hear_of(leadership)),
             Part::Map { map, .. } => self.adopt_map(*map),
-            Part::ForLeader { group, hops, work } => self.for_leader(group, group, hops.min(MAX_HOPS), work),
+            Part::LeaderExceptions(exceptions) => {
+                let news = self.leaders.hear_exceptions(self.io.now, exceptions);
+                news.into_iter().for_each(|group| self.leader_changed(group));
+            }
+            Part::MapDeltas(deltas) => {
+                for delta in deltas {
+                    delta.apply(&self.io.map).into_iter().for_each(|map| self.adopt_map(map));
+                }
+            }
+            Part::ForLeader { group, hops, work } => {
+                if group != META {
+                    self.greetings.contacted(self.io.now, from);
+                }
+                if let Work::Message(sender, _) = work {
+                    self.hear_of(sender);
+                }
+                self.for_leader(group, group, hops.min(MAX_HOPS), work);
+            }
+            Part::AskTimestamp { id } => self.io.oracle.wait(Waiter::Node { node: from, id }),
+            Part::Timestamp { id, at } => self.io.oracle.confirmed(id, at),
             Part::Notice { connection, notice } => {
                 self.io.notify(META, Caller { node: self.io.id, connection }, notice)
             }
@@ -124,6 +114,7 @@ impl Node {
 
     /// Delivers what the node's replicas have for each other, and routes what they have for other leaders.
     pub(super) fn route_local(&mut self) {
+        std::mem::take(&mut self.io.elected).into_iter().for_each(|leadership| self.announce(leadership));
         for (sender, group, work) in std::mem::take(&mut self.io.unrouted) {
             if self.leader_of(group).is_some() {
                 self.for_leader(sender, group, MAX_HOPS, work);
@@ -141,17 +132,20 @@ impl Node {
     pub(super) fn leader_of(&self, group: GroupId) -> Option<NodeId> {
         match self.replicas.get(&group).filter(|replica| replica.raft.takes_part()) {
             Some(replica) => replica.raft.leader(),
-            None => {
-                self.leaders.of(self.io.now, group).filter(|&leader| leader != self.io.id || !self.io.place.owns(group))
-            }
+            None => self
+                .leaders
+                .of(self.io.now, &self.io.map, group)
+                .filter(|&leader| leader != self.io.id || !self.io.place.owns(group)),
         }
     }
 
     fn hear_of(&mut self, leadership: Leadership) {
-        let group = leadership.group;
-        if self.io.map.replicas(group).is_empty() || !self.leaders.hear(self.io.now, leadership) {
-            return;
+        if !self.io.map.replicas(leadership.group).is_empty() && self.leaders.hear(self.io.now, leadership) {
+            self.leader_changed(leadership.group);
         }
+    }
+
+    fn leader_changed(&mut self, group: GroupId) {
         if group == META {
             self.io.oracle.leader_changed();
         }
@@ -161,79 +155,5 @@ impl Node {
             replica.exec.leader_changed(group);
             self.woken.push(own);
         }
-    }
-
-    fn neighbours(&self) -> BTreeSet<NodeId> {
-        let (map, own) = (&self.io.map, self.io.id);
-        if map.meta.contains(&own) {
-            return self.io.node_ids().into_iter().collect();
-        }
-        let shared = map.shards.iter().filter(|replicas| replicas.contains(&own));
-        shared.chain([&map.meta]).flatten().copied().collect()
-    }
-
-    pub(super) fn greet(&mut self) {
-        let serving = self.replicas.iter().filter(|(_, replica)| replica.exec.is_serving());
-        let mut led: Vec<_> =
-            serving.map(|(&group, it)| Leadership { group, term: it.raft.term(), leader: self.io.id }).collect();
-        if !self.io.place.is_first() {
-            return self.io.send(self.io.id, Part::Leaders(led));
-        }
-        let (own, place) = (self.io.id, self.io.place);
-        let siblings = self.leaders.recent(self.io.now).filter(|hint| hint.leader == own && !place.owns(hint.group));
-        let own_led = led.clone();
-        led.extend(siblings);
-        let mut known = led.clone();
-        if self.leader_of(META) == Some(self.io.id) {
-            known.extend(self.leaders.recent(self.io.now).filter(|hint| hint.leader != self.io.id));
-        }
-        for to in self.neighbours() {
-            if to != self.io.id && self.peers.get(&to).is_none_or(Peer::is_silent) {
-                self.offer_map(to);
-            }
-            // Meta replicas hear only first-hand, or they could keep an old hint alive between them.
-            let leaders = if to == own {
-                &own_led
-            } else if self.io.map.meta.contains(&to) {
-                &led
-            } else {
-                &known
-            };
-            self.io.send(to, Part::Leaders(leaders.clone()));
-        }
-    }
-
-    /// Called every second. If this node leads the meta group, that plans moves by what the node has heard.
-    pub(super) fn survey(&mut self) {
-        let (neighbours, io) = (self.neighbours(), &mut self.io);
-        self.peers.retain(|id, _| io.map.node(*id).is_some());
-        let mut health = Health::default();
-        for id in io.node_ids().into_iter().filter(|&id| id != io.id) {
-            let peer = self.peers.entry(id).or_default();
-            if peer.is_silent() {
-                health.silent.push(id);
-                health.dead.extend((peer.silent_secs * 1_000 >= io.tuning.dead_after_ms).then_some(id));
-            }
-            // Only neighbours owe it a greeting, and it may become a meta replica.
-            peer.silent_secs = if neighbours.contains(&id) { peer.silent_secs + 1 } else { 0 };
-        }
-        if let Some(meta) = self.wake(META).and_then(|(replica, _)| replica.exec.serving_meta()) {
-            meta.plan(&health);
-        }
-    }
-
-    fn offer_map(&mut self, to: NodeId) {
-        let sent_at = &mut self.peers.entry(to).or_default().map_sent_at;
-        if sent_at.is_none_or(|at| self.io.now >= at + MAP_INTERVAL) {
-            *sent_at = Some(self.io.now);
-            self.send_map(to);
-        }
-    }
-
-    pub(super) fn send_map(&mut self, to: NodeId) {
-        let io = &mut self.io;
-        let first = io.founding.as_ref().filter(|founding| founding.map.epoch == io.map.epoch);
-        let starts = first.map_or_else(Vec::new, |founding| founding.starts.clone());
-        io.send(to, Part::Map { map: Box::new((*io.map).clone()), starts });
     }
 }

@@ -105,9 +105,10 @@ impl Place {
         match part {
             Part::Replica { group, .. } | Part::ForLeader { group, .. } => Some(reactor_of(*group, self.reactors)),
             Part::Notice { connection, .. } if Asker::of(*connection).is_some() => Some(0),
-            Part::Map { .. } | Part::AskTerm { .. } | Part::Term { .. } => Some(0),
+            Part::Map { .. } | Part::MapDeltas(_) | Part::AskTerm { .. } | Part::Term { .. } => Some(0),
+            Part::AskTimestamp { .. } | Part::Timestamp { .. } => Some(0),
             Part::Notice { .. } | Part::Padding(_) => Some(self.number),
-            Part::Leaders(_) | Part::Closed { .. } => None,
+            Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Closed { .. } => None,
         }
     }
 }

@@ -150,7 +150,7 @@ impl Leader {
             }
         });
         self.watches.sweep = sweep;
-        self.ask(asks, Route::Leader);
+        self.ask(asks, Route::AllReplicas);
     }
 
     pub fn watch_again(&mut self, primary: GroupId) {

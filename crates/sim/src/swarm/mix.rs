@@ -133,6 +133,7 @@ impl Mix {
         let large_value = if rng.random_ratio(1, 60) { pick(rng, &[0.1, 0.4]) } else { 0.0 };
         let mut tuning = Tuning {
             dead_after_ms: if operated && rng.random() { 2_000 } else { 300_000 },
+            oracle_askers: pick(rng, &[1, 2, 64]),
             checkpoint_bytes: pick(rng, &[200, 2_000, 20_000, 64 << 20]),
             checkpoint_ms: pick(rng, &[1_000, 300_000]),
             retained_bytes: pick(rng, &[0, 500, 5_000, 128 << 20]),

@@ -4,6 +4,7 @@ mod balance;
 mod cluster;
 mod garbled;
 mod greetings;
+mod scale;
 mod snapshots;
 mod timestamps;
 

@@ -188,3 +188,24 @@ fn a_successor_commits_without_waiting_for_the_ceiling_to_pass() {
     let (hops, answer) = hops(&mut cluster, successor, request);
     assert!(hops <= 8 && matches!(answer, Response::Decided(Verdict::Committed(_))), "{hops} hops: {answer:?}");
 }
+
+fn seat_map(at: Timestamp) -> Request {
+    Request::Scan(Scan { at, start: Key::new(), end: None, limit: 100 })
+}
+
+#[test]
+fn a_read_adds_no_round_trip_to_the_clients_and_its_timestamp_adds_one() {
+    let mut cluster = apart();
+    let leader = cluster.leader(SHARD).unwrap();
+    cluster.pass(100);
+    hops(&mut cluster, leader, seat_map(Timestamp::NONE));
+    let before = cluster.replica(leader, SHARD).unwrap().last_index;
+    for _ in 0..100 {
+        cluster.pass(45);
+        assert_eq!(hops(&mut cluster, leader, seat_map(Timestamp::NONE)).0, 2);
+        let at = timestamp(&mut cluster, 4).unwrap();
+        assert_eq!(hops(&mut cluster, leader, seat_map(at)).0, 0);
+    }
+    let entries = cluster.replica(leader, SHARD).unwrap().last_index - before;
+    assert!(entries <= 21, "{entries} ceilings in 5 s");
+}

@@ -13,7 +13,7 @@ use crate::node::io::{Helpers, Io};
 use crate::node::oracle::{Asker, Waiter};
 use crate::node::raft::Consensus;
 use crate::node::transport::encoded_size;
-use crate::node::transport::message::{Leadership, Part, Work};
+use crate::node::transport::message::{Leadership, Work};
 use crate::rows::StoreError;
 use crate::timing::MS;
 use leasehold_proto::shed::Shed;
@@ -167,7 +167,7 @@ impl Executor {
             Work::Call(from, request) => {
                 _ = self.with_machine(io, raft, |machine, cx| machine.request(cx, from, request))
             }
-            Work::Message(message) => _ = self.with_machine(io, raft, |machine, cx| machine.message(cx, message)),
+            Work::Message(_, message) => _ = self.with_machine(io, raft, |machine, cx| machine.message(cx, message)),
             Work::Moved(done) => _ = self.serving_meta().map(|meta| meta.moved(done)),
             Work::Timestamp { .. } if raft.group != META => {}
             Work::Timestamp { asker, id, witness } => {
@@ -230,9 +230,7 @@ impl Executor {
             Ok(())
         });
         io.outputs.events.push(Event::Leading { group, term });
-        for to in io.node_ids() {
-            io.send(to, Part::Leaders(vec![Leadership { group, term, leader: io.id }]));
-        }
+        io.elected.push(Leadership { group, term, leader: io.id });
         raft.send_heartbeats();
         self.forward_heartbeats(io, raft);
         heartbeats.into_iter().for_each(|work| self.take_up(io, raft, work));
@@ -255,12 +253,15 @@ impl Executor {
             io.wake_at(io.now.max(next_batch_at), raft.group);
         }
         let logged = entry.map(|data| raft.propose(data)).is_some();
-        if raft.group == META && raft.log_end().index == raft.committed() {
+        if let Some(meta) = self.serving_meta() {
             let witnessed = |output: &mut Output| match output {
-                Output::Reply(to, _) => Asker::of(to.caller.connection).is_some_and(|asker| asker.witnessed),
+                Output::Reply(to, Response::Timestamp(at)) => {
+                    meta.has_reserved(*at) && Asker::of(to.caller.connection).is_some_and(|asker| asker.witnessed)
+                }
                 _ => false,
             };
-            self.deliver(io, raft, after_commit.extract_if(.., witnessed).collect());
+            let witnessed = after_commit.extract_if(.., witnessed).collect();
+            self.deliver(io, raft, witnessed);
         }
         self.leader.as_mut().expect("it serves").answers.hold(io.now, raft, logged, after_commit);
         !more
@@ -268,13 +269,16 @@ impl Executor {
 
     fn deliver(&self, io: &mut Io, raft: &Consensus, outputs: Vec<Output>) {
         let (group, term_and_clock) = (raft.group, self.term_and_clock(io, raft));
+        let sender = Leadership { group, term: raft.term(), leader: io.id };
         for output in outputs {
             match output {
                 Output::Reply(to, response) => io.reply(to, group, term_and_clock, response),
                 Output::Notice(caller, notice) => io.notify(group, caller, notice),
-                Output::Group(to, Route::Leader, message) => io.unrouted.push((group, to, Work::Message(message))),
+                Output::Group(to, Route::Leader, message) => {
+                    io.unrouted.push((group, to, Work::Message(sender, message)))
+                }
                 Output::Group(to, Route::AllReplicas, message) => {
-                    io.send_to_replicas(Helpers::Replicas(group), to, Work::Message(message))
+                    io.send_to_replicas(Helpers::Replicas(group), to, Work::Message(sender, message))
                 }
                 Output::Ended { txn, name, lease_ms, reason } => {
                     io.outputs.events.push(Event::Ended { group, txn, name, lease_ms, reason });

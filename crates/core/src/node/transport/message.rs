@@ -4,6 +4,7 @@ use super::links::Stamps;
 use crate::machine::{GroupMessage, ReplyTo};
 use crate::node::disk::Entry;
 use crate::node::exec::Reading;
+use crate::node::map_history::MapDelta;
 use crate::node::record::{LogEnd, Members};
 use crate::rows::Put;
 use leasehold_proto::wire::Lane;
@@ -70,6 +71,9 @@ pub(in crate::node) enum Part {
     },
     /// Who leads which group. Also a sign of life, so it may be empty.
     Leaders(Vec<Leadership>),
+    /// From the meta leader: every other shard is led by its first replica.
+    LeaderExceptions(Vec<Leadership>),
+    MapDeltas(Vec<MapDelta>),
     /// `starts` are the founders', while the map is the first.
     Map {
         map: Box<ClusterMap>,
@@ -88,6 +92,14 @@ pub(in crate::node) enum Part {
     Term {
         id: u64,
         term: u64,
+    },
+    /// To a node that combines requests to the oracle, and back.
+    AskTimestamp {
+        id: u64,
+    },
+    Timestamp {
+        id: u64,
+        at: Timestamp,
     },
     /// For a client that the receiver relays for.
     Notice {
@@ -123,7 +135,8 @@ pub(in crate::node) struct Leadership {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) enum Work {
     Call(ReplyTo, Request),
-    Message(GroupMessage),
+    /// With its sender, to which an answer may go.
+    Message(Leadership, GroupMessage),
     /// For the meta group: a group's members have completed this move.
     Moved(Move),
     /// Asks the oracle.
@@ -269,7 +282,10 @@ impl Part {
 
     /// Whether its loss says that the link is down. Greetings and maps are repeated anyway, and nobody answers them.
     pub fn wants_echo(&self) -> bool {
-        !matches!(self, Part::Leaders(_) | Part::Map { .. } | Part::Padding(_))
+        !matches!(
+            self,
+            Part::Leaders(_) | Part::LeaderExceptions(_) | Part::MapDeltas(_) | Part::Map { .. } | Part::Padding(_)
+        )
     }
 
     pub fn lane(&self) -> Lane {
@@ -280,9 +296,10 @@ impl Part {
                 Body::Chunk { .. } => Lane::Bulk,
                 _ => Lane::Pulse,
             },
-            Part::Leaders(_) | Part::Map { .. } | Part::Padding(_) => Lane::Pulse,
+            Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Padding(_) => Lane::Pulse,
+            Part::Map { .. } | Part::MapDeltas(_) => Lane::Pulse,
             Part::Notice { notice: Notice::Reply(Reply { response: Response::Renewed { .. }, .. }), .. } => Lane::Pulse,
-            Part::AskTerm { .. } | Part::Term { .. } => Lane::Work,
+            Part::AskTerm { .. } | Part::Term { .. } | Part::AskTimestamp { .. } | Part::Timestamp { .. } => Lane::Work,
             Part::ForLeader { .. } | Part::Notice { .. } | Part::Closed { .. } => Lane::Work,
         }
     }

@@ -1,0 +1,108 @@
+//! The last changes of the cluster map, so that a peer which is a little behind is not sent the whole map.
+//!
+//! Invariant: a delta applies only to the very map that it was made from.
+
+use crate::meta::placement::replicas_mut;
+use leasehold_proto::*;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use xxhash_rust::xxh3::xxh3_64;
+
+const KEPT: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(in crate::node) struct MapDelta {
+    from_epoch: u64,
+    epoch: u64,
+    /// Of the whole result. After `accept-risk`, two maps can have one epoch.
+    checksum: u64,
+    /// New or changed.
+    nodes: Vec<NodeInfo>,
+    removed: Vec<NodeId>,
+    last_node: NodeId,
+    groups: Vec<(GroupId, Vec<NodeId>)>,
+    moves: Vec<Move>,
+}
+
+fn checksum(map: &ClusterMap) -> u64 {
+    xxh3_64(&crate::format::encode(map))
+}
+
+impl MapDelta {
+    fn between(old: &ClusterMap, new: &ClusterMap) -> MapDelta {
+        let changed = new.groups().filter(|&group| old.replicas(group) != new.replicas(group));
+        MapDelta {
+            from_epoch: old.epoch,
+            epoch: new.epoch,
+            checksum: checksum(new),
+            nodes: new.nodes.iter().filter(|node| old.node(node.id) != Some(node)).cloned().collect(),
+            removed: old.nodes.iter().map(|node| node.id).filter(|&id| new.node(id).is_none()).collect(),
+            last_node: new.last_node,
+            groups: changed.map(|group| (group, new.replicas(group).to_vec())).collect(),
+            moves: new.moves.clone(),
+        }
+    }
+
+    /// The map that follows from `map`, unless this was made from another.
+    pub fn apply(self, map: &ClusterMap) -> Option<ClusterMap> {
+        if self.from_epoch != map.epoch || self.groups.iter().any(|(group, _)| map.replicas(*group).is_empty()) {
+            return None;
+        }
+        let mut map = ClusterMap { epoch: self.epoch, last_node: self.last_node, moves: self.moves, ..map.clone() };
+        map.nodes.retain(|node| !self.removed.contains(&node.id));
+        for node in self.nodes {
+            match map.nodes.binary_search_by_key(&node.id, |other| other.id) {
+                Ok(at) => map.nodes[at] = node,
+                Err(at) => map.nodes.insert(at, node),
+            }
+        }
+        self.groups.into_iter().for_each(|(group, replicas)| *replicas_mut(&mut map, group) = replicas);
+        (checksum(&map) == self.checksum).then_some(map)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct MapHistory {
+    deltas: VecDeque<MapDelta>,
+    pub changed_at: u64,
+}
+
+impl MapHistory {
+    pub fn record(&mut self, now: u64, old: &ClusterMap, new: &ClusterMap) {
+        if self.deltas.len() == KEPT {
+            self.deltas.pop_front();
+        }
+        self.deltas.push_back(MapDelta::between(old, new));
+        self.changed_at = now;
+    }
+
+    /// What leads from the map of that epoch to the last one recorded.
+    pub fn since(&self, epoch: u64) -> Option<Vec<MapDelta>> {
+        let first = self.deltas.iter().position(|delta| delta.from_epoch == epoch)?;
+        Some(self.deltas.range(first..).cloned().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meta::placement::command;
+
+    #[test]
+    fn a_delta_makes_the_next_map_from_its_own_and_from_no_other() {
+        let nodes = (1..=7).map(|node| (format!("n{node}:1"), String::new())).collect();
+        let old = ClusterMap::new(1, nodes, 1, 3, 0).unwrap();
+        let mut new = ClusterMap { epoch: 3, ..old.clone() };
+        let add = Command::AddNode { address: "new:1".into(), zone: "z".into() };
+        for change in [add, Command::RemoveNode { node: 7 }, Command::Drain { node: 2 }] {
+            command(&mut new, change).unwrap();
+        }
+        new.meta.push(8);
+        let delta = MapDelta::between(&old, &new);
+        assert_eq!(delta.clone().apply(&old), Some(new));
+
+        let mut namesake = old.clone();
+        namesake.shards[0].reverse();
+        assert_eq!(delta.apply(&namesake), None);
+    }
+}

@@ -1,0 +1,107 @@
+//! What a node does in the background, and what the oracle is asked, do not grow with the cluster.
+//!
+//! `NODES=1000` sets the size of the larger cluster, and `--nocapture` shows the figures.
+
+use super::cluster::Cluster;
+use leasehold_proto::*;
+use std::collections::BTreeSet;
+
+const SMALL: NodeId = 20;
+
+fn large() -> NodeId {
+    std::env::var("NODES").map_or(200, |nodes| nodes.parse().expect("a number of nodes"))
+}
+
+/// With a shard for each node.
+fn settled(nodes: NodeId) -> Cluster {
+    let mut cluster = Cluster::with_nodes(7, nodes, nodes as u32 - 1);
+    cluster.pass(3_000);
+    cluster
+}
+
+/// For each node: the bytes that it was sent, and the nodes that sent them.
+fn listen(cluster: &mut Cluster, nodes: NodeId, ms: u64) -> Vec<(usize, BTreeSet<NodeId>)> {
+    let (mut heard, mut frame) = (vec![(0, BTreeSet::new()); nodes as usize], Vec::new());
+    for _ in 0..ms {
+        cluster.step();
+        for message in &cluster.in_flight {
+            frame.clear();
+            wire::encode(message, &mut frame);
+            let (bytes, senders) = &mut heard[message.to as usize - 1];
+            *bytes += frame.len();
+            senders.insert(message.from);
+        }
+    }
+    heard
+}
+
+/// The median of the bytes, and of the number of senders.
+fn usual(heard: &[(usize, BTreeSet<NodeId>)]) -> (usize, usize) {
+    let (mut bytes, mut senders): (Vec<_>, Vec<_>) = heard.iter().map(|(bytes, from)| (*bytes, from.len())).unzip();
+    let middle = heard.len() / 2;
+    (*bytes.select_nth_unstable(middle).1, *senders.select_nth_unstable(middle).1)
+}
+
+fn terms(cluster: &mut Cluster, nodes: NodeId) -> BTreeSet<(GroupId, u64)> {
+    (1..=nodes).flat_map(|node| cluster.node(node).status().replicas).map(|it| (it.group, it.term)).collect()
+}
+
+#[test]
+fn a_node_hears_as_little_in_a_large_cluster_as_in_a_small_one() {
+    let [small, large] = [SMALL, large()].map(|nodes| {
+        let mut cluster = settled(nodes);
+        let before = terms(&mut cluster, nodes);
+        let idle = usual(&listen(&mut cluster, nodes, 3_000));
+        assert_eq!(terms(&mut cluster, nodes), before, "there was an election");
+
+        // Its shard elects a leader, and its replicas are rebuilt elsewhere, which takes several maps.
+        cluster.kill(1);
+        let repair = usual(&listen(&mut cluster, nodes, 9_000));
+        let map = cluster.node(2).map().unwrap().clone();
+        assert!(map.groups().all(|group| !map.replicas(group).contains(&1)));
+        assert!((3..=nodes).all(|node| cluster.node(node).map().unwrap().epoch + 1 >= map.epoch));
+        println!("{nodes} nodes, bytes and senders: {idle:?} in 3 s at rest, {repair:?} in 9 s of a repair");
+        [idle, repair]
+    });
+    for ((small_bytes, _), (large_bytes, large_senders)) in small.into_iter().zip(large) {
+        assert!(large_bytes < small_bytes * 5 / 4 && large_senders <= 3 * 2 + 3, "{small:?} against {large:?}");
+    }
+}
+
+#[test]
+fn the_oracle_is_asked_by_a_bounded_number_of_nodes() {
+    for (nodes, most_hops) in [(64, 2), (large(), 4)] {
+        let mut cluster = settled(nodes);
+        let asked = |cluster: &mut Cluster| {
+            Vec::from_iter((1..=nodes).map(|it| cluster.node(it).status().traffic.oracle_requests))
+        };
+        let hops = (1..=nodes).step_by(7).map(|node| {
+            cluster.pass(5);
+            let call = cluster.send(node, META, Request::Timestamp);
+            cluster.wait_for(100, |cluster| cluster.replies.contains_key(&call)) - 1
+        });
+        // One that meets a shard's own request waits for that to come back.
+        let mut hops = Vec::from_iter(hops);
+        hops.sort_unstable();
+        assert_eq!(hops[hops.len() * 3 / 4], most_hops, "{hops:?}");
+
+        let before = asked(&mut cluster);
+        for _ in 0..200 {
+            (1..=nodes).for_each(|node| _ = cluster.send(node, META, Request::Timestamp));
+            cluster.step();
+        }
+        let requests = Vec::from_iter(asked(&mut cluster).iter().zip(before).map(|(now, before)| now - before));
+        println!("{nodes} nodes: {} requests to the oracle in 200 ms", requests.iter().sum::<u64>());
+        assert!(requests.iter().filter(|&&requests| requests > 0).count() <= 64 + 3);
+    }
+}
+
+#[test]
+fn a_node_gets_its_timestamp_although_its_combiner_is_dead() {
+    let mut cluster = settled(100);
+    let asker = (65..=100).rfind(|&node| cluster.replica(node, META).is_none()).unwrap();
+    let meta = cluster.node(asker).map().unwrap().meta.clone();
+    cluster.cuts = (1..=100).filter(|node| !meta.contains(node)).map(|node| (asker, node)).collect();
+    let call = cluster.send(asker, META, Request::Timestamp);
+    cluster.wait_for(300, |cluster| matches!(cluster.replies.get(&call), Some(Response::Timestamp(_))));
+}
