@@ -8,6 +8,7 @@ mod callers;
 mod clock;
 pub mod command;
 mod frames;
+mod hold_ups;
 pub mod http;
 mod intake;
 mod link;

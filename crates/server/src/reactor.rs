@@ -5,6 +5,7 @@
 
 use crate::admission::Admission;
 use crate::callers::Callers;
+use crate::hold_ups::HoldUps;
 use crate::intake::Intake;
 use crate::logging;
 use crate::mailbox::{Letter, Mailbox};
@@ -79,12 +80,15 @@ impl Reactor {
         let (shared, mut events) = (self.shared.clone(), Events::with_capacity(1024));
         let (clock, mailbox) = (shared.clock, &shared.mailboxes[self.number]);
         let (mut due, mut next_sweep, mut accepting) = (0u64, 0, true);
+        let mut hold_ups = HoldUps::new(clock.now());
         loop {
+            let rested_from = clock.now();
             let busy = accepting || self.callers.has_work();
-            let idle = if busy { 0 } else { due.min(next_sweep).saturating_sub(clock.now()) };
+            let idle = if busy { 0 } else { due.min(next_sweep).saturating_sub(rested_from) };
             mailbox.wait(&mut self.poll, &mut events, Duration::from_micros(idle))?;
 
             let now = clock.now();
+            hold_ups.after_wait(rested_from, idle, now).into_iter().for_each(|micros| self.intake.node.held_up(micros));
             for event in &events {
                 match event.token() {
                     LISTENER => accepting = true,

@@ -116,7 +116,7 @@ impl Node {
             return self.io.order(0, Order::AskTimestamp { reactor: self.reactor(), id: request.id });
         }
         if let Some(combiner) = request.combiner {
-            return self.io.send(combiner, Part::AskTimestamp { id: request.id });
+            return self.send_for_oracle(combiner, Part::AskTimestamp { id: request.id });
         }
         self.io.traffic.oracle_requests += 1;
         let (own, id) = (self.io.id, request.id);
@@ -137,8 +137,16 @@ impl Node {
             .or_else(|| followers().nth((own as usize + request.turn) % followers().count().max(1)));
         self.io.send_for(META, leader, Part::ForLeader { group: META, hops: 1, work: work(witness) });
         if let Some(witness) = witness {
-            self.io.send(witness, Part::AskTerm { id });
+            self.send_for_oracle(witness, Part::AskTerm { id });
         }
+    }
+
+    /// To a combiner or a witness. If that is slow, the next request goes to another.
+    fn send_for_oracle(&mut self, to: NodeId, part: Part) {
+        if self.io.transport.delay_of(self.io.now, to).is_far_above(self.io.transport.health.delay()) {
+            self.io.oracle.pass_over();
+        }
+        self.io.send(to, part);
     }
 
     pub(super) fn serve_timestamps(&mut self) {

@@ -49,6 +49,7 @@ use leasehold_proto::*;
 use replica::Replica;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use transport::Leaders;
+use transport::message::Part;
 
 /// A node whose tick is this late has stood still, and gives its peers as long to be heard again.
 const WAKING: u64 = 120 * MS;
@@ -98,6 +99,7 @@ impl Node {
     pub fn synced(&mut self, micros: u64, sequence: u64) {
         self.advance(micros);
         let io = &mut self.io;
+        io.wal.age_of(io.now, sequence).into_iter().for_each(|took| io.transport.health.synced(took));
         io.wal.sync(&io.disk, (io.map.cluster, io.id), sequence, &mut self.woken);
         while let Some((_, to)) = self.after_sync.pop_front_if(|(write, _)| io.wal.is_synced(*write)) {
             io.reply(to, META, (0, 0), Response::Done);
@@ -153,6 +155,11 @@ impl Node {
         self.io.shed = shed;
     }
 
+    /// The driver has been unable to run for so many microseconds, though it had work or a timer was due.
+    pub fn held_up(&mut self, micros: u64) {
+        self.io.transport.health.held_up(micros);
+    }
+
     /// Before a shutdown: transfers every group that it leads, and stands for no election.
     pub fn hand_over(&mut self) {
         self.io.leaving = true;
@@ -195,7 +202,10 @@ impl Node {
             self.next_heartbeat = now + HEARTBEAT - TICK / 2;
         }
         self.io.throttle.recount(self.replicas.values().map(|replica| replica.sender.count()).sum());
-        self.io.transport.tick(now);
+        if self.io.transport.tick(now) {
+            let fellows = self.replicas.values().flat_map(|replica| replica.raft.others(&self.io));
+            BTreeSet::from_iter(fellows).into_iter().for_each(|to| self.io.send(to, Part::Ping));
+        }
         for (&group, replica) in &mut self.replicas {
             replica.tick(&mut self.io, heartbeat);
             self.woken.push(group);

@@ -174,6 +174,11 @@ impl Oracle {
         Some(Request { id: self.next - 1, combiner, detour: now < self.detour_until, turn: self.retries })
     }
 
+    /// Moves on to the next combiner or witness.
+    pub fn pass_over(&mut self) {
+        self.retries += 1;
+    }
+
     pub fn leader_changed(&mut self) {
         self.lost = true;
     }

@@ -108,7 +108,7 @@ impl Node {
             }
             Part::Term { id, term } => self.io.oracle.witnessed(id, term),
             Part::Closed { connection } => self.disconnected(Caller { node: from, connection }),
-            Part::Padding(_) => {}
+            Part::Padding(_) | Part::Ping => {}
         }
     }
 

@@ -107,7 +107,7 @@ impl Place {
             Part::Notice { connection, .. } if Asker::of(*connection).is_some() => Some(0),
             Part::Map { .. } | Part::MapDeltas(_) | Part::AskTerm { .. } | Part::Term { .. } => Some(0),
             Part::AskTimestamp { .. } | Part::Timestamp { .. } => Some(0),
-            Part::Notice { .. } | Part::Padding(_) => Some(self.number),
+            Part::Notice { .. } | Part::Padding(_) | Part::Ping => Some(self.number),
             Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Closed { .. } => None,
         }
     }

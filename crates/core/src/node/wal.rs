@@ -110,6 +110,11 @@ impl Wal {
         self.unsynced.front().map_or(0, |write| now - write.since)
     }
 
+    /// How long the newest write up to `sequence` has waited for its sync, if any still does.
+    pub fn age_of(&self, now: u64, sequence: u64) -> Option<u64> {
+        self.unsynced.iter().rfind(|write| write.sequence <= sequence).map(|write| now - write.since)
+    }
+
     pub fn unsynced_bytes(&self) -> usize {
         self.unsynced_bytes
     }

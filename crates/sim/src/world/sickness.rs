@@ -40,6 +40,11 @@ impl Sick {
         if slow && at / SLICE % 2 == 1 { (at / SLICE + 1) * SLICE } else { at }
     }
 
+    /// What the node's driver measures.
+    pub fn hold_up(&self, node: NodeId) -> Micros {
+        if self.nodes.contains(&(node, Sickness::SlowProcessor)) { SLICE } else { 0 }
+    }
+
     pub fn sync_delay(&self, node: NodeId) -> Micros {
         if self.nodes.contains(&(node, Sickness::SlowDisk)) { DELAY } else { 0 }
     }

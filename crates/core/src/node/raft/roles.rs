@@ -123,13 +123,17 @@ impl Consensus {
     }
 
     fn wanted_transfer(&self, io: &Io) -> Option<(NodeId, Reason)> {
-        let best = self.transferees(io).next()?;
-        let preferred = io.map.replicas(self.group).first() == Some(&best.id) && best.probation.is_over(io.now);
+        let delay = |follower: &Follower| io.transport.delay_of(io.now, follower.id);
+        let least = self.transferees(io).map(delay).min()?;
+        let best = self.transferees(io).find(|follower| !delay(follower).is_far_above(least))?;
+        let tried = io.now >= io.next_transfer_at && best.probation.is_over(io.now);
+        let preferred = io.map.replicas(self.group).first() == Some(&best.id);
         let reasons = [
             (Reason::Shutdown, io.leaving),
             (Reason::Damaged, self.execution.applied.is_none()),
             (Reason::Stalled, self.is_stalled(io)),
-            (Reason::Preferred, preferred && io.now >= io.next_transfer_at),
+            (Reason::Slow, tried && io.transport.health.delay().is_far_above(delay(best))),
+            (Reason::Preferred, tried && preferred),
             (Reason::Moving, self.is_due_to_leave(io)),
         ];
         // A new leader would have to send a snapshot from its beginning.

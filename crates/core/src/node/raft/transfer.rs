@@ -12,7 +12,7 @@ use crate::node::transport::message::HeartbeatAck;
 use crate::timing::{ELECTION_TIMEOUT, MS};
 use leasehold_proto::NodeId;
 
-/// A preferred replica gets the lead once it has been fit, and kept up, for this long.
+/// A replica that is preferred, or quicker, gets the lead once it has been fit, and kept up, for this long.
 const PROBATION: u64 = 1_500 * MS;
 
 /// A follower that keeps up applies an entry within this time of its commit, plus the time of two commits.
@@ -41,6 +41,7 @@ pub(super) enum Reason {
     Shutdown,
     Damaged,
     Stalled,
+    Slow,
     Preferred,
     Moving,
 }
@@ -55,6 +56,7 @@ impl Reason {
             Reason::Shutdown => "the node is shutting down",
             Reason::Damaged => "its store is damaged",
             Reason::Stalled => "its disk has stalled",
+            Reason::Slow => "its node is slow",
             Reason::Preferred => "another replica is preferred",
             Reason::Moving => "the replica is moving",
         }

@@ -9,6 +9,7 @@
 //! is overdue they are therefore padded to a large packet's size, until one has got through. A link that is only slow
 //! passes that test. The other kind falls silent, as after a clean cut.
 
+use super::health::Delay;
 use crate::timing::{HEARTBEAT, LINK_TIMEOUT, MS, TICK};
 use leasehold_proto::NodeId;
 use leasehold_proto::wire::Lane;
@@ -32,6 +33,10 @@ const WAY_BACK: u64 = 3_000 * MS;
 pub struct Stamps {
     sent: u64,
     echoes: Echoes,
+    /// The echo that came last, and how long it has waited for this message.
+    latest: (u64, u64),
+    /// Of the sender.
+    delay: Delay,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +51,9 @@ struct Echoes {
 struct Link {
     /// The peer's last stamps.
     heard: Echoes,
+    /// The last of them that came directly, and when.
+    latest: (u64, u64),
+    delay: Delay,
     /// Since when it has waited for an echo of them.
     owed_since: Option<u64>,
     /// The newest of this node's stamps that have come back directly.
@@ -62,6 +70,8 @@ struct Link {
 }
 
 pub struct Links {
+    /// Of this node.
+    pub delay: Delay,
     /// What this start of the node adds to its times.
     base: u64,
     links: BTreeMap<NodeId, Link>,
@@ -69,7 +79,7 @@ pub struct Links {
 
 impl Links {
     pub fn new(base: u64) -> Links {
-        Links { base, links: BTreeMap::new() }
+        Links { delay: Delay::default(), base, links: BTreeMap::new() }
     }
 
     pub fn retain(&mut self, keep: impl Fn(NodeId) -> bool) {
@@ -95,8 +105,20 @@ impl Links {
     /// What the peer sent with these stamps has reached this reactor, perhaps through another.
     pub fn delivered(&mut self, now: u64, peer: NodeId, stamps: Stamps, helper: Option<NodeId>) {
         let link = self.links.entry(peer).or_default();
-        link.heard.any = stamps.sent;
+        (link.heard.any, link.delay) = (stamps.sent, stamps.delay);
         link.helper = helper.map(|helper| (helper, now)).or(link.helper);
+    }
+
+    pub fn delay_of(&self, now: u64, peer: NodeId) -> Delay {
+        let of = |link: &Link| if link.is_overdue(now, LINK_TIMEOUT) { Delay::MAX } else { link.delay };
+        self.links.get(&peer).map(of).unwrap_or_default()
+    }
+
+    /// For a message that has come directly: its own time on the way, and that of the last one in the other direction.
+    pub fn round_trip(&self, now: u64, from: NodeId, Stamps { latest: (echo, waited), .. }: Stamps) -> Option<u64> {
+        let echoed = self.links.get(&from)?.echoed;
+        let sent_at = self.own(now, echo).filter(|&at| at > echoed.work.max(echoed.other))?;
+        Some((now - sent_at).saturating_sub(waited))
     }
 
     /// The peers whose echoes can wait no longer.
@@ -108,7 +130,8 @@ impl Links {
     }
 
     pub fn stamps(&self, now: u64, to: NodeId) -> Stamps {
-        Stamps { sent: self.base + now, echoes: self.links.get(&to).map(|link| link.heard).unwrap_or_default() }
+        let (echoes, (echo, at)) = self.links.get(&to).map(|link| (link.heard, link.latest)).unwrap_or_default();
+        Stamps { sent: self.base + now, echoes, latest: (echo, now - at), delay: self.delay }
     }
 
     /// A message leaves directly. Returns whether to pad it.
@@ -132,10 +155,18 @@ impl Links {
     }
 
     /// A message has come directly.
-    pub fn received(&mut self, now: u64, from: NodeId, lane: Lane, Stamps { sent, echoes }: Stamps, wants_echo: bool) {
+    pub fn received(
+        &mut self,
+        now: u64,
+        from: NodeId,
+        lane: Lane,
+        Stamps { sent, echoes, .. }: Stamps,
+        wants_echo: bool,
+    ) {
         let [work, other] = [echoes.work, echoes.other].map(|echo| self.own(now, echo).unwrap_or(0));
         let link = self.links.entry(from).or_default();
         *(if lane == Lane::Work { &mut link.heard.work } else { &mut link.heard.other }) = sent;
+        link.latest = (sent, now);
         if wants_echo {
             link.owed_since.get_or_insert(now);
         }

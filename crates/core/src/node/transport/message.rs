@@ -112,6 +112,8 @@ pub(in crate::node) enum Part {
     },
     /// Tests whether a link carries large packets.
     Padding(Bytes),
+    /// Asks only for an echo.
+    Ping,
 }
 
 /// What every message between replicas spreads.
@@ -296,7 +298,7 @@ impl Part {
                 Body::Chunk { .. } => Lane::Bulk,
                 _ => Lane::Pulse,
             },
-            Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Padding(_) => Lane::Pulse,
+            Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Padding(_) | Part::Ping => Lane::Pulse,
             Part::Map { .. } | Part::MapDeltas(_) => Lane::Pulse,
             Part::Notice { notice: Notice::Reply(Reply { response: Response::Renewed { .. }, .. }), .. } => Lane::Pulse,
             Part::AskTerm { .. } | Part::Term { .. } | Part::AskTimestamp { .. } | Part::Timestamp { .. } => Lane::Work,

@@ -10,12 +10,14 @@
 //! Each reactor has a table of its own, and talks to the peer's reactor of the same number. Where a peer has more reactors,
 //! one of this node's also returns the echoes that another number is owed.
 
+mod health;
 mod leaders;
 mod links;
 pub mod message;
 
 pub(super) use leaders::Leaders;
 
+use health::{Delay, Health};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Bytes, ClusterMap, Issued, NodeId};
 use links::{Links, Stamps};
@@ -50,6 +52,7 @@ impl Delivery {
 }
 
 pub(super) struct Transport {
+    pub health: Health,
     start: u64,
     own: u8,
     /// By [`PeerMessage::reactor`].
@@ -59,7 +62,7 @@ pub(super) struct Transport {
 impl Transport {
     /// `start` is drawn anew at each start of the node.
     pub fn new(start: u64, reactor: usize) -> Transport {
-        Transport { start, own: reactor as u8, channels: BTreeMap::new() }
+        Transport { health: Health::default(), start, own: reactor as u8, channels: BTreeMap::new() }
     }
 
     /// Also through `helpers` if the link is down. An `urgent` part cannot wait to find that out, and goes through them
@@ -70,6 +73,8 @@ impl Transport {
 
     /// For a message from a node that `map` has. `None` if it is only passing through.
     pub fn receive(&mut self, now: u64, map: &ClusterMap, message: PeerMessage) -> Option<Delivery> {
+        let round_trip = self.channel(message.reactor).links.round_trip(now, message.from, message.stamps);
+        round_trip.into_iter().for_each(|took| self.health.round_trip(took));
         self.channel(message.reactor).receive(now, map, message)
     }
 
@@ -81,11 +86,19 @@ impl Transport {
         links.is_fresh(now, stamps)
     }
 
-    /// Sends the echoes that have found no message to ride on.
-    pub fn tick(&mut self, now: u64) {
+    /// The peer's own account of how slow it is. The longest there is while its link is down.
+    pub fn delay_of(&self, now: u64, peer: NodeId) -> Delay {
+        self.channels.get(&self.own).map(|channel| channel.links.delay_of(now, peer)).unwrap_or_default()
+    }
+
+    /// Sends the echoes that have found no message to ride on. Returns whether to ping the other replicas of its groups.
+    pub fn tick(&mut self, now: u64) -> bool {
+        let ping = self.health.tick(now);
         for Channel { links, outbox, .. } in self.channels.values_mut() {
+            links.delay = self.health.delay();
             links.owed(now).for_each(|to| _ = outbox.entry((to, Lane::Pulse, None)).or_default());
         }
+        ping
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {

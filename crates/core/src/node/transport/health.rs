@@ -1,0 +1,133 @@
+//! How much this node delays the work that passes through it, for lack of processor, disk or network.
+//!
+//! Invariant: a node that is merely busy is not slow.
+//!
+//! Otherwise a hot shard would be passed from leader to leader. So queues do not count: only the time for which the node
+//! could not run, its quickest sync, and its quickest round trip with any peer. A healthy node has one slow link to a sick
+//! peer, and a sick one has only slow links. Every message carries its sender's delay, and leaders compare it with theirs.
+
+use crate::timing::MS;
+
+const WINDOW: u64 = 250 * MS;
+
+/// A delay counts once most of these have had it.
+const WINDOWS: usize = 7;
+
+/// A round trip that is too short to tell one node from another.
+const NEARBY: u64 = 2 * MS;
+
+/// One figure for each of the last windows, the newest first.
+#[derive(Default)]
+struct Recent([u64; WINDOWS]);
+
+impl Recent {
+    fn push(&mut self, figure: u64) {
+        self.0.rotate_right(1);
+        self.0[0] = figure;
+    }
+
+    fn median(&self) -> u64 {
+        let mut figures = self.0;
+        *figures.select_nth_unstable(WINDOWS / 2).1
+    }
+}
+
+#[derive(Default)]
+pub struct Health {
+    window_ends_at: u64,
+    longest_hold_up: u64,
+    quickest_sync: Option<u64>,
+    quickest_round_trip: Option<u64>,
+    hold_ups: Recent,
+    /// Of the windows that had any. An idle disk has got no better.
+    syncs: Recent,
+    round_trips: Recent,
+    delay: Delay,
+}
+
+/// In microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub struct Delay(u32);
+
+impl Delay {
+    pub const MAX: Delay = Delay(u32::MAX);
+
+    /// Enough to take a group away from this node.
+    pub fn is_far_above(self, other: Delay) -> bool {
+        u64::from(self.0) > 2 * u64::from(other.0) + 2 * NEARBY
+    }
+
+    /// Enough to give it back. The gap between the two keeps a node near either line from flapping.
+    pub fn is_near(self, other: Delay) -> bool {
+        u64::from(self.0) <= u64::from(other.0) * 3 / 2 + NEARBY
+    }
+}
+
+fn lower(least: &mut Option<u64>, sample: u64) {
+    *least = Some(least.map_or(sample, |least| least.min(sample)));
+}
+
+impl Health {
+    pub fn delay(&self) -> Delay {
+        self.delay
+    }
+
+    pub fn held_up(&mut self, micros: u64) {
+        self.longest_hold_up = self.longest_hold_up.max(micros);
+    }
+
+    pub fn synced(&mut self, took: u64) {
+        lower(&mut self.quickest_sync, took);
+    }
+
+    pub(super) fn round_trip(&mut self, took: u64) {
+        lower(&mut self.quickest_round_trip, took);
+    }
+
+    /// Returns whether to ping other peers, because those that it talks to are all far away.
+    pub(super) fn tick(&mut self, now: u64) -> bool {
+        if now < self.window_ends_at {
+            return false;
+        }
+        self.window_ends_at = now + WINDOW;
+        self.hold_ups.push(std::mem::take(&mut self.longest_hold_up));
+        self.quickest_sync.take().into_iter().for_each(|took| self.syncs.push(took));
+        self.round_trips.push(self.quickest_round_trip.take().unwrap_or(u64::MAX));
+        let network = self.round_trips.0.into_iter().min().filter(|&took| took < u64::MAX).unwrap_or(0);
+        self.delay = Delay((self.hold_ups.median() + self.syncs.median() + network).try_into().unwrap_or(u32::MAX));
+        (NEARBY..u64::MAX).contains(&self.round_trips.0[0])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The delay after each of `windows`, in milliseconds.
+    fn delays(windows: u64, fill: impl Fn(&mut Health, u64)) -> Vec<u32> {
+        let mut health = Health::default();
+        let after = |window| {
+            fill(&mut health, window);
+            health.tick(window * WINDOW);
+            health.delay().0 / 1_000
+        };
+        (0..windows).map(after).collect()
+    }
+
+    #[test]
+    fn one_long_stall_is_no_sickness_and_many_short_ones_are() {
+        assert_eq!(delays(5, |health, window| health.held_up(if window == 1 { 900 * MS } else { 0 })), [0; 5]);
+        assert_eq!(delays(5, |health, _| health.held_up(20 * MS)), [0, 0, 0, 20, 20]);
+    }
+
+    #[test]
+    fn queues_and_one_slow_peer_do_not_count() {
+        let busy = |health: &mut Health, _| {
+            for took in [80 * MS, MS, 30 * MS] {
+                health.synced(took);
+                health.round_trip(took);
+            }
+        };
+        assert_eq!(delays(8, busy).last(), Some(&2));
+    }
+}
