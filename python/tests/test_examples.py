@@ -34,3 +34,7 @@ def test_webhook_checkout(cluster: Cluster) -> None:
         "Webhook again: handled by another request",
         "A-17: ann",
     ]
+
+
+def test_general_admission(cluster: Cluster) -> None:
+    assert run(cluster, "general_admission.py") == ["5 orders, 1 left, 400 taken in"]

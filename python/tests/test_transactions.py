@@ -181,3 +181,24 @@ def test_scan_iter_keeps_one_page_and_allows_calls_between_rows(
             assert [one for one, _ in txn.scan_iter(keys[40], prefix=key, limit=limit)] == keys[40 : 40 + limit]
         assert [txn.get(one) for one, _ in txn.scan_iter(keys[-2], prefix=key)] == [b"\0", b"\0"]
     assert db.get(keys[1500]) is None
+
+
+def test_counters_are_shared_and_survive_a_detach(db: leasehold.Client, key: str) -> None:
+    db.add(key, 5)
+    ann, bob = db.transaction(), db.transaction()
+    ann.take(key, 3)
+    ann.add(key + "sold", 3)
+    with pytest.raises(leasehold.Insufficient) as refused:
+        bob.take(key, 3)
+    assert (refused.value.keys, refused.value.transient) == ([key.encode()], False)
+    bob.take(key, 2)
+    assert bob.get(key) == b"3"
+    bob.rollback()
+    db.resume(ann.detach(30)).commit()
+    assert [db.get(key), db.get(key + "sold")] == [b"2", b"3"]
+
+    for amount in 2**63, 1.5, "1":
+        with pytest.raises((leasehold.Invalid, TypeError), match="integer"):
+            db.add(key, amount)  # type: ignore[arg-type]
+    with pytest.raises(leasehold.Invalid, match="negative"):
+        db.transaction().take(key, -1)

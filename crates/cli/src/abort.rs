@@ -59,11 +59,15 @@ pub fn run(Args { holder, key, common }: Args) -> Result<ExitCode> {
 /// The transaction that holds the key, and its primary.
 async fn holder_of(db: &Client, key: Key) -> Result<(TxnId, GroupId)> {
     // No key that starts with it comes before it.
-    let request = Request::Locks { prefix: key.clone(), limit: 1 };
+    let request = Request::Locks { prefix: key.clone(), limit: 2 };
     match db.call_leader(db.map().shard_of(&key), request).await?.response {
         Response::Locks(locks) => {
-            let lock = locks.into_iter().find(|lock| lock.key == key);
-            let lock = lock.with_context(|| format!("nobody holds \"{}\": see `leasehold locks`", spell(&key)))?;
+            let mut locks = locks.into_iter().filter(|lock| lock.key == key);
+            let lock =
+                locks.next().with_context(|| format!("nobody holds \"{}\": see `leasehold locks`", spell(&key)))?;
+            if locks.any(|other| other.holder != lock.holder) {
+                bail!("several transactions have a share in \"{}\": name one from `leasehold locks`", spell(&key));
+            }
             Ok((lock.holder, lock.primary))
         }
         refusal => Err(Error::from(refusal).into()),

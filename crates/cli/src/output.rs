@@ -36,6 +36,9 @@ pub fn failure(error: &anyhow::Error) -> serde_json::Value {
     if let Some(leasehold::Error::Unknown { token }) = cause {
         failure["token"] = token.to_string().into();
     }
+    if let Some(leasehold::Error::Insufficient { key }) = cause {
+        failure["key"] = spell(key).into();
+    }
     if let Some(leasehold::Error::Locked { key, holder } | leasehold::Error::LockTimeout { key, holder }) = cause {
         failure["key"] = spell(key).into();
         failure["holder"] = holder.as_ref().map(|holder| holder.txn.to_string()).into();

@@ -162,3 +162,19 @@ fn an_interrupted_commit_is_unknown_and_not_a_refusal() {
     shell.process.terminate();
     assert_eq!(shell.answer()["kind"], "unknown");
 }
+
+#[test]
+fn shells_share_a_counter_and_an_operator_sees_what_each_has_reserved() {
+    let site = Site::start(1, 2);
+    let [mut ann, mut bob] = [(); 2].map(|()| Talk::start(site.command(&["shell", "--json"])));
+    assert!(ann.ask("add left 5")["commit_ts"].is_number());
+    for (shell, line) in [(&mut ann, "take left 3"), (&mut bob, "take left 2")] {
+        assert_eq!([&shell.ask("begin")["ok"], &shell.ask(line)["ok"]], [true; 2]);
+    }
+    assert_eq!(bob.ask("take left 1")["kind"], "insufficient");
+    let locks = site.report(&["locks"]);
+    assert_eq!(locks["locks"].as_array().unwrap().iter().filter_map(|lock| lock["reserved"].as_u64()).sum::<u64>(), 5);
+    assert!(site.refused(&["abort", "left"]).contains("several"));
+    assert_eq!([&ann.ask("commit")["ok"], &bob.ask("rollback")["ok"]], [true; 2]);
+    assert_eq!(site.ok(&["get", "left"]), "2\n");
+}

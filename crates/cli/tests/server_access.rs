@@ -81,7 +81,7 @@ fn reads(key: &'static str) -> Vec<Request> {
 
 fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
     let (start_ts, keys) = (Timestamp::NONE, vec![(Key::from(key), Expect::Any)]);
-    let writes = vec![Mutation { key: key.into(), value: None, held: false }];
+    let writes = vec![Mutation { key: key.into(), value: None, delta: None, held: false }];
     vec![
         Request::Lock(Lock {
             txn,
@@ -93,7 +93,7 @@ fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
             wait: Wait::No,
             yielding: false,
         }),
-        Request::Release(Release { txn, seq: 99, keys: vec![key.into()] }),
+        Request::Release(Release { txn, seq: 99, keys: vec![key.into()], shares: Vec::new() }),
         Request::Prewrite(Prewrite { txn, start_ts, writes: writes.clone() }),
         Request::Commit(Commit { txn, start_ts, min_commit: start_ts, writes, carried: vec![], one_shot: true }),
     ]
@@ -106,7 +106,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
     vec![
         Request::Rollback { txn: txn.id, start_ts },
         Request::Resolve { txn: txn.id, verdict: Verdict::Committed(Timestamp(1)), carried: None },
-        Request::Release(Release { txn, seq: 99, keys: Vec::new() }),
+        Request::Release(Release { txn, seq: 99, keys: Vec::new(), shares: Vec::new() }),
         Request::Commit(Commit {
             txn,
             start_ts,
@@ -245,12 +245,14 @@ async fn a_gateway_holds_each_application_to_its_certificate() {
     };
     let writes = |key: &'static str| {
         let lock = api::Lock { keys: vec![api::LockKey { key: key.into(), expect: None }], ..Default::default() };
-        let write = |value| api::Request {
-            writes: vec![api::Write { key: key.into(), value }],
+        let take = api::Take { key: format!("{key}/left").into(), ..Default::default() };
+        let write = |value, add| api::Request {
+            writes: vec![api::Write { key: key.into(), value, add }],
             ..call(Grpc::Commit(Empty {}))
         };
         let skip = api::Lock { skip_locked: Some(1), ..lock.clone() };
-        vec![write(Some("bob".into())), write(None), call(Grpc::Lock(lock)), call(Grpc::Lock(skip))]
+        let calls = [Grpc::Lock(lock), Grpc::Lock(skip), Grpc::Take(take)].map(call);
+        [[write(Some("bob".into()), None), write(None, None), write(None, Some(1))], calls].concat()
     };
     let (token, start_ts) = (vec![call(Grpc::Token(Empty {}))], vec![call(Grpc::StartTs(Empty {}))]);
     for (name, allowed, forbidden) in [

@@ -163,6 +163,34 @@ impl Transaction {
         self.try_write(owned(key), None)
     }
 
+    /// Adds to a row that holds a decimal 64-bit integer, at the commit and without reading it. An absent row is zero.
+    /// Any number of transactions may add to a row at once. The commit fails if the row holds something else or could overflow.
+    pub fn add(&mut self, key: impl AsRef<[u8]>, amount: i64) {
+        let (handle, key) = (self.session.handle, owned(key));
+        self.session
+            .client
+            .driver(handle)
+            .post(move |state, _| state.coordinator.add_or_fail_commit(handle, key, amount));
+    }
+
+    /// Like [`Transaction::add`], but what can be refused without asking a shard is refused now.
+    pub fn try_add(&mut self, key: impl AsRef<[u8]>, amount: i64) -> Result<()> {
+        let handle = self.session.handle;
+        self.session.client.driver(handle).update(|state, _| state.coordinator.add(handle, owned(key), amount))
+    }
+
+    /// Reserves `amount` of a counter under the lease, or fails with [`Error::Insufficient`] if the row could fall below
+    /// zero. The commit subtracts it, and a rollback or an expiry gives it back. It waits only while the row is locked.
+    pub async fn take(&mut self, key: impl AsRef<[u8]>, amount: u64) -> Result<()> {
+        self.take_within(key, amount, self.lock_wait).await
+    }
+
+    /// Like [`Transaction::take`], with its own limit on the wait for a locked row.
+    pub async fn take_within(&mut self, key: impl AsRef<[u8]>, amount: u64, wait: Duration) -> Result<()> {
+        let result = self.session.run(Op::Take { key: owned(key), amount, wait: micros(wait) }).await;
+        self.note(result.map(drop))
+    }
+
     fn write(&mut self, key: Key, value: Option<Value>) {
         let (handle, driver) = (self.session.handle, self.session.client.driver(self.session.handle));
         let small = key.len() + value.as_ref().map_or(0, Value::len) <= MAX_POSTED_BYTES;

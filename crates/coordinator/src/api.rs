@@ -111,6 +111,8 @@ pub enum Op {
     Lock { keys: Vec<(Key, Expect)>, wait: Micros },
     /// The first `limit` keys that are free and as expected: [`Answer::Taken`].
     SkipLocked { keys: Vec<(Key, Expect)>, limit: usize },
+    /// Reserves `amount` of a counter, which the commit subtracts: [`Answer::Done`]. `wait` is for a row that is locked.
+    Take { key: Key, amount: u64, wait: Micros },
     /// Opens the record, if there is none: [`Answer::Token`].
     Token,
     /// [`Answer::Timestamp`] if it committed, or [`Error::Unknown`]. After any other error it never

@@ -115,14 +115,35 @@ impl Coordinator {
 
     /// Buffers a write. `None` deletes.
     pub fn write(&mut self, handle: Handle, key: Key, value: Option<Value>) -> Result<(), Error> {
+        self.buffer(handle, |txn| txn.write(key, value))
+    }
+
+    /// Buffers a change to a counter until the commit.
+    pub fn add(&mut self, handle: Handle, key: Key, amount: i64) -> Result<(), Error> {
+        self.buffer(handle, |txn| txn.add(key, amount))
+    }
+
+    fn buffer(
+        &mut self,
+        handle: Handle,
+        change: impl FnOnce(&mut Transaction) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let Some(entry) = self.entries.get_mut(&handle) else { return Err(self.forgotten(handle)) };
-        entry.txn.write(key, value).map_err(|error| entry.txn.commit_error().unwrap_or(error))
+        change(&mut entry.txn).map_err(|error| entry.txn.commit_error().unwrap_or(error))
     }
 
     /// Like [`Coordinator::write`], but if it is refused then so is the commit.
     pub fn write_or_fail_commit(&mut self, handle: Handle, key: Key, value: Option<Value>) {
+        self.buffer_or_fail_commit(handle, |txn| txn.write(key, value));
+    }
+
+    pub fn add_or_fail_commit(&mut self, handle: Handle, key: Key, amount: i64) {
+        self.buffer_or_fail_commit(handle, |txn| txn.add(key, amount));
+    }
+
+    fn buffer_or_fail_commit(&mut self, handle: Handle, change: impl FnOnce(&mut Transaction) -> Result<(), Error>) {
         let Some(entry) = self.entries.get_mut(&handle) else { return };
-        if let Err(error) = entry.txn.write(key, value) {
+        if let Err(error) = change(&mut entry.txn) {
             entry.refused_write.get_or_insert(Box::new(error));
         }
     }

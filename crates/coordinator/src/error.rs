@@ -21,6 +21,9 @@ pub enum Error {
     /// The row is not what `lock_if` expected.
     #[error("\"{}\" does not have the expected value", .key.escape_ascii())]
     Unexpected { key: Key },
+    /// A `take` could bring the counter below zero, or a negative `add` below what others have reserved.
+    #[error("\"{}\" does not have enough left", .key.escape_ascii())]
+    Insufficient { key: Key },
     /// A row changed after a start timestamp that cannot move, because it is pinned or something that was read has
     /// changed too. `keys` has that row among others that may have changed.
     #[error("write conflict: a row changed after the transaction's start timestamp")]
@@ -113,6 +116,7 @@ impl Error {
             Error::Locked { .. } => "locked",
             Error::LockTimeout { .. } => "lock_timeout",
             Error::Unexpected { .. } => "unexpected",
+            Error::Insufficient { .. } => "insufficient",
             Error::Conflict { .. } => "conflict",
             Error::Deadlock => "deadlock",
             Error::RolledBack(AbortReason::Expired | AbortReason::MaxHold) => "expired",

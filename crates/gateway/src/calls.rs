@@ -43,6 +43,14 @@ pub async fn execute(db: &Client, txn: &mut Transaction, call: Call, outbox: &Ou
             rows.extend(taken).await;
             Response { token: token.map(|token| token.to_string()).unwrap_or_default(), ..rows.finish() }
         }
+        Call::Take(api::Take { key, amount, wait_ms }) => {
+            match wait_ms {
+                Some(wait) => txn.take_within(key, amount, Duration::from_millis(wait.into())).await?,
+                None => txn.take(key, amount).await?,
+            }
+            let token = txn.token().await.map(|token| token.to_string()).unwrap_or_default();
+            Response { token, ..Kind::Done(Empty {}).into() }
+        }
         Call::Held(api::Held { start, end, limit }) => {
             let keys = db.held(Range { start, end }, limit.unwrap_or(u64::MAX).min(MAX_HELD_KEYS) as usize).await?;
             rows.extend(keys.into_iter().map(|key| (key, None))).await;
@@ -108,7 +116,10 @@ impl From<Error> for api::Error {
         /// A conflict's keys are a hint, so a long list may be cut to fit a message.
         const MAX_KEYS: usize = 256;
         let keys = match &error {
-            Error::Locked { key, .. } | Error::LockTimeout { key, .. } | Error::Unexpected { key } => vec![key.clone()],
+            Error::Locked { key, .. }
+            | Error::LockTimeout { key, .. }
+            | Error::Unexpected { key }
+            | Error::Insufficient { key } => vec![key.clone()],
             Error::Conflict { keys } => keys.iter().take(MAX_KEYS).cloned().collect(),
             _ => Vec::new(),
         };

@@ -184,10 +184,12 @@ fn apply_writes(
     let bytes =
         request.writes.iter().map(Message::encoded_len).sum::<usize>().min(MAX_WRITE_BYTES - room.num_permits());
     room.merge(room.semaphore().clone().try_acquire_many_owned(bytes as u32).map_err(|_| Error::Overloaded)?);
-    for api::Write { key, value } in request.writes {
-        match value {
-            Some(value) => txn.try_put(key, value)?,
-            None => txn.try_delete(key)?,
+    for api::Write { key, value, add } in request.writes {
+        match (value, add) {
+            (Some(value), None) => txn.try_put(key, value)?,
+            (None, None) => txn.try_delete(key)?,
+            (None, Some(amount)) => txn.try_add(key, amount)?,
+            (Some(_), Some(_)) => return Err(Error::Invalid("a write has a value or an add, not both".into())),
         }
     }
     Ok(request.call)

@@ -194,6 +194,10 @@ pub enum Response {
     Unexpected {
         key: Key,
     },
+    /// The counter could fall below zero, or below what others have reserved. The request changed nothing.
+    Insufficient {
+        key: Key,
+    },
     /// The key changed after a start timestamp that cannot move. The request took no key.
     Conflict {
         key: Key,

@@ -27,6 +27,8 @@ pub struct LockInfo {
     pub holder: TxnId,
     pub primary: GroupId,
     pub prewritten: bool,
+    /// `Some` for a share in a counter, of which a key may have many.
+    pub reserved: Option<u64>,
     pub waiting: u32,
     /// The first few in line.
     pub waiters: Vec<TxnId>,

@@ -6,6 +6,7 @@
 mod admin;
 pub mod admission;
 mod call;
+pub mod counter;
 mod hold;
 mod ids;
 mod inspect;

@@ -3,6 +3,8 @@
 pub const MAX_KEY_BYTES: usize = 4 << 10;
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_LOCKS: usize = 100_000;
+/// The keys that a transaction adds to or takes from.
+pub const MAX_COUNTERS: usize = 4_096;
 /// The keys that a transaction has locked or written.
 pub const MAX_KEYS_BYTES: usize = 64 << 20;
 pub const MAX_WRITE_BYTES: usize = 64 << 20;

@@ -99,7 +99,9 @@ impl Permissions {
             Request::Lock(Lock { txn, keys, seq: _, open: _, start_ts: _, pinned: _, wait: _, yielding: _ }) => {
                 self.act(txn.id, keys.iter().map(|(key, _)| key))
             }
-            Request::Release(Release { txn, keys, seq: _ }) => self.act(txn.id, keys),
+            Request::Release(Release { txn, keys, shares, seq: _ }) => {
+                self.act(txn.id, keys.iter().chain(shares.iter().map(|(key, _)| key)))
+            }
             Request::Prewrite(Prewrite { txn, writes, start_ts: _ }) => {
                 self.act(txn.id, writes.iter().map(|write| &write.key))
             }
@@ -168,6 +170,7 @@ impl Permissions {
             | Response::NotDetached
             | Response::Held { .. }
             | Response::Unexpected { .. }
+            | Response::Insufficient { .. }
             | Response::Conflict { .. }
             | Response::Deadlock
             | Response::Stale

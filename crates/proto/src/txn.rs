@@ -92,15 +92,23 @@ pub enum Expect {
     Any,
     Absent,
     Equals(Value),
+    /// Asks for a shared lock on a counter instead, with this much reserved in all.
+    #[doc(hidden)]
+    Share(u64),
 }
 
 impl Expect {
     pub fn allows(&self, value: Option<&[u8]>) -> bool {
         match self {
-            Expect::Any => true,
+            Expect::Any | Expect::Share(_) => true,
             Expect::Absent => value.is_none(),
             Expect::Equals(expected) => value == Some(expected),
         }
+    }
+
+    #[doc(hidden)]
+    pub fn share(&self) -> Option<u64> {
+        if let Expect::Share(reserved) = *self { Some(reserved) } else { None }
     }
 }
 
@@ -139,7 +147,7 @@ pub struct Granted {
     pub fresh: Timestamp,
     /// Unless this is `NONE` the locks are votes: a commit at or above it may carry their values, with no prewrite.
     pub floor: Timestamp,
-    /// One for each key taken, in the order of the request.
+    /// One for each key taken, but for shares, in the order of the request.
     pub rows: Vec<GrantedRow>,
     /// It waited for another holder.
     pub waited: bool,
@@ -175,6 +183,8 @@ pub struct Release {
     pub txn: Txn,
     pub seq: u32,
     pub keys: Vec<Key>,
+    /// Counters, each with what stays reserved if an earlier share is to be kept.
+    pub shares: Vec<(Key, Option<u64>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -182,6 +192,8 @@ pub struct Mutation {
     pub key: Key,
     /// `None` deletes.
     pub value: Option<Value>,
+    /// Adds this to a counter instead, under a shared lock.
+    pub delta: Option<i64>,
     /// The coordinator has been granted this key. Other keys are locked now, without waiting.
     pub held: bool,
 }

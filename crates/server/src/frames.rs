@@ -85,7 +85,12 @@ mod tests {
     use leasehold_proto::{Bytes, Mutation, wire};
 
     fn round_trip(count: usize, key: &[u8], value: Option<&[u8]>) -> io::Result<usize> {
-        let write = Mutation { key: Bytes::copy_from_slice(key), value: value.map(Bytes::copy_from_slice), held: true };
+        let write = Mutation {
+            key: Bytes::copy_from_slice(key),
+            value: value.map(Bytes::copy_from_slice),
+            delta: None,
+            held: true,
+        };
         let mut frame = Vec::new();
         wire::encode(&vec![write; count], &mut frame);
         Ok(decode::<Vec<Mutation>>(&frame, Limit::CALL)?.unwrap().0.len())

@@ -106,6 +106,7 @@ class Transaction:
     lock = _blocking(_Inner.lock)
     lock_if = _blocking(_Inner.lock_if)
     skip_locked = _blocking(_Inner.skip_locked)
+    take = _blocking(_Inner.take)
     start_ts = _blocking(_Inner.start_ts)
     token = _blocking(_Inner.token)
     detach = _blocking(_Inner.detach)
@@ -130,6 +131,10 @@ class Transaction:
 
     def delete(self, key: Data) -> None:
         self._inner.delete(key)
+
+    def add(self, key: Data, amount: int) -> None:
+        """Adds to the row's decimal 64-bit integer at the commit, without reading it. An absent row is zero."""
+        self._inner.add(key, amount)
 
     @property
     def lease_lost(self) -> bool:
@@ -210,6 +215,10 @@ class Client:
     def delete(self, key: Data) -> None:
         """Deletes one row in a transaction of its own."""
         _finish(self._inner.delete(key))
+
+    def add(self, key: Data, amount: int) -> None:
+        """Adds to one counter in a transaction of its own."""
+        _finish(self._inner.add(key, amount))
 
     def outcome(self, token: str) -> Outcome:
         """What became of a transaction, whichever client ran it."""

@@ -16,7 +16,7 @@ from typing import Self
 from leasehold import errors
 from leasehold._channel import Channel, Stream, now
 from leasehold._gateways import Gateways
-from leasehold._values import Data, Expect, Key, Outcome, Row, encode, encode_keys, lock_keys, milliseconds, scan_of
+from leasehold._values import Data, Expect, Key, Outcome, Row, encode, encode_keys, int64, lock_keys, milliseconds, scan_of
 from leasehold.v1 import gateway_pb2 as pb
 
 _CHUNK_BYTES = 1 << 20
@@ -111,6 +111,19 @@ class Transaction:
 
     def delete(self, key: Data) -> None:
         self._write(pb.Write(key=encode(key)))
+
+    def add(self, key: Data, amount: int) -> None:
+        """Adds to the row's decimal 64-bit integer at the commit, without reading it. An absent row is zero."""
+        self._write(pb.Write(key=encode(key), add=int64(amount)))
+
+    async def take(self, key: Data, amount: int, *, wait: float | None = None) -> None:
+        """Reserves `amount` of a counter under the lease, or raises `Insufficient` if it could fall below zero.
+
+        The commit subtracts it, and a rollback or an expiry gives it back. It waits only while the row is locked.
+        """
+        if int64(amount) < 0:
+            raise errors.Invalid("a negative amount cannot be taken")
+        await self._call(pb.Request(take=pb.Take(key=encode(key), amount=amount, wait_ms=self._wait_ms(wait))))
 
     async def start_ts(self) -> int:
         """The timestamp of all that the transaction reads. A lock call may move it up."""
@@ -233,8 +246,11 @@ class Transaction:
         self._writes.append(write)
         self._wrote = True
 
+    def _wait_ms(self, wait: float | None) -> int:
+        return milliseconds(self._lock_wait if wait is None else wait)
+
     async def _lock(self, keys: list[pb.LockKey], wait: float | None) -> list[bytes | None]:
-        lock = pb.Lock(keys=keys, wait_ms=milliseconds(self._lock_wait if wait is None else wait))
+        lock = pb.Lock(keys=keys, wait_ms=self._wait_ms(wait))
         return [value for _, value in await self._rows(pb.Request(lock=lock))]
 
     async def _page(self, scan: pb.Scan) -> tuple[list[tuple[bytes, bytes]], pb.Scan | None]:

@@ -2,6 +2,7 @@
 
 import enum
 import math
+import operator
 from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
@@ -72,6 +73,12 @@ def _prefix_end(prefix: bytes) -> bytes | None:
     """The first key after all that start with `prefix`, if there is one."""
     stem = prefix.rstrip(b"\xff")
     return stem[:-1] + bytes([stem[-1] + 1]) if stem else None
+
+
+def int64(amount: int) -> int:
+    if not -(2**63) <= operator.index(amount) < 2**63:
+        raise Invalid(f"{amount} does not fit in a 64-bit integer")
+    return amount
 
 
 def milliseconds(seconds: float) -> int:

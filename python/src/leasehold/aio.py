@@ -85,19 +85,15 @@ class Client:
 
     async def put(self, key: Data, value: Data) -> None:
         """Writes one row in a transaction of its own."""
-
-        async def work(txn: Transaction) -> None:
-            txn.put(key, value)
-
-        await self.run(work)
+        await self._write(lambda txn: txn.put(key, value))
 
     async def delete(self, key: Data) -> None:
         """Deletes one row in a transaction of its own."""
+        await self._write(lambda txn: txn.delete(key))
 
-        async def work(txn: Transaction) -> None:
-            txn.delete(key)
-
-        await self.run(work)
+    async def add(self, key: Data, amount: int) -> None:
+        """Adds to one counter in a transaction of its own."""
+        await self._write(lambda txn: txn.add(key, amount))
 
     async def outcome(self, token: str) -> Outcome:
         """What became of a transaction, whichever client ran it."""
@@ -110,3 +106,9 @@ class Client:
     async def close(self) -> None:
         """Open transactions are rolled back."""
         await self._gateways.close()
+
+    async def _write(self, write: Callable[[Transaction], None]) -> None:
+        async def work(txn: Transaction) -> None:
+            write(txn)
+
+        await self.run(work)

@@ -22,7 +22,7 @@ class Error(Exception):
         """For `Locked` and `LockTimeout`: the transaction that was in the way, as `leasehold locks` shows it."""
         self.holder_name: str | None = None
         self.keys = list(keys)
-        """The rows that the error is about, for `Locked`, `LockTimeout`, `Unexpected` and `Conflict`."""
+        """The rows that the error is about, for `Locked`, `LockTimeout`, `Unexpected`, `Insufficient` and `Conflict`."""
 
 
 class Invalid(Error):
@@ -39,6 +39,10 @@ class LockTimeout(Error):
 
 class Unexpected(Error):
     """A row is not what `lock_if` expected."""
+
+
+class Insufficient(Error):
+    """A `take` could bring a counter below zero, or a negative `add` below what others have reserved."""
 
 
 class Conflict(Error):
@@ -115,6 +119,7 @@ _KINDS: dict[str, type[Error]] = {
     "locked": Locked,
     "lock_timeout": LockTimeout,
     "unexpected": Unexpected,
+    "insufficient": Insufficient,
     "conflict": Conflict,
     "deadlock": Deadlock,
     "rolled_back": RolledBack,

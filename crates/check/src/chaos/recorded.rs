@@ -227,7 +227,7 @@ impl Recorded<'_> {
     pub async fn lock_if(&mut self, wanted: Vec<(String, Expect)>, mode: Mode) -> Result<Option<Rows>> {
         let keys: Vec<String> = wanted.iter().map(|(key, _)| key.clone()).collect();
         let expect = wanted.iter().filter_map(|(key, expect)| match expect {
-            Expect::Any => None,
+            Expect::Any | Expect::Share(_) => None,
             Expect::Absent => Some((key.clone(), None)),
             Expect::Equals(value) => Some((key.clone(), Some(spell(value)))),
         });

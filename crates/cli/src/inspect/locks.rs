@@ -56,6 +56,8 @@ pub struct Lock {
     pub address: Option<SocketAddr>,
     pub detached: bool,
     pub committing: bool,
+    /// `Some` for a share in a counter.
+    pub reserved: Option<u64>,
     pub waiting: u32,
     /// The first few in line.
     pub waiters: Vec<Waiter>,
@@ -134,6 +136,7 @@ pub fn describe(survey: &mut Survey, locks: Vec<LockInfo>) -> Vec<Lock> {
         address: leases.get(&lock.holder).and_then(|lease| lease.address),
         detached: leases.get(&lock.holder).is_some_and(|lease| lease.detached),
         committing: lock.prewritten,
+        reserved: lock.reserved,
         waiting: lock.waiting,
         waiters: lock.waiters.iter().map(|txn| Waiter { id: txn.to_string(), name: name(txn) }).collect(),
     };
@@ -156,7 +159,8 @@ fn print(report: &Report) -> Result<()> {
         });
         let address =
             if lock.detached { "(detached)".into() } else { lock.address.map_or("-".into(), |it| it.to_string()) };
-        [lock.key.clone(), name, lock.holder.clone(), primary, left, age, address, waiters]
+        let key = lock.reserved.map_or(lock.key.clone(), |reserved| format!("{} ({reserved} reserved)", lock.key));
+        [key, name, lock.holder.clone(), primary, left, age, address, waiters]
     });
     output::table(["KEY", "HOLDER", "TRANSACTION", "PRIMARY", "LEASE LEFT", "AGE", "ADDRESS", "WAITERS"], rows)?;
     if report.truncated {

@@ -81,7 +81,13 @@ impl Session {
 
             (Statement::Put(key, value), State::Idle) => self.write_alone(key, Some(value)).await,
             (Statement::Delete(key), State::Idle) => self.write_alone(key, None).await,
+            (statement @ (Statement::Add(..) | Statement::Take(..)), State::Idle) => {
+                let mut txn = self.db.begin().await?;
+                count(&mut txn, statement).await?;
+                Ok(Answer::Committed(txn.commit().await?))
+            }
 
+            (statement @ (Statement::Add(..) | Statement::Take(..)), State::Open(txn)) => count(txn, statement).await,
             (Statement::Put(key, value), State::Open(txn)) => Ok(txn.try_put(key, value).map(|()| Answer::Done)?),
             (Statement::Delete(key), State::Open(txn)) => Ok(txn.try_delete(key).map(|()| Answer::Done)?),
             (Statement::Get(key), State::Open(txn)) => Ok(Answer::Value(txn.get(key).await?)),
@@ -135,6 +141,15 @@ impl Session {
             _ => None,
         }
     }
+}
+
+async fn count(txn: &mut Transaction, statement: Statement) -> Result<Answer> {
+    match statement {
+        Statement::Add(key, amount) => txn.try_add(key, amount)?,
+        Statement::Take(key, amount) => txn.take(key, amount).await?,
+        _ => unreachable!("only these change a counter"),
+    }
+    Ok(Answer::Done)
 }
 
 async fn held(db: &Client, range: Range) -> Result<Answer> {

@@ -1,7 +1,7 @@
 //! Turns one line of input into a statement.
 
 use crate::spelling::{self, spell};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use std::time::Duration;
 
@@ -10,6 +10,8 @@ lock KEY...        lock the keys, wait in line if need be, and show their values
 get KEY            show a value
 put KEY VALUE      write a value
 delete KEY         delete a row
+add KEY N          add N to a number at the commit, without a lock; an absent row is 0
+take KEY N         reserve N of a number now, unless it could fall below 0; the commit subtracts it
 scan START [END]   show the rows from START up to, but not including, END
 held START [END]   show which keys of that range are locked, by anybody
 detach TIME        keep the transaction for TIME without this shell, and show its handle
@@ -19,7 +21,7 @@ rollback           undo the transaction and free its locks
 help               show this
 exit               leave, rolling back an open transaction
 
-Outside a transaction, put and delete commit at once.
+Outside a transaction, put, delete, add and take commit at once.
 Locking a newer row moves a transaction forward in time, unless it is pinned or a row that it read has changed.
 Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslash as \\."#;
 
@@ -32,6 +34,8 @@ pub enum Statement {
     Get(Bytes),
     Put(Bytes, Bytes),
     Delete(Bytes),
+    Add(Bytes, i64),
+    Take(Bytes, u64),
     Scan(Bytes, Option<Bytes>),
     Held(Bytes, Option<Bytes>),
     Detach(Duration),
@@ -68,6 +72,8 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("get", [key]) => Statement::Get(key.clone()),
         ("put", [key, value]) => Statement::Put(key.clone(), value.clone()),
         ("delete", [key]) => Statement::Delete(key.clone()),
+        ("add", [key, amount]) => Statement::Add(key.clone(), number(amount, "a whole number of 64 bits")?),
+        ("take", [key, amount]) => Statement::Take(key.clone(), number(amount, "a whole number from 0 up")?),
         ("scan", [start]) => Statement::Scan(start.clone(), None),
         ("scan", [start, end]) => Statement::Scan(start.clone(), Some(end.clone())),
         ("held", [start]) => Statement::Held(start.clone(), None),
@@ -84,10 +90,16 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("lock", _) => bail!("usage: lock KEY..."),
         ("get" | "delete", _) => bail!("usage: {verb} KEY"),
         ("put", _) => bail!("usage: put KEY VALUE (quote a value that has spaces)"),
+        ("add" | "take", _) => bail!("usage: {verb} KEY N"),
         ("scan" | "held", _) => bail!("usage: {verb} START [END]"),
         ("detach", _) => bail!("usage: detach TIME, such as detach 30s"),
         _ => bail!("unknown statement \"{verb:.40}\": try help"),
     }))
+}
+
+fn number<T: std::str::FromStr>(word: &[u8], what: &str) -> Result<T> {
+    let text = spell(word);
+    text.parse().ok().with_context(|| format!("\"{text:.40}\" is not {what}"))
 }
 
 /// A quote counts only at the start of a word, so `{"a":1}` and `o'clock` need none.
@@ -143,7 +155,17 @@ mod tests {
 
     #[test]
     fn a_line_that_could_mean_two_things_is_refused() {
-        for line in ["put k two words", "put k \"open", "put k 'a'b", r"put k C:\dir", "commit now", "lock", "frob"] {
+        for line in [
+            "put k two words",
+            "put k \"open",
+            "put k 'a'b",
+            r"put k C:\dir",
+            "commit now",
+            "lock",
+            "frob",
+            "add k 1,000",
+            "take k -1",
+        ] {
             assert!(parse(line).is_err(), "{line}");
         }
     }

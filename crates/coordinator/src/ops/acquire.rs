@@ -131,13 +131,21 @@ impl Acquire {
         }
         txn.has_room_for(wanted.iter().filter(|(key, _)| !txn.writes.contains_key(key)).count())?;
         let pinned = cannot_move(txn, &wanted);
-        let plan = InOrder::new(world, wanted, wait, !txn.held.is_empty());
+        let plan = InOrder::new(world, wanted, wait, txn.holds_any());
         Ok(Acquire::new(txn, world, Plan::InOrder(plan), pinned))
+    }
+
+    /// Reserves what taking `amount` needs.
+    pub fn reserve(txn: &Transaction, world: &World, key: &Key, amount: i64, wait: Micros) -> Result<Acquire, Error> {
+        let share = txn.to_reserve(key, amount)?.map(|reserved| (key.clone(), Expect::Share(reserved)));
+        let plan = InOrder::new(world, share.into_iter().collect(), wait, txn.holds_any());
+        Ok(Acquire::new(txn, world, Plan::InOrder(plan), txn.pinned))
     }
 
     /// Locks written keys, in key order, for a commit that met a holder.
     pub fn for_commit(txn: &Transaction, world: &World, keys: Vec<Key>, wait: Micros, pinned: bool) -> Acquire {
-        let keys = keys.into_iter().map(|key| (key, Expect::Any)).collect();
+        let expect = |key: &Key| txn.delta(key).map_or(Expect::Any, |_| Expect::Share(0));
+        let keys = keys.iter().map(|key| (key.clone(), expect(key))).collect();
         let plan = InOrder::new(world, keys, wait, txn.identity.is_some());
         Acquire { wants_values: false, ..Acquire::new(txn, world, Plan::InOrder(plan), pinned) }
     }
@@ -153,7 +161,7 @@ impl Acquire {
     pub fn open(txn: &Transaction, world: &World) -> Acquire {
         let shards = world.router.map.shards.len() as u64;
         let spread = (world.config.id.wrapping_add(txn.handle.0) % shards) as GroupId;
-        let opens = Some(txn.writes.keys().next().map_or(spread, |key| world.shard_of(key)));
+        let opens = Some(txn.written().next().map_or(spread, |key| world.shard_of(key)));
         let plan = InOrder::new(world, Vec::new(), 0, false);
         Acquire { opens, ..Acquire::new(txn, world, Plan::InOrder(plan), txn.pinned) }
     }
@@ -371,5 +379,6 @@ fn check(keys: &[(Key, Expect)]) -> Result<(), Error> {
     keys.iter().try_for_each(|(_, expect)| match expect {
         Expect::Equals(value) => within("a value", value.len(), MAX_VALUE_BYTES),
         Expect::Any | Expect::Absent => Ok(()),
+        Expect::Share(_) => Err(Error::Invalid("only `take` asks for a share".into())),
     })
 }

@@ -23,7 +23,8 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         },
         Op::Lock { keys, .. } => keys.iter().map(|(key, _)| at(key)).max(),
         Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).max(),
-        Op::Token | Op::Commit { .. } => txn.writes.keys().map(at).max(),
+        Op::Take { key, .. } => Some(at(key)),
+        Op::Token | Op::Commit { .. } => txn.written().map(at).max(),
         Op::Stamp
         | Op::Rollback
         | Op::Detach { .. }

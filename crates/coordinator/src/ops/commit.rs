@@ -121,7 +121,10 @@ impl Committing {
 
     fn explain(&self, txn: &Transaction, reason: AbortReason) -> Error {
         match (reason, &self.stage) {
-            (AbortReason::Conflict, _) => Error::Conflict { keys: unheld(txn, &self.staging.last) },
+            (AbortReason::Conflict, _) => {
+                let keys = unheld(txn, &self.staging.last).into_iter().filter(|key| txn.delta(key).is_none());
+                Error::Conflict { keys: keys.collect() }
+            }
             // It stopped renewing when it gave up, so even an expiry is not the cause.
             (AbortReason::Requested | AbortReason::NeverOpened | AbortReason::Expired, Stage::Settling(cause)) => {
                 cause.clone()
@@ -156,7 +159,9 @@ impl Committing {
         txn.met_holder |= cause == Error::RolledBack(AbortReason::Blocked);
         txn.discard_identity(world);
         (self.one_shot, self.reading.failure, self.staging) = (false, None, Staging::default());
-        self.lock(txn, world, txn.writes.keys().cloned().collect());
+        let mut keys: Vec<Key> = txn.written().cloned().collect();
+        keys.sort();
+        self.lock(txn, world, keys);
         Ok(())
     }
 
@@ -175,7 +180,7 @@ impl Committing {
         match &mut self.stage {
             Stage::Starting if txn.stops_at(world, Step::BeforePrewrite) => return Ok(FROZEN),
             Stage::Starting if self.reading.at(txn, world, usize::MAX).is_none() => {}
-            Stage::Starting if txn.writes.is_empty() && txn.identity.is_none() => {
+            Stage::Starting if txn.written().next().is_none() && txn.identity.is_none() => {
                 txn.phase = Phase::CommittedEmpty;
                 return Ok(Some(Progress::Done(txn.start_ts)));
             }
@@ -267,8 +272,8 @@ impl Committing {
 
 /// The keys of `writes` that have not been granted, in order.
 fn unheld(txn: &Transaction, writes: &[Mutation]) -> Vec<Key> {
-    let mut keys: Vec<Key> = writes.iter().map(|write| write.key.clone()).collect();
-    keys.retain(|key| !txn.held.contains_key(key));
+    let mut keys: Vec<Key> =
+        writes.iter().filter(|write| !stage::is_held(txn, write)).map(|write| write.key.clone()).collect();
     keys.sort();
     keys
 }

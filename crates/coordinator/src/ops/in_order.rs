@@ -62,8 +62,7 @@ impl Part {
             txn.close_call(world, call);
         }
         if self.asked > 0 {
-            let keys: Vec<Key> = self.keys[..self.asked].iter().map(|(key, _)| key.clone()).collect();
-            txn.release(world, self.shard, &keys);
+            txn.release(world, self.shard, &self.keys[..self.asked]);
         }
         self.clear(State::Missed);
     }
@@ -121,7 +120,11 @@ impl InOrder {
     }
 
     pub fn rows(&self) -> impl Iterator<Item = (&Key, &Found)> {
-        self.parts.iter().flat_map(|part| part.keys.iter().map(|(key, _)| key).zip(&part.found))
+        self.parts
+            .iter()
+            .flat_map(|part| part.keys.iter().zip(&part.found))
+            .filter(|((_, expect), _)| expect.share().is_none())
+            .map(|((key, _), found)| (key, found))
     }
 
     /// The size of the values granted so far.
@@ -136,7 +139,11 @@ impl InOrder {
     pub fn granted(&mut self, world: &mut World, shard: GroupId, granted: Granted) {
         let Some(part) = self.part(shard) else { return };
         part.bytes += granted.value_bytes();
-        part.found.extend(granted.rows.into_iter().map(|row| row.value).take(part.asked - part.found.len()));
+        let (rest, mut rows) = (&part.keys[part.found.len()..], granted.rows.into_iter().map(|row| row.value));
+        let found = chunk::first(rest)
+            .iter()
+            .map_while(|(_, expect)| expect.share().map_or_else(|| rows.next(), |_| Some(Found::Absent)));
+        part.found.extend(found.take(part.asked - part.found.len()));
         part.state = State::Idle;
         if granted.wanted {
             self.wanted(world, shard);

@@ -65,6 +65,7 @@ fn refusal(response: Response) -> Error {
         Response::Blocked { key, holder } => Error::Locked { key, holder: Some(holder) },
         Response::NotDetached => Error::AlreadyResumed,
         Response::Unexpected { key } => Error::Unexpected { key },
+        Response::Insufficient { key } => Error::Insufficient { key },
         Response::Conflict { key } => Error::Conflict { keys: vec![key] },
         Response::Deadlock => Error::Deadlock,
         Response::Stale => Error::RolledBack(AbortReason::NeverOpened),
@@ -101,6 +102,7 @@ pub(crate) enum Running {
     /// With the keys as they were asked for.
     Lock(Acquire, Vec<Key>),
     Skip(Acquire),
+    Take(Acquire, Key, i64),
     Token(Acquire),
     Commit(Committing),
     Detach(Box<Detaching>),
@@ -126,6 +128,10 @@ impl Running {
                 Running::Lock(Acquire::lock(txn, world, keys, wait)?, asked)
             }
             Op::SkipLocked { keys, limit } => Running::Skip(Acquire::skip(txn, world, keys, limit)?),
+            Op::Take { key, amount, wait } => {
+                let amount = amount.try_into().map_err(|_| Error::Invalid(counter::overflow(&key)))?;
+                Running::Take(Acquire::reserve(txn, world, &key, amount, wait)?, key, amount)
+            }
             Op::Token => Running::Token(Acquire::open(txn, world)),
             Op::Commit { wait } => Running::Commit(Committing::new(txn, world, wait)),
             Op::Detach { ttl, secret } => Running::Detach(Detaching::new(txn, world, ttl, secret)?.into()),
@@ -169,9 +175,10 @@ impl Running {
             Running::Ask(ask) => ask.reply(reply),
             Running::Read(read) => read.reply(txn, world, reply),
             Running::Scan(merge) => merge.reply(txn, world, reply),
-            Running::Lock(acquire, _) | Running::Skip(acquire) | Running::Token(acquire) => {
-                acquire.reply(txn, world, reply)
-            }
+            Running::Lock(acquire, _)
+            | Running::Skip(acquire)
+            | Running::Take(acquire, ..)
+            | Running::Token(acquire) => acquire.reply(txn, world, reply),
             Running::Commit(commit) => commit.reply(txn, world, reply),
             Running::Detach(detach) => detach.reply(txn, world, reply),
             Running::Resume(resume) => resume.reply(txn, world, reply),
@@ -181,7 +188,7 @@ impl Running {
     /// Somebody waits for what the transaction was granted on `shard`.
     pub fn wanted(&mut self, world: &mut World, shard: GroupId) {
         match self {
-            Running::Lock(acquire, _) => acquire.wanted(world, shard),
+            Running::Lock(acquire, _) | Running::Take(acquire, ..) => acquire.wanted(world, shard),
             Running::Commit(commit) => commit.wanted(world, shard),
             _ => {}
         }
@@ -193,7 +200,7 @@ impl Running {
             Running::Ask(ask) => ask.advance(txn, world)?,
             Running::Read(read) => read.advance(txn, world)?.map(|values| {
                 read.remember(txn, world, &values);
-                Answer::Values(values)
+                Answer::Values(read.with_deltas(txn, values))
             }),
             Running::Scan(merge) => merge.advance(txn, world)?.map(|rows| {
                 merge.remember(txn, world, &rows);
@@ -205,6 +212,10 @@ impl Running {
             Running::Skip(acquire) => acquire
                 .advance(txn, world)?
                 .map(|()| Answer::Taken(acquire.granted().map(|(key, _)| (key.clone(), value(txn, key))).collect())),
+            Running::Take(acquire, key, amount) => match acquire.advance(txn, world)? {
+                Progress::Done(()) => txn.take(key.clone(), *amount).map(|()| Progress::Done(Answer::Done))?,
+                Progress::Until(at) => Progress::Until(at),
+            },
             Running::Token(acquire) => acquire.advance(txn, world)?.map(|()| Answer::Token(txn.token())),
             Running::Commit(commit) => commit.advance(txn, world)?.map(Answer::Timestamp),
             Running::Detach(detach) => detach.advance(txn, world)?.map(Answer::Detached),
@@ -216,7 +227,10 @@ impl Running {
     pub fn give_up(self, txn: &mut Transaction, world: &mut World) {
         txn.close_calls(world);
         match self {
-            Running::Lock(acquire, _) | Running::Skip(acquire) | Running::Token(acquire) => acquire.undo(txn, world),
+            Running::Lock(acquire, _)
+            | Running::Skip(acquire)
+            | Running::Take(acquire, ..)
+            | Running::Token(acquire) => acquire.undo(txn, world),
             Running::Commit(_) => txn.abort(world),
             Running::Detach(detach) => detach.undo(txn, world),
             Running::Resume(resume) => resume.undo(txn, world),

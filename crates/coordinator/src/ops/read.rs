@@ -102,6 +102,14 @@ impl Read {
         }
     }
 
+    /// Adds the transaction's own deltas to what the shards gave.
+    pub fn with_deltas(&self, txn: &Transaction, mut values: Vec<Option<Value>>) -> Vec<Option<Value>> {
+        for (key, &place) in self.parts.iter().flat_map(|part| part.keys.iter().zip(&part.places)) {
+            values[place] = txn.with_delta(key, values[place].take());
+        }
+        values
+    }
+
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         match (reply.response, self.parts.iter_mut().find(|part| part.shard == reply.group)) {
             (Response::Values { at, values }, Some(part)) => {

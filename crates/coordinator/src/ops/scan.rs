@@ -71,7 +71,10 @@ impl Merge {
     /// Adds its result to the read set. A scan that stopped early has seen nothing past its last row.
     pub fn remember(&self, txn: &mut Transaction, world: &mut World, rows: &[(Key, Value)]) {
         let past_last = rows.last().filter(|_| self.full).map(|(last, _)| [last, &[0][..]].concat().into());
-        if !self.cursors.is_empty() {
+        if !txn.counters.is_empty() && rows.iter().any(|(key, _)| txn.delta(key).is_some()) {
+            // The committed values under its own deltas have not been kept.
+            txn.pin(world);
+        } else if !self.cursors.is_empty() {
             txn.remember_range(world, self.start.clone(), past_last.or(self.end.clone()), rows);
         }
     }
@@ -119,6 +122,12 @@ impl Merge {
         let own = writes.range::<Key, _>(span).filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
         self.rows.extend(own.take(self.limit));
         self.rows[merged..].sort_by(|a, b| a.0.cmp(&b.0));
+        let counters = txn.counters.range::<Key, _>(span).filter(|(_, counter)| counter.delta.is_some());
+        for (key, _) in counters.filter(|_| self.own_writes) {
+            let at = self.rows.partition_point(|(other, _)| other < key);
+            let committed = self.rows.get(at).is_some_and(|(other, _)| other == key).then(|| self.rows.remove(at).1);
+            self.rows.splice(at..at, txn.with_delta(key, committed).map(|value| (key.clone(), value)));
+        }
         let fitting = self.rows[merged..].iter().take_while(|(key, value)| {
             let room = self.room;
             self.room = room.saturating_sub(key.len() + value.len());

@@ -65,9 +65,9 @@ impl Skip {
     }
 
     pub fn undo(&self, txn: &mut Transaction, world: &mut World) {
-        let mut keys: BTreeMap<GroupId, Vec<Key>> = BTreeMap::new();
+        let mut keys: BTreeMap<GroupId, Vec<(Key, Expect)>> = BTreeMap::new();
         for &offer in self.taken.keys().chain(self.asking.values().flatten()) {
-            keys.entry(self.shards[offer]).or_default().push(self.offers[offer].0.clone());
+            keys.entry(self.shards[offer]).or_default().push(self.offers[offer].clone());
         }
         keys.iter().for_each(|(&shard, keys)| txn.release(world, shard, keys));
     }

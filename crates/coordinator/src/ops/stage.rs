@@ -31,14 +31,24 @@ pub(super) struct Staging {
 
 /// The transaction's writes, by shard.
 pub(super) fn writes(txn: &Transaction, world: &World) -> Vec<Chunk> {
-    let mutation =
-        |(key, value): (&Key, &Option<Value>)| Mutation { key: key.clone(), value: value.clone(), held: false };
-    by_shard(world, txn.writes.iter().map(mutation), |write| &write.key)
+    let mutation = |(key, value): (&Key, &Option<Value>)| Mutation {
+        key: key.clone(),
+        value: value.clone(),
+        delta: None,
+        held: false,
+    };
+    let deltas =
+        txn.deltas().map(|(key, delta)| Mutation { key: key.clone(), value: None, delta: Some(delta), held: false });
+    by_shard(world, txn.writes.iter().map(mutation).chain(deltas), |write| &write.key)
 }
 
 /// `writes` as they are sent, saying which keys have been granted by now.
 pub(super) fn marked(txn: &Transaction, writes: &[Mutation]) -> Vec<Mutation> {
-    writes.iter().map(|write| Mutation { held: txn.held.contains_key(&write.key), ..write.clone() }).collect()
+    writes.iter().map(|write| Mutation { held: is_held(txn, write), ..write.clone() }).collect()
+}
+
+pub(super) fn is_held(txn: &Transaction, write: &Mutation) -> bool {
+    if write.delta.is_some() { txn.reserved(&write.key).is_some() } else { txn.held.contains_key(&write.key) }
 }
 
 impl Staging {
@@ -47,7 +57,7 @@ impl Staging {
         let is_carried = |(shard, writes): &mut Chunk| {
             // A key that was granted and given back is not held.
             let floor = txn.identity().votes.floor(*shard);
-            let floor = floor.filter(|_| writes.iter().all(|write| txn.held.contains_key(&write.key)));
+            let floor = floor.filter(|_| writes.iter().all(|write| write.delta.is_none() && is_held(txn, write)));
             let left = room.checked_sub(writes.iter().map(Mutation::bytes).sum());
             floor.zip(left).map(|(floor, left)| (min_commit, room) = (min_commit.max(floor), left)).is_some()
         };

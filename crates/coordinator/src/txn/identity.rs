@@ -111,7 +111,11 @@ impl Transaction {
                 }
                 _ if reply.group != identity.txn.primary || identity.opened => {}
                 Response::Granted(_) | Response::Queued { .. } => identity.opened = true,
-                Response::Unexpected { .. } | Response::Conflict { .. } | Response::Overloaded | Response::Stale => {
+                Response::Unexpected { .. }
+                | Response::Insufficient { .. }
+                | Response::Conflict { .. }
+                | Response::Overloaded
+                | Response::Stale => {
                     identity.refused = !repeated;
                 }
                 _ => {}
@@ -187,12 +191,15 @@ impl Transaction {
     }
 
     /// Gives back keys that were asked for, and any place in line. It goes on after the operation ends.
-    pub fn release(&mut self, world: &mut World, shard: GroupId, keys: &[Key]) {
+    pub fn release(&mut self, world: &mut World, shard: GroupId, asked: &[(Key, Expect)]) {
         let owner = Owner::Txn(self.handle);
-        let identity = self.identity();
-        identity.seq += 1;
-        for keys in chunk::all(keys) {
-            let release = Release { txn: identity.txn, seq: identity.seq, keys: keys.to_vec() };
+        self.identity().seq += 1;
+        for asked in chunk::all(asked) {
+            let of_kind = |shares| asked.iter().filter(move |(_, expect)| expect.share().is_some() == shares);
+            let keys = of_kind(false).map(|(key, _)| key.clone()).collect();
+            let shares = of_kind(true).map(|(key, _)| (key.clone(), self.reserved(key))).collect();
+            let identity = self.identity();
+            let release = Release { txn: identity.txn, seq: identity.seq, keys, shares };
             identity.releases.push((world.router.open(owner, Target::Leader(shard), Request::Release(release)), shard));
         }
     }

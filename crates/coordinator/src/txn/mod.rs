@@ -1,5 +1,6 @@
 //! What a coordinator keeps for one transaction: its rows, its open calls and its lease.
 
+mod counters;
 mod identity;
 mod read_set;
 mod saved;
@@ -9,6 +10,7 @@ use crate::heartbeats;
 use crate::router::{Owner, Target};
 use crate::world::World;
 use crate::*;
+use counters::Counter;
 use identity::Identity;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
@@ -50,6 +52,7 @@ pub(crate) struct Transaction {
     write_bytes: usize,
     /// Keys that are written and not held.
     unheld_writes: usize,
+    pub counters: BTreeMap<Key, Counter>,
     pub met_holder: bool,
     /// If it is run for somebody else: that one's last sign of life.
     alive_at: Option<Micros>,
@@ -83,6 +86,7 @@ impl Transaction {
             writes: BTreeMap::new(),
             write_bytes: 0,
             unheld_writes: 0,
+            counters: BTreeMap::new(),
             met_holder: false,
             alive_at: None,
             lost: None,
@@ -107,8 +111,14 @@ impl Transaction {
             self.unheld_writes += 1;
         }
         self.write_bytes = write_bytes;
+        self.counters.get_mut(&key).into_iter().for_each(|counter| counter.delta = None);
         self.writes.insert(key, value);
         Ok(())
+    }
+
+    /// The keys that the commit will change.
+    pub fn written(&self) -> impl Iterator<Item = &Key> {
+        self.writes.keys().chain(self.deltas().map(|(key, _)| key))
     }
 
     pub fn check_usable(&self) -> Result<(), Error> {
@@ -141,9 +151,11 @@ impl Transaction {
 
     pub fn hold(&mut self, key: Key, value: Option<Value>) {
         let written = self.writes.contains_key(&key);
+        let counter = self.delta(&key).map(|_| key.clone());
         if self.held.insert(key, value).is_none() && written {
             self.unheld_writes -= 1;
         }
+        counter.iter().for_each(|key| self.settle_delta(key));
     }
 
     /// What the transaction sees at `key` without asking a shard.

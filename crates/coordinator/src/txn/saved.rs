@@ -4,6 +4,7 @@
 //!
 //! [`Transaction::save`] names every field, so that a new one does not compile until it is saved or left out.
 
+use super::counters::Counter;
 use super::identity::Identity;
 use super::read_set::ReadSet;
 use super::votes::Votes;
@@ -26,6 +27,7 @@ struct Saved<'a> {
     writes: Cow<'a, BTreeMap<Key, Option<Value>>>,
     write_bytes: usize,
     unheld_writes: usize,
+    counters: Cow<'a, BTreeMap<Key, Counter>>,
     met_holder: bool,
     secondaries: Cow<'a, [GroupId]>,
     votes: Cow<'a, Votes>,
@@ -43,6 +45,7 @@ impl Transaction {
             ref writes,
             write_bytes,
             unheld_writes,
+            ref counters,
             met_holder,
             ref identity,
             // These belong to the owner, or are known to the record.
@@ -85,6 +88,7 @@ impl Transaction {
             writes,
             write_bytes,
             unheld_writes,
+            counters: Cow::Borrowed(counters),
             met_holder,
             secondaries: secondaries.into(),
             votes: Cow::Borrowed(votes),
@@ -104,17 +108,18 @@ impl Transaction {
             writes,
             write_bytes,
             unheld_writes,
+            counters,
             met_holder,
             secondaries,
             votes,
         } = postcard::from_bytes(saved).map_err(unreadable)?;
         // Whoever detached it chose these bytes, and a gateway would act on them with its own certificate.
         let permissions = self.options.permissions();
-        permissions.write(writes.keys().chain(held.keys()).chain(reads.keys.keys()))?;
+        permissions.write(writes.keys().chain(held.keys()).chain(counters.keys()).chain(reads.keys.keys()))?;
         reads.ranges.iter().try_for_each(|range| permissions.read_range(&range.start, range.end.as_deref()))?;
         (self.phase, self.start_ts, self.pinned, self.met_holder) = (Phase::Established, start_ts, pinned, met_holder);
         (self.reads, self.held, self.writes) = (reads.into_owned(), held.into_owned(), writes.into_owned());
-        (self.write_bytes, self.unheld_writes) = (write_bytes, unheld_writes);
+        (self.write_bytes, self.unheld_writes, self.counters) = (write_bytes, unheld_writes, counters.into_owned());
         self.identity().secondaries = secondaries.into_owned();
         self.identity().votes = votes.into_owned();
         self.set_locked_bytes(world, locked_bytes);

@@ -1,4 +1,5 @@
-//! A shard's state as bytes: the format version, the header, each transaction followed by its locks, and carried values.
+//! A shard's state as bytes: the format version, the header, the counters, each transaction followed by its locks, and
+//! carried values.
 //!
 //! Invariant: a checkpoint is of the moment at which it was begun, however much later its pieces are asked for.
 
@@ -40,13 +41,20 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         }
         (!piece.is_empty()).then_some(piece)
     });
-    std::iter::once(format::encode(&state.header)).chain(pieces).chain(carried)
+    let counters = state.counters.clone();
+    let counters = std::iter::once_with(move || {
+        let mut piece = Vec::new();
+        format::append(&counters, &mut piece);
+        piece
+    });
+    std::iter::once(format::encode(&state.header)).chain(counters).chain(pieces).chain(carried)
 }
 
 /// Reads a checkpoint, without its version, into an empty state.
 pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
     let mut txn = None;
     state.header = format::take(&mut body)?;
+    state.counters = format::take(&mut body)?;
     for item in format::sequence::<Item<TxnState, RowLock>>(body) {
         match item? {
             Item::Txn(holder, lease) => {

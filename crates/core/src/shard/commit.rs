@@ -37,9 +37,9 @@ impl Leader {
             return self.wait_for_stamp(from, Request::Commit(commit));
         };
         let (reason, refusal) = match self.check_writes(cx, txn, start_ts, &commit.writes)? {
-            Ok(writes) => {
+            Ok(values) => {
                 let verdict = Verdict::Committed(lowest.max(commit.min_commit));
-                self.decide_with(cx, txn, verdict, Values { writes, carried })?;
+                self.decide_with(cx, txn, verdict, Values { carried, ..values })?;
                 return self.answer(from, Response::Decided(verdict));
             }
             Err(Response::Conflict { .. }) => (AbortReason::Conflict, None),

@@ -24,6 +24,8 @@ const REPEATS: usize = 64;
 /// Keys looked at in a period. Past it probes are dropped, like lost ones. It also keeps a message within a frame.
 const MAX_WORK: usize = 200_000;
 const PROBES_IN_MESSAGE: usize = 2_000;
+/// Of a counter's sharers, so many are followed. A cycle through another is found once they have gone.
+const SHARERS: usize = 256;
 /// A longer cycle ends in a lock timeout.
 const MAX_HOPS: u16 = 1_000;
 
@@ -167,7 +169,8 @@ impl Leader {
     }
 
     fn blockers(&self, waiter: &Waiter) -> impl Iterator<Item = TxnId> {
-        waiter.request.keys.iter().filter_map(|(key, _)| self.blocker(key, waiter.request.txn.id))
+        let Lock { txn, keys, .. } = &waiter.request;
+        keys.iter().flat_map(|(key, expect)| self.blockers_at(key, expect, txn.id).take(SHARERS))
     }
 
     fn start_search(&mut self, origin: WaitId, reach: Reach) {
@@ -205,6 +208,7 @@ impl Leader {
             let mut blockers: Vec<_> = self.blockers(waiter).collect();
             blockers.sort_unstable();
             blockers.dedup();
+            self.deadlocks.work += blockers.len();
             for blocker in blockers {
                 match self.state.table.get(blocker).map(|holder| holder.txn.primary) {
                     _ if self.queues.waiter(blocker).is_some() => stack.push((search, blocker)),

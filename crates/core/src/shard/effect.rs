@@ -5,6 +5,7 @@
 //! the request or the entry, so reading and writing them allocates nothing.
 
 use super::Result;
+use super::counter::Share;
 use super::detach::Detached;
 use super::table::{Blob, Lease};
 use crate::format;
@@ -71,7 +72,7 @@ pub enum Change<'a> {
         #[serde(borrow)]
         writes: List<Write<'a>>,
     },
-    /// Carries out the verdict on the locks from number `keep` on. It is repeated until it keeps none.
+    /// Carries out the verdict on the locks from number `keep` on. It is repeated until it keeps none. The first ends all its shares.
     Finish {
         verdict: Verdict,
         /// The primary stores the verdict, the first time.
@@ -103,6 +104,20 @@ pub enum Change<'a> {
     },
     /// Lowers the time since which another primary's transaction counts as having been here.
     Backdate(LeaseTime),
+    /// Gives it a share in a counter, or replaces the one that it has.
+    Share {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        /// As in [`Delta`].
+        stored: Option<Number>,
+        share: Share,
+    },
+    Unshare {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+    },
+    /// Its deltas commit above this.
+    RaiseFloors(Timestamp),
 }
 
 /// What only the primary knows of a transaction.
@@ -156,8 +171,26 @@ pub struct Write<'a> {
 pub struct Values<'a> {
     #[serde(borrow)]
     pub writes: List<Write<'a>>,
+    #[serde(borrow)]
+    pub deltas: List<Delta<'a>>,
     /// At the primary: each other shard's [`Mutation`]s, encoded.
     pub carried: Vec<(GroupId, Blob)>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Delta<'a> {
+    #[serde(with = "serde_bytes")]
+    pub key: &'a [u8],
+    pub amount: i64,
+    /// The row as it is stored, if nobody has a share in it.
+    pub stored: Option<Number>,
+}
+
+/// A version of a counter. An absent row is zero.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Number {
+    pub value: i64,
+    pub version: Timestamp,
 }
 
 const CLOCK: std::ops::Range<usize> = 1..9;

@@ -2,6 +2,7 @@
 
 use super::Result;
 use super::leader::Leader;
+use super::overlay::bounds;
 use super::table::{Blob, Cursor, Held, START, Slot};
 use crate::machine::{Context, ReplyTo};
 use leasehold_proto::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
@@ -55,12 +56,20 @@ impl Leader {
         if let Some(next) = next {
             return self.listings.push_front(Listing { to, prefix, limit, next, keys });
         }
+        let counters = self.state.counters.range(bounds(&prefix, None)).take_while(|(key, _)| key.starts_with(&prefix));
+        let shares = counters.flat_map(|(key, counter)| counter.shares().map(move |share| (key, share)));
+        let shares = shares.filter_map(|(key, (&txn, share))| {
+            let (holder, reserved) = (self.state.table.get(txn)?.txn, Some(share.reserved));
+            Some(LockInfo { reserved, ..self.describe(key, holder, share.delta.is_some()) })
+        });
+        let mut locks: Vec<_> = keys.iter().filter_map(|key| self.lock_info(key)).chain(shares.take(limit)).collect();
+        locks.sort_by(|one, other| one.key.cmp(&other.key));
         let mut bytes = 0;
-        let fits = |key: &&Blob| {
-            bytes += key.len() + LISTING_BYTES;
+        let fits = |lock: &LockInfo| {
+            bytes += lock.key.len() + LISTING_BYTES;
             bytes < MAX_FRAME_BYTES
         };
-        let locks = keys.iter().take_while(fits).filter_map(|key| self.lock_info(key)).collect();
+        let locks = locks.into_iter().take(limit).take_while(fits).collect();
         self.out.reply(to, Response::Locks(locks));
     }
 
@@ -88,15 +97,20 @@ impl Leader {
 
     fn lock_info(&self, key: &[u8]) -> Option<LockInfo> {
         let Held { holder, lock, .. } = self.state.table.find(key)?;
+        Some(self.describe(key, holder.txn, lock.has_intent()))
+    }
+
+    fn describe(&self, key: &[u8], holder: Txn, prewritten: bool) -> LockInfo {
         let queue = self.queues.queue(key);
-        Some(LockInfo {
+        LockInfo {
             key: Key::copy_from_slice(key),
-            holder: holder.txn.id,
-            primary: holder.txn.primary,
-            prewritten: lock.has_intent(),
+            holder: holder.id,
+            primary: holder.primary,
+            prewritten,
+            reserved: None,
             waiting: queue.map_or(0, |queue| queue.waiters().len() as u32),
             waiters: queue.into_iter().flat_map(|queue| queue.waiters().take(WAITERS_SHOWN)).collect(),
-        })
+        }
     }
 
     pub fn list_leases(&self, now: LeaseTime, txns: &[TxnId]) -> Vec<LeaseInfo> {

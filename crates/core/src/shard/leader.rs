@@ -51,6 +51,7 @@ pub struct Leader {
     pub handoffs: inspect::Handoffs,
     pub listings: VecDeque<inspect::Listing>,
     pub counters: Counters,
+    pub next_floor_push: LeaseTime,
     overlay: Overlay,
     puts: Puts,
     deferred: Vec<(ReplyTo, Request)>,
@@ -76,6 +77,7 @@ impl Leader {
             reports: Reports::new(cx.now),
             handoffs: inspect::Handoffs::default(),
             counters,
+            next_floor_push: 0,
             overlay: Overlay::default(),
             puts: Puts::default(),
             deferred: Vec::new(),
@@ -194,6 +196,7 @@ impl Leader {
                 Some(_) => self.answer(from, Response::Invalid("this cluster never issued that timestamp".into())),
             };
         }
+        let Some(request) = self.await_credits(cx, from, request, fresh)? else { return Ok(()) };
         match request {
             Request::Lock(lock) => self.lock(cx, from, lock, fresh),
             Request::Release(release) => self.release(cx, from, release),
@@ -268,6 +271,7 @@ impl Leader {
             self.serve_deferred(cx)?;
         }
         self.expiry_step(cx)?;
+        self.serve_woken(cx)?;
         self.watch_step(cx.now);
         self.report_step(cx);
         self.listing_step();
@@ -277,7 +281,12 @@ impl Leader {
     fn has_background_work(&self, now: LeaseTime) -> bool {
         let table = &self.state.table;
         let sweeps = self.leases.is_sweeping(now) || self.watches.sweep.is_running() || self.reports.sweep.is_running();
-        sweeps || !table.is_indexed() || table.is_ordering() || table.decided().is_some() || !self.listings.is_empty()
+        sweeps
+            || !table.is_indexed()
+            || table.is_ordering()
+            || table.decided().is_some()
+            || !self.listings.is_empty()
+            || self.readers.has_woken()
     }
 
     pub fn flush(&mut self, cx: &Context) -> Batch {

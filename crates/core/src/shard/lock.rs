@@ -9,7 +9,7 @@
 
 use super::Result;
 use super::check_txn_status::TxnStatus;
-use super::effect::{Change, List, Record, Target};
+use super::effect::{Change, List, Number, Record, Target};
 use super::leader::Leader;
 use super::table::{Held, LOCK_BYTES, TXN_BYTES};
 use super::versions::Row;
@@ -21,11 +21,14 @@ use leasehold_proto::*;
 /// A row that a request is about to get, with its key's position in the request.
 type Taken = (usize, Option<Row>);
 
+/// A counter among those, with its stored number if nobody has a share in it yet.
+type Shared = (usize, Option<Number>);
+
 enum Attempt {
-    Grant(List<Taken>),
+    Grant(List<Taken>, List<Shared>),
     Refuse(Response),
-    /// By this key first.
-    Blocked(Key),
+    /// At this key first, by this transaction.
+    Blocked(Key, TxnId),
 }
 
 /// Why a request does not want its key number `index` once the row has this value and version.
@@ -33,7 +36,7 @@ pub fn objection(lock: &Lock, index: usize, value: Option<&[u8]>, version: Times
     let (key, expect) = &lock.keys[index];
     if !expect.allows(value) {
         Some(Response::Unexpected { key: key.clone() })
-    } else if lock.pinned && version > lock.start_ts {
+    } else if lock.pinned && version > lock.start_ts && expect.share().is_none() {
         Some(Response::Conflict { key: key.clone() })
     } else {
         None
@@ -117,15 +120,15 @@ impl Leader {
         let early = lock.start_ts == Timestamp::NONE && self.may_grant_early(cx);
         match (&attempt, record) {
             // A waiter's timestamp is logged, so that it can be granted while the oracle is away.
-            (Attempt::Blocked(_), Some(_)) if early => return self.wait_for_stamp(from, Request::Lock(lock)),
+            (Attempt::Blocked(..), Some(_)) if early => return self.wait_for_stamp(from, Request::Lock(lock)),
             // A refused first call leaves nothing behind, so the losers of a sale cost no log write.
             (Attempt::Refuse(_), _) | (_, None) => {}
             (_, Some((record, deadline))) => self.open(cx, txn, record, deadline),
         }
         match attempt {
             Attempt::Refuse(refusal) => self.out.reply(from, refusal),
-            Attempt::Blocked(key) => self.block(cx, from, lock, key),
-            Attempt::Grant(rows) => match self.grant(cx, from, &lock, rows, None) {
+            Attempt::Blocked(key, blocker) => self.block(cx, from, lock, key, blocker),
+            Attempt::Grant(rows, shared) => match self.grant(cx, from, &lock, (rows, shared), None) {
                 granted if early => self.answer_when_stamped(cx, from, lock, granted),
                 granted => self.out.reply(from, Response::Granted(granted)),
             },
@@ -145,10 +148,10 @@ impl Leader {
         let is_new = |key: &&Key| held == 0 || self.held_by(lock.txn.id, key).is_none();
         match attempt {
             Attempt::Refuse(_) => return None,
-            Attempt::Grant(rows) => {
+            Attempt::Grant(rows, _) => {
                 rows.iter().map(|(index, _)| &lock.keys[*index].0).filter(is_new).for_each(&mut add)
             }
-            Attempt::Blocked(_) => {
+            Attempt::Blocked(..) => {
                 lock.keys.iter().map(|(key, _)| key).filter(is_new).for_each(&mut add);
                 more += wait_queue::memory(lock);
             }
@@ -163,16 +166,30 @@ impl Leader {
         lock.start_ts != Timestamp::NONE && lock.start_ts < self.state.header.retention.oldest
     }
 
-    /// The holder of the key, or the waiter that it is kept for, unless that is `txn` itself.
-    pub fn blocker(&self, key: &[u8], txn: TxnId) -> Option<TxnId> {
+    /// Who keeps `txn` from the key: its holder or the waiter that it is kept for, and those who have shares in it.
+    /// Shares go together, and one that has a share may change it whoever waits.
+    pub fn blockers_at(&self, key: &[u8], expect: &Expect, txn: TxnId) -> impl Iterator<Item = TxnId> {
+        let shares = expect.share().is_some();
         let holder = self.state.table.find(key).map(|held| held.holder.txn.id);
-        holder.or_else(|| self.queues.kept_for(key)).filter(|&other| other != txn)
+        let kept_for = || self.queues.kept_for(key).filter(|_| !(shares && self.share(txn, key).is_some()));
+        let sharers = (!shares).then(|| self.sharers(key, txn));
+        holder.or_else(kept_for).filter(|&other| other != txn).into_iter().chain(sharers.into_iter().flatten())
     }
 
-    /// The answer to a request that has found a [`Leader::blocker`] at this key.
-    pub fn blocked(&self, key: Key) -> Response {
-        let holder = self.state.table.find(&key).map(|held| held.holder.txn);
-        let waiter = || Some(self.queues.waiter(self.queues.kept_for(&key)?)?.request.txn);
+    /// The first who keeps `txn` from locking the key.
+    pub fn blocker(&self, key: &[u8], txn: TxnId) -> Option<TxnId> {
+        self.blockers_at(key, &Expect::Any, txn).next()
+    }
+
+    /// The first who is in the way at each of the request's keys.
+    fn obstacles<'a>(&'a self, lock: &'a Lock) -> impl Iterator<Item = (&'a Key, TxnId)> {
+        lock.keys.iter().filter_map(|(key, expect)| Some((key, self.blockers_at(key, expect, lock.txn.id).next()?)))
+    }
+
+    /// The answer to a request that has found `blocker` at this key.
+    pub fn blocked(&self, key: Key, blocker: TxnId) -> Response {
+        let holder = self.state.table.get(blocker).map(|holder| holder.txn);
+        let waiter = || Some(self.queues.waiter(blocker)?.request.txn);
         let Txn { id, primary, .. } = holder.or_else(waiter).expect("somebody is in the way");
         let name = self.state.table.get(id).and_then(|it| it.record.as_ref()).map(Record::name);
         Response::Blocked { key, holder: Box::new(Holder { txn: id, primary, name }) }
@@ -202,7 +219,7 @@ impl Leader {
             Ok(objection(lock, index, value.as_deref(), version).map_or(Ok((index, row)), Err))
         };
         let keys = lock.keys.iter().enumerate();
-        let mut rows = List::new();
+        let (mut rows, mut shared) = (List::new(), List::new());
         if let Wait::Skip { limit } = lock.wait {
             for (index, _) in keys.filter(|(_, (key, _))| !is_blocked(key)) {
                 if rows.len() >= limit as usize {
@@ -210,13 +227,21 @@ impl Leader {
                 }
                 rows.extend(judge(index)?.ok());
             }
-            return Ok(Attempt::Grant(rows));
+            return Ok(Attempt::Grant(rows, shared));
         }
-        let blocked = lock.keys.iter().map(|(key, _)| key).find(|key| is_blocked(key));
+        let blocked = self.obstacles(lock).next();
         for (index, (key, expect)) in keys {
             // Its holder may have committed and been acknowledged already, so the stored value proves nothing.
             let in_doubt = || self.state.table.find(key).is_some_and(|held| held.is_in_doubt());
-            if blocked.is_some() && (*expect == Expect::Any && !lock.pinned || in_doubt()) {
+            let is_counter = || expect.share().is_some() || self.state.counters.get(key).is_some();
+            if blocked.is_some() && (*expect == Expect::Any && !lock.pinned || in_doubt() || is_counter()) {
+                continue;
+            }
+            if let Some(amount) = expect.share() {
+                match self.judge_reservation(cx, lock.txn.id, key, amount)? {
+                    Ok(stored) => shared.push((index, stored)),
+                    Err(refusal) => return Ok(Attempt::Refuse(refusal)),
+                }
                 continue;
             }
             match judge(index)? {
@@ -224,12 +249,12 @@ impl Leader {
                 Err(refusal) => return Ok(Attempt::Refuse(refusal)),
             }
         }
-        Ok(blocked.map_or(Attempt::Grant(rows), |key| Attempt::Blocked(key.clone())))
+        Ok(blocked.map_or(Attempt::Grant(rows, shared), |(key, blocker)| Attempt::Blocked(key.clone(), blocker)))
     }
 
-    fn block(&mut self, cx: &Context, from: ReplyTo, lock: Lock, key: Key) {
+    fn block(&mut self, cx: &Context, from: ReplyTo, lock: Lock, key: Key, blocker: TxnId) {
         let in_line = matches!(lock.wait, Wait::InLine(_));
-        let mut blockers: Vec<_> = lock.keys.iter().filter_map(|(key, _)| self.blocker(key, lock.txn.id)).collect();
+        let mut blockers: Vec<_> = self.obstacles(&lock).map(|(_, blocker)| blocker).collect();
         blockers.dedup();
         for txn in blockers {
             self.suspect(txn, cx.now);
@@ -242,11 +267,14 @@ impl Leader {
             self.raise_max_read_ts(lock.start_ts);
             self.say_queued(from, &lock);
             self.watches.expect(lock.txn, cx.now);
+            let keys = lock.keys.iter().map(|(key, _)| key);
+            let counters: Vec<_> = keys.filter(|key| self.state.counters.get(key).is_some()).cloned().collect();
             self.queues.join(lock, from, cx.now);
+            counters.iter().for_each(|key| self.keep_for_waiters(key));
         } else if lock.yielding && lock.txn.primary != self.id {
-            self.out.reply_now(from, self.blocked(key));
+            self.out.reply_now(from, self.blocked(key, blocker));
         } else {
-            self.out.reply(from, self.blocked(key));
+            self.out.reply(from, self.blocked(key, blocker));
         }
     }
 
@@ -261,7 +289,7 @@ impl Leader {
         cx: &Context,
         to: ReplyTo,
         lock: &Lock,
-        rows: List<Taken>,
+        (rows, shared): (List<Taken>, List<Shared>),
         waiting_since: Option<LeaseTime>,
     ) -> Granted {
         let txn = lock.txn.id;
@@ -282,6 +310,11 @@ impl Leader {
         self.hint_to(lock.txn, to.caller);
         for (index, _) in rows {
             granted.wanted |= self.queues.taken(&lock.keys[index].0);
+        }
+        for (index, stored) in shared {
+            let (key, expect) = &lock.keys[index];
+            self.reserve(lock, key, expect.share().unwrap_or(0), stored);
+            granted.wanted |= self.queues.queue(key).is_some();
         }
         if granted.wanted {
             self.suspect(txn, cx.now);
@@ -323,8 +356,9 @@ impl Leader {
 
     fn grant_again(&mut self, cx: &Context, from: ReplyTo, lock: Lock) -> Result {
         let (mut rows, mut floors, mut wanted) = (List::new(), List::new(), false);
-        for (index, (key, _)) in lock.keys.iter().enumerate() {
+        for (index, (key, expect)) in lock.keys.iter().enumerate() {
             match self.held_by(lock.txn.id, key) {
+                _ if expect.share().is_some() && self.share(lock.txn.id, key).is_some() => {}
                 Some(own) if own.lock.seq >= lock.seq || own.lock.has_intent() => {
                     rows.push((index, self.row(cx, key)?));
                     floors.push(own.lock.floor);
@@ -342,7 +376,7 @@ impl Leader {
     pub fn hand_off(&mut self, cx: &Context) -> Result {
         while let Some(txn) = self.queues.next_candidate() {
             let Some(waiter) = self.queues.waiter(txn) else { continue };
-            if waiter.request.keys.iter().any(|(key, _)| self.blocker(key, txn).is_some()) {
+            if self.obstacles(&waiter.request).next().is_some() {
                 continue;
             }
             // A dead waiter is skipped. One that a noted heartbeat may yet save keeps its turn.
@@ -353,11 +387,11 @@ impl Leader {
             let attempt = self.attempt(cx, &waiter.request)?;
             let Some(waiter) = self.queues.leave(txn) else { continue };
             let response = match attempt {
-                Attempt::Grant(rows) => {
-                    Response::Granted(self.grant(cx, waiter.reply, &waiter.request, rows, Some(waiter.since)))
+                Attempt::Grant(rows, shared) => {
+                    Response::Granted(self.grant(cx, waiter.reply, &waiter.request, (rows, shared), Some(waiter.since)))
                 }
                 Attempt::Refuse(refusal) => refusal,
-                Attempt::Blocked(_) => unreachable!("none of its keys is blocked"),
+                Attempt::Blocked(..) => unreachable!("none of its keys is blocked"),
             };
             self.out.reply(waiter.reply, response);
         }

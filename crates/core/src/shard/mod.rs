@@ -13,6 +13,7 @@ mod ceiling;
 mod check_txn_status;
 mod checkpoint;
 mod commit;
+mod counter;
 mod deadlock;
 mod detach;
 mod early;

@@ -8,7 +8,8 @@
 
 use super::Result;
 use super::check_txn_status::TxnStatus;
-use super::effect::{Change, List, Target, Write};
+use super::counter::SHARE_BYTES;
+use super::effect::{Change, List, Target, Values, Write};
 use super::leader::Leader;
 use super::table::{LOCK_BYTES, TXN_BYTES};
 use super::validate;
@@ -17,7 +18,7 @@ use leasehold_proto::limits::{MAX_LOCKS, MAX_WRITE_BYTES};
 use leasehold_proto::*;
 
 /// The writes that are not prewritten yet, or the reason why none of them can be.
-pub type Checked<'a> = std::result::Result<List<Write<'a>>, Response>;
+pub type Checked<'a> = std::result::Result<Values<'a>, Response>;
 
 impl Leader {
     pub fn prewrite(&mut self, cx: &Context, from: ReplyTo, prewrite: Prewrite) -> Result {
@@ -36,7 +37,7 @@ impl Leader {
         let Some(min_commit) = self.lowest_commit(prewrite.start_ts) else {
             return self.wait_for_stamp(from, Request::Prewrite(prewrite));
         };
-        let writes = match self.check_writes(cx, txn.id, prewrite.start_ts, &prewrite.writes)? {
+        let Values { writes, deltas, .. } = match self.check_writes(cx, txn.id, prewrite.start_ts, &prewrite.writes)? {
             Ok(writes) => writes,
             Err(refusal) => return self.answer(from, refusal),
         };
@@ -44,15 +45,22 @@ impl Leader {
             let lock = if let Target::Free(key, _) = write.row { LOCK_BYTES + key.len() } else { 0 };
             lock + write.value.map_or(0, <[u8]>::len)
         });
+        let memory = memory.chain(deltas.iter().map(|delta| SHARE_BYTES + delta.key.len()));
+        let is_new = !writes.is_empty() || !deltas.is_empty();
         let held = self.state.table.get(txn.id).map_or(TXN_BYTES, |holder| holder.memory());
-        if !writes.is_empty() && !self.has_room(txn.id, held, memory.sum(), false) {
+        if is_new && !self.has_room(txn.id, held, memory.sum(), false) {
             return self.refuse(from, Response::LockMemoryFull);
         }
         self.enter(txn, cx.now);
         self.hint_to(txn, from.caller);
-        if !writes.is_empty() {
-            prewrite.writes.iter().for_each(|write| _ = self.queues.taken(&write.key));
+        if is_new {
+            prewrite
+                .writes
+                .iter()
+                .filter(|write| write.delta.is_none())
+                .for_each(|write| _ = self.queues.taken(&write.key));
             self.change(txn.id, Change::Prewrite { min_commit, writes });
+            self.prewrite_deltas(txn, &deltas, min_commit);
         }
         self.answer(from, Response::Prewritten { min_commit })
     }
@@ -66,7 +74,7 @@ impl Leader {
     ) -> Result<Checked<'a>> {
         let mut size = self.state.table.get(txn).map(|holder| holder.locks.size()).unwrap_or_default();
         let mut writes = List::with_capacity(mutations.len());
-        for Mutation { key, value, held } in mutations {
+        for Mutation { key, value, held, .. } in mutations.iter().filter(|write| write.delta.is_none()) {
             let (row, version) = match self.held_by(txn, key) {
                 Some(own) if own.lock.has_intent() => continue,
                 Some(own) => (Target::Held(own.number), own.lock.version),
@@ -74,7 +82,7 @@ impl Leader {
                 None => {
                     if let Some(blocker) = self.blocker(key, txn) {
                         self.suspect(blocker, cx.now);
-                        return Ok(Err(self.blocked(key.clone())));
+                        return Ok(Err(self.blocked(key.clone(), blocker)));
                     }
                     size.held += 1;
                     let version = self.view(cx).newest(key)?.map_or(Timestamp::NONE, |row| row.version);
@@ -93,6 +101,9 @@ impl Leader {
         }
         let within = validate::at_most("locks", size.held, MAX_LOCKS)
             .and_then(|()| validate::at_most("bytes written", size.write_bytes, MAX_WRITE_BYTES));
-        Ok(within.map(|()| writes).map_err(Response::Invalid))
+        if let Err(problem) = within {
+            return Ok(Err(Response::Invalid(problem)));
+        }
+        Ok(self.check_deltas(cx, txn, mutations)?.map(|deltas| Values { writes, deltas, carried: Vec::new() }))
     }
 }

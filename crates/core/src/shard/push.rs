@@ -82,6 +82,7 @@ impl Leader {
                 if status == Undecided::NoRecord {
                     self.confirm_before_reading();
                 }
+                self.raise_floors(txn, at);
             }
             self.wake_readers(cx, txn)?;
         }

@@ -32,6 +32,14 @@ pub struct Readers {
     /// By the first transaction that each waits for.
     blocked: BTreeMap<TxnId, Vec<Blocked>>,
     count: usize,
+    /// Requests that write. They are not served in the middle of the verdict that woke them.
+    woken: Vec<Blocked>,
+}
+
+impl Readers {
+    pub fn has_woken(&self) -> bool {
+        !self.woken.is_empty()
+    }
 }
 
 struct Blocked {
@@ -70,21 +78,37 @@ impl Leader {
                 let values = values(&view, &get.keys, at)?;
                 let held = get.keys[..values.len()].iter().filter_map(|key| table.find(key));
                 let holders = held.filter(|held| held.is_in_doubt()).map(|held| held.holder.txn.id);
-                (Response::Values { at, values }, self.writers(holders, at))
+                let counters = get.keys[..values.len()].iter().filter_map(|key| self.state.counters.get(key));
+                let writers = self.writers(holders, counters.flat_map(|counter| counter.in_doubt(at)), at);
+                (Response::Values { at, values }, writers)
             }
             Request::Scan(scan) if scan.end.as_ref().is_none_or(|end| scan.start < end) => {
                 let (rows, resume) = rows(&view, scan)?;
                 let covered = bounds(&scan.start, resume.as_deref().or(scan.end.as_deref()));
-                let writers = self.writers(table.in_doubt(covered), at);
+                let adders = self.state.counters.range(covered).flat_map(|(_, counter)| counter.in_doubt(at));
+                let writers = self.writers(table.in_doubt(covered), adders, at);
                 (Response::Rows { at, rows, resume }, writers)
             }
             _ => (Response::Rows { at, rows: Vec::new(), resume: None }, Vec::new()),
         };
-        let Some(first) = writers.first().map(|txn| txn.id) else {
+        if writers.is_empty() {
             self.answer_read(cx, from, at, view.last_write(), response);
             self.counters.reads += 1;
-            return Ok(());
-        };
+        } else {
+            self.wait_for_writers(cx, from, request, at, writers);
+        }
+        Ok(())
+    }
+
+    /// Serves the request again once none of these can commit at or below `at` unseen.
+    pub fn wait_for_writers(
+        &mut self,
+        cx: &Context,
+        from: ReplyTo,
+        request: Request,
+        at: Timestamp,
+        writers: Vec<Txn>,
+    ) {
         for &writer in &writers {
             self.flush_hint(writer.id);
             // An intent's verdict is about to come. A vote's may be a whole payment away.
@@ -92,19 +116,25 @@ impl Leader {
                 self.pushes.add(&self.state.table, writer, at, Route::Leader, cx.now);
             }
         }
-        if self.readers.count < MAX_BLOCKED {
+        if let Some(first) = writers.first().map(|txn| txn.id).filter(|_| self.readers.count < MAX_BLOCKED) {
             self.readers.count += 1;
             let blocked = Blocked { from, request, at, writers, ask_at: cx.now + PATIENCE_MS, route: Route::Leader };
             self.readers.blocked.entry(first).or_default().push(blocked);
         }
-        Ok(())
     }
 
-    /// Those of these holders that may commit at or below `at`.
-    fn writers(&self, holders: impl Iterator<Item = TxnId>, at: Timestamp) -> Vec<Txn> {
+    /// Those of these holders that may commit at or below `at`, and the adders, which all may.
+    fn writers(
+        &self,
+        holders: impl Iterator<Item = TxnId>,
+        adders: impl Iterator<Item = TxnId>,
+        at: Timestamp,
+    ) -> Vec<Txn> {
         let mut last = None;
         let holders = holders.filter(|&txn| last.replace(txn) != Some(txn)).filter_map(|txn| self.state.table.get(txn));
-        let mut writers: Vec<_> = holders.filter(|holder| holder.may_commit_by(at)).map(|holder| holder.txn).collect();
+        let writers = holders.filter(|holder| holder.may_commit_by(at));
+        let writers = writers.chain(adders.filter_map(|txn| self.state.table.get(txn)));
+        let mut writers: Vec<_> = writers.map(|holder| holder.txn).collect();
         writers.sort_unstable_by_key(|txn| txn.id);
         writers.dedup();
         writers
@@ -120,10 +150,18 @@ impl Leader {
                 self.readers.blocked.entry(next.id).or_default().push(blocked);
             } else {
                 self.readers.count -= 1;
-                self.read(cx, blocked.from, blocked.request, None)?;
+                match blocked.request {
+                    Request::Get(_) | Request::Scan(_) => self.read(cx, blocked.from, blocked.request, None)?,
+                    _ => self.readers.woken.push(blocked),
+                }
             }
         }
         Ok(())
+    }
+
+    pub fn serve_woken(&mut self, cx: &Context) -> Result {
+        let woken = std::mem::take(&mut self.readers.woken);
+        woken.into_iter().try_for_each(|blocked| self.serve(cx, blocked.from, blocked.request, Some(blocked.at)))
     }
 
     /// Asks the primaries about the writers that readers have waited for long enough.

@@ -10,7 +10,7 @@ use crate::machine::{Context, ReplyTo};
 use leasehold_proto::*;
 
 impl Leader {
-    pub fn release(&mut self, cx: &Context, from: ReplyTo, Release { txn, seq, keys }: Release) -> Result {
+    pub fn release(&mut self, cx: &Context, from: ReplyTo, Release { txn, seq, keys, shares }: Release) -> Result {
         if self.queues.waiter(txn.id).is_some_and(|waiter| waiter.request.seq < seq) {
             self.queues.leave(txn.id);
         }
@@ -32,6 +32,7 @@ impl Leader {
                 }
             }
             self.change(txn.id, Change::Release { seq, numbers });
+            self.release_shares(txn.id, seq, &shares);
         }
         self.answer(from, Response::Done)
     }

@@ -107,6 +107,7 @@ impl Leader {
                 None => {}
             }
         }
+        self.offer_counters(txn);
         self.change(txn, Change::Finish { verdict, store_verdict, values, keep });
         self.wake_readers(cx, txn)
     }

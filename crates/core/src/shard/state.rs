@@ -6,6 +6,7 @@
 //! reach the state store.
 
 use super::carried::Carried;
+use super::counter::CounterTable;
 use super::effect::{Change, Effect, Record, Target, Values, Write};
 use super::table::{Blob, Kind, LockTable, RowLock, TxnState};
 use super::versions::Puts;
@@ -28,6 +29,7 @@ pub struct State {
     pub header: Header,
     pub table: LockTable,
     pub carried: Carried,
+    pub counters: CounterTable,
     /// Named by the last [`Effect::Txn`].
     selected: Option<TxnId>,
 }
@@ -38,13 +40,20 @@ impl State {
             header: Header::default(),
             table: LockTable::new(step_bytes),
             carried: Carried::default(),
+            counters: CounterTable::default(),
             selected: None,
         }
     }
 
     /// A copy for a new leader to run ahead of its log.
     pub fn fork(&mut self) -> State {
-        State { header: self.header.clone(), table: self.table.fork(), carried: self.carried.clone(), selected: None }
+        State {
+            header: self.header.clone(),
+            table: self.table.fork(),
+            carried: self.carried.clone(),
+            counters: self.counters.clone(),
+            selected: None,
+        }
     }
 
     pub fn memory(&self) -> usize {
@@ -76,7 +85,7 @@ impl State {
     }
 
     pub fn change(&mut self, id: TxnId, change: &Change, puts: &mut Puts) {
-        let (high, table) = (&mut self.header.high, &mut self.table);
+        let (high, table, counters) = (&mut self.header.high, &mut self.table, &mut self.counters);
         match *change {
             Change::Enter { primary, lease_ms, since, oldest, ref record } => {
                 *high = oldest.max(*high);
@@ -126,15 +135,20 @@ impl State {
                 }
             }),
             Change::Demote => table.get_mut(id).into_iter().for_each(|holder| holder.demoted = true),
-            Change::Finish { verdict, store_verdict, values: Values { ref writes, ref carried }, keep } => {
+            Change::Finish { verdict, store_verdict, values: Values { ref writes, ref deltas, ref carried }, keep } => {
                 carried.iter().for_each(|(shard, writes)| self.carried.insert(*shard, id, writes.clone()));
                 *high = verdict.timestamp().max(*high);
                 if store_verdict {
                     puts.verdict(id, verdict);
                 }
+                let commit_ts = if let Verdict::Committed(at) = verdict { Some(at) } else { None };
                 table.clear(id, verdict, keep as usize, |holder| {
-                    if let Verdict::Committed(at) = verdict {
+                    if let Some(at) = commit_ts {
                         committed(holder, writes, keep).for_each(|(key, old, value)| puts.row(key, old, value, at));
+                        deltas.iter().for_each(|delta| counters.commit(id, delta, at, puts));
+                    }
+                    for key in holder.into_iter().flat_map(|holder| &holder.counters) {
+                        counters.leave(id, key, commit_ts, puts);
                     }
                 });
             }
@@ -151,6 +165,20 @@ impl State {
                 record.address = address;
             }),
             Change::Backdate(since) => table.get_mut(id).into_iter().for_each(|holder| holder.since = since),
+            Change::Share { key, stored, share } => table.edit(id, |edit| {
+                if counters.share(id, key, stored, share) {
+                    edit.txn.counters.push(key.into());
+                }
+            }),
+            Change::Unshare { key } => table.edit(id, |edit| {
+                counters.leave(id, key, None, puts);
+                edit.txn.counters.retain(|other| **other != *key);
+            }),
+            Change::RaiseFloors(at) => {
+                for key in table.get(id).into_iter().flat_map(|holder| &holder.counters) {
+                    counters.raise_floor(id, key, at, puts);
+                }
+            }
         }
     }
 

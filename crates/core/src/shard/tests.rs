@@ -156,7 +156,7 @@ impl Rig {
     }
 
     fn commit(&mut self, txn: Txn, value: Option<&'static str>, one_shot: bool) {
-        let writes = vec![Mutation { key: SEAT, value: value.map(Value::from), held: !one_shot }];
+        let writes = vec![Mutation { key: SEAT, value: value.map(Value::from), delta: None, held: !one_shot }];
         let commit =
             Commit { txn, start_ts: self.timestamp(), min_commit: Timestamp::NONE, writes, carried: vec![], one_shot };
         self.send(txn.id.number, Request::Commit(commit));
@@ -218,7 +218,7 @@ fn a_coordinator_hears_once_that_its_prewrite_is_awaited_whoever_came_first() {
         if waiter_first {
             rig.lock(txn(2, 0), Expect::Any);
         }
-        let writes = vec![Mutation { key: SEAT, value: None, held: true }];
+        let writes = vec![Mutation { key: SEAT, value: None, delta: None, held: true }];
         rig.send(1, Request::Prewrite(Prewrite { txn: holder, start_ts: rig.timestamp(), writes }));
         assert_eq!(awaited(&mut rig), usize::from(waiter_first));
         (3..9).for_each(|id| rig.send(id, Request::Get(Get { at: Timestamp::NONE, keys: vec![SEAT] })));

@@ -43,13 +43,18 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
             require(!lock.pinned || lock.start_ts != Timestamp::NONE, "a pinned lock needs a start timestamp")?;
             lock.keys.iter().try_for_each(|(wanted, _)| key(wanted))
         }
-        Request::Release(release) => sequence(release.seq).and_then(|()| all_keys(release.keys.iter())),
+        Request::Release(release) => {
+            sequence(release.seq)?;
+            all_keys(release.keys.iter())?;
+            all_keys(release.shares.iter().map(|(key, _)| key))
+        }
         Request::Prewrite(prewrite) => writes(shard, prewrite.start_ts, &prewrite.writes),
         Request::Commit(commit) => {
             require(commit.txn.primary == shard, "only the primary takes a commit")?;
             // Their own shards cannot refuse them after the verdict.
             for (other, carried) in &commit.carried {
-                let are_votes = *other != shard && carried.iter().all(|write| write.held && !has_tag(&write.key));
+                let are_votes = *other != shard
+                    && carried.iter().all(|write| write.held && write.delta.is_none() && !has_tag(&write.key));
                 require(are_votes && !commit.one_shot, "only the values of votes can be carried")?;
                 at_most("votes on a shard", carried.len(), MAX_VOTES)?;
                 writes(*other, commit.start_ts, carried)?;

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Request(_message.Message):
-    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held")
+    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held", "take")
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     PONG_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
@@ -21,6 +21,7 @@ class Request(_message.Message):
     DETACH_FIELD_NUMBER: _ClassVar[int]
     RESUME_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
+    TAKE_FIELD_NUMBER: _ClassVar[int]
     options: Options
     pong: int
     writes: _containers.RepeatedCompositeFieldContainer[Write]
@@ -34,7 +35,8 @@ class Request(_message.Message):
     detach: Detach
     resume: str
     held: Held
-    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ...) -> None: ...
+    take: Take
+    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ...) -> None: ...
 
 class Empty(_message.Message):
     __slots__ = ()
@@ -57,12 +59,24 @@ class Options(_message.Message):
     def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ...) -> None: ...
 
 class Write(_message.Message):
-    __slots__ = ("key", "value")
+    __slots__ = ("key", "value", "add")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
+    ADD_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
+    add: int
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., add: _Optional[int] = ...) -> None: ...
+
+class Take(_message.Message):
+    __slots__ = ("key", "amount", "wait_ms")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    AMOUNT_FIELD_NUMBER: _ClassVar[int]
+    WAIT_MS_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    amount: int
+    wait_ms: int
+    def __init__(self, key: _Optional[bytes] = ..., amount: _Optional[int] = ..., wait_ms: _Optional[int] = ...) -> None: ...
 
 class Get(_message.Message):
     __slots__ = ("keys",)

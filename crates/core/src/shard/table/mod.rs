@@ -74,7 +74,7 @@ pub struct Totals {
 impl Totals {
     /// What a transaction counts for.
     fn of(slot: &Slot) -> [usize; 3] {
-        [slot.lease.is_some().into(), slot.state.locks.size().held, slot.state.memory()]
+        [slot.lease.is_some().into(), slot.state.locks.size().held + slot.state.counters.len(), slot.state.memory()]
     }
 
     fn change(&mut self, txn: TxnId, from: [usize; 3], to: [usize; 3]) {
@@ -171,6 +171,7 @@ impl LockTable {
         }
         let state = Arc::make_mut(&mut slot.state);
         state.locks.truncate(keep);
+        state.counters.clear();
         (state.verdict, slot.lease) = (Some(verdict), None);
         self.totals.change(txn, before, Totals::of(&slot));
         self.txns.slots.insert(txn, slot);

@@ -1,7 +1,9 @@
 //! All that one transaction has on a shard.
 
+use super::blob::Blob;
 use super::locks::{Locks, RowLock};
 use crate::machine::Caller;
+use crate::shard::counter::SHARE_BYTES;
 use crate::shard::detach::Detached;
 use crate::shard::effect::Record;
 use crate::shard::flush_hint::FlushHint;
@@ -57,6 +59,8 @@ pub struct TxnState {
     pub demoted: bool,
     /// Only a transaction that takes several steps to clear is still here with its verdict.
     pub verdict: Option<Verdict>,
+    /// The keys of the counters that it has a share in.
+    pub counters: Vec<Blob>,
     /// A checkpoint has them one by one, after the rest.
     #[serde(skip)]
     pub locks: Locks,
@@ -82,6 +86,7 @@ impl TxnState {
             lowest_vote: Timestamp::NONE,
             demoted: false,
             verdict: None,
+            counters: Vec::new(),
             locks: Locks::default(),
             commits_above: Timestamp::NONE,
             yields_to: None,
@@ -90,7 +95,8 @@ impl TxnState {
     }
 
     pub fn memory(&self) -> usize {
-        TXN_BYTES + self.locks.size().memory + self.detached().map_or(0, Detached::bytes)
+        let shares: usize = self.counters.iter().map(|key| SHARE_BYTES + key.len()).sum();
+        TXN_BYTES + self.locks.size().memory + shares + self.detached().map_or(0, Detached::bytes)
     }
 
     pub fn detached(&self) -> Option<&Detached> {

@@ -48,7 +48,7 @@ fn a_collected_deletion_does_not_hide_a_conflict() {
     rig.advance(10);
     rig.rows.entries.retain(|_, all| !crate::rows::expired(&all[all.len() - 1], safe_point));
 
-    let writes = vec![Mutation { key: SEAT, value: Some("lost update".into()), held: false }];
+    let writes = vec![Mutation { key: SEAT, value: Some("lost update".into()), delta: None, held: false }];
     rig.send(
         1,
         Request::Commit(Commit {
@@ -69,7 +69,7 @@ fn an_overloaded_shard_refuses_a_commit_that_would_begin_a_transaction() {
     rig.lock(txn(1, 0), Expect::Any);
     rig.settle();
     let commit = |rig: &mut Rig, txn: Txn, one_shot: bool| {
-        let writes = vec![Mutation { key: SEAT, value: Some("ann".into()), held: !one_shot }];
+        let writes = vec![Mutation { key: SEAT, value: Some("ann".into()), delta: None, held: !one_shot }];
         let commit =
             Commit { txn, start_ts: rig.timestamp(), min_commit: Timestamp::NONE, writes, carried: vec![], one_shot };
         rig.with(|shard, cx| shard.request(&Context { shed: Shed::ALL, ..*cx }, reply_to(1), Request::Commit(commit)))
@@ -100,7 +100,8 @@ fn a_lock_request_that_fills_a_frame_makes_no_entry_too_large_to_replicate() {
 fn nor_does_a_prewrite() {
     let mut rig = Rig::new();
     let value = Some(Value::from(vec![0; MAX_VALUE_BYTES - 100]));
-    let write = |number: usize| Mutation { key: number.to_string().into(), value: value.clone(), held: false };
+    let write =
+        |number: usize| Mutation { key: number.to_string().into(), value: value.clone(), delta: None, held: false };
     for (number, rows) in [(1, 0..1), (2, 1..1 + MAX_FRAME_BYTES / MAX_VALUE_BYTES)] {
         let (start_ts, writes) = (rig.timestamp(), rows.map(write).collect());
         rig.send(number, Request::Prewrite(Prewrite { txn: txn(number, 1), start_ts, writes }));
@@ -116,7 +117,9 @@ fn watches_and_verdicts_of_a_storm_come_in_messages_that_a_peer_accepts() {
     const STORM: u64 = 200_000;
     let mut rig = Rig::new();
     let guest = |number| Txn { id: TxnId { coordinator: u64::MAX, number }, primary: 1, lease_ms: MIN_LEASE_MS };
-    (0..STORM).for_each(|number| rig.send(0, Request::Release(Release { txn: guest(number), seq: 1, keys: vec![] })));
+    (0..STORM).for_each(|number| {
+        rig.send(0, Request::Release(Release { txn: guest(number), seq: 1, keys: vec![], shares: Vec::new() }))
+    });
     let txns = (STORM..2 * STORM).map(|number| guest(number).id).collect();
     rig.with(|shard, cx| shard.message(cx, GroupMessage::Watch { from: 1, txns, route: Route::Leader })).unwrap();
     rig.now += u64::from(MIN_LEASE_MS);

@@ -21,7 +21,7 @@ fn lock(rig: &mut Rig, txn: Txn, keys: impl Iterator<Item = Key>) -> Option<Resp
 }
 
 fn prewrite(rig: &mut Rig, txn: Txn) {
-    let write = |number| Mutation { key: key(number), value: Some("new".into()), held: false };
+    let write = |number| Mutation { key: key(number), value: Some("new".into()), delta: None, held: false };
     for writes in Vec::from_iter((0..ROWS).map(write)).chunks(1_000) {
         rig.send(1, Request::Prewrite(Prewrite { txn, start_ts: rig.timestamp(), writes: writes.into() }));
         assert!(matches!(only_reply(rig), Response::Prewritten { .. }));

@@ -1,0 +1,106 @@
+//! `add` and `take`, through the library against real processes.
+
+mod client_support;
+#[allow(dead_code)]
+#[path = "../../client/examples/general_admission.rs"]
+mod general_admission;
+
+use client_support::{Store, some};
+use leasehold::{Error, Range, Transaction};
+use tokio::task::JoinSet;
+
+async fn begin(store: &Store) -> Transaction {
+    store.db.begin().await.unwrap()
+}
+
+async fn add(store: &Store, key: &str, amount: i64) -> Result<(), Error> {
+    let mut txn = begin(store).await;
+    txn.add(key, amount);
+    txn.commit().await.map(drop)
+}
+
+#[tokio::test]
+async fn the_example_sells_each_ticket_once() {
+    use general_admission::{LEFT, TAKINGS, buy};
+    let store = Store::replicated().await;
+    store.put(LEFT, "101").await;
+    let mut buyers = JoinSet::new();
+    for buyer in 0..200 {
+        let db = store.db.clone();
+        buyers.spawn(async move { buy(&db, &buyer.to_string(), 2).await.unwrap() });
+    }
+    assert_eq!(buyers.join_all().await.into_iter().filter(|&bought| bought).count(), 50);
+    assert_eq!((store.get(LEFT).await, store.get(TAKINGS).await), (some("1"), some("4000")));
+    store.until(0, 0).await;
+}
+
+#[tokio::test]
+async fn a_transaction_sees_its_own_deltas_and_mixes_them_with_locks_and_writes() {
+    let store = Store::small().await;
+    store.put("b", "10").await;
+    let mut txn = begin(&store).await;
+    txn.add("a", 1);
+    txn.take("b", 4).await.unwrap();
+    txn.put("c", "7");
+    txn.add("c", -2);
+    txn.add("d", 5);
+    txn.put("d", "replaced");
+    let seen = ["1", "6", "5", "replaced"].map(some);
+    assert_eq!(txn.batch_get(["a", "b", "c", "d"]).await.unwrap(), seen);
+    let rows = txn.scan(Range::default(), 10).await.unwrap();
+    assert_eq!(rows.into_iter().map(|(_, value)| Some(value)).collect::<Vec<_>>(), seen);
+
+    assert_eq!(txn.take("c", 6).await, Err(Error::Insufficient { key: "c".into() }));
+    assert_eq!(txn.take("b", 7).await, Err(Error::Insufficient { key: "b".into() }));
+    assert_eq!(txn.lock(["a", "b"]).await.unwrap(), seen[..2]);
+    txn.take("b", 6).await.unwrap();
+    txn.commit().await.unwrap();
+    assert_eq!(
+        begin(&store).await.batch_get(["a", "b", "c", "d"]).await.unwrap(),
+        ["1", "0", "5", "replaced"].map(some)
+    );
+}
+
+#[tokio::test]
+async fn what_cannot_be_added_fails_the_whole_commit() {
+    let store = Store::small().await;
+    let (other, largest) = (store.key("other", 0), i64::MAX.to_string());
+    for (shard, value, cause) in
+        [(0, "ann", "decimal"), (1, "1.5", "decimal"), (0, &*largest, "overflow"), (1, &*largest, "overflow")]
+    {
+        let key = store.key("counter", shard);
+        store.put(&key, value).await;
+        let mut txn = begin(&store).await;
+        txn.lock([&other]).await.unwrap();
+        txn.put(&other, "written");
+        txn.add(&key, 1);
+        let refusal = txn.commit().await.unwrap_err();
+        assert!(matches!(&refusal, Error::Invalid(why) if why.contains(cause)), "{refusal}");
+        assert_eq!((store.get(&key).await, store.get(&other).await), (some(value), None));
+    }
+    assert!(matches!(begin(&store).await.take("k", u64::MAX).await, Err(Error::Invalid(_))));
+}
+
+#[tokio::test]
+async fn a_negative_add_may_go_below_zero_but_not_into_a_reservation() {
+    let store = Store::small().await;
+    add(&store, "left", 5).await.unwrap();
+    let mut ann = begin(&store).await;
+    ann.take("left", 3).await.unwrap();
+    assert_eq!(add(&store, "left", -3).await, Err(Error::Insufficient { key: "left".into() }));
+    add(&store, "left", -2).await.unwrap();
+    ann.commit().await.unwrap();
+    add(&store, "left", -3).await.unwrap();
+    assert_eq!(store.get("left").await, some("-3"));
+}
+
+#[tokio::test]
+async fn a_transaction_may_have_thousands_of_counters() {
+    let store = Store::small().await;
+    let keys: Vec<_> = (0..leasehold::limits::MAX_COUNTERS).map(|n| format!("{{one}}{n}")).collect();
+    let mut txn = begin(&store).await;
+    keys.iter().for_each(|key| txn.add(key, 2));
+    assert!(matches!(txn.try_add("one more", 1), Err(Error::Invalid(_))));
+    txn.commit().await.unwrap();
+    assert_eq!(begin(&store).await.batch_get(&keys).await.unwrap(), vec![some("2"); keys.len()]);
+}

@@ -1,0 +1,105 @@
+//! What a transaction adds to and takes from counters.
+//!
+//! Invariant: a key has a write or a delta, never both.
+//!
+//! Where the transaction knows the row, because it holds or has written it, a delta is a plain write of the sum.
+
+use super::Transaction;
+use crate::*;
+use leasehold_proto::limits::MAX_COUNTERS;
+use leasehold_proto::*;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Counter {
+    /// What the commit will add. `None` once a write has replaced it.
+    pub delta: Option<i64>,
+    /// What the row's shard has reserved, if it has granted a share.
+    pub reserved: Option<u64>,
+}
+
+/// What a change to a counter comes to.
+enum Sum {
+    Value(i64),
+    Delta(i64),
+}
+
+impl Transaction {
+    pub fn add(&mut self, key: Key, amount: i64) -> Result<(), Error> {
+        match self.sum(&key, amount)? {
+            Sum::Value(value) => self.write(key, Some(counter::spell(value))),
+            Sum::Delta(delta) => {
+                self.counters.entry(key).or_default().delta = Some(delta);
+                Ok(())
+            }
+        }
+    }
+
+    /// What the row's shard must have reserved in all before `amount` is taken, unless it need not be asked.
+    pub fn to_reserve(&self, key: &Key, amount: i64) -> Result<Option<u64>, Error> {
+        match self.sum(key, -amount)? {
+            Sum::Value(value) if value < 0 && amount > 0 => Err(Error::Insufficient { key: key.clone() }),
+            Sum::Value(_) => Ok(None),
+            Sum::Delta(delta) => {
+                let needed = if amount > 0 { delta.min(0).unsigned_abs() } else { 0 };
+                Ok(Some(needed).filter(|_| self.reserved(key) < Some(needed)))
+            }
+        }
+    }
+
+    /// Once the shard has reserved what [`Transaction::to_reserve`] asked for.
+    pub fn take(&mut self, key: Key, amount: i64) -> Result<(), Error> {
+        if let Some(reserved) = self.to_reserve(&key, amount)? {
+            self.counters.entry(key.clone()).or_default().reserved = Some(reserved);
+        }
+        self.add(key, -amount)
+    }
+
+    fn sum(&self, key: &Key, amount: i64) -> Result<Sum, Error> {
+        self.options.permissions().write([key])?;
+        self.check_usable()?;
+        check_key(key)?;
+        let sum = |number: i64| number.checked_add(amount).ok_or_else(|| Error::Invalid(counter::overflow(key)));
+        if let Some(value) = self.known(key) {
+            return sum(counter::parse(key, value.as_deref()).map_err(Error::Invalid)?).map(Sum::Value);
+        }
+        if self.counters.len() >= MAX_COUNTERS && !self.counters.contains_key(key) {
+            return Err(Error::Invalid(counter::too_many()));
+        }
+        sum(self.delta(key).unwrap_or(0)).map(Sum::Delta)
+    }
+
+    pub fn delta(&self, key: &Key) -> Option<i64> {
+        self.counters.get(key)?.delta
+    }
+
+    pub fn reserved(&self, key: &Key) -> Option<u64> {
+        self.counters.get(key)?.reserved
+    }
+
+    pub fn deltas(&self) -> impl Iterator<Item = (&Key, i64)> {
+        self.counters.iter().filter_map(|(key, counter)| Some((key, counter.delta?)))
+    }
+
+    /// Somebody could be waiting for it.
+    pub fn holds_any(&self) -> bool {
+        !self.held.is_empty() || self.counters.values().any(|counter| counter.reserved.is_some())
+    }
+
+    /// What the transaction sees in a row with this committed value. A delta that the commit will refuse is left out.
+    pub fn with_delta(&self, key: &Key, value: Option<Value>) -> Option<Value> {
+        self.sum_with(key, &value).or(value)
+    }
+
+    fn sum_with(&self, key: &Key, value: &Option<Value>) -> Option<Value> {
+        let delta = self.delta(key)?;
+        counter::parse(key, value.as_deref()).ok()?.checked_add(delta).map(counter::spell)
+    }
+
+    /// The row has just been locked. If the delta cannot become a write, the commit says why.
+    pub(super) fn settle_delta(&mut self, key: &Key) {
+        if let Some(sum) = self.held.get(key).and_then(|value| self.sum_with(key, value)) {
+            _ = self.write(key.clone(), Some(sum));
+        }
+    }
+}
