@@ -9,6 +9,16 @@ use std::collections::BTreeMap;
 /// A transaction's writes. `None` deletes.
 pub type Writes = BTreeMap<Key, Option<Value>>;
 
+/// A counter's value, unless the row holds something else.
+pub fn number(value: Option<&Value>) -> Option<i64> {
+    value.map_or(Some(0), |value| String::from_utf8_lossy(value).parse().ok())
+}
+
+/// A row that holds no number stays as it is.
+pub fn plus(value: Option<Value>, delta: i64) -> Option<Value> {
+    number(value.as_ref()).and_then(|number| number.checked_add(delta)).map(|sum| sum.to_string().into()).or(value)
+}
+
 #[derive(Default)]
 pub struct History {
     pub txns: Vec<TxnRecord>,
@@ -50,6 +60,11 @@ pub struct TxnRecord {
     /// When each call began and ended, if it had no lock to wait for.
     pub prompt_calls: Vec<(Micros, Micros)>,
     pub writes: Writes,
+    /// What it adds to the rows that it has not written, less what it takes.
+    pub deltas: BTreeMap<Key, i64>,
+    pub added_to: Vec<Key>,
+    /// The counters that it was told it has taken from, and since when.
+    pub reservations: Vec<(Key, Micros)>,
     /// When the application asked to commit or roll back, or dropped it.
     pub let_go: Option<Micros>,
     /// When its coordinator stopped caring for it.
@@ -90,6 +105,7 @@ pub struct Read {
     pub seen: Seen,
     /// What the transaction itself had written by then.
     pub own: Writes,
+    pub own_deltas: BTreeMap<Key, i64>,
 }
 
 #[derive(Clone, Debug)]
@@ -164,6 +180,22 @@ impl History {
 }
 
 impl TxnRecord {
+    pub fn count(&mut self, key: Key, amount: i64) {
+        match self.writes.get_mut(&key) {
+            Some(written) => *written = plus(written.take(), amount),
+            None => *self.deltas.entry(key).or_default() += amount,
+        }
+    }
+
+    pub fn changes_rows(&self) -> bool {
+        !self.writes.is_empty() || !self.deltas.is_empty()
+    }
+
+    /// When it was first told that it holds or has reserved something.
+    pub fn first_grant(&self) -> Option<Micros> {
+        self.locks.iter().chain(&self.reservations).map(|&(_, when)| when).min()
+    }
+
     /// Whether its lease rests on this owner alone, from this moment on.
     pub fn is_owned_from(&self, moment: Micros) -> bool {
         self.resumed.unwrap_or(self.began) <= moment && self.detach.is_none()

@@ -52,6 +52,14 @@ fn stormy_and_echoing_seeds_keep_every_promise() {
 }
 
 #[test]
+fn counters_keep_every_promise() {
+    let tally = run_all(Shape::Counting, 0..40);
+    for what in ["judged: deltas", "judged: reservations", "insufficient"] {
+        assert!(tally.get(what) > 0, "no seed has any of: {what}");
+    }
+}
+
+#[test]
 fn sick_nodes_break_no_promise() {
     assert!(run_all(Shape::Sick, 0..30).get("fault: node sick") > 0);
 }

@@ -45,6 +45,11 @@ fn costs() {
 }
 
 #[test]
+fn counters() {
+    tell_all("counters");
+}
+
+#[test]
 fn holds() {
     tell_all("holds");
 }

@@ -65,7 +65,7 @@ pub fn promised(timeline: &Timeline, shards: [GroupId; 2], from: Micros, lease: 
 impl Run<'_> {
     fn decided(&self, txn: &TxnRecord, silence: Spell, findings: &mut Findings) {
         if let (Some(&(id, primary)), Some((_, decided))) = (txn.identities.last(), self.history.verdict(txn))
-            && txn.locks.first().is_some_and(|(_, granted)| *granted <= silence.from)
+            && txn.first_grant().is_some_and(|granted| granted <= silence.from)
             && decided.min(silence.until) > silence.from + lease(txn) + HANDOFF
             && promised(self.timeline, [primary; 2], silence.from, lease(txn))
         {

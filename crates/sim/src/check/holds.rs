@@ -136,7 +136,7 @@ impl Hold<'_> {
             findings
                 .broken(Promise::Kept, format!("{id} got {verdict:?} at {}, which nobody had asked for", At(decided)));
         }
-        if let (Verdict::Committed(_), Some(limit), Some(&(_, granted))) = (verdict, limit, self.txn.locks.first())
+        if let (Verdict::Committed(_), Some(limit), Some(granted)) = (verdict, limit, self.txn.first_grant())
             && self
                 .history
                 .commit_arrived(self.txn)

@@ -49,21 +49,21 @@ impl Run<'_> {
         }
         let taken = match verdict {
             Verdict::RolledBack { reason: AbortReason::Expired, .. } => true,
-            Verdict::RolledBack { reason: AbortReason::NeverOpened, .. } => !txn.locks.is_empty(),
+            Verdict::RolledBack { reason: AbortReason::NeverOpened, .. } => txn.first_grant().is_some(),
             _ => false,
         };
         if taken {
             let evidence =
                 format!("{} kept reaching shard {primary}, yet got {verdict:?} at {}", name(txn), At(decided));
             findings.broken(Promise::Kept, evidence);
-        } else if txn.locks.first().is_some_and(|(_, granted)| granted + lease(txn) < decided) {
+        } else if txn.first_grant().is_some_and(|granted| granted + lease(txn) < decided) {
             findings.tally.count("judged: locks kept past a lease");
         }
     }
 
     /// A holder that falls silent before it asks to commit or detach, and stays so for too long, can do neither.
     fn no_zombie(&self, txn: &TxnRecord, silence: &Spell, findings: &mut Findings) {
-        let (Some(&(_, primary)), Some((_, granted))) = (txn.identities.last(), txn.locks.first()) else { return };
+        let (Some(&(_, primary)), Some(granted)) = (txn.identities.last(), txn.first_grant()) else { return };
         let due = silence.from + lease(txn);
         let sound = self.timeline.majority(primary, silence.from.saturating_sub(SECOND), due + HANDOFF);
         // A clock that stood still may be behind until it next hears a peer.
@@ -76,7 +76,7 @@ impl Run<'_> {
         let detach = txn.detach.as_ref();
         let asked = detach.map(|detach| detach.asked).or(self.history.commit_arrived(txn)).or(txn.let_go);
         let woke = asked.is_some_and(|when| when >= limit);
-        if *granted > silence.from || silence.until < limit || !woke {
+        if granted > silence.from || silence.until < limit || !woke {
             return;
         }
         findings.tally.count("judged: zombies");

@@ -1,11 +1,13 @@
 //! Judges a finished run against the promises. Nothing here shares logic with the store.
 
+mod counters;
 mod freed;
 mod holds;
 mod leases;
 mod outcomes;
 mod service;
 mod snapshots;
+mod versions;
 
 pub use freed::{ELECTION, HANDOFF, HANDOVER, LAST_LOOK};
 
@@ -75,7 +77,9 @@ impl Findings {
 
 pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     outcomes::check(history, findings);
-    snapshots::check(history, findings);
+    let versions = versions::Versions::new(history);
+    snapshots::check(history, &versions, findings);
+    counters::check(history, &versions, findings);
     freed::check(history, timeline, findings);
     leases::check(history, timeline, findings);
     holds::check(history, timeline, findings);

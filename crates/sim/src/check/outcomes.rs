@@ -29,7 +29,7 @@ fn told_the_verdict(history: &History, txn: &TxnRecord, findings: &mut Findings)
         findings.broken(Promise::Durable, format!("{id} was acknowledged at {}, before two disks had it", At(when)));
     }
     // With nothing to write there is nothing to decide.
-    for &(told, when) in txn.told.iter().filter(|_| !txn.writes.is_empty()) {
+    for &(told, when) in txn.told.iter().filter(|_| txn.changes_rows()) {
         findings.tally.count("judged: outcomes");
         let promise = match (told, committed) {
             (Told::Committed(at), Some(truth)) if at == truth => continue,

@@ -32,7 +32,7 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                 // A transaction that lives and reaches the cluster holds its history.
                 Error::TooOld => !txn.historic && history.verdict(txn).is_none_or(|it| it.1 > *when) && undisturbed(),
                 // Calls alone never deadlock: it takes a lock from an earlier one, or a commit's staged writes.
-                Error::Deadlock => txn.locks.iter().map(|it| it.1).chain(txn.let_go).all(|held| held >= *when),
+                Error::Deadlock => txn.first_grant().into_iter().chain(txn.let_go).all(|held| held >= *when),
                 _ => false,
             };
             if groundless {

@@ -1,55 +1,30 @@
 //! P3: every read is the committed state at its transaction's start timestamp, whether or not that
 //! transaction went on to commit, and that timestamp is past every commit acknowledged before.
 
+use super::versions::{Version, Versions};
 use super::{Findings, Promise, name};
-use crate::history::{History, Read, Refusal, Seen, TxnRecord};
+use crate::history::{History, Read, Refusal, Seen, TxnRecord, plus};
 use crate::time::{At, Micros};
 use leasehold_proto::{Key, Timestamp, Value};
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::collections::BTreeSet;
+use std::ops::{Bound, RangeBounds};
 
-/// The committed versions of every row, oldest first.
-struct Versions<'a>(BTreeMap<&'a Key, Vec<Version<'a>>>);
-
-struct Version<'a> {
-    at: Timestamp,
-    value: Option<&'a Value>,
-    writer: &'a TxnRecord,
-}
-
-impl<'a> Versions<'a> {
-    fn new(history: &'a History) -> Self {
-        let mut rows: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for writer in &history.txns {
-            let Some(at) = history.committed_at(writer) else { continue };
-            for (key, value) in &writer.writes {
-                rows.entry(key).or_default().push(Version { at, value: value.as_ref(), writer });
-            }
-        }
-        rows.values_mut().for_each(|versions| versions.sort_by_key(|version| version.at));
-        Versions(rows)
-    }
-
-    fn of(&self, key: &Key) -> &[Version<'a>] {
-        self.0.get(key).map_or(&[], Vec::as_slice)
-    }
-
-    /// What `read` should have shown of this row.
-    fn expected(&self, key: &Key, at: Timestamp, read: &'a Read) -> Option<&'a Value> {
-        match read.own.get(key) {
-            Some(own) => own.as_ref(),
-            None => self.of(key).iter().rfind(|version| version.at <= at)?.value,
-        }
+/// What `read` should have shown of this row.
+fn expected(versions: &Versions, key: &Key, at: Timestamp, read: &Read) -> Option<Value> {
+    let committed = versions.value(key, at).cloned();
+    match (read.own.get(key), read.own_deltas.get(key)) {
+        (Some(own), _) => own.clone(),
+        (None, Some(&delta)) => plus(committed, delta),
+        (None, None) => committed,
     }
 }
 
-pub fn check(history: &History, findings: &mut Findings) {
-    let versions = Versions::new(history);
+pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
     let acknowledged = acknowledgements(history);
     for txn in &history.txns {
-        txn.refusals.iter().for_each(|refusal| refused_rightly(history, &versions, txn, refusal, findings));
+        txn.refusals.iter().for_each(|refusal| refused_rightly(history, versions, txn, refusal, findings));
         if let Some(committed) = history.committed_at(txn).filter(|_| !txn.is_handed_on()) {
-            wrote_past_nobody(&versions, txn, committed, findings);
+            wrote_past_nobody(versions, txn, committed, findings);
         }
         let Some(start) = txn.start_ts() else { continue };
         if txn.pinned && txn.reads[0].at != start {
@@ -60,9 +35,7 @@ pub fn check(history: &History, findings: &mut Findings) {
         }
         for read in &txn.reads {
             // A start timestamp may move, but only to where the earlier reads still hold.
-            BTreeSet::from([read.at, start])
-                .into_iter()
-                .for_each(|at| read_rightly(&versions, txn, read, at, findings));
+            BTreeSet::from([read.at, start]).into_iter().for_each(|at| read_rightly(versions, txn, read, at, findings));
         }
         let earlier =
             acknowledged.partition_point(|&(when, ..)| when < txn.began && !txn.historic && txn.resumed.is_none());
@@ -76,7 +49,7 @@ pub fn check(history: &History, findings: &mut Findings) {
 
 /// The acknowledgements that set a new highest timestamp, in order of time.
 fn acknowledgements(history: &History) -> Vec<(Micros, Timestamp, &TxnRecord)> {
-    let writers = history.txns.iter().filter(|txn| !txn.writes.is_empty());
+    let writers = history.txns.iter().filter(|txn| txn.changes_rows());
     let mut all: Vec<_> =
         writers.filter_map(|txn| Some((txn.acknowledged()?, history.committed_at(txn)?, txn))).collect();
     all.sort_by_key(|acknowledgement| acknowledgement.0);
@@ -84,20 +57,21 @@ fn acknowledgements(history: &History) -> Vec<(Micros, Timestamp, &TxnRecord)> {
     all
 }
 
-fn read_rightly<'a>(versions: &Versions<'a>, txn: &TxnRecord, read: &'a Read, at: Timestamp, findings: &mut Findings) {
+fn read_rightly(versions: &Versions, txn: &TxnRecord, read: &Read, at: Timestamp, findings: &mut Findings) {
     findings.tally.count("judged: reads");
     let wrong = match &read.seen {
         Seen::Nothing => None,
         Seen::Value(key, value) => {
-            let expected = versions.expected(key, at, read);
-            (expected != value.as_ref()).then(|| format!("{key:?} as {value:?}, not {expected:?}"))
+            let expected = expected(versions, key, at, read);
+            (expected != *value).then(|| format!("{key:?} as {value:?}, not {expected:?}"))
         }
         Seen::Range { start, end, limit, rows } => {
             let range = (Bound::Included(start), end.as_ref().map_or(Bound::Unbounded, Bound::Excluded));
             let committed = versions.0.range::<&Key, _>(range).map(|(&key, _)| key);
-            let keys: BTreeSet<_> = committed.chain(read.own.range::<Key, _>(range).map(|(key, _)| key)).collect();
-            let present =
-                keys.into_iter().filter_map(|key| Some((key.clone(), versions.expected(key, at, read)?.clone())));
+            let own =
+                read.own.keys().chain(read.own_deltas.keys()).filter(|key| RangeBounds::<Key>::contains(&range, *key));
+            let keys: BTreeSet<_> = committed.chain(own).collect();
+            let present = keys.into_iter().filter_map(|key| Some((key.clone(), expected(versions, key, at, read)?)));
             let expected: Vec<_> = present.take(*limit).collect();
             (expected != *rows).then(|| {
                 let same = expected.iter().zip(rows).take_while(|(expected, row)| expected == row).count();
@@ -113,7 +87,7 @@ fn read_rightly<'a>(versions: &Versions<'a>, txn: &TxnRecord, read: &'a Read, at
 /// No other commit touches a row that this one wrote or held, between its start and its commit.
 fn wrote_past_nobody(versions: &Versions, txn: &TxnRecord, committed: Timestamp, findings: &mut Findings) {
     let start = txn.start_ts();
-    if start.is_some_and(|start| start >= committed) && !txn.writes.is_empty() {
+    if start.is_some_and(|start| start >= committed) && txn.changes_rows() {
         findings.broken(Promise::Snapshots, format!("{} committed at {committed}, not above its start", name(txn)));
     }
     for key in txn.writes.keys().chain(txn.locks.iter().map(|(key, _)| key)) {
@@ -138,7 +112,7 @@ fn refused_rightly(
     let versions = versions.of(&refusal.key);
     let oldest = versions.iter().rposition(|it| it.writer.acknowledged().is_some_and(|when| when < txn.began));
     let decided = |it: &&Version| history.undecided_until(it.writer) <= refusal.answered;
-    let candidates = versions[oldest.unwrap_or(0)..].iter().filter(decided).map(|version| version.value);
+    let candidates = versions[oldest.unwrap_or(0)..].iter().filter(decided).map(|version| version.value.as_ref());
     if candidates.chain(oldest.is_none().then_some(None)).all(|value| refusal.expected.allows(value.map(|it| &it[..])))
     {
         let Refusal { key, expected, answered } = refusal;

@@ -6,6 +6,7 @@
 //! | `begin [pinned] [lease:2s] [hold:9s] [as of bob]` | Drops the last transaction, and begins another |
 //! | `lock KEY[=VALUE\|=free].. [wait:3s]` | Waits a minute unless told otherwise |
 //! | `take N of KEY..` | Skips locked rows |
+//! | `add N to KEY`, `take N from KEY` | Change a counter |
 //! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes |
 //! | `commit`, `rollback`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
@@ -73,6 +74,10 @@ impl Story {
             ["take", limit, "of", ref keys @ ..] => {
                 Op::SkipLocked { keys: keys.iter().map(expectation).collect(), limit: limit.parse().expect("a number") }
             }
+            ["take", amount, "from", name] => {
+                Op::Take { key: key(name), amount: amount.parse().expect("a number"), wait }
+            }
+            ["add", amount, "to", name] => return self.world.add(txn, key(name), amount.parse().expect("a number")),
             ["get", ref keys @ ..] => Op::Get(keys.iter().map(|word| key(word)).collect()),
             ["scan"] => Op::Scan { start: Key::new(), end: None, limit: 100 },
             ["scan", shard] => {
@@ -169,6 +174,7 @@ impl Story {
             }
             (_, Ok(Answer::Rows(rows))) => format!("reads {}", words::rows(rows.iter().map(|(k, v)| (k, Some(v))))),
             (Op::Commit { .. }, Ok(_)) => "committed".into(),
+            (Op::Take { key, amount, .. }, Ok(_)) => format!("has {amount} from {}", plain(&key)),
             (Op::Rollback, Ok(_)) => "rolled back".into(),
             (_, Ok(Answer::Outcome(Outcome::Committed(_)))) => "learns that it committed".into(),
             (_, Ok(Answer::Outcome(Outcome::RolledBack(why)))) => format!("learns that it {}", words::rolled_back(why)),

@@ -169,7 +169,8 @@ impl Story {
         for (inspection, shard) in self.world.history.inspections[first..].iter().zip(words::SHARDS) {
             lines.extend(inspection.locks.is_none().then(|| format!("{shard}: no answer")));
             for lock in inspection.locks.iter().flatten() {
-                let how = if lock.prewritten { "prewritten" } else { "held" };
+                let held = lock.reserved.map_or("held".into(), |reserved| format!("{reserved} reserved"));
+                let how = if lock.prewritten { "prewritten" } else { &held };
                 let mut names: Vec<_> = lock.waiters.iter().map(|&id| self.name_of(id)).collect();
                 names.dedup();
                 let line = if names.is_empty() { String::new() } else { format!("; {} waiting: ", lock.waiting) };

@@ -70,6 +70,10 @@ impl Run {
                     self.write(txn, key);
                     continue;
                 }
+                Some(Action::Add(key, amount)) => {
+                    self.world.add(txn, key, amount);
+                    continue;
+                }
                 Some(Action::WriteHeld) => {
                     for (key, _) in self.world.history.txns[txn].locks.clone() {
                         if self.world.rng.random_ratio(5, 6) {
@@ -114,12 +118,15 @@ impl Run {
         self.cue_worker(index, 0);
     }
 
-    /// Every value is unique, so that a wrong read names its writer.
+    /// Every value but a counter's is unique, so that a wrong read names its writer.
     fn write(&mut self, txn: TxnIndex, key: Key) {
         let rng = &mut self.world.rng;
         let mut value = format!("t{txn}.{}", self.world.history.txns[txn].writes.len()).into_bytes();
         if rng.random_bool(self.mix.large_value) {
             value.resize(600 << 10, b'.');
+        }
+        if self.mix.counting && rng.random_ratio(19, 20) {
+            value = rng.random_range(0..20).to_string().into_bytes();
         }
         let value = rng.random_ratio(4, 5).then(|| Value::from(value));
         self.world.write(txn, key, value);

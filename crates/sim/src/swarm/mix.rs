@@ -24,6 +24,8 @@ pub enum Shape {
     Echoing,
     /// Half of the faults of nodes are a slow processor, disk or network, or the loss of large packets.
     Sick,
+    /// A small, stormy or echoing run in which most rows hold numbers and most transactions add to them or take from them.
+    Counting,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -37,6 +39,7 @@ pub struct Mix {
     pub workers_per_app: usize,
     pub keys: Vec<Key>,
     pub kinds: Vec<Kind>,
+    pub counting: bool,
     pub lease_ms: u32,
     /// The longest pause between a worker's transactions.
     pub think: Micros,
@@ -112,6 +115,13 @@ impl Mix {
                 let sick = vec![NodeFault::Sick; small.node_faults.len().max(1)];
                 Mix { node_faults: [sick, small.node_faults.clone()].concat(), ..small }
             }
+            Shape::Counting => {
+                let base = pick(rng, &[Shape::Small, Shape::Stormy, Shape::Echoing, Shape::Echoing]);
+                let base = Mix::draw(rng, base);
+                let counting = vec![Kind::Counting; base.kinds.len() * pick(rng, &[1, 2, 6])];
+                let kinds = [&base.kinds[..], &counting, &[Kind::Reader, Kind::Erratic]].concat();
+                Mix { kinds, counting: true, think: base.think / pick(rng, &[1, 4]), ..base }
+            }
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
                 length: 20 * SECOND,
@@ -165,6 +175,7 @@ impl Mix {
             workers_per_app,
             keys: keys(pick(rng, &[2, 4, 6, 10, 24]), pick(rng, &[1, 2])),
             kinds: some(rng, &Kind::ALL),
+            counting: false,
             lease_ms: pick(rng, &[2_000, 2_000, 2_000, 3_000, 5_000]),
             think: pick(rng, &[15, 60, 150]) * stretch * MS * (apps * workers_per_app) as u64,
             long_hold: pick(rng, &[0.0, 0.02, 0.15]),

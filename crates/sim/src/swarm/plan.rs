@@ -36,6 +36,8 @@ pub enum Kind {
     Erratic,
     /// Locks, reads other rows, and after a while locks and writes more. Only some shapes draw it.
     Browsing,
+    /// Takes from counters and adds to them, beside a lock or not. Only one shape draws it.
+    Counting,
 }
 
 impl Kind {
@@ -65,6 +67,7 @@ pub enum Action {
     /// Cancels the operation if it takes longer than this.
     Impatiently(Op, Micros),
     Write(Key),
+    Add(Key, i64),
     /// Writes most of the keys that the transaction holds.
     WriteHeld,
     Sleep(Micros),
@@ -97,6 +100,11 @@ impl Planner<'_> {
             Kind::TwoCalls => vec![self.lock(0.1), self.hold(), self.lock(0.1), WriteHeld, self.finish()],
             Kind::Browsing => {
                 vec![self.lock(0.0), self.read(), self.hold(), self.lock(0.0), WriteHeld, self.write(), self.finish()]
+            }
+            Kind::Counting => {
+                let first = if self.rng.random() { self.lock(0.0) } else { self.count() };
+                let hold = if self.rng.random() { self.hold() } else { self.count() };
+                vec![first, self.count(), hold, WriteHeld, self.finish()]
             }
             Kind::Insistent => {
                 let op = Op::Lock { keys: self.expectations(0.0), wait: self.wait() };
@@ -161,6 +169,9 @@ impl Planner<'_> {
     }
 
     fn anything(&mut self) -> Action {
+        if self.mix.counting && self.rng.random() {
+            return self.count();
+        }
         match self.rng.random_range(0..10) {
             0..3 => self.lock(0.2),
             3 => self.skip_locked(),
@@ -229,6 +240,17 @@ impl Planner<'_> {
 
     fn write(&mut self) -> Action {
         Action::Write(pick(self.rng, &self.mix.keys))
+    }
+
+    /// Most go to the first two keys, so that shares meet.
+    fn count(&mut self) -> Action {
+        let keys = if self.rng.random_ratio(3, 4) { &self.mix.keys[..2] } else { &self.mix.keys[..] };
+        let key = pick(self.rng, keys);
+        if self.rng.random() {
+            return Action::Add(key, self.rng.random_range(-3..8));
+        }
+        let op = Op::Take { key, amount: self.rng.random_range(0..7), wait: self.wait() };
+        self.run(op)
     }
 
     fn nap(&mut self) -> Action {

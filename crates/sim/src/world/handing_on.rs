@@ -38,9 +38,24 @@ impl World {
         let old = self.history.txns.iter_mut().rfind(gave_it).expect("a handle of no transaction");
         old.detach.iter_mut().for_each(|detach| detach.resumers.push(txn));
         let (writes, reads, locks) = (std::mem::take(&mut old.writes), old.reads.clone(), old.locks.clone());
+        let (deltas, added_to, reservations) =
+            (std::mem::take(&mut old.deltas), old.added_to.clone(), old.reservations.clone());
         let TxnRecord { lease_ms, historic, pinned, max_hold, .. } = *old;
         let new = &mut self.history.txns[txn];
         let resumed = Some(self.now);
-        *new = TxnRecord { lease_ms, historic, pinned, max_hold, resumed, writes, reads, locks, ..std::mem::take(new) };
+        *new = TxnRecord {
+            lease_ms,
+            historic,
+            pinned,
+            max_hold,
+            resumed,
+            writes,
+            reads,
+            locks,
+            deltas,
+            added_to,
+            reservations,
+            ..std::mem::take(new)
+        };
     }
 }

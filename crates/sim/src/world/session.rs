@@ -40,7 +40,17 @@ impl World {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} writes {key:?} {value:?}"));
         if self.coordinate(app, |coordinator, _| coordinator.write(handle, key.clone(), value.clone())).is_ok() {
+            self.history.txns[txn].deltas.remove(&key);
             self.history.txns[txn].writes.insert(key, value);
+        }
+    }
+
+    pub fn add(&mut self, txn: TxnIndex, key: Key, amount: i64) {
+        let Session { app, handle, .. } = self.sessions[txn];
+        self.note(format_args!("c{app} t{txn} adds {amount} to {key:?}"));
+        if self.coordinate(app, |coordinator, _| coordinator.add(handle, key.clone(), amount)).is_ok() {
+            self.history.txns[txn].added_to.push(key.clone());
+            self.history.txns[txn].count(key, amount);
         }
     }
 
@@ -133,10 +143,12 @@ impl World {
         self.note(format_args!("c{app} t{txn} hears {result:?} {status:?}"));
         self.note_identity(txn);
         self.findings.tally.count(result.as_ref().map_or_else(Error::kind, |_| "ok"));
-        let TxnRecord { writes, locks, prompt_calls, .. } = &mut self.history.txns[txn];
+        let TxnRecord { writes, deltas, locks, prompt_calls, .. } = &mut self.history.txns[txn];
         let may_wait = match op {
-            Op::Lock { wait, .. } => wait > 0,
-            Op::Commit { wait } => wait > 0 && writes.keys().any(|key| locks.iter().all(|(held, _)| held != key)),
+            Op::Lock { wait, .. } | Op::Take { wait, .. } => wait > 0,
+            Op::Commit { wait } => {
+                wait > 0 && writes.keys().chain(deltas.keys()).any(|key| locks.iter().all(|(held, _)| held != key))
+            }
             _ => false,
         };
         prompt_calls.extend((!may_wait).then_some((started, self.now)));
@@ -181,6 +193,7 @@ impl World {
 
 fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Result<Answer, Error>) {
     txn.errors.extend(result.as_ref().err().map(|error| (error.clone(), now)));
+    let changed: Vec<_> = txn.writes.keys().chain(txn.deltas.keys()).cloned().collect();
     let mut seen = Vec::new();
     let mut take = |key: Key, value: &Option<Value>| {
         if !txn.locks.iter().any(|(held, _)| *held == key) {
@@ -204,10 +217,7 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
         (Op::Lock { keys, .. }, Ok(Answer::Values(values))) => {
             assert_eq!(keys.len(), values.len(), "one value for each key");
             for ((key, expected), value) in keys.into_iter().zip(values) {
-                assert!(
-                    txn.writes.contains_key(&key) || expected.allows(value.as_deref()),
-                    "{key:?} is not as expected"
-                );
+                assert!(changed.contains(&key) || expected.allows(value.as_deref()), "{key:?} is not as expected");
                 seen.push(take(key, value));
             }
         }
@@ -216,13 +226,17 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
             for (key, value) in rows {
                 let offered =
                     |(it, expected): &(Key, leasehold_proto::Expect)| it == key && expected.allows(value.as_deref());
-                assert!(txn.writes.contains_key(key) || keys.iter().any(offered), "{key:?} is not as expected");
+                assert!(changed.contains(key) || keys.iter().any(offered), "{key:?} is not as expected");
                 seen.push(take(key.clone(), value));
             }
         }
-        (Op::Lock { keys, .. }, Err(Error::Unexpected { key })) if !txn.writes.contains_key(key) => {
+        (Op::Lock { keys, .. }, Err(Error::Unexpected { key })) if !changed.contains(key) => {
             let (key, expected) = keys.into_iter().find(|(it, _)| it == key).expect("a key of the call");
             txn.refusals.push(Refusal { key, expected, answered: now });
+        }
+        (Op::Take { key, amount, .. }, Ok(_)) => {
+            txn.reservations.extend((!txn.writes.contains_key(&key)).then(|| (key.clone(), now)));
+            txn.count(key, -(amount as i64));
         }
         (Op::Commit { .. }, Ok(Answer::Timestamp(committed))) => {
             seen.extend((!txn.reads.is_empty()).then_some(Seen::Nothing));
@@ -236,6 +250,6 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
         _ => {}
     }
     // With no timestamp it has read only its own writes, or nothing.
-    let reads = seen.into_iter().map(|seen| Read { at, seen, own: txn.writes.clone() });
+    let reads = seen.into_iter().map(|seen| Read { at, seen, own: txn.writes.clone(), own_deltas: txn.deltas.clone() });
     txn.reads.extend(reads.filter(|_| at != Timestamp::NONE));
 }
