@@ -5,7 +5,7 @@
 //! The runtime owns the coordinators and is dropped first, then the cluster, then the folder.
 
 use crate::leader::Leader;
-use crate::messages::Mix;
+use crate::messages::{Mix, Variant};
 use crate::workloads::{comparison, handoff, heartbeats, sale_night, storm, zombie};
 use crate::{coordinator, worker};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -95,9 +95,8 @@ struct Common {
     /// Machines will be cut off or lose power from outside, so a lost lease or a late handoff is no violation
     #[arg(long, requires = "endpoints")]
     outside_faults: bool,
-    /// Also lock the key of the order or ledger row, expected absent, as an idempotent checkout does
-    #[arg(long)]
-    lock_receipt: bool,
+    #[command(flatten)]
+    variant: Variant,
     /// Decides the transactions and the data [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
@@ -229,7 +228,7 @@ fn lead(
 
     let interrupted = futures_util::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv())));
     let measure = async {
-        let leader = Leader::start(endpoints, cluster, &common.workers.concat(), seed, common.lock_receipt).await?;
+        let leader = Leader::start(endpoints, cluster, &common.workers.concat(), seed, common.variant).await?;
         leader.set("workload", name);
         workload(&leader).await?;
         anyhow::Ok(leader)

@@ -28,6 +28,11 @@ pub enum Entry {
         serial: u32,
         committed: bool,
     },
+    /// A commit that took no token first. Its coordinator is never killed.
+    Committed {
+        serial: u32,
+        writes: Writes,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +86,7 @@ pub fn read(mut file: &File) -> Result<Commits> {
             Entry::Committing { serial, token, writes } => {
                 ensure!(commits.unknown.insert(serial, (token, writes)).is_none(), "a journal repeats a commit");
             }
+            Entry::Committed { serial, writes } => commits.acknowledged.push((serial, writes)),
             Entry::Told { serial, committed } => {
                 let writes = commits.unknown.remove(&serial).filter(|_| committed);
                 commits.acknowledged.extend(writes.map(|(_, writes)| (serial, writes)));

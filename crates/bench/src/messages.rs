@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// Changes whenever these messages do.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// From the leader to a worker.
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,7 +68,25 @@ pub struct Setup {
     pub clock: Clock,
     pub run: Run,
     pub seed: u64,
+    pub variant: Variant,
+}
+
+/// How the transactions differ from a workload's plain form.
+#[derive(Clone, Copy, Debug, clap::Args, Serialize, Deserialize)]
+pub struct Variant {
+    /// Also lock the key of the order or ledger row, expected absent, as an idempotent checkout does
+    #[arg(long)]
     pub lock_receipt: bool,
+    /// Every checkout also counts its seats in one counter. In hot-row, that replaces the lock
+    #[arg(long, value_name = "CALL")]
+    pub counter: Option<Counting>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Counting {
+    Add,
+    Take,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -280,6 +298,8 @@ pub struct Findings {
     pub rows: u64,
     /// Commits whose outcome their coordinator never heard.
     pub settled: u64,
+    /// What the acknowledged commits would have put in a counter.
+    pub counted: u64,
 }
 
 impl Findings {
@@ -288,6 +308,7 @@ impl Findings {
         self.violations.add(other.violations);
         self.rows += other.rows;
         self.settled += other.settled;
+        self.counted += other.counted;
     }
 }
 

@@ -38,6 +38,11 @@ pub struct Writes {
 }
 
 impl Writes {
+    /// What goes into the counter, in a run that has one: its seats, or one if it writes nothing else.
+    pub fn counted(&self) -> u32 {
+        self.seats.map_or(self.moves.is_empty().into(), |seats| seats.count)
+    }
+
     /// The sum that the order or ledger row states.
     pub fn amount(&self) -> i64 {
         self.moves.first().map_or(0, |first| -first.amount)

@@ -13,6 +13,8 @@ pub const PREFIX: &str = "bench/";
 /// What a staged transaction writes.
 pub const STAGED: &[u8] = b"staged";
 pub const OPENING_BALANCE: i64 = 1_000_000;
+/// More than any run takes.
+pub const OPENING_COUNT: u64 = 1_000_000_000_000;
 pub const SEAT_PRICE: i64 = 50;
 pub const ORDER_BYTES: usize = 300;
 pub const LEDGER_BYTES: usize = 200;
@@ -170,6 +172,10 @@ impl Run {
     /// The audit can work this out again.
     pub fn receipt_value(self, kind: Receipt, id: ReceiptId, amount: i64) -> Bytes {
         padded(amount, kind.bytes(), &mut SmallRng::seed_from_u64(id.as_number() ^ u64::from(self.0) << 16))
+    }
+
+    pub fn counter(self) -> Bytes {
+        format!("{PREFIX}counter/{:08x}", self.0).into()
     }
 
     /// What all the rows of a scene begin with.

@@ -78,7 +78,12 @@ fn the_comparisons_share_a_cluster_and_the_audit_notices_a_strangers_write() {
     let cluster = Cluster::start(options).unwrap();
     let endpoints = cluster.endpoints().join(",");
     let small = |name| bench(&format!("{name} --accounts 1000 --clients 8 --warm-up 0 --endpoints {endpoints}"));
-    for name in ["payment --readers 2", "checkout --loaded --lock-receipt", "hot-row --loaded"] {
+    for name in [
+        "payment --readers 2",
+        "checkout --loaded --lock-receipt --counter take",
+        "hot-row --loaded",
+        "hot-row --loaded --counter add",
+    ] {
         assert!(number(&report(small(name).args(["--secs", "1"])), "committed_per_sec") > 0.0);
     }
     assert!(number(&report(&mut small("on-sale")), "seats_sold") > 0.0);

@@ -40,6 +40,7 @@ async fn run(coordinator: Arc<Coordinator>, clients: Clients, client: u32, next_
                 let block = next_block.fetch_add(if rng.random_ratio(19, 20) { step } else { 0 }, Relaxed);
                 Plan::block_purchase(block, accounts, &mut rng)
             }
+            Mix::HotRow if coordinator.variant.counter.is_some() => Plan::increment(&[]),
             Mix::HotRow | Mix::OnSale => Plan::increment(&[0]),
             Mix::HotAndPrivateRow => Plan::increment(&[0, 1 + u64::from(client)]),
             Mix::Reads { .. } => {

@@ -10,7 +10,7 @@ mod transact;
 use crate::clock::{self, Clock, MILLISECOND, Micros};
 use crate::journal::Journal;
 use crate::link::{Callee, Ticks};
-use crate::messages::{Answer, Drift, Job, Order, Setup, Steering, Tick};
+use crate::messages::{Answer, Drift, Job, Order, Setup, Steering, Tick, Variant};
 use crate::rows::Run;
 use anyhow::{Context, Result};
 use leasehold::Client;
@@ -52,7 +52,7 @@ struct Coordinator {
     db: Client,
     clock: Clock,
     run: Run,
-    lock_receipt: bool,
+    variant: Variant,
     life: u32,
     last_serial: AtomicU32,
     rng: Mutex<SmallRng>,
@@ -76,7 +76,7 @@ impl Coordinator {
             db,
             clock: setup.clock,
             run: setup.run,
-            lock_receipt: setup.lock_receipt,
+            variant: setup.variant,
             life,
             last_serial: AtomicU32::new(0),
             rng: Mutex::new(SmallRng::seed_from_u64(setup.seed ^ u64::from(life) << 44)),

@@ -3,7 +3,7 @@
 use super::Coordinator;
 use crate::clock::{self, MILLISECOND, Micros, SECOND};
 use crate::journal::Entry;
-use crate::messages::{End, Kind, Sample};
+use crate::messages::{Counting, End, Kind, Sample};
 use crate::plan::{Plan, Writes};
 use crate::rows::{self, ReceiptId, Ticket};
 use anyhow::{Context, Result};
@@ -73,7 +73,7 @@ impl Coordinator {
         let seats = plan.writes.seats.into_iter().flat_map(|seats| self.run.seat_keys(seats));
         let balances = plan.writes.moves.iter().map(|change| (change.table.key(change.row), Expect::Any));
         let id = ReceiptId { life: self.life, serial: self.last_serial.fetch_add(1, Relaxed) };
-        let receipt = plan.writes.receipt.filter(|_| self.lock_receipt).map(|kind| self.run.receipt(kind, id));
+        let receipt = plan.writes.receipt.filter(|_| self.variant.lock_receipt).map(|kind| self.run.receipt(kind, id));
         let absent = |key| (key, Expect::Absent);
         let keys: Vec<(Key, Expect)> = seats.map(absent).chain(balances).chain(receipt.map(absent)).collect();
 
@@ -86,6 +86,12 @@ impl Coordinator {
             Err(Error::LockTimeout { .. }) if attempt.met_holder => return Ok(End::GaveUp),
             grant => grant?,
         };
+
+        match (self.variant.counter, plan.writes.counted()) {
+            (None, _) | (_, 0) => {}
+            (Some(Counting::Add), count) => txn.add(self.run.counter(), count.into()),
+            (Some(Counting::Take), count) => txn.take(self.run.counter(), count.into()).await?,
+        }
 
         clock::sleep(plan.hold).await;
         let released = self.clock.now();
@@ -134,6 +140,9 @@ impl Coordinator {
     }
 
     async fn commit(&self, mut txn: Transaction, serial: u32, writes: &Writes) -> Result<()> {
+        if txn.identity().is_none() {
+            return self.commit_at_once(txn, serial, writes.clone()).await;
+        }
         let token = txn.token().await?;
         self.journal.lock().append(&Entry::Committing { serial, token, writes: writes.clone() })?;
         let result = txn.commit().await;
@@ -142,5 +151,18 @@ impl Coordinator {
         }
         result?;
         Ok(())
+    }
+
+    /// A token would cost a transaction that holds nothing another durable round.
+    async fn commit_at_once(&self, txn: Transaction, serial: u32, writes: Writes) -> Result<()> {
+        let result = txn.commit().await;
+        match result {
+            Ok(_) => self.journal.lock().append(&Entry::Committed { serial, writes })?,
+            Err(Error::Unknown { token }) => {
+                self.journal.lock().append(&Entry::Committing { serial, token, writes })?
+            }
+            Err(_) => {}
+        }
+        Ok(result.map(drop)?)
     }
 }

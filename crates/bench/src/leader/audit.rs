@@ -3,8 +3,9 @@
 use super::{Actor, FREED_WITHIN, Leader, Stock};
 use crate::books::{Books, Side};
 use crate::clock::in_secs;
-use crate::messages::{Answer, Findings, Task};
-use crate::rows::PREFIX;
+use crate::messages::{Answer, Counting, Findings, Task};
+use crate::retry::patiently;
+use crate::rows::{OPENING_COUNT, PREFIX};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 
@@ -30,6 +31,14 @@ impl Leader {
 
         self.tally.lock().violations.add(found.violations);
         found.books.discrepancies().for_each(|discrepancy| self.violation(discrepancy));
+        if let Some(counting) = self.variant.counter {
+            let stored = patiently(async || self.db.snapshot().await?.get(self.run.counter()).await).await?;
+            let due =
+                if counting == Counting::Add { OPENING_COUNT + found.counted } else { OPENING_COUNT - found.counted };
+            if stored != Some(due.to_string().into()) {
+                self.violation(format!("the counter is {stored:?}, not {due} as acknowledged"));
+            }
+        }
         self.set("unknown_commits_settled", found.settled);
         self.set("rows_audited", found.rows);
         self.set("audit_secs", in_secs(self.clock.now() - began));

@@ -14,7 +14,7 @@ pub use tally::Tally;
 
 use crate::clock::{self, Clock, Micros, SECOND, in_ms, in_secs};
 use crate::link::Caller;
-use crate::messages::{Setup, Task, Window};
+use crate::messages::{Setup, Task, Variant, Window};
 use crate::rows::Run;
 use anyhow::{Context, Result};
 use leasehold::Client;
@@ -40,6 +40,7 @@ pub struct Leader {
     pub db: Client,
     pub clock: Clock,
     pub run: Run,
+    pub variant: Variant,
     pub tally: Arc<Mutex<Tally>>,
     pub report: Mutex<Report>,
     cluster: Option<Arc<Mutex<Cluster>>>,
@@ -69,22 +70,23 @@ impl Leader {
         cluster: Option<Arc<Mutex<Cluster>>>,
         workers: &[String],
         seed: u64,
-        lock_receipt: bool,
+        variant: Variant,
     ) -> Result<Leader> {
         let db = Client::builder().name("bench-leader").connect(&endpoints).await?;
         db.warm_up().await;
-        let setup = Setup { endpoints, clock: Clock::starting_now(), run: Run(rand::random()), seed, lock_receipt };
+        let setup = Setup { endpoints, clock: Clock::starting_now(), run: Run(rand::random()), seed, variant };
         let tally = Arc::<Mutex<Tally>>::default();
         let (workers, clock_error) = crew::join(workers, &setup, &tally).await?;
         let mut report = Report::default();
         report.set("seed", seed);
-        report.set("lock_receipt", lock_receipt);
+        report.set("lock_receipt", variant.lock_receipt);
+        report.set("counter", variant.counter);
         report.set("nodes", db.map().nodes.len());
         report.set("shards", db.map().shards.len());
         report.set("workers", workers.len());
         report.set("clock_error_ms", in_ms(clock_error));
         let (clock, run, report) = (setup.clock, setup.run, Mutex::new(report));
-        Ok(Leader { db, clock, run, tally, report, cluster, workers, lives: 0.into(), scenes: 0.into() })
+        Ok(Leader { db, variant, clock, run, tally, report, cluster, workers, lives: 0.into(), scenes: 0.into() })
     }
 
     pub fn say(&self, what: impl AsRef<str>) {

@@ -4,7 +4,8 @@ use super::Leader;
 use crate::books::{Books, Side};
 use crate::clock::in_secs;
 use crate::messages::{Findings, Task};
-use crate::rows::{ORDER_BYTES, Table};
+use crate::retry::patiently;
+use crate::rows::{OPENING_COUNT, ORDER_BYTES, Table};
 use anyhow::{Result, ensure};
 use std::ops::Range;
 
@@ -39,6 +40,14 @@ impl Leader {
     pub async fn stock_up(&self, stock: Stock, loaded: bool) -> Result<Books> {
         let (began, mut opening) = (self.clock.now(), Findings::default());
         self.set("accounts", stock.accounts);
+        if self.variant.counter.is_some() {
+            let open = async || {
+                let mut txn = self.db.begin().await?;
+                txn.put(self.run.counter(), OPENING_COUNT.to_string());
+                txn.commit().await
+            };
+            patiently(open).await?;
+        }
         if loaded {
             let take = |answer: crate::messages::Answer| answer.findings().map(|findings| opening.add(findings));
             self.share_out("reading the balances", stock.audit_tasks(Side::Expected), take).await?;

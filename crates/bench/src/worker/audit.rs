@@ -29,6 +29,7 @@ pub async fn journal(db: &Client, run: Run, life: u32, file: &File) -> Result<Fi
     }
 
     for (serial, writes) in &acknowledged {
+        findings.counted += u64::from(writes.counted());
         for change in &writes.moves {
             findings.books.enter_money(Side::Expected, change.table, change.row, change.amount);
         }
