@@ -128,7 +128,7 @@ pub enum Event {
         start_ts: u64,
         rows: Vec<(String, Option<String>)>,
     },
-    /// The transaction's last get, scan, lock or resume failed.
+    /// The transaction's last get, scan, lock, take or resume failed.
     Failed {
         t: Micros,
         txn: String,
@@ -142,6 +142,24 @@ pub enum Event {
         key: String,
         #[serde(deserialize_with = "Option::deserialize")]
         value: Option<String>,
+    },
+    /// A buffered change to a counter.
+    Add {
+        txn: String,
+        key: String,
+        amount: i64,
+    },
+    /// A request to reserve part of a counter.
+    Take {
+        t: Micros,
+        txn: String,
+        key: String,
+        amount: u64,
+    },
+    /// The take has succeeded. Otherwise it is answered as `failed`.
+    Taken {
+        t: Micros,
+        txn: String,
     },
     /// The transaction is about to commit.
     Commit {
@@ -176,6 +194,8 @@ pub enum Failure {
     Deadlock,
     /// A row was not as `lock_if` expected.
     Condition,
+    /// A counter did not have enough left.
+    Insufficient,
     /// A row changed after the start timestamp.
     Conflict,
     /// The transaction's lease ran out.

@@ -35,7 +35,7 @@ impl Story {
             self.begun.push(txn.to_owned());
             self = self.line(json!({"type": "begin", "t": t, "txn": txn, "client": txn, "lease_ms": 5000}));
         }
-        if event["type"] != "write" {
+        if event["type"] != "write" && event["type"] != "add" {
             event["t"] = t.into();
         }
         event["txn"] = txn.into();
@@ -331,7 +331,7 @@ fn the_store_does_not_recover() {
 
 #[test]
 fn an_empty_check_says_so() {
-    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 11);
+    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 12);
     let text = held().at(20_000).commit_is("ann", "expired").text;
     let unvouched: String = text.split_inclusive('\n').filter(|line| !line.contains("cluster")).collect();
     let report = check_text(&unvouched).unwrap();
@@ -398,4 +398,45 @@ fn only_an_operator_or_its_own_limit_ends_a_live_holder() {
     limited(10_000).commit_is("ann", "aborted").passes();
     limited(5_000).commit_is("ann", "aborted").shows(&[Kind::LostLiveLock]);
     limited(13_000).commit("ann", 10).shows(&[Kind::ZombieCommit]);
+}
+
+impl Story {
+    fn add(self, txn: &str, amount: i64) -> Self {
+        self.step(txn, json!({"type": "add", "key": "left", "amount": amount}))
+    }
+
+    fn take(self, txn: &str, amount: u64) -> Self {
+        self.step(txn, json!({"type": "take", "key": "left", "amount": amount})).step(txn, json!({"type": "taken"}))
+    }
+
+    fn stocked() -> Self {
+        Story::new().add("boss", 5).commit("boss", 10)
+    }
+}
+
+#[test]
+fn a_counter_is_the_sum_of_the_deltas_committed_by_then() {
+    let sold = || Story::stocked().take("ann", 2).take("bob", 1).commit("ann", 20).commit("bob", 20);
+    sold().add("cat", 7).get("cat", 30, "left", "9").shows(&[]);
+    sold().get("cat", 30, "left", "0").shows(&[Kind::WrongCount]);
+    sold().scan("cat", 30, 9, &[]).shows(&[Kind::WrongCount]);
+    for (seen, kinds) in [("2", &[][..]), ("6", &[]), ("10", &[Kind::WrongCount])] {
+        sold().add("dan", 4).commit_is("dan", "unknown").get("cat", 30, "left", seen).shows(kinds);
+    }
+}
+
+#[test]
+fn nothing_is_taken_twice_or_before_its_credit() {
+    Story::stocked().take("ann", 3).take("bob", 3).commit("ann", 20).rollback("bob").shows(&[]);
+    Story::stocked().take("ann", 3).take("bob", 3).commit("ann", 20).commit("bob", 30).shows(&[Kind::Oversold]);
+    Story::stocked().add("cat", 1).commit("cat", 25).take("ann", 6).commit("ann", 20).shows(&[Kind::Oversold]);
+    Story::stocked().add("cat", -9).commit("cat", 20).shows(&[]);
+}
+
+#[test]
+fn a_lock_and_a_reservation_exclude_each_other() {
+    let ann = || Story::stocked().take("ann", 1);
+    ann().lock("bob", 15, "left", "5").rollback("bob").commit("ann", 20).shows(&[Kind::TwoHolders]);
+    ann().ask("bob", "left", 30_000).commit("ann", 20).rows("bob", 20, &[("left", "4")]).shows(&[]);
+    assert!(check_text(&ann().put("bob", "left").text).unwrap_err().to_string().contains("counter"));
 }

@@ -60,7 +60,7 @@ pub struct Recorded<'a> {
     session: &'a Session,
     name: String,
     view: View,
-    deletes: bool,
+    needs_token: bool,
 }
 
 impl Session {
@@ -100,7 +100,7 @@ impl Session {
             Start::Limited => TxnOptions::default().max_hold(lease),
         };
         let txn = self.db.begin_with(options.lease(lease)).await.ok();
-        Ok(txn.map(|txn| Recorded { session: self, name, view: View::Txn(Box::new(txn)), deletes: false }))
+        Ok(txn.map(|txn| Recorded { session: self, name, view: View::Txn(Box::new(txn)), needs_token: false }))
     }
 
     pub async fn resume(&self, of: String, handle: HoldHandle) -> Result<Option<Recorded<'_>>> {
@@ -110,7 +110,7 @@ impl Session {
             Ok(txn) => {
                 self.recorder.record(&Event::Resumed { t: now(), txn: name.clone() })?;
                 // An earlier owner may have deleted a row.
-                Ok(Some(Recorded { session: self, name, view: View::Txn(Box::new(txn)), deletes: true }))
+                Ok(Some(Recorded { session: self, name, view: View::Txn(Box::new(txn)), needs_token: true }))
             }
             Err(error) => {
                 let detail = error.to_string();
@@ -142,7 +142,7 @@ impl Session {
             session: self,
             name,
             view: View::Snapshot(view),
-            deletes: false,
+            needs_token: false,
         }))
     }
 
@@ -263,7 +263,7 @@ impl Recorded<'_> {
     /// Puts `value`, or deletes the row. The history leaves out a value's trailing spaces, and counts them.
     pub fn write(&mut self, key: &str, value: Option<String>) -> Result<()> {
         self.record(|_, txn| Event::Write { txn, key: key.to_owned(), value: value.as_ref().map(spell) })?;
-        self.deletes |= value.is_none();
+        self.needs_token |= value.is_none();
         match value {
             Some(value) => self.txn()?.put(key, value),
             None => self.txn()?.delete(key),
@@ -271,10 +271,33 @@ impl Recorded<'_> {
         Ok(())
     }
 
+    pub fn add(&mut self, key: &str, amount: i64) -> Result<()> {
+        self.record(|_, txn| Event::Add { txn, key: key.to_owned(), amount })?;
+        self.needs_token = true;
+        self.txn()?.add(key, amount);
+        Ok(())
+    }
+
+    /// Says whether it has succeeded.
+    pub async fn take(&mut self, key: &str, amount: u64, mode: Mode) -> Result<bool> {
+        self.record(|t, txn| Event::Take { t, txn, key: key.to_owned(), amount })?;
+        self.needs_token = true;
+        let taken = match mode {
+            Mode::Wait(wait) => Ok(self.txn()?.take_within(key, amount, wait).await),
+            Mode::Cancel(after) => timeout(after, self.txn()?.take(key, amount)).await,
+            Mode::SkipLocked(_) => anyhow::bail!("a take cannot skip"),
+        };
+        match taken {
+            Ok(Ok(())) => self.record(|t, txn| Event::Taken { t, txn }).map(|()| true),
+            Ok(Err(error)) => self.reply(Err(error)).map(|_| false),
+            Err(_) => self.failed(Failure::Cancelled, String::new()).map(|_| false),
+        }
+    }
+
     /// Commits, and settles an unknown outcome. With `cancel`, drops the call after that long.
     pub async fn commit(mut self, with_token: bool, cancel: Option<Duration>) -> Result<(Outcome, Option<Token>)> {
-        // A delete whose outcome stays unknown could explain any later absence of its row.
-        let mut token = if with_token || self.deletes { self.txn()?.token().await.ok() } else { None };
+        // A delete whose outcome stays unknown could explain any later absence of its row, and a delta any sum.
+        let mut token = if with_token || self.needs_token { self.txn()?.token().await.ok() } else { None };
         self.record(|t, txn| Event::Commit { t, txn, token: token.map(|token| token.to_string()) })?;
         let Self { session, name, view: View::Txn(txn), .. } = self else { anyhow::bail!("a snapshot cannot commit") };
         let outcome = match timeout(cancel.unwrap_or(Duration::MAX), txn.commit()).await {
@@ -339,6 +362,7 @@ fn failure(error: &Error) -> Failure {
     match error {
         Error::Locked { .. } | Error::LockTimeout { .. } => Failure::Busy,
         Error::Unexpected { .. } => Failure::Condition,
+        Error::Insufficient { .. } => Failure::Insufficient,
         Error::Conflict { .. } => Failure::Conflict,
         Error::Deadlock => Failure::Deadlock,
         Error::RolledBack(AbortReason::Aborted | AbortReason::MaxHold) => Failure::Aborted,

@@ -50,7 +50,9 @@ impl Tail {
                     self.open.insert(txn, Open { lease_ms, ..Open::default() });
                 }
                 Event::Lock { txn, keys, .. } => self.touch(&txn, keys),
-                Event::Write { txn, key, .. } => self.touch(&txn, vec![key]),
+                Event::Write { txn, key, .. } | Event::Add { txn, key, .. } | Event::Take { txn, key, .. } => {
+                    self.touch(&txn, vec![key])
+                }
                 Event::Commit { txn, token, .. } => self.open.entry(txn).or_default().token = token,
                 Event::Outcome { outcome: Outcome::Unknown, .. } => {}
                 Event::Outcome { txn, .. } | Event::Rollback { txn, .. } | Event::Detached { txn, .. } => {

@@ -34,6 +34,8 @@ const SHOWS: [Table; 2] = [("seat/{a}/", 24), ("seat/{b}/", 24)];
 const ROOMS: Table = ("room/", 40);
 /// Written and read by the megabyte, so that one call takes several messages.
 const ARCHIVE: [Table; 2] = [("archive/", 1_500), ("archive{c}/", 1_500)];
+/// Only added to and taken from, and now and then locked.
+const COUNTERS: Table = ("counter/", 3);
 const BUSY: [Table; 5] = [ACCOUNTS, HOT, NOTES, SHOWS[0], SHOWS[1]];
 
 /// All the keys of a run start with this.
@@ -83,6 +85,10 @@ impl<'a> Workload<'a> {
             return self.snapshot(Duration::ZERO).await;
         }
         let Some(mut txn) = self.begin().await? else { return Ok(()) };
+        if self.chance(0.1) {
+            self.count(&mut txn).await?;
+            return self.finish(txn, Some(Vec::new())).await;
+        }
         let to_write = match shape {
             ..40 => self.payment(&mut txn).await?,
             40..55 => self.checkout(&mut txn).await?,
@@ -91,6 +97,9 @@ impl<'a> Workload<'a> {
             70..77 => self.browse(&mut txn).await?,
             _ => Some(self.arbitrary(&mut txn).await?),
         };
+        if self.chance(0.3) {
+            self.count(&mut txn).await?;
+        }
         match (self.rng.random_range(0..50), to_write) {
             (0, Some(keys)) => self.detach(txn, keys).await,
             (1, keys) => self.finish_while_aborted(txn, keys).await,
@@ -158,6 +167,11 @@ impl<'a> Workload<'a> {
         }
         if self.chance(0.3) {
             self.read(&mut txn).await?;
+        }
+        if self.chance(0.3) {
+            // A share in a row of its own shows a late handoff, as a lock on one does.
+            txn.take(&self.own(&txn, 3), 0, self.mode()).await?;
+            txn.take(&self.key(COUNTERS, 0), 2, self.mode()).await?;
         }
         let hold = self.millis(100..8_000);
         self.pause(hold).await;
@@ -229,6 +243,19 @@ impl<'a> Workload<'a> {
         Ok(txn.lock(&self.keys(HOT, 1), self.mode()).await?.map(keys_of))
     }
 
+    /// A little more is taken than added, so the counters are often empty.
+    async fn count(&mut self, txn: &mut Recorded<'_>) -> Result<()> {
+        for key in self.keys(COUNTERS, 2) {
+            match self.rng.random_range(0..40) {
+                0 => txn.lock(&[key], Mode::Wait(self.millis(0..30))).await.map(drop)?,
+                1..4 => txn.get(&[key]).await.map(drop)?,
+                4..20 => txn.add(&key, self.rng.random_range(-1..6))?,
+                _ => txn.take(&key, self.rng.random_range(1..5), self.mode()).await.map(drop)?,
+            }
+        }
+        Ok(())
+    }
+
     /// Any calls in any order, going on after failures. Returns the rows that it locked.
     async fn arbitrary(&mut self, txn: &mut Recorded<'_>) -> Result<Vec<String>> {
         let mut held = Vec::new();
@@ -272,7 +299,7 @@ impl<'a> Workload<'a> {
     }
 
     async fn read(&mut self, txn: &mut Recorded<'_>) -> Result<()> {
-        let table = if self.chance(0.15) { ROOMS } else { self.pick(&BUSY) };
+        let table = if self.chance(0.3) { self.pick(&[ROOMS, COUNTERS]) } else { self.pick(&BUSY) };
         if self.chance(0.5) {
             // No transaction writes the last row, so the store is always asked.
             let keys = [self.keys(table, 4), self.some_keys(), vec![self.key(table, table.1)]].concat();

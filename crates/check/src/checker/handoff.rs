@@ -38,7 +38,7 @@ pub fn check(history: &History, conditions: &Conditions, findings: &mut Findings
     let mut claims = FxHashMap::<Key, Vec<Claim>>::default();
     for (id, txn) in history.each_txn() {
         for (index, call) in txn.calls.iter().enumerate() {
-            if let Request::Lock { keys, .. } = &call.request {
+            if let keys @ [_, ..] = call.claims() {
                 let (sent, asked) = (call.sent.t, call.sent.line);
                 let from = if index < txn.inherited { txn.owned_from().t } else { sent };
                 let mut made = claims_from(id, txn, from, asked, conditions);

@@ -67,6 +67,8 @@ pub fn check(history: &History, versions: &Versions, conditions: &Conditions, fi
             let keys = grant.rows.iter().map(|row| row.0).filter(|&key| !repeated(key));
             keys.for_each(|key| took(key, grant.call.sent, grant.answered));
         }
+        // A client may answer a later take from memory too.
+        txn.takes().take(1).for_each(|(key, sent, answered)| took(key, sent, answered));
         if let (Some(commit), Some(ack)) = (txn.commit, txn.acknowledged()) {
             txn.writes.iter().for_each(|write| took(write.key, commit, ack.at));
         }

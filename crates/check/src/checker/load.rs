@@ -6,10 +6,10 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::model::{
-    Call, Detach, History, Key, Line, Moment, NEVER, Reply, Request, Resume, Told, Txn, TxnId, Value, Write,
+    Call, Delta, Detach, History, Key, Line, Moment, NEVER, Reply, Request, Resume, Told, Txn, TxnId, Value, Write,
 };
 use crate::history::{self, Event, Fault, FaultKind, Micros, Outcome, VERSION};
 
@@ -169,12 +169,29 @@ impl Loader {
             },
             Event::Write { txn, key, value } => {
                 let (key, value) = (self.keys.number(key), hash(value));
-                self.idle(&txn)?.writes.push(Write { key, value, line });
+                self.idle(&txn)?.writes.push(Write { key, value, delta: None, line });
                 let id = self.txns[&txn];
                 if let Some(other) = value.and_then(|value| self.writers.insert((key, value), id)) {
                     let name = &self.history.txn(other).name;
                     ensure!(other == id, "{name:?} wrote the same value to this key; values must tell writers apart");
                 }
+            }
+            Event::Add { txn, key, amount } => {
+                let (key, delta) = (self.keys.number(key), Some(Delta { amount: amount.into(), taken: false }));
+                self.idle(&txn)?.writes.push(Write { key, value: None, delta, line });
+            }
+            Event::Take { t, txn, key, amount } => {
+                let key = self.keys.number(key);
+                self.call(&txn, at(t)?, Request::Take { key, amount })?;
+            }
+            Event::Taken { t, txn } => {
+                self.reply(&txn, at(t)?, Reply::Taken)?;
+                let taker = self.begun(&txn)?;
+                let Some(&Request::Take { key, amount }) = taker.calls.last().map(|call| &call.request) else {
+                    bail!("{txn:?} has no take under way");
+                };
+                let delta = Some(Delta { amount: -i128::from(amount), taken: true });
+                taker.writes.push(Write { key, value: None, delta, line });
             }
             Event::Commit { t, txn, .. } => self.idle(&txn)?.commit = Some(at(t)?),
             Event::Rollback { t, txn } => {
@@ -228,7 +245,10 @@ impl Loader {
     fn call(&mut self, name: &str, sent: Moment, request: Request) -> Result<()> {
         let txn = self.idle(name)?;
         let call = Call { sent, request, reply: None, writes_before: txn.writes.len() };
-        ensure!(txn.lease.is_some() || !call.is_lock(), "{name:?} locks, but its \"begin\" line has no lease_ms");
+        ensure!(
+            txn.lease.is_some() || call.claims().is_empty(),
+            "{name:?} locks, but its \"begin\" line has no lease_ms"
+        );
         txn.calls.reserve_exact(txn.calls.len().max(1));
         txn.calls.push(call);
         Ok(())
@@ -255,6 +275,11 @@ impl Loader {
         for (name, at) in std::mem::take(&mut self.aborts) {
             let aborted = &mut self.begun(&name).with_context(|| place(at.line))?.aborted;
             *aborted = Some(aborted.map_or(at, |earlier| earlier.min(at)));
+        }
+        let writes = || self.history.txns.iter().flat_map(|txn| &txn.writes);
+        let counters: FxHashSet<Key> = writes().filter(|write| write.delta.is_some()).map(|write| write.key).collect();
+        if let Some(write) = writes().find(|write| write.delta.is_none() && counters.contains(&write.key)) {
+            bail!("{}: this writes a counter, which a history may only add to and take from", place(write.line));
         }
         super::owners::join(&mut self.history);
         for txn in &mut self.history.txns {
@@ -300,7 +325,8 @@ fn micros(millis: u32) -> Micros {
 }
 
 fn hash(value: Option<String>) -> Value {
-    let mut hasher = DefaultHasher::new();
-    value?.hash(&mut hasher);
-    Some(hasher.finish())
+    let (value, mut hasher) = (value?, DefaultHasher::new());
+    value.hash(&mut hasher);
+    let number = value.parse::<i64>().ok().filter(|number| number.to_string() == value);
+    Some(number.map_or(hasher.finish(), |number| number as u64))
 }

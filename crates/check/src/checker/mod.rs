@@ -4,6 +4,7 @@
 //! room for an innocent explanation, the case is not judged, and not counted as judged.
 
 mod conditions;
+mod counters;
 mod handoff;
 mod holders;
 mod load;
@@ -30,7 +31,9 @@ pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
     let versions = Versions::new(&history);
     let conditions = Conditions::new(&history);
     outcomes::check(&history, &mut findings);
-    reads::check(&history, &versions, &mut findings);
+    let counters = counters::Counters::new(&history);
+    reads::check(&history, &versions, &counters, &mut findings);
+    counters::check(&history, &counters, &mut findings);
     writes::check(&history, &versions, &mut findings);
     holders::check(&history, &versions, &conditions, &mut findings);
     owners::check(&history, &conditions, &mut findings);

@@ -1,5 +1,6 @@
 //! A history in memory, grouped by transaction, with keys numbered and values hashed.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use crate::history::{Failure, Fault, Micros, Outcome, SECOND};
@@ -7,7 +8,7 @@ use crate::history::{Failure, Fault, Micros, Outcome, SECOND};
 pub type Key = u32;
 pub type TxnId = u32;
 pub type Ts = u64;
-/// The hash of a value, or `None` for an absent row.
+/// The hash of a value, or `None` for an absent row. A decimal integer is its own hash.
 pub type Value = Option<u64>;
 
 /// Later than any recorded time, with room left to add to it.
@@ -130,7 +131,16 @@ impl Resume {
 pub struct Write {
     pub key: Key,
     pub value: Value,
+    /// In place of a value.
+    pub delta: Option<Delta>,
     pub line: Line,
+}
+
+#[derive(Clone, Copy)]
+pub struct Delta {
+    pub amount: i128,
+    /// It was reserved first.
+    pub taken: bool,
 }
 
 pub struct Told {
@@ -151,10 +161,12 @@ pub enum Request {
     Get { keys: Box<[Key]> },
     Scan { from: Box<str>, to: Box<str>, limit: Option<u32> },
     Lock { keys: Box<[Key]>, wait: Micros, expect: Box<[(Key, Value)]>, take: Option<u32> },
+    Take { key: Key, amount: u64 },
 }
 
 pub enum Reply {
     Rows { ts: Ts, rows: Box<[(Key, Value)]> },
+    Taken,
     Failed(Failure),
 }
 
@@ -170,6 +182,15 @@ pub struct Read<'a> {
 impl Call {
     pub fn is_lock(&self) -> bool {
         matches!(self.request, Request::Lock { .. })
+    }
+
+    /// The rows that it may lock, or take a share in.
+    pub fn claims(&self) -> &[Key] {
+        match &self.request {
+            Request::Lock { keys, .. } => keys,
+            Request::Take { key, .. } => std::slice::from_ref(key),
+            Request::Get { .. } | Request::Scan { .. } => &[],
+        }
     }
 
     pub fn failure(&self) -> Option<(Moment, Failure)> {
@@ -217,6 +238,23 @@ impl Txn {
         self.reads().filter(|read| read.call.is_lock() && !read.rows.is_empty())
     }
 
+    /// The counters that it has taken from, each with when it asked and when it heard.
+    pub fn takes(&self) -> impl Iterator<Item = (Key, Moment, Moment)> {
+        self.calls.iter().filter_map(|call| match (&call.request, &call.reply) {
+            (&Request::Take { key, .. }, &Some((answered, Reply::Taken))) => Some((key, call.sent, answered)),
+            _ => None,
+        })
+    }
+
+    /// What its first `count` writes add to each counter.
+    pub fn deltas(&self, count: usize) -> BTreeMap<Key, i128> {
+        let mut sums = BTreeMap::new();
+        for (key, delta) in self.writes[..count].iter().filter_map(|write| Some((write.key, write.delta?))) {
+            *sums.entry(key).or_default() += delta.amount;
+        }
+        sums
+    }
+
     pub fn locked(&self, key: Key) -> bool {
         self.grants().any(|grant| grant.rows.iter().any(|row| row.0 == key))
     }
@@ -231,7 +269,7 @@ impl Txn {
         match &read.call.request {
             Request::Get { keys } => !keys.iter().all(is_own),
             Request::Scan { .. } => true,
-            Request::Lock { .. } => false,
+            Request::Lock { .. } | Request::Take { .. } => false,
         }
     }
 
@@ -267,9 +305,9 @@ impl Txn {
         self.detach.map(|detach| detach.asked).or(self.commit).or(self.rollback)
     }
 
-    /// The last write to each key, ordered by key number, among the first `count` writes.
+    /// The last put or delete of each key, ordered by key number, among the first `count` writes.
     pub fn last_writes(&self, count: usize) -> Vec<&Write> {
-        let mut writes: Vec<_> = self.writes[..count].iter().rev().collect();
+        let mut writes: Vec<_> = self.writes[..count].iter().rev().filter(|write| write.delta.is_none()).collect();
         writes.sort_by_key(|write| write.key);
         writes.dedup_by_key(|write| write.key);
         writes

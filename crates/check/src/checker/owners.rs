@@ -10,7 +10,7 @@ use crate::history::{Failure, Outcome};
 
 pub fn join(history: &mut History) {
     for txn in &mut history.txns {
-        let first = txn.grants().next().map(|grant| grant.answered);
+        let first = txn.grants().map(|grant| grant.answered).chain(txn.takes().map(|(.., taken)| taken)).min();
         txn.first_held = first;
     }
     let roots: Vec<TxnId> = history.each_txn().filter(|(_, txn)| txn.resume.is_none()).map(|(id, _)| id).collect();

@@ -6,12 +6,13 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::counters::Counters;
 use super::model::{History, Key, Line, Moment, Read, Request, Ts, Txn, TxnId, Value};
 use super::report::{Findings, Kind};
 use super::versions::{Version, Versions};
 use crate::history::{Failure, Micros};
 
-pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
+pub fn check(history: &History, versions: &Versions, counters: &Counters, findings: &mut Findings) {
     let mut last_seen = FxHashMap::<(Key, Value), Micros>::default();
     for read in history.txns.iter().flat_map(Txn::reads) {
         for &row in read.rows {
@@ -19,7 +20,7 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
             *seen = read.call.sent.t.max(*seen);
         }
     }
-    let mut judge = Judge { history, versions, findings, last_seen, read_back: FxHashSet::default() };
+    let mut judge = Judge { history, versions, counters, findings, last_seen, read_back: FxHashSet::default() };
     let acknowledged = newest_acknowledged(history);
     for (id, txn) in history.each_txn() {
         let Some(last) = txn.reads().next_back() else { continue };
@@ -49,6 +50,7 @@ fn newest_acknowledged(history: &History) -> Vec<(Moment, Ts)> {
 struct Judge<'a> {
     history: &'a History,
     versions: &'a Versions,
+    counters: &'a Counters,
     findings: &'a mut Findings,
     /// When the last call that returned each row was sent.
     last_seen: FxHashMap<(Key, Value), Micros>,
@@ -88,6 +90,7 @@ impl Judge<'_> {
                     && read.rows.iter().all(|row| row.1.is_some() && (&**from..&**to).contains(&name(row)))
                     && limit.is_none_or(|limit| read.rows.len() <= limit as usize)
             }
+            Request::Take { .. } => false,
             Request::Lock { keys, expect, take, .. } => {
                 let expected: FxHashMap<Key, Value> = expect.iter().copied().collect();
                 read.rows.iter().all(|(key, value)| expected.get(key).is_none_or(|expected| expected == value))
@@ -113,7 +116,11 @@ impl Judge<'_> {
             let full = limit.is_some_and(|limit| read.rows.len() >= limit as usize);
             let to = if full { read.rows.last().map_or(&**from, |row| history.key(row.0)) } else { to };
             let got: FxHashSet<Key> = read.rows.iter().map(|row| row.0).collect();
-            let written = own.iter().map(|write| write.key).filter(|&key| (&**from..to).contains(&history.key(key)));
+            let written = own
+                .iter()
+                .map(|write| write.key)
+                .chain(self.counters.keys())
+                .filter(|&key| (&**from..to).contains(&history.key(key)));
             left_out.extend(versions.keys_in(history, from, to).iter().copied().chain(written));
             left_out.retain(|key| !got.contains(key));
         }
@@ -121,6 +128,10 @@ impl Judge<'_> {
             let wrong = match own.binary_search_by_key(&key, |write| write.key) {
                 Ok(index) if own[index].value == value => None,
                 Ok(index) => Some((Kind::WrongAnswer, "missed its own write".to_owned(), vec![own[index].line])),
+                Err(_) if self.counters.has(key) => {
+                    self.findings.judged.counts += 1;
+                    self.counters.misread(history, txn, [read, at], key, value)
+                }
                 Err(_) => self.row(txn, read, at.ts, key, value),
             };
             if let Some((kind, what, lines)) = wrong {
@@ -197,7 +208,10 @@ impl Judge<'_> {
             };
             let may_differ = |&(key, expected): &(Key, Value)| {
                 let mut unsettled = self.versions.unsettled(key).iter();
-                if txn.writes.iter().any(|write| write.key == key) || unsettled.any(|v| v.value != expected) {
+                if self.counters.has(key)
+                    || txn.writes.iter().any(|write| write.key == key)
+                    || unsettled.any(|v| v.value != expected)
+                {
                     return true;
                 }
                 let list = self.versions.acknowledged(key);

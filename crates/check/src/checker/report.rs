@@ -24,6 +24,8 @@ pub enum Kind {
     StaleSnapshot,
     LostSnapshot,
     WrongAnswer,
+    WrongCount,
+    Oversold,
     LostUpdate,
     TwoHolders,
     LateHandoff,
@@ -61,6 +63,10 @@ pub struct Judged {
     pub resumes: u64,
     /// Transactions that an operator or their `max_hold` ended.
     pub aborts: u64,
+    /// Reads of counters that were compared with the sum of their deltas.
+    pub counts: u64,
+    /// Reservations that were committed.
+    pub takes: u64,
     /// One if the history says when the faults stopped.
     pub recoveries: u64,
 }
@@ -186,6 +192,7 @@ impl fmt::Display for Report {
             ),
             ("P6 No zombies", judged.p6_zombies, "late commits".to_owned()),
             ("One resumer", judged.resumes, "transactions resumed".to_owned()),
+            ("Counters", judged.counts, format!("sums read, and {} takes committed", judged.takes)),
             ("Abort", judged.aborts, "holds ended on purpose".to_owned()),
             ("Recovery", judged.recoveries, "after the last fault".to_owned()),
         ] {

@@ -30,7 +30,7 @@ fn check_txn(history: &History, versions: &Versions, findings: &mut Findings, id
     let mut guarded: Vec<(Key, Line)> =
         txn.grants().flat_map(|grant| grant.rows.iter().map(move |row| (row.0, grant.answered.line))).collect();
     if txn.reads().any(|read| txn.is_plain(&read)) {
-        guarded.extend(txn.writes.iter().map(|write| (write.key, write.line)));
+        guarded.extend(txn.writes.iter().filter(|write| write.delta.is_none()).map(|write| (write.key, write.line)));
     }
     guarded.sort_unstable();
     guarded.dedup_by_key(|(key, _)| *key);
