@@ -104,3 +104,18 @@ async fn a_transaction_may_have_thousands_of_counters() {
     txn.commit().await.unwrap();
     assert_eq!(begin(&store).await.batch_get(&keys).await.unwrap(), vec![some("2"); keys.len()]);
 }
+
+#[tokio::test]
+async fn a_take_that_is_dropped_with_its_answer_ready_is_not_paid_for() {
+    let store = Store::small().await;
+    store.put("left", "5").await;
+    let mut ann = begin(&store).await;
+    {
+        let mut take = std::pin::pin!(ann.take("left", 5));
+        assert!(futures_util::poll!(&mut take).is_pending());
+        store.until(1, 0).await;
+    }
+    store.until(0, 0).await;
+    ann.commit().await.unwrap();
+    assert_eq!(store.get("left").await, some("5"));
+}

@@ -174,7 +174,7 @@ impl Coordinator {
     /// Starts an operation, which ends with one [`Output::Done`] unless it is cancelled. One that is
     /// still running is cancelled.
     pub fn submit(&mut self, now: Micros, handle: Handle, op: Op) {
-        self.cancel(now, handle);
+        self.stop_running(now, handle);
         let Some(entry) = self.entries.get_mut(&handle) else {
             let result = Err(self.forgotten(handle));
             return self.world.router.outputs.push_back(Output::Done { handle, result });
@@ -194,11 +194,19 @@ impl Coordinator {
     }
 
     /// Gives up the running operation. A lock call gives back what it got, and a commit that has not
-    /// been sent is rolled back.
+    /// been sent is rolled back. A take is undone even if it has just ended.
     pub fn cancel(&mut self, now: Micros, handle: Handle) {
         self.set_time(now);
+        if let Some(entry) = self.entries.get_mut(&handle) {
+            entry.txn.undo_last_take(&mut self.world);
+        }
+        self.stop_running(now, handle);
+    }
+
+    fn stop_running(&mut self, now: Micros, handle: Handle) {
+        self.set_time(now);
         let Some(entry) = self.entries.get_mut(&handle) else { return };
-        entry.deferred = None;
+        (entry.deferred, entry.txn.last_take) = (None, None);
         if let Some(running) = entry.running.take() {
             running.give_up(&mut entry.txn, &mut self.world);
             self.advance(handle);
@@ -207,7 +215,7 @@ impl Coordinator {
 
     /// Forgets the handle. A transaction without a verdict is rolled back, unless its commit ended as unknown.
     pub fn end(&mut self, now: Micros, handle: Handle) {
-        self.cancel(now, handle);
+        self.stop_running(now, handle);
         let Some(entry) = self.entries.get_mut(&handle) else { return drop(self.abandoned.remove(&handle)) };
         if entry.txn.commit_sent() && entry.txn.verdict().is_none() && !entry.txn.unknown {
             (entry.ended, entry.deferred) = (true, Some(Op::Rollback));

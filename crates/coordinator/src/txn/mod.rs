@@ -10,7 +10,7 @@ use crate::heartbeats;
 use crate::router::{Owner, Target};
 use crate::world::World;
 use crate::*;
-use counters::Counter;
+use counters::{Counter, Taken};
 use identity::Identity;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
@@ -53,6 +53,8 @@ pub(crate) struct Transaction {
     /// Keys that are written and not held.
     unheld_writes: usize,
     pub counters: BTreeMap<Key, Counter>,
+    /// Until the next operation shows that the application has heard of it.
+    pub last_take: Option<Box<Taken>>,
     pub met_holder: bool,
     /// If it is run for somebody else: that one's last sign of life.
     alive_at: Option<Micros>,
@@ -87,6 +89,7 @@ impl Transaction {
             write_bytes: 0,
             unheld_writes: 0,
             counters: BTreeMap::new(),
+            last_take: None,
             met_holder: false,
             alive_at: None,
             lost: None,

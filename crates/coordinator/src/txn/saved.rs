@@ -58,6 +58,7 @@ impl Transaction {
             lost: _,
             unknown: _,
             calls: _,
+            last_take: _,
             frozen: _,
             stop_at: _,
         } = self;
