@@ -172,7 +172,7 @@ pub struct Values<'a> {
     #[serde(borrow)]
     pub writes: List<Write<'a>>,
     #[serde(borrow)]
-    pub deltas: List<Delta<'a>>,
+    pub deltas: Vec<Delta<'a>>,
     /// At the primary: each other shard's [`Mutation`]s, encoded.
     pub carried: Vec<(GroupId, Blob)>,
 }

@@ -25,7 +25,7 @@ type Taken = (usize, Option<Row>);
 type Shared = (usize, Option<Number>);
 
 enum Attempt {
-    Grant(List<Taken>, List<Shared>),
+    Grant(List<Taken>, Vec<Shared>),
     Refuse(Response),
     /// At this key first, by this transaction.
     Blocked(Key, TxnId),
@@ -219,7 +219,7 @@ impl Leader {
             Ok(objection(lock, index, value.as_deref(), version).map_or(Ok((index, row)), Err))
         };
         let keys = lock.keys.iter().enumerate();
-        let (mut rows, mut shared) = (List::new(), List::new());
+        let (mut rows, mut shared) = (List::new(), Vec::new());
         if let Wait::Skip { limit } = lock.wait {
             for (index, _) in keys.filter(|(_, (key, _))| !is_blocked(key)) {
                 if rows.len() >= limit as usize {
@@ -289,7 +289,7 @@ impl Leader {
         cx: &Context,
         to: ReplyTo,
         lock: &Lock,
-        (rows, shared): (List<Taken>, List<Shared>),
+        (rows, shared): (List<Taken>, Vec<Shared>),
         waiting_since: Option<LeaseTime>,
     ) -> Granted {
         let txn = lock.txn.id;

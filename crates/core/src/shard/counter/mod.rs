@@ -14,7 +14,7 @@ mod state;
 pub use state::{CounterTable, Share};
 
 use super::Result;
-use super::effect::{Change, Delta, List, Number};
+use super::effect::{Change, Delta, Number};
 use super::leader::Leader;
 use crate::machine::{Context, ReplyTo, Route};
 use leasehold_proto::limits::MAX_COUNTERS;
@@ -122,8 +122,8 @@ impl Leader {
     }
 
     /// The deltas among these writes that are not prewritten yet.
-    pub fn check_deltas<'a>(&mut self, cx: &Context, txn: TxnId, writes: &'a [Mutation]) -> Judged<List<Delta<'a>>> {
-        let mut deltas = List::new();
+    pub fn check_deltas<'a>(&mut self, cx: &Context, txn: TxnId, writes: &'a [Mutation]) -> Judged<Vec<Delta<'a>>> {
+        let mut deltas = Vec::new();
         for (Mutation { key, held, .. }, amount) in writes.iter().filter_map(|write| Some((write, write.delta?))) {
             match self.share(txn, key) {
                 Some(Share { delta: Some(_), .. }) => continue,
