@@ -117,18 +117,26 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // Whoever started the node may wait for this line, or may be gone.
     let _ = writeln!(std::io::stdout(), "Listening on {bound}.");
     let mut listener = Some(mio::net::TcpListener::from_std(listener));
-    std::thread::scope(|scope| {
-        for ((poll, node), ahead) in polls.into_iter().zip(nodes).zip(read_aheads) {
-            let (shared, reactor) = (&shared, Reactor::new(shared.clone(), poll, listener.take(), node, ahead));
-            let run = move || reactor.and_then(Reactor::run).unwrap_or_else(|error| shared.fail(format!("{error:#}")));
-            if let Err(error) = std::thread::Builder::new().name("reactor".to_owned()).spawn_scoped(scope, run) {
-                shared.fail(format!("cannot start a thread: {error}"));
-            }
-        }
-    });
+    let parts = polls.into_iter().zip(nodes).zip(read_aheads);
+    let reactors = parts.map(|((poll, node), ahead)| Reactor::new(shared.clone(), poll, listener.take(), node, ahead));
+    run_all(&shared, reactors.collect::<Result<_>>()?);
     shared.check()?;
     tracing::info!("stopped");
     Ok(ExitCode::SUCCESS)
+}
+
+/// The first stays on the main thread, and so keeps a real-time priority that new threads do not inherit.
+fn run_all(shared: &Shared, mut reactors: Vec<Reactor>) {
+    let run = |reactor: Reactor| reactor.run().unwrap_or_else(|error| shared.fail(format!("{error:#}")));
+    std::thread::scope(|scope| {
+        for reactor in reactors.drain(1..) {
+            let thread = std::thread::Builder::new().name("reactor".to_owned());
+            if let Err(error) = thread.spawn_scoped(scope, move || run(reactor)) {
+                shared.fail(format!("cannot start a thread: {error}"));
+            }
+        }
+        reactors.into_iter().for_each(run);
+    });
 }
 
 fn reactors(cores: usize) -> usize {
