@@ -52,7 +52,10 @@ impl Link {
                         Err(error) => causes.dial_failed(id.0, dial_error(&address, &error)),
                     });
                     state.links.remove(&id);
-                    state.coordinator.disconnected(now, id.0);
+                    // That lane carries only echoes, which are expected to get stuck.
+                    if id.1 != Lane::Bulk {
+                        state.coordinator.disconnected(now, id.0);
+                    }
                 });
             }
         });

@@ -7,6 +7,10 @@
 //! Each shard gets one message per interval, however many transactions it lists. The message echoes the
 //! shard's last reading, and a lease counts from no later than one interval after that.
 //!
+//! While calls flow to the leader, the heartbeat is piggybacked on one, which saves its packet and two bare
+//! acknowledgements. If that is not answered in half an interval, it is repeated on the heartbeats' own lane, and stays
+//! there for a while. So work that is stuck costs a lease nothing.
+//!
 //! If a whole interval brings no renewal, not even a late one, the next goes to every replica. No sooner:
 //! a shard that is slow because of its heartbeats must not be sent more of them. A lease is five
 //! intervals, so there is time. For the same reason nothing else is sent beside it, and a follower's word
@@ -29,6 +33,9 @@ const REMEMBERED: usize = 8;
 /// A node refuses a frame that holds too many items, so a longer list takes several messages. It counts as
 /// renewed once all of them have been.
 const LISTED_IN_MESSAGE: usize = 50_000;
+
+/// How long heartbeats keep to their own lane, once one could not wait.
+const OWN_LANE: Micros = 10_000 * MS;
 
 /// Signs of life are rounded up to this, so that many transactions share one.
 const SIGN_MS: u64 = 50;
@@ -76,6 +83,9 @@ struct Shard {
     /// No renewal has come since the last heartbeat was sent.
     silent: bool,
     renewed: Beat,
+    /// When to repeat a piggybacked heartbeat that has brought no renewal.
+    repeat_at: Option<Micros>,
+    own_lane_until: Micros,
 }
 
 impl Shard {
@@ -141,6 +151,7 @@ impl Heartbeats {
         *owner = Some(Owner { alive_at, told });
         if alive_at > told && now + *interval * 5 / 2 > told + Micros::from(txn.lease_ms) * MS {
             let rested = shard.unanswered.back().map_or(shard.renewed, |(beat, _)| *beat).sent_at + *interval / 4;
+            shard.own_lane_until = now + OWN_LANE;
             self.beat_by(txn.primary, now.max(rested));
         }
     }
@@ -181,17 +192,24 @@ impl Heartbeats {
             let early = if any_due && shard.unanswered.is_empty() { shard.interval / 2 } else { 0 };
             if shard.due.is_some_and(|due| due <= now + early) {
                 self.beat(router, group as GroupId);
+            } else if shard.repeat_at.is_some_and(|at| at <= now) {
+                let (due, shard) = (shard.due, &mut self.shards[group]);
+                (shard.silent, shard.own_lane_until) = (false, now + OWN_LANE);
+                self.beat(router, group as GroupId);
+                // The other replicas get their turn as if this had not been sent.
+                self.shards[group].due = self.shards[group].due.min(due);
             }
         }
         self.plan();
     }
 
     fn plan(&mut self) {
-        self.due = self.shards.iter().filter_map(|shard| shard.due).min();
+        self.due = self.shards.iter().filter_map(|shard| shard.repeat_at.or(shard.due).min(shard.due)).min();
     }
 
     fn beat(&mut self, router: &mut Router, group: GroupId) {
         let (now, shard) = (router.now, &mut self.shards[group as usize]);
+        shard.repeat_at = None;
         let Some(interval) = shard.members.values().map(|member| member.interval).min() else {
             shard.unanswered.clear();
             shard.silent = false;
@@ -217,11 +235,13 @@ impl Heartbeats {
         let mut ids: Vec<_> = beats.iter().map(|_| router.next_id()).collect();
         // A follower would take a message with a higher id for a repeat, and drop the one before it.
         ids.reverse();
+        let piggybacked = nodes.len() == 1 && beats.len() == 1 && now >= shard.own_lane_until && router.flows(group);
+        shard.repeat_at = piggybacked.then_some(now + interval / 2);
         for &node in &nodes {
             for (&id, beat) in ids.iter().zip(&beats) {
-                let request = Request::Heartbeat(beat.clone());
+                let call = Call::new(id, group, Request::Heartbeat(beat.clone()));
                 router.stats.heartbeats += 1;
-                router.send(node, Lane::Pulse, Call::new(id, group, request));
+                if piggybacked { router.hold(call) } else { router.send(node, Lane::Pulse, call) }
             }
         }
         shard.silent = true;
@@ -250,7 +270,7 @@ impl Heartbeats {
                 return;
             }
             shard.unanswered.drain(..=index);
-            shard.silent = false;
+            (shard.silent, shard.repeat_at) = (false, None);
             if !stale {
                 shard.renewed = beat;
             }
@@ -260,6 +280,7 @@ impl Heartbeats {
         if !stale || !latest {
             return;
         }
+        shard.own_lane_until = router.now + OWN_LANE;
         let left = (beat.counts_from + 5 * shard.interval).saturating_sub(router.now);
         let patience = if shard.silent && beat.to_all { (left / 4).min(shard.interval / 2) } else { 0 };
         if patience > 0 {

@@ -14,6 +14,8 @@ struct Rig {
     value: Value,
     /// The calls that the nodes have not read yet.
     unread: Vec<(NodeId, Call)>,
+    /// The lane of each heartbeat sent.
+    lanes: Vec<wire::Lane>,
     values_sent: usize,
     done: Option<Result<Answer, Error>>,
 }
@@ -23,13 +25,16 @@ impl Rig {
         let nodes = (1..=3).map(|node| (format!("n:{node}"), String::new())).collect();
         let map = Arc::new(ClusterMap::new(1, nodes, 1, 3, 600_000).unwrap());
         let (coordinator, value) = (Coordinator::new(Config::new(1), map, 0), vec![0; MAX_VALUE_BYTES].into());
-        Rig { coordinator, now: 0, value, unread: Vec::new(), values_sent: 0, done: None }
+        Rig { coordinator, now: 0, value, unread: Vec::new(), lanes: Vec::new(), values_sent: 0, done: None }
     }
 
     fn collect(&mut self) {
         while let Some(output) = self.coordinator.poll() {
             match output {
-                Output::Send { node, call, .. } => self.unread.push((node, call)),
+                Output::Send { node, lane, call } => {
+                    self.lanes.extend(matches!(call.request, Request::Heartbeat(_)).then_some(lane));
+                    self.unread.push((node, call));
+                }
                 Output::Done { result, .. } => self.done = Some(result),
                 Output::Stopped { .. } => unreachable!(),
             }
@@ -194,4 +199,35 @@ fn no_lease_is_opened_for_somebody_who_has_fallen_silent() {
     rig.collect();
     (0..3).for_each(|_| rig.answer());
     assert!(matches!(rig.done, Some(Ok(_))));
+}
+
+#[test]
+fn heartbeats_ride_on_calls_until_those_are_stuck() {
+    use wire::Lane::{Pulse, Work};
+    let mut rig = Rig::new();
+    rig.value = Value::new();
+    let holder = rig.begin();
+    rig.lock(holder, 0..1).unwrap();
+    let busy = |rig: &mut Rig, time: Micros| {
+        for _ in 0..time / 20_000 {
+            rig.wait(20_000);
+            let (reader, heartbeats) = (rig.begin(), rig.lanes.len());
+            assert!(rig.unread.is_empty() || rig.lanes.last() == Some(&Pulse), "a heartbeat left by itself");
+            rig.coordinator.submit(rig.now, reader, Op::Get(vec!["price".into()]));
+            rig.collect();
+            assert!(rig.unread.len() > rig.lanes.len() - heartbeats);
+            rig.answer();
+            rig.coordinator.end(rig.now, reader);
+        }
+    };
+    busy(&mut rig, 4 * SECOND - 40_000);
+    assert_eq!(std::mem::take(&mut rig.lanes), [Work; 3]);
+
+    rig.wait(SECOND * 6 / 10);
+    assert_eq!(std::mem::take(&mut rig.lanes), [Work, Pulse]);
+    rig.unread.remove(0);
+    rig.answer();
+    busy(&mut rig, 3 * SECOND);
+    assert_eq!(std::mem::take(&mut rig.lanes), [Pulse; 3]);
+    assert_eq!(rig.coordinator.status(rig.now, holder).unwrap().lease, Lease::Held);
 }

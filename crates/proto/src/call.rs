@@ -39,6 +39,8 @@ pub enum Request {
     Timestamp,
     /// To any replica: [`Response::Leader`] at once, and so a reading of the lease clock.
     Probe,
+    /// To any node, whatever the group: [`Response::Echo`] with the same bytes, to show that large packets get through.
+    Echo(Bytes),
     /// To [`META`]: keeps these snapshots readable for [`PIN_MS`]. [`Response::Done`].
     Pin(Pins),
     Lock(Lock),
@@ -177,6 +179,7 @@ pub enum Response {
     /// `None` from a node that is in no cluster yet.
     Map(Option<ClusterMap>),
     Timestamp(Timestamp),
+    Echo(Bytes),
 
     Granted(Granted),
     /// The lock request waits in line, and another reply follows. From the primary it also says that

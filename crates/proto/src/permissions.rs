@@ -89,7 +89,7 @@ impl Permissions {
             return Ok(());
         }
         match request {
-            Request::Map | Request::Timestamp | Request::Probe => Ok(()),
+            Request::Map | Request::Timestamp | Request::Probe | Request::Echo(_) => Ok(()),
             // `confine` deals with the first, and `redact` with the replies to the others.
             Request::Pin(_) | Request::Leases { .. } | Request::Activity | Request::Status => Ok(()),
             Request::Get(Get { at: _, keys }) => keys.iter().try_for_each(|key| self.read(key)),
@@ -164,6 +164,7 @@ impl Permissions {
             | Response::TooOld
             | Response::Map(_)
             | Response::Timestamp(_)
+            | Response::Echo(_)
             | Response::Granted(_)
             | Response::Queued { .. }
             | Response::Resumed(_)

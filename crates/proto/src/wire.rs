@@ -125,7 +125,7 @@ pub enum Lane {
     Work,
     /// Heartbeats, probes and votes.
     Pulse,
-    /// Snapshots between nodes.
+    /// Snapshots between nodes, and clients' echoes.
     Bulk,
     /// Carries nothing between nodes, but is the first to close when one is killed.
     Tripwire,

@@ -5,6 +5,7 @@
 //! so waiters rejoin a new leader's queues in their old order.
 
 mod backlog;
+mod black_hole;
 mod paths;
 mod piggyback;
 #[cfg(test)]
@@ -12,6 +13,7 @@ mod tests;
 mod throttle;
 
 use crate::{Handle, MS, Micros, Output, Stats};
+use black_hole::Echoes;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 pub(crate) use paths::Reading;
@@ -30,6 +32,8 @@ const QUEUED_RESEND: Micros = 1_000 * MS;
 
 /// The id of the router's own probes and map requests, whose replies speak for themselves.
 const OWN_ID: u64 = 1;
+/// That of a probe which follows a late call on its connection.
+const WORK_PROBE_ID: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Target {
@@ -79,6 +83,7 @@ pub(crate) struct Router {
     /// The shards', then the meta group's.
     routes: Vec<Route>,
     peers: FxHashMap<NodeId, Peer>,
+    echoes: Echoes,
     piggyback: Piggyback,
     throttle: Throttle,
     /// Moves on when the node that takes [`Target::AnyNode`] calls does not answer.
@@ -109,9 +114,10 @@ impl Router {
             frozen: FxHashSet::default(),
             calls: BTreeMap::new(),
             // Or every coordinator's first read would draw the same priority.
-            last_id: OWN_ID + seed % 64,
+            last_id: WORK_PROBE_ID + seed % 64,
             issued: Issued::default(),
             peers: FxHashMap::default(),
+            echoes: Echoes::default(),
             piggyback: Piggyback::default(),
             passed_over: FxHashSet::default(),
             map_asked_at: [0; 2],
@@ -151,8 +157,12 @@ impl Router {
 
     /// Sends a request once, and wants no reply.
     pub fn tell(&mut self, group: GroupId, request: Request) {
-        let Route { via, leader, .. } = *self.route(group);
-        self.send(via, Lane::Work, Call { relay: via != leader, ..Call::new(0, group, request) });
+        self.send_once(Call::new(0, group, request));
+    }
+
+    fn send_once(&mut self, call: Call) {
+        let Route { via, leader, .. } = *self.route(call.group);
+        self.send(via, Lane::Work, Call { relay: via != leader, ..call });
     }
 
     pub fn has_unowned_calls(&self) -> bool {
@@ -249,6 +259,7 @@ impl Router {
             self.peers.values_mut().for_each(|peer| peer.probed_at = None);
         } else {
             self.watch_backlogs();
+            self.watch_work_lanes();
             self.resend_overdue();
             self.try_suspects();
         }

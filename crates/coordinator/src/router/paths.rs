@@ -5,7 +5,7 @@
 //! then asked who leads, until the leader itself answers again. A relay can answer probes and still
 //! deliver nothing, so it is judged by the calls that it is given.
 
-use super::{OWN_ID, OpenCall, Router, Target, first_patience};
+use super::{OWN_ID, OpenCall, Router, Target, WORK_PROBE_ID, first_patience};
 use crate::{MS, Micros};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
@@ -41,6 +41,10 @@ pub(super) struct Route {
     lost: Option<Micros>,
     /// When a call was last answered through `via`.
     answered_at: Micros,
+    /// When a call, or a probe on the calls' connection, was last answered by `via`.
+    pub work_heard_at: Micros,
+    /// When such a probe was sent, if nothing has been answered since.
+    pub work_probed_at: Option<Micros>,
     /// `via` relays and seems to deliver nothing. The next other replica that names the leader takes its place.
     doubted: bool,
     asked_at: Micros,
@@ -64,6 +68,8 @@ impl Route {
             via: leader,
             lost: None,
             answered_at: 0,
+            work_heard_at: 0,
+            work_probed_at: None,
             doubted: false,
             asked_at: 0,
             unanswered: 0,
@@ -104,7 +110,7 @@ impl Router {
     /// The node to send to, and whether it must relay. Looks for a better path if there may be one.
     pub fn path(&mut self, group: GroupId) -> Option<(NodeId, bool)> {
         let Route { leader, via, lost, .. } = *self.route(group);
-        if lost.is_some() || via != leader {
+        if lost.is_some() || via != leader || self.echoes.is_black_hole(via) {
             self.search(group);
         }
         lost.is_none().then_some((via, via != leader))
@@ -116,7 +122,8 @@ impl Router {
         let at = |index| self.choice(index);
         let turns = (0..choices).map(|turn| (self.any_node + turn) % choices);
         let others = turns.filter(|&index| Some(at(index)) != avoid);
-        let doubts = |&index: &usize| (self.is_suspect(at(index)), self.passed_over.contains(&at(index)));
+        let unwell = |node| self.is_suspect(node) || self.echoes.is_black_hole(node);
+        let doubts = |&index: &usize| (unwell(at(index)), self.passed_over.contains(&at(index)));
         let best = others.clone().find(|index| doubts(index) == (false, false)).or_else(|| others.min_by_key(doubts));
         self.any_node = best.unwrap_or(self.any_node % choices);
         self.choice(self.any_node)
@@ -153,7 +160,11 @@ impl Router {
         }
     }
 
-    fn is_suspect(&self, node: NodeId) -> bool {
+    pub(super) fn heard_at(&self, node: NodeId) -> Micros {
+        self.peers.get(&node).map_or(0, |peer| peer.heard_at)
+    }
+
+    pub(super) fn is_suspect(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.suspect)
     }
 
@@ -170,10 +181,11 @@ impl Router {
 
     /// Asks every replica who leads, unless they have just been asked.
     pub fn search(&mut self, group: GroupId) {
-        let (now, lag) = (self.now, self.throttle.lag);
+        let (now, lag, via) = (self.now, self.throttle.lag, self.route(group).via);
+        let into_black_hole = self.echoes.is_black_hole(via);
         let route = self.route(group);
         let long = route.lost.is_some_and(|since| now - since > LONG_SEARCH);
-        let relaying = route.lost.is_none() && route.via != route.leader;
+        let relaying = route.lost.is_none() && (route.via != route.leader || into_black_hole);
         let slowed = SEARCH_PACE << route.unanswered.saturating_sub(1).min(MAX_SLOWDOWNS);
         if now - route.asked_at < lag + if long || relaying { slowed.max(LONG_SEARCH_PACE) } else { slowed } {
             return;
@@ -235,7 +247,14 @@ impl Router {
         if clock != 0 && (clock >= route.reading.clock || now - route.reading.heard_at > READING_HOLD) {
             route.reading = Reading { clock, heard_at: now };
         }
+        if reply.id == WORK_PROBE_ID && from == route.via {
+            (route.work_heard_at, route.work_probed_at) = (now, None);
+        }
         match reply.response {
+            Response::Echo(_) => {
+                self.echoes.returned(from);
+                true
+            }
             Response::Leader { leader, epoch } | Response::NotLeader { leader, epoch } => {
                 let refused = matches!(reply.response, Response::NotLeader { .. });
                 route.unanswered = 0;
@@ -277,25 +296,30 @@ impl Router {
             // It has no replica any more, and so no reading of the lease clock.
             return self.lose(group);
         }
-        let via = if self.is_suspect(leader) { from } else { leader };
+        let via = if self.is_suspect(leader) || self.echoes.is_black_hole(leader) { from } else { leader };
+        let [sound, was_sound] = [via, self.route(group).via].map(|node| !self.echoes.is_black_hole(node));
         let route = self.route(group);
         // Terms go back only when an operator has accepted the loss of a majority.
         let last_resort = from == leader && route.lost.is_some_and(|since| now - since > LONG_SEARCH);
-        let replaced = (route.doubted && via != route.via).then_some(route.via);
+        let replaced = ((route.doubted || !was_sound) && sound && via != route.via).then_some(route.via);
         let useless = route.lost.is_some() || replaced.is_some();
-        let better = term > route.term || useless || (via == leader && route.via != leader);
+        let better = term > route.term || useless || (via == leader && route.via != leader && sound);
         if !better || (term < route.term && !last_resort) {
             return;
         }
         // The first guess was right, so the calls that are on their way will be answered.
         let guessed = route.term == 0 && route.via == via;
-        *route = Route { leader, term, via, lost: None, doubted: false, ..*route };
+        *route = Route { leader, term, via, lost: None, doubted: false, work_probed_at: None, ..*route };
         self.resend(|call| {
-            if guessed && call.target == Target::Leader(group) {
+            if call.target != Target::Leader(group) {
+                return false;
+            }
+            if guessed {
                 call.term = term;
             }
-            let rested = (call.node.is_none() || call.node == replaced) && now - call.sent_at >= RESEND_GAP;
-            call.target == Target::Leader(group) && (rested || call.term != term)
+            // If it cannot go now, the next tick sends it.
+            call.node.take_if(|node| Some(*node) == replaced);
+            call.node.is_none() && now - call.sent_at >= RESEND_GAP || call.term != term
         });
     }
 
@@ -305,6 +329,7 @@ impl Router {
         let route = self.route(group);
         if route.via == from {
             (route.answered_at, route.doubted) = (now, false);
+            (route.work_heard_at, route.work_probed_at) = (now, None);
         }
     }
 

@@ -1,13 +1,12 @@
-//! Piggybacks the resolve of a commit on the next call to its node.
+//! Lets a resolve or a heartbeat share a packet with the next call to its node.
 //!
-//! Invariant: a verdict is held for less than a tenth of a second, and not once its shard says that
-//! somebody waits for it.
+//! Invariant: nothing is held for a tenth of a second, nor a resolve once its shard says that somebody waits for it.
 //!
-//! In a large cluster few calls share a packet, and a sixth of them are verdicts that nobody waits for.
-//! They are held only where rounds are slow and another call is likely soon. Later calls of this
-//! coordinator always find them delivered, and one that is lost is made up for by a watch.
+//! In a large cluster few calls share a packet, and a sixth of them are resolves that nobody waits for. Those are
+//! held only where rounds are slow and another call is likely soon. Later calls of this coordinator always find them
+//! delivered, and one that is lost is made up for by a watch.
 
-use super::{Router, TICK};
+use super::{Route, Router, TICK};
 use crate::{MS, Micros};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
@@ -15,8 +14,10 @@ use std::collections::BTreeMap;
 
 /// Rounds that are quicker than this show a network on which packets are cheap.
 const SLOW_ROUND: Micros = 3 * MS;
-/// The first tick after this sends a verdict by itself.
+/// The first tick after this sends what is held by itself.
 const HOLD: Micros = 40 * MS;
+/// Calls flow while the last answer is this recent.
+const FLOWING: Micros = 250 * MS;
 
 #[derive(Default)]
 pub(super) struct Piggyback {
@@ -25,7 +26,7 @@ pub(super) struct Piggyback {
     /// For each node, its last call and a moving average of the time between calls.
     pace: FxHashMap<NodeId, (Micros, Micros)>,
     /// With the time at which the first was held.
-    held: BTreeMap<NodeId, (Micros, Vec<(GroupId, Request)>)>,
+    held: BTreeMap<NodeId, (Micros, Vec<Call>)>,
 }
 
 impl Piggyback {
@@ -36,24 +37,41 @@ impl Piggyback {
     pub fn timed_round(&mut self, took: Micros) {
         self.round = (7 * self.round + took) / 8;
     }
+
+    fn is_busy(&self, node: NodeId) -> bool {
+        self.pace.get(&node).is_some_and(|&(_, gap)| gap < HOLD + TICK)
+    }
 }
 
 impl Router {
     /// Like [`Router::tell`], for a shard that will say so if it cannot wait.
     pub fn tell_soon(&mut self, group: GroupId, request: Request) {
         let via = self.route(group).via;
-        let busy = self.piggyback.pace.get(&via).is_some_and(|&(_, gap)| gap < HOLD + TICK);
-        if !busy || self.piggyback.round < SLOW_ROUND {
-            return self.tell(group, request);
+        if self.piggyback.is_busy(via) && self.piggyback.round >= SLOW_ROUND {
+            self.hold(Call::new(0, group, request));
+        } else {
+            self.tell(group, request);
         }
-        self.piggyback.held.entry(via).or_insert((self.now, Vec::new())).1.push((group, request));
+    }
+
+    /// Whether calls go straight to the group's leader, are frequent, and are answered promptly.
+    pub fn flows(&mut self, group: GroupId) -> bool {
+        let Route { via, leader, work_heard_at, work_probed_at, .. } = *self.route(group);
+        let answered = self.now - work_heard_at < FLOWING && work_probed_at.is_none() && self.throttle.lag == 0;
+        via == leader && answered && self.piggyback.is_busy(via)
+    }
+
+    /// Sends `call` once, with the next one to its node.
+    pub fn hold(&mut self, call: Call) {
+        let via = self.route(call.group).via;
+        self.piggyback.held.entry(via).or_insert((self.now, Vec::new())).1.push(call);
         self.keep_ticking();
     }
 
     /// Somebody waits at this shard.
     pub fn hurry(&mut self, group: GroupId) {
         let via = self.route(group).via;
-        self.send_piggyback(via);
+        self.send_held(via);
     }
 
     /// A call is about to leave for `node`.
@@ -62,17 +80,17 @@ impl Router {
         // Capped, so that a burst after a quiet time soon counts as busy.
         *gap = (7 * *gap + (self.now - *last).min(4 * (HOLD + TICK))) / 8;
         *last = self.now;
-        self.send_piggyback(node);
+        self.send_held(node);
     }
 
     pub(super) fn send_overdue_piggyback(&mut self) {
         let now = self.now;
         let overdue: Vec<_> = self.piggyback.held.extract_if(.., |_, (since, _)| now - *since >= HOLD).collect();
-        overdue.into_iter().flat_map(|(_, (_, held))| held).for_each(|(group, request)| self.tell(group, request));
+        overdue.into_iter().flat_map(|(_, (_, held))| held).for_each(|call| self.send_once(call));
     }
 
-    fn send_piggyback(&mut self, node: NodeId) {
+    fn send_held(&mut self, node: NodeId) {
         let (_, held) = self.piggyback.held.remove(&node).unwrap_or_default();
-        held.into_iter().for_each(|(group, request)| self.tell(group, request));
+        held.into_iter().for_each(|call| self.send_once(call));
     }
 }

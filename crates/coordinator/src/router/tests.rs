@@ -246,3 +246,71 @@ fn a_third_node_is_asked_for_a_timestamp_as_soon_as_the_second() {
     router.open(Owner::Txn(Handle(1)), Target::AnyNode, Request::Timestamp);
     assert_eq!(asked_for(&mut router, 1_100, &Request::Timestamp, 1), [1, 2, 3]);
 }
+
+/// Runs a call of a large and a small transaction each 100 ms, while the ways to the nodes in `holes` lose large packets.
+/// Gives the longest time that a small one and a large one took, and the node that answered last.
+fn through_black_holes(router: &mut Router, millis: u64, holes: &[NodeId]) -> ([Micros; 2], NodeId) {
+    let (mut jammed, mut opened, mut longest, mut last) = (BTreeMap::new(), BTreeMap::new(), [0; 2], 0);
+    for ms in 0..millis {
+        router.now += MS;
+        for large in [false, true].into_iter().filter(|_| ms % 100 == 0 && ms + 1_000 < millis) {
+            let get = Get { at: Timestamp::NONE, keys: vec![vec![1; if large { 2_000 } else { 1 }].into()] };
+            let id = router.open(Owner::Txn(Handle(1)), Target::Leader(SHARD), Request::Get(get));
+            opened.insert(id, (usize::from(large), router.now));
+        }
+        for ((node, lane), _) in jammed.extract_if(.., |_, since| router.now - *since >= 2_000 * MS).collect::<Vec<_>>()
+        {
+            if lane != Lane::Bulk {
+                router.suspect(node);
+            }
+        }
+        for output in std::mem::take(&mut router.outputs) {
+            let Output::Send { node, lane, call } = output else { unreachable!() };
+            if holes.contains(&node) && postcard::to_stdvec(&call).unwrap().len() > 1_000 {
+                jammed.entry((node, lane)).or_insert(router.now);
+            }
+            let response = match call.request {
+                _ if jammed.contains_key(&(node, lane)) => continue,
+                Request::Echo(bytes) => Response::Echo(bytes),
+                Request::Get(_) if node == 1 || call.relay => Response::Done,
+                _ => Response::Leader { leader: Some(1), epoch: 1 },
+            };
+            router.heard(node);
+            let reply =
+                Reply { id: call.id, group: call.group, term: 2, clock: 0, issued: Issued::default(), response };
+            if router.reply(node, &reply).is_some() {
+                opened.remove(&call.id);
+                last = node;
+            }
+        }
+        router.tick();
+        opened.values().for_each(|&(kind, at)| longest[kind] = longest[kind].max(router.now - at));
+    }
+    (longest, last)
+}
+
+#[test]
+fn a_way_that_loses_only_large_packets_is_left_within_a_second_and_taken_again_once_it_works() {
+    let mut router = router(0);
+    let (longest, via) = through_black_holes(&mut router, 3_000, &[1]);
+    assert!(longest.iter().all(|&took| took < 1_000 * MS) && via != 1, "{longest:?} through {via}");
+    let (longest, via) = through_black_holes(&mut router, 20_000, &[1]);
+    assert!(longest.iter().all(|&took| took < 10 * MS) && via != 1, "{longest:?} through {via}");
+    assert_eq!(through_black_holes(&mut router, 3_000, &[]).1, 1);
+}
+
+#[test]
+fn a_relay_that_loses_large_packets_too_is_left_as_well() {
+    for holes in [[1, 2], [1, 3]] {
+        let mut router = router(0);
+        let (longest, via) = through_black_holes(&mut router, 10_000, &holes);
+        assert!(longest.iter().all(|&took| took < 1_500 * MS) && !holes.contains(&via), "{longest:?} through {via}");
+    }
+}
+
+#[test]
+fn with_no_better_way_there_is_no_storm() {
+    let mut router = router(0);
+    through_black_holes(&mut router, 5_000, &[1, 2, 3]);
+    assert!(router.stats.messages < 700, "{:?}", router.stats);
+}

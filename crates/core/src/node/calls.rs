@@ -23,6 +23,7 @@ impl Node {
         let from = ReplyTo { caller: self.io.caller(connection), id };
         let response = match request {
             Request::Map => Response::Map(self.map().cloned()),
+            Request::Echo(bytes) => Response::Echo(bytes),
             Request::Status => return self.pass_status(from, Box::new(self.status())),
             Request::Command(ref command) if let Command::AcceptRisk { group } = **command => {
                 return self.accept_risk(from, group, false);
