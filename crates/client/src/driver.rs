@@ -11,8 +11,7 @@ use crate::dial::Dialer;
 use crate::link::{Link, LinkId};
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
-use leasehold_proto::wire::reactor_of;
-use leasehold_proto::{ClusterMap, NodeId};
+use leasehold_proto::ClusterMap;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -49,8 +48,6 @@ pub(crate) struct Driver {
 pub(crate) struct State {
     pub coordinator: Coordinator,
     pub links: FxHashMap<LinkId, Link>,
-    /// How many reactors each node has said that it has.
-    pub reactors: FxHashMap<NodeId, usize>,
     pub causes: Causes,
     /// Who waits for each running operation.
     pub callers: FxHashMap<Handle, Caller>,
@@ -93,7 +90,6 @@ impl Driver {
         let state = State {
             coordinator: Coordinator::new(config, map, clock.now()),
             links: FxHashMap::default(),
-            reactors: FxHashMap::default(),
             causes: Causes::default(),
             callers: FxHashMap::default(),
             stopped: FxHashMap::default(),
@@ -174,7 +170,7 @@ impl Driver {
             match output {
                 Output::Send { .. } if state.closed => {}
                 Output::Send { node, lane, call } => {
-                    let reactor = reactor_of(call.group, state.reactors.get(&node).copied().unwrap_or(1));
+                    let reactor = state.coordinator.reactor(node, call.group);
                     wakeups.writers.extend(self.link(state, (node, lane, reactor)).push(&call));
                 }
                 Output::Done { handle, result } => {

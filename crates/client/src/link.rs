@@ -94,7 +94,7 @@ async fn serve(
         Hello { callee: Some((id.0, address.to_owned())), reactor: id.2 as u8, ..Hello::new(cluster, None, id.1) };
     let (frames, writer) = driver.dialer.dial(address, hello).await?;
     driver.update(|state, now| {
-        state.reactors.insert(id.0, frames.reactors);
+        state.coordinator.set_reactors(id.0, frames.reactors);
         note(state, now, |causes| causes.connected(id.0));
     });
     if let Err(error) = tokio::try_join!(biased; read(driver, id, frames), write(outbox, writer)) {

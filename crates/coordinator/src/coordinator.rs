@@ -83,6 +83,16 @@ impl Coordinator {
         self.world.router.adopt_map(map);
     }
 
+    /// A node has this many reactors, each with connections of its own.
+    pub fn set_reactors(&mut self, node: NodeId, reactors: usize) {
+        self.world.router.set_reactors(node, reactors);
+    }
+
+    /// The reactor to which the group's calls to this node should go.
+    pub fn reactor(&self, node: NodeId, group: GroupId) -> usize {
+        self.world.router.reactor(node, group)
+    }
+
     pub fn stats(&self) -> Stats {
         self.world.router.stats
     }

@@ -186,7 +186,7 @@ impl Router {
         call.repeated = call.sent_at != 0;
         self.stats.resends += u64::from(call.repeated);
         (call.sent_at, call.term) = (self.now, self.route(group).term);
-        self.pick_up(node);
+        self.pick_up(node, group);
         self.send(node, Lane::Work, Call { relay, ..Call::new(id, group, call.request.clone()) });
     }
 
@@ -243,7 +243,7 @@ impl Router {
     }
 
     pub fn next_tick(&self) -> Option<Micros> {
-        self.tick_at
+        self.tick_at.into_iter().chain(self.piggyback.next_tick()).min()
     }
 
     fn keep_ticking(&mut self) {
@@ -252,6 +252,7 @@ impl Router {
 
     pub fn tick(&mut self) {
         let now = self.now;
+        self.send_overdue_piggyback();
         let Some(due) = self.tick_at.take_if(|due| *due <= now) else { return };
         self.calls.retain(|_, call| !matches!(call.owner, Owner::Until(end) if end <= now));
         if now - due > TICK {
@@ -264,8 +265,7 @@ impl Router {
             self.try_suspects();
         }
         self.watch_nodes();
-        self.send_overdue_piggyback();
-        if !(self.calls.is_empty() && self.piggyback.is_empty()) || self.throttle.is_throttling() {
+        if !self.calls.is_empty() || self.throttle.is_throttling() {
             self.keep_ticking();
         }
     }

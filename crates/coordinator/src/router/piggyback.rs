@@ -1,53 +1,84 @@
-//! Lets a resolve or a heartbeat share a packet with the next call to its node.
+//! Lets a resolve or a heartbeat share a packet with the next call on its connection.
 //!
 //! Invariant: nothing is held for a tenth of a second, nor a resolve once its shard says that somebody waits for it.
 //!
-//! In a large cluster few calls share a packet, and a sixth of them are resolves that nobody waits for. Those are
-//! held only where rounds are slow and another call is likely soon. Later calls of this coordinator always find them
+//! A quarter of a coordinator's messages are resolves that nobody waits for, and each costs a packet and wakes a node.
+//! They are held where another call is likely within a few rounds. Later calls of this coordinator always find them
 //! delivered, and one that is lost is made up for by a watch.
 
-use super::{Route, Router, TICK};
+use super::{Route, Router};
 use crate::{MS, Micros};
+use leasehold_proto::wire::reactor_of;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
 
-/// Rounds that are quicker than this show a network on which packets are cheap.
+/// Rounds that are quicker than this show a network on which only a very short wait is worth a packet.
 const SLOW_ROUND: Micros = 3 * MS;
-/// The first tick after this sends what is held by itself.
-const HOLD: Micros = 40 * MS;
+/// What is held waits for this many of the usual gaps between calls.
+const GAPS: Micros = 3;
+const LONGEST_HOLD: Micros = 90 * MS;
 /// Calls flow while the last answer is this recent.
 const FLOWING: Micros = 250 * MS;
+
+/// A node, and the number of its reactor.
+type ConnectionId = (NodeId, usize);
 
 #[derive(Default)]
 pub(super) struct Piggyback {
     /// A moving average of how long prewrites and commits take.
     round: Micros,
-    /// For each node, its last call and a moving average of the time between calls.
-    pace: FxHashMap<NodeId, (Micros, Micros)>,
-    /// With the time at which the first was held.
-    held: BTreeMap<NodeId, (Micros, Vec<Call>)>,
+    /// How many reactors each node has said that it has.
+    reactors: FxHashMap<NodeId, usize>,
+    connections: FxHashMap<ConnectionId, Connection>,
+    /// When each connection that holds something must send it by itself.
+    due: Vec<(Micros, ConnectionId)>,
+}
+
+#[derive(Default)]
+struct Connection {
+    last_call: Micros,
+    /// A moving average of the time between calls.
+    gap: Micros,
+    held: Vec<Call>,
 }
 
 impl Piggyback {
     pub fn is_empty(&self) -> bool {
-        self.held.is_empty()
+        self.due.is_empty()
+    }
+
+    pub fn next_tick(&self) -> Option<Micros> {
+        self.due.iter().map(|&(at, _)| at).min()
     }
 
     pub fn timed_round(&mut self, took: Micros) {
         self.round = (7 * self.round + took) / 8;
     }
-
-    fn is_busy(&self, node: NodeId) -> bool {
-        self.pace.get(&node).is_some_and(|&(_, gap)| gap < HOLD + TICK)
-    }
 }
 
 impl Router {
+    pub fn set_reactors(&mut self, node: NodeId, reactors: usize) {
+        self.piggyback.reactors.insert(node, reactors);
+    }
+
+    pub fn reactor(&self, node: NodeId, group: GroupId) -> usize {
+        reactor_of(group, self.piggyback.reactors.get(&node).copied().unwrap_or(1))
+    }
+
+    fn connection(&mut self, group: GroupId) -> ConnectionId {
+        let via = self.route(group).via;
+        (via, self.reactor(via, group))
+    }
+
+    /// The usual time between calls on the group's connection.
+    fn gap(&mut self, group: GroupId) -> Micros {
+        let id = self.connection(group);
+        self.piggyback.connections.get(&id).map_or(Micros::MAX, |connection| connection.gap)
+    }
+
     /// Like [`Router::tell`], for a shard that will say so if it cannot wait.
     pub fn tell_soon(&mut self, group: GroupId, request: Request) {
-        let via = self.route(group).via;
-        if self.piggyback.is_busy(via) && self.piggyback.round >= SLOW_ROUND {
+        if self.gap(group) < if self.piggyback.round < SLOW_ROUND { SLOW_ROUND } else { LONGEST_HOLD } {
             self.hold(Call::new(0, group, request));
         } else {
             self.tell(group, request);
@@ -58,39 +89,46 @@ impl Router {
     pub fn flows(&mut self, group: GroupId) -> bool {
         let Route { via, leader, work_heard_at, work_probed_at, .. } = *self.route(group);
         let answered = self.now - work_heard_at < FLOWING && work_probed_at.is_none() && self.throttle.lag == 0;
-        via == leader && answered && self.piggyback.is_busy(via)
+        via == leader && answered && self.gap(group) < LONGEST_HOLD
     }
 
-    /// Sends `call` once, with the next one to its node.
+    /// Sends `call` once, with the next one on its connection.
     pub fn hold(&mut self, call: Call) {
-        let via = self.route(call.group).via;
-        self.piggyback.held.entry(via).or_insert((self.now, Vec::new())).1.push(call);
-        self.keep_ticking();
+        let id = self.connection(call.group);
+        let connection = self.piggyback.connections.entry(id).or_default();
+        if connection.held.is_empty() {
+            self.piggyback.due.push((self.now + (GAPS * connection.gap).min(LONGEST_HOLD), id));
+        }
+        connection.held.push(call);
     }
 
     /// Somebody waits at this shard.
     pub fn hurry(&mut self, group: GroupId) {
-        let via = self.route(group).via;
-        self.send_held(via);
+        let id = self.connection(group);
+        self.send_held(id);
     }
 
     /// A call is about to leave for `node`.
-    pub(super) fn pick_up(&mut self, node: NodeId) {
-        let (last, gap) = self.piggyback.pace.entry(node).or_default();
+    pub(super) fn pick_up(&mut self, node: NodeId, group: GroupId) {
+        let id = (node, self.reactor(node, group));
+        let Connection { last_call, gap, held } = self.piggyback.connections.entry(id).or_default();
         // Capped, so that a burst after a quiet time soon counts as busy.
-        *gap = (7 * *gap + (self.now - *last).min(4 * (HOLD + TICK))) / 8;
-        *last = self.now;
-        self.send_held(node);
+        *gap = (7 * *gap + (self.now - *last_call).min(4 * LONGEST_HOLD)) / 8;
+        *last_call = self.now;
+        if !held.is_empty() {
+            self.send_held(id);
+        }
     }
 
     pub(super) fn send_overdue_piggyback(&mut self) {
-        let now = self.now;
-        let overdue: Vec<_> = self.piggyback.held.extract_if(.., |_, (since, _)| now - *since >= HOLD).collect();
-        overdue.into_iter().flat_map(|(_, (_, held))| held).for_each(|call| self.send_once(call));
+        while let Some(&(_, id)) = self.piggyback.due.iter().find(|&&(at, _)| at <= self.now) {
+            self.send_held(id);
+        }
     }
 
-    fn send_held(&mut self, node: NodeId) {
-        let (_, held) = self.piggyback.held.remove(&node).unwrap_or_default();
-        held.into_iter().for_each(|call| self.send_once(call));
+    fn send_held(&mut self, id: ConnectionId) {
+        self.piggyback.due.retain(|&(_, other)| other != id);
+        let held = self.piggyback.connections.get_mut(&id).map(|connection| std::mem::take(&mut connection.held));
+        held.into_iter().flatten().for_each(|call| self.send_once(call));
     }
 }

@@ -59,15 +59,15 @@ fn a_silent_leader_is_bypassed_within_a_third_of_a_second() {
     assert!(router.stats.relayed > 0);
 }
 
-/// Prewrites every 20 ms that take this long, and then a verdict. Gives the router, with what that sent.
-fn told_after_prewrites(took: Micros) -> Router {
+/// Prewrites at this pace that take this long, and then a verdict. Gives the router, with what that sent.
+fn told_after_prewrites(pace: Micros, took: Micros) -> Router {
     let mut router = router(0);
-    for _ in 0..20 {
+    for _ in 0..60 {
         let id = router.open(Owner::Txn(Handle(1)), Target::Leader(SHARD), Request::Probe);
         router.now += took;
         let response = Response::Prewritten { min_commit: Timestamp::NONE };
         router.reply(1, &Reply { id, group: SHARD, term: 0, clock: 0, issued: Issued::default(), response });
-        router.now += 20 * MS - took;
+        router.now += pace - took;
         router.tick();
     }
     router.outputs.clear();
@@ -81,8 +81,10 @@ fn verdict_is_first(router: &Router) -> bool {
 }
 
 #[test]
-fn a_verdict_waits_only_on_a_slow_network_until_a_call_a_waiter_or_a_tenth_of_a_second() {
-    assert!(verdict_is_first(&told_after_prewrites(MS)));
+fn a_verdict_waits_only_on_a_slow_network_or_a_busy_connection_until_a_call_a_waiter_or_a_tenth_of_a_second() {
+    assert!(verdict_is_first(&told_after_prewrites(20 * MS, MS)));
+    let busy = told_after_prewrites(MS, MS / 2);
+    assert!(busy.outputs.is_empty() && busy.next_tick() < Some(busy.now + 4 * MS));
     let releases: [fn(&mut Router); 3] = [
         |router| _ = router.open(Owner::Txn(Handle(1)), Target::Leader(SHARD), Request::Probe),
         |router| router.hurry(SHARD),
@@ -95,7 +97,7 @@ fn a_verdict_waits_only_on_a_slow_network_until_a_call_a_waiter_or_a_tenth_of_a_
         },
     ];
     for release in releases {
-        let mut router = told_after_prewrites(8 * MS);
+        let mut router = told_after_prewrites(20 * MS, 8 * MS);
         assert!(router.outputs.is_empty() && router.has_unowned_calls());
         release(&mut router);
         assert!(verdict_is_first(&router) && !router.has_unowned_calls());
@@ -313,4 +315,14 @@ fn with_no_better_way_there_is_no_storm() {
     let mut router = router(0);
     through_black_holes(&mut router, 5_000, &[1, 2, 3]);
     assert!(router.stats.messages < 700, "{:?}", router.stats);
+}
+
+#[test]
+fn a_verdict_is_not_sent_for_a_call_to_another_reactor() {
+    let mut router = told_after_prewrites(MS, MS / 2);
+    router.set_reactors(1, 2);
+    router.pick_up(1, SHARD + 1);
+    assert!(router.outputs.is_empty());
+    router.pick_up(1, SHARD + 2);
+    assert!(verdict_is_first(&router));
 }
