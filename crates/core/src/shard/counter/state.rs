@@ -12,6 +12,16 @@ use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use std::ops::Bound;
 
+/// A map has the same bytes as a list of pairs. Read as a map, it would reserve whatever length the bytes claim.
+fn pairs<'de, D, K, V>(deserializer: D) -> Result<OrdMap<K, V>, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    Vec::<(K, V)>::deserialize(deserializer).map(OrdMap::from_iter)
+}
+
 /// One transaction's part in a counter: a shared lock on the row.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Share {
@@ -40,10 +50,12 @@ pub struct Counter {
     /// The row's newest version.
     folded: Number,
     /// Committed deltas that a prewritten one may yet come before.
+    #[serde(deserialize_with = "pairs")]
     unfolded: OrdMap<(Timestamp, TxnId), i64>,
     /// The sums of the positive ones and of the negative ones.
     gained: i128,
     lost: i128,
+    #[serde(deserialize_with = "pairs")]
     shares: OrdMap<TxnId, Share>,
     floors: OrdSet<(Timestamp, TxnId)>,
     /// Sums over the shares.
@@ -142,6 +154,7 @@ impl Number {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CounterTable {
+    #[serde(deserialize_with = "pairs")]
     rows: OrdMap<Blob, Counter>,
     unfolded: usize,
 }
