@@ -177,3 +177,22 @@ async fn a_call_larger_than_a_message_is_all_or_nothing() {
     txn.commit().await.unwrap();
     assert_eq!(store.db.snapshot().await.unwrap().scan(.., usize::MAX).await.unwrap().len(), keys.len());
 }
+
+#[tokio::test]
+async fn a_lock_call_that_is_dropped_with_its_answer_ready_keeps_only_the_earlier_keys() {
+    let store = Store::small().await;
+    let (earlier, near, far) = (store.key("earlier", 0), store.key("near", 0), store.key("far", 1));
+    store.put(&far, "old").await;
+    let mut ann = holding(&store, &[&earlier]).await;
+    {
+        let mut lock = ann.lock([&earlier, &near, &far]).into_future();
+        assert!(futures_util::poll!(&mut lock).is_pending());
+        store.until(3, 0).await;
+        store.get("a round trip later").await;
+    }
+    store.until(1, 0).await;
+    store.put(&far, "new").await;
+    assert_eq!(ann.lock([&far]).await, Ok(vec![some("new")]));
+    ann.put(&near, "ann");
+    ann.commit().await.unwrap();
+}

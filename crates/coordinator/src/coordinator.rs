@@ -204,11 +204,12 @@ impl Coordinator {
     }
 
     /// Gives up the running operation. A lock call gives back what it got, and a commit that has not
-    /// been sent is rolled back. A take is undone even if it has just ended.
+    /// been sent is rolled back. A lock call or a take is undone even if it has just ended.
     pub fn cancel(&mut self, now: Micros, handle: Handle) {
         self.set_time(now);
         if let Some(entry) = self.entries.get_mut(&handle) {
             entry.txn.undo_last_take(&mut self.world);
+            entry.txn.give_back_last_granted(&mut self.world);
         }
         self.stop_running(now, handle);
     }
@@ -217,6 +218,7 @@ impl Coordinator {
         self.set_time(now);
         let Some(entry) = self.entries.get_mut(&handle) else { return };
         (entry.deferred, entry.txn.last_take) = (None, None);
+        entry.txn.last_granted.clear();
         if let Some(running) = entry.running.take() {
             running.give_up(&mut entry.txn, &mut self.world);
             self.advance(handle);

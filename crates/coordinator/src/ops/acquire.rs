@@ -344,6 +344,10 @@ impl Acquire {
                 Found::Value(value) => Some(value.clone()),
                 Found::Omitted => fetched.next().flatten(),
             };
+            // A delta becomes a write of the sum, which rests on the lock.
+            if self.wants_values && txn.delta(key).is_none() {
+                txn.last_granted.push(key.clone());
+            }
             txn.hold(key.clone(), value);
         }
         txn.stamp(world, self.stamps.start_ts());

@@ -55,6 +55,8 @@ pub(crate) struct Transaction {
     pub counters: BTreeMap<Key, Counter>,
     /// Until the next operation shows that the application has heard of it.
     pub last_take: Option<Box<Taken>>,
+    /// The keys that the last lock call added to `held`, for as long.
+    pub last_granted: Vec<Key>,
     pub met_holder: bool,
     /// If it is run for somebody else: that one's last sign of life.
     alive_at: Option<Micros>,
@@ -90,6 +92,7 @@ impl Transaction {
             unheld_writes: 0,
             counters: BTreeMap::new(),
             last_take: None,
+            last_granted: Vec::new(),
             met_holder: false,
             alive_at: None,
             lost: None,
@@ -159,6 +162,20 @@ impl Transaction {
             self.unheld_writes -= 1;
         }
         counter.iter().for_each(|key| self.settle_delta(key));
+    }
+
+    /// Their answer was on the way to an application that has cancelled the call, and so does not know that it has them.
+    pub fn give_back_last_granted(&mut self, world: &mut World) {
+        let mut by_shard = BTreeMap::<GroupId, Vec<_>>::new();
+        for key in std::mem::take(&mut self.last_granted) {
+            let bytes = self.held.remove(&key).flatten().map_or(0, |value| value.len());
+            self.set_locked_bytes(world, self.locked_bytes - bytes);
+            self.unheld_writes += usize::from(self.writes.contains_key(&key));
+            by_shard.entry(world.shard_of(&key)).or_default().push((key, Expect::Any));
+        }
+        if self.verdict().is_none() {
+            by_shard.iter().for_each(|(&shard, keys)| self.release(world, shard, keys));
+        }
     }
 
     /// What the transaction sees at `key` without asking a shard.

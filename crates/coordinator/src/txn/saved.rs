@@ -59,6 +59,7 @@ impl Transaction {
             unknown: _,
             calls: _,
             last_take: _,
+            last_granted: _,
             frozen: _,
             stop_at: _,
         } = self;
