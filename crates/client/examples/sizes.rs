@@ -2,9 +2,9 @@
 //!
 //! `cargo run --release --example sizes -- 127.0.0.1:7400`, on a cluster that may be filled with 1 GB.
 
-use leasehold::{Client, Error, Range};
+use leasehold::{Client, Error, Range, Transaction};
 use rand::RngCore;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 
 async fn timed<T>(what: &str, count: usize, work: impl IntoFuture<Output = Result<T, Error>>) -> Result<T, Error> {
@@ -25,15 +25,19 @@ fn keys(prefix: &str, numbers: std::ops::Range<usize>) -> Vec<String> {
     numbers.map(|number| format!("{prefix}{number:08}")).collect()
 }
 
-/// Writes 200-byte rows, a thousand to a transaction, from eight tasks.
 async fn load(db: &Client, prefix: &str, rows: usize) -> Result<(), Error> {
+    write(db, prefix, rows, |txn, key| txn.put(key, noise(200))).await
+}
+
+/// A thousand rows to a transaction, from eight tasks.
+async fn write(db: &Client, prefix: &str, rows: usize, change: fn(&mut Transaction, &str)) -> Result<(), Error> {
     let mut tasks = JoinSet::new();
     for task in 0..8 {
         let (db, prefix) = (db.clone(), prefix.to_owned());
         tasks.spawn(async move {
             for first in (task * 1000..rows).step_by(8000) {
                 let mut txn = db.begin().await?;
-                keys(&prefix, first..first + 1000).iter().for_each(|key| txn.put(key, noise(200)));
+                keys(&prefix, first..first + 1000).iter().for_each(|key| change(&mut txn, key));
                 txn.commit().await?;
             }
             Ok(())
@@ -93,6 +97,24 @@ async fn rewritten(db: &Client, prefix: &str, times: usize) -> Result<(), Error>
     Ok(())
 }
 
+/// Scans for the one row that is left, at once and then every 0.2 s.
+async fn deleted(db: &Client, prefix: &str, rows: usize) -> Result<(), Error> {
+    load(db, prefix, rows + 1000).await?;
+    let first_row = async |what| {
+        let snapshot = db.snapshot().await?;
+        timed(what, 1, snapshot.scan(Range::prefix(prefix), 1)).await.map(|mut found| found.remove(0).0)
+    };
+    for _ in 0..3 {
+        first_row("first row").await?;
+    }
+    timed("delete", rows, write(db, prefix, rows, |txn, key| txn.delete(key))).await?;
+    for _ in 0..5 {
+        assert_eq!(first_row("first row past the deletions").await?, keys(prefix, rows..rows + 1)[0]);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Error> {
     let db = Client::connect([std::env::args().nth(1).unwrap_or("127.0.0.1:7400".into())]).await?;
@@ -104,6 +126,8 @@ async fn main() -> Result<(), Error> {
         one_transaction(&db, "keys on one shard", &keys(&format!("{run}/{{tag}}/"), 0..locks), 20).await?;
         one_transaction(&db, "1 MiB values", &keys(&format!("{run}/large/"), 0..megabytes), 1 << 20).await?;
         rewritten(&db, &format!("{run}/{{busy}}/"), rows / 1000).await?;
+        deleted(&db, &format!("{run}/gone/"), rows).await?;
+        deleted(&db, &format!("{run}/{{queue}}/"), rows).await?;
         println!();
     }
     db.close().await;

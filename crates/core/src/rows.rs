@@ -91,6 +91,17 @@ pub trait Rows {
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<(), StoreError>;
 
+    /// Like a scan of [`Space::Rows`], but it may leave out rows that were deleted by `at` and have not been written since.
+    fn scan_at(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        _at: Timestamp,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        self.scan(Space::Rows, start, end, visit)
+    }
+
     /// Reads see the writes of every log entry up to this index, and maybe some later ones.
     fn visible(&self) -> u64;
 }

@@ -82,7 +82,7 @@ impl DataFolder {
         let markers = marker::Markers::open(&options.markers, &folder.path)?;
         let (wal, mut recovered) = wal::Wal::open(&folder.path.join("log"), &options, reporter.clone())?;
         folder.upgrade()?;
-        let stores = lsm::Stores::open(folder.path.join("stores"), &options, reporter.clone())?;
+        let stores = lsm::Stores::open(folder.path.join("stores"), &options, wal.newest_segment(), reporter.clone())?;
         recovered.stores = stores.list()?;
         Ok(DataFolder { wal, stores, markers, recovered, reporter, _folder: folder })
     }

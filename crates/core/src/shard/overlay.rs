@@ -97,20 +97,20 @@ impl View<'_> {
         }
     }
 
-    /// As [`Rows::scan`].
+    /// As [`Rows::scan_at`].
     pub fn scan(
         &self,
-        space: Space,
         start: &[u8],
         end: Option<&[u8]>,
+        at: Timestamp,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result {
-        let newer = self.overlay.spaces[space as usize].range::<[u8], _>(bounds(start, end));
+        let newer = self.overlay.spaces[Space::Rows as usize].range::<[u8], _>(bounds(start, end));
         let mut newer = newer
             .filter_map(|(key, &last)| Some((key, self.overlay.back_from(Some(self.looked_at(last))).next()?)))
             .peekable();
         let mut going = true;
-        self.rows.scan(space, start, end, &mut |key, stored| {
+        self.rows.scan_at(start, end, at, &mut |key, stored| {
             while let Some((newer_key, value)) = newer.next_if(|(newer_key, _)| &newer_key[..] <= key) {
                 going = visit(newer_key, value);
                 if !going || newer_key == key {

@@ -15,7 +15,7 @@ use super::leader::Leader;
 use super::overlay::{View, bounds};
 use super::versions::Row;
 use crate::machine::{Context, ReplyTo, Route};
-use crate::rows::{ROWS_PER_STEP, Space};
+use crate::rows::ROWS_PER_STEP;
 use leasehold_proto::limits::CHUNK_BYTES;
 use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
@@ -194,7 +194,7 @@ type Page = (Vec<(Key, Value)>, Option<Key>);
 fn rows(view: &View, scan: &Scan) -> Result<Page> {
     // One buffer for the whole page, cut up afterwards.
     let (mut buffer, mut lengths, mut live, mut resume) = (Vec::new(), Vec::new(), 0, None);
-    view.scan(Space::Rows, &scan.start, scan.end.as_deref(), &mut |key, stored| {
+    view.scan(&scan.start, scan.end.as_deref(), scan.at, &mut |key, stored| {
         if live >= scan.limit || lengths.len() >= ROWS_PER_STEP || buffer.len() >= CHUNK_BYTES {
             resume = Some(Key::copy_from_slice(key));
             return false;

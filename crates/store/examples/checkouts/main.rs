@@ -60,6 +60,7 @@ struct Replica {
     shard: Shard,
     last_index: u64,
     checkpoint_index: u64,
+    trimmed: u64,
 }
 
 struct Pending {
@@ -84,7 +85,8 @@ fn main() {
     let shards = stores
         .into_iter()
         .map(|opened| Shard::load(opened.unwrap().store, args.accounts, args.cold_mb << 20, &mut rng));
-    let mut replicas: Vec<_> = shards.map(|shard| Replica { shard, last_index: 0, checkpoint_index: 0 }).collect();
+    let mut replicas: Vec<_> =
+        shards.map(|shard| Replica { shard, last_index: 0, checkpoint_index: 0, trimmed: 0 }).collect();
     println!("seed {}, loaded in {:.1?}", args.seed, loading.elapsed());
 
     let entries_in = |bytes: u64| bytes * 2 / (LOCK_BYTES + COMMIT_BYTES) as u64;
@@ -110,17 +112,19 @@ fn main() {
             let (replica, index) = (&mut replicas[group], index.unwrap());
             replica.shard.commit(checkout, index, now.as_micros() as u64, args.updates_only);
             report.latencies.push(start.elapsed() - arrived);
-            if index >= replica.checkpoint_index + entries_in(tuning.checkpoint_bytes) {
-                let below =
-                    replica.shard.store.checkpointed().unwrap().saturating_sub(entries_in(tuning.retained_bytes));
-                changes.push(Change::Trim(group as GroupId, below));
-                replica.shard.store.checkpoint(index, NOISE[..500_000].into());
-                replica.checkpoint_index = index;
+            let store = &mut replica.shard.store;
+            let is_due =
+                index >= replica.checkpoint_index + entries_in(tuning.checkpoint_bytes) || store.wants_checkpoint();
+            if store.checkpointed().unwrap() == replica.checkpoint_index {
+                if std::mem::replace(&mut replica.trimmed, replica.checkpoint_index) != replica.checkpoint_index {
+                    changes.push(Change::Trim(group as GroupId, replica.trimmed));
+                }
+                if is_due && index > replica.checkpoint_index {
+                    store.checkpoint(index, NOISE[..500_000].into());
+                    replica.checkpoint_index = index;
+                }
             }
-            replica
-                .shard
-                .store
-                .set_retention(&Retention::at(Timestamp(now.as_secs().saturating_sub(args.history_secs) * 1_000_000)));
+            store.set_retention(&Retention::at(Timestamp(now.as_secs().saturating_sub(args.history_secs) * 1_000_000)));
         }
         let mut append = |replicas: &mut [Replica], group: usize, bytes| {
             replicas[group].last_index += 1;

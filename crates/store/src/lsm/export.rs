@@ -51,7 +51,7 @@ impl Reader {
     /// Also returns once nobody wants the batches.
     fn read(&self, scheduler: &Scheduler) -> Result<()> {
         for space in Space::ALL {
-            let mut rows = scheduler.stream(space)?;
+            let mut rows = scheduler.version().stream(space)?;
             while rows.key().is_some() {
                 if self.batches.send(Ok(Some(self.batch(space, &mut rows)?))).is_err() {
                     return Ok(());

@@ -53,6 +53,7 @@ pub struct Filling {
 impl Filling {
     /// Its tables get numbers above `number`.
     pub fn new(site: &Site, number: u64) -> Filling {
+        let site = &Site { pacer: None, ..site.clone() };
         let parts = Part::ALL.map(|part| (RunWriter::new(site, part, Residence::Cached, &[]), Run::default()));
         Filling { number, parts, space: Space::ALL[0], lineage: Lineage::default() }
     }

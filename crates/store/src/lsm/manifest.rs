@@ -2,7 +2,6 @@
 
 use super::run::Run;
 use super::table::{Summary, Table};
-use super::writer::Site;
 use crate::error::Result;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -40,14 +39,13 @@ impl Manifest {
 }
 
 impl<Listed: Into<ListedRun>> Manifest<Listed> {
-    pub fn open_tables(self, site: &Site) -> Result<Runs> {
-        let open = |lines: Vec<Summary>| -> Result<_> {
-            lines.into_iter().map(|line| Table::open(&site.folder, line, &site.caches).map(Arc::new)).collect()
-        };
+    pub fn runs(self, mut table: impl FnMut(Summary) -> Result<Table>) -> Result<Runs> {
+        let mut tables =
+            |lines: Vec<Summary>| -> Result<_> { lines.into_iter().map(|line| table(line).map(Arc::new)).collect() };
         let mut runs = Runs::default();
         for (runs, listed) in runs.iter_mut().zip(self.parts) {
             for ListedRun { from, newest, older } in listed.into_iter().map(Into::into) {
-                runs.push(Run { from, newest: open(newest)?, older: open(older)? });
+                runs.push(Run { from, newest: tables(newest)?, older: tables(older)? });
             }
         }
         Ok(runs)

@@ -1,6 +1,6 @@
 //! Writes that no table holds yet.
 //!
-//! A write is one copy onto the end of a buffer. Each kind of read has an index, which is built only
+//! A write is a copy onto the end of a buffer. Each kind of read has an index, which is built only
 //! when that kind of read comes. So a follower, which never reads, builds none, and a leader keeps
 //! all its keys in order only if a scan crosses tags.
 
@@ -21,31 +21,59 @@ const CHUNK_BYTES: usize = 64 << 10;
 const ENTRY_OVERHEAD: usize = 64;
 
 #[derive(Clone, Copy)]
-struct Slot {
+struct Span {
     chunk: u32,
     start: u32,
-    key_bytes: u32,
-    value_bytes: u32,
+    end: u32,
 }
 
-/// Writes in the order they were made.
+#[derive(Default)]
+struct Arena(Vec<Vec<u8>>);
+
+impl Arena {
+    /// Adds the memory that they take to `used`.
+    fn push(&mut self, bytes: &[u8], used: &mut usize) -> Span {
+        let room = self.0.last().map(|chunk| chunk.capacity() - chunk.len());
+        if room.is_none_or(|room| room < bytes.len()) {
+            *used += room.unwrap_or(0);
+            self.0.push(Vec::with_capacity(bytes.len().max(CHUNK_BYTES)));
+        }
+        *used += bytes.len();
+        let last = self.0.len() - 1;
+        let start = self.0[last].len();
+        self.0[last].extend_from_slice(bytes);
+        Span { chunk: last as u32, start: start as u32, end: (start + bytes.len()) as u32 }
+    }
+
+    fn get(&self, span: Span) -> &[u8] {
+        &self.0[span.chunk as usize][span.start as usize..span.end as usize]
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    key: Span,
+    value: Span,
+}
+
+/// Writes in the order they were made. The keys are apart, so that sorting them stays in the processor's cache.
 #[derive(Default)]
 pub struct Writes {
-    chunks: Vec<Vec<u8>>,
+    keys: Arena,
+    values: Arena,
     slots: Vec<Slot>,
 }
 
 impl Writes {
     fn entry(&self, slot: Slot) -> (&[u8], &[u8]) {
-        let (key, rest) = self.chunks[slot.chunk as usize][slot.start as usize..].split_at(slot.key_bytes as usize);
-        (key, &rest[..slot.value_bytes as usize])
+        (self.keys.get(slot.key), self.values.get(slot.value))
     }
 
     /// In key order, and then newest first. Of two writes of one version it has the later.
     pub fn sorted(&self, space: Space) -> Vec<(&[u8], &[u8])> {
         let mut entries: Vec<_> = self.slots.iter().rev().map(|&slot| self.entry(slot)).collect();
         entries.sort_by_key(|&(key, _)| key);
-        entries.dedup_by_key(|&mut (key, value)| (key, space.version(value)));
+        entries.dedup_by(|one, other| one.0 == other.0 && space.version(one.1) == space.version(other.1));
         entries
     }
 }
@@ -88,27 +116,10 @@ pub struct Memtable {
 impl Memtable {
     /// Returns the memory that the write takes. Panics once the memtable has been shared.
     pub fn put(&mut self, key: &[u8], value: &[u8]) -> usize {
-        let Writes { chunks, slots } = Arc::get_mut(&mut self.writes).expect("a shared memtable takes no writes");
-        let bytes = key.len() + value.len();
-        let mut wasted = 0;
-        match chunks.last().map(|chunk| chunk.capacity() - chunk.len()) {
-            Some(room) if room >= bytes => {}
-            room => {
-                wasted = room.unwrap_or(0);
-                chunks.push(Vec::with_capacity(bytes.max(CHUNK_BYTES)));
-            }
-        }
-        let last = chunks.len() - 1;
-        let chunk = &mut chunks[last];
-        slots.push(Slot {
-            chunk: last as u32,
-            start: chunk.len() as u32,
-            key_bytes: key.len() as u32,
-            value_bytes: value.len() as u32,
-        });
-        chunk.extend_from_slice(key);
-        chunk.extend_from_slice(value);
-        bytes + wasted + ENTRY_OVERHEAD
+        let Writes { keys, values, slots } = Arc::get_mut(&mut self.writes).expect("a shared memtable takes no writes");
+        let mut used = ENTRY_OVERHEAD;
+        slots.push(Slot { key: keys.push(key, &mut used), value: values.push(value, &mut used) });
+        used
     }
 
     pub fn share(&self) -> Arc<Writes> {

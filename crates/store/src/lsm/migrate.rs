@@ -6,7 +6,7 @@
 use super::ingest::Filling;
 use super::manifest::{self, ListedRun, Manifest};
 use super::run::{Merge, Run};
-use super::table::{Entry, Summary};
+use super::table::{Entry, Summary, Table};
 use super::writer::Site;
 use crate::error::{At, Result, damaged};
 use crate::file;
@@ -56,12 +56,19 @@ pub fn upgrade(site: &Site) -> Result<()> {
         Ok(())
     } else if exists(&second)? {
         let old: Manifest<ListedRun<[u64; 9]>> = file::read(&second)?;
-        file::write(&current, &Manifest::new(old.last_number, old.checkpoint, &old.open_tables(site)?))
+        file::write(&current, &Manifest::new(old.last_number, old.checkpoint, &old.runs(|line| open(site, line))?))
     } else if exists(&first)? {
         file::write(&current, &rewrite(site, file::read(&first)?)?)
     } else {
         Err(damaged(&current, "it is missing"))
     }
+}
+
+/// The old manifests did not have the tables' keys.
+fn open(site: &Site, line: Summary) -> Result<Table> {
+    let mut table = Table::new(site, line);
+    (table.summary.first_key, table.summary.last_key) = table.read_key_range()?;
+    Ok(table)
 }
 
 fn rewrite(site: &Site, old: Manifest<OldRun>) -> Result<Manifest> {
@@ -75,7 +82,7 @@ fn rewrite(site: &Site, old: Manifest<OldRun>) -> Result<Manifest> {
         .filter(is_litter)
         .try_for_each(|path| std::fs::remove_file(&path).writing(&path))?;
     let mut ingest = Filling::new(site, old.last_number);
-    let [rows, history, verdicts] = old.open_tables(site)?;
+    let [rows, history, verdicts] = old.runs(|line| open(site, line))?;
     for (space, runs) in [(Space::Rows, rows), (Space::Verdicts, verdicts)] {
         let mut entries = Merge::new(runs.iter().flat_map(Run::stream))?;
         while let Some(newest) = entries.advance()? {

@@ -1,15 +1,18 @@
 //! The replicas' state stores: log-structured merge trees with no WAL of their own.
 
+mod deletions;
 mod disk_waits;
 mod export;
+mod flush_plan;
+mod gaps;
 mod ingest;
 mod manifest;
 mod memtable;
 mod migrate;
 mod miss_detector;
+mod pacer;
 mod part;
 mod policy;
-mod rate_limiter;
 mod read_ahead;
 mod reorder;
 mod run;
@@ -17,21 +20,23 @@ mod scheduler;
 mod store;
 mod table;
 mod tree;
+mod version;
 mod workers;
 mod writer;
 
 use crate::error::{At, Result};
 use crate::report::Reporter;
 use crate::{Options, file, os};
+use flush_plan::{FlushPlan, Gauges};
 use leasehold_core::node::disk::{Opened, StoreId};
 use lsm_tree::{Cache, DescriptorTable};
-use rate_limiter::RateLimiter;
+use pacer::Pacer;
 use scheduler::{Scheduler, Task};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
-use store::{MemtableLimit, TableStore};
+use store::TableStore;
 use table::Caches;
 use tree::Tree;
 use writer::Site;
@@ -50,15 +55,21 @@ pub struct Stores {
     folder: PathBuf,
     options: Options,
     caches: Arc<Caches>,
-    limit: MemtableLimit,
+    gauges: Arc<Gauges>,
     schedulers: Schedulers,
     reporter: Arc<Reporter>,
-    limiter: Arc<RateLimiter>,
+    pacer: Arc<Pacer>,
     workers: Workers,
 }
 
 impl Stores {
-    pub fn open(folder: PathBuf, options: &Options, reporter: Arc<Reporter>) -> Result<Stores> {
+    /// `segment` follows the number of the WAL's segment that is being written.
+    pub fn open(
+        folder: PathBuf,
+        options: &Options,
+        segment: Arc<AtomicU64>,
+        reporter: Arc<Reporter>,
+    ) -> Result<Stores> {
         file::create_folder(&folder)?;
         let blocks = Arc::new(Cache::with_capacity_bytes(options.memory_bytes as u64 / 2));
         let files = Arc::new(DescriptorTable::new((os::open_file_limit() / 4).clamp(16, 1 << 16)));
@@ -67,10 +78,10 @@ impl Stores {
             folder,
             options: options.clone(),
             caches: Arc::new(Caches { blocks, files }),
-            limit: MemtableLimit::default(),
+            gauges: Arc::new(Gauges { memtable_bytes: 0.into(), segment }),
             schedulers: Schedulers::default(),
             reporter,
-            limiter: Arc::default(),
+            pacer: Arc::default(),
             workers,
         };
         for path in file::list(&stores.folder)?.iter().filter(|path| path.extension() == Some("old".as_ref())) {
@@ -94,15 +105,22 @@ impl Stores {
         if let Some(earlier) = earlier {
             earlier.wait_until_still();
         }
-        let site =
-            Site { folder: self.path(id), caches: self.caches.clone(), table_bytes: self.options.table_bytes as u64 };
-        let mut tree = Tree::new(site, self.limiter.clone());
+        let site = Site {
+            folder: self.path(id),
+            caches: self.caches.clone(),
+            table_bytes: self.options.table_bytes as u64,
+            pacer: Some(self.pacer.clone()),
+        };
+        let mut tree = Tree::new(site);
         let (checkpoint, task) = if tree.exists()? { (tree.load()?, Task::Compact) } else { (None, Task::Create) };
         let scheduler = Arc::new(Scheduler::new(tree, self.workers.queue.clone(), self.reporter.clone()));
         scheduler.submit(task);
         self.schedulers.lock().unwrap().insert(id, Arc::downgrade(&scheduler));
         self.share_memory();
-        Ok(Opened { store: Box::new(TableStore::new(scheduler, self.limit.clone())), checkpoint })
+        Ok(Opened {
+            store: Box::new(TableStore::new(scheduler, FlushPlan::new(self.gauges.clone()), self.pacer.clone())),
+            checkpoint,
+        })
     }
 
     pub fn read_ahead(&self, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
@@ -132,7 +150,7 @@ impl Stores {
     fn share_memory(&self) {
         let share =
             (self.options.memory_bytes / 4 / self.schedulers.lock().unwrap().len().max(1)).max(MIN_MEMTABLE_BYTES);
-        self.limit.store(share.min(self.options.memtable_bytes), Ordering::Relaxed);
+        self.gauges.memtable_bytes.store(share.min(self.options.memtable_bytes), Ordering::Relaxed);
     }
 
     fn path(&self, id: StoreId) -> PathBuf {

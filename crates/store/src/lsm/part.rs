@@ -1,7 +1,7 @@
 //! How a store divides its entries. Each part has memtables and runs of its own.
 //!
-//! A scan seeks in every run, while a point read skips most by their filters. Scans are mostly inside one `{tag}`. So
-//! rows with a tag are kept in few runs, and the others are compacted less often.
+//! Scans are mostly inside one `{tag}`, and earn compactions for the parts that they visit. So rows with a tag end up in
+//! few runs, and the others are compacted less often.
 
 use leasehold_core::rows::Space;
 

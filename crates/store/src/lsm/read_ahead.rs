@@ -194,24 +194,24 @@ fn read(schedulers: &Schedulers, group: GroupId, request: &Request) -> crate::er
     let scheduler =
         stores.iter().filter(|(id, _)| id.group == group).find_map(|(_, scheduler)| Weak::upgrade(scheduler));
     drop(stores);
-    let Some(scheduler) = scheduler else { return Ok(()) };
+    let Some(version) = scheduler.map(|scheduler| scheduler.version()) else { return Ok(()) };
     if let Some(txn) = newcomer(request) {
-        scheduler.get(Part::Verdicts, &verdict_key(txn), NEWEST)?;
+        version.get(Part::Verdicts, &verdict_key(txn), NEWEST)?;
     }
     if let Request::Scan(scan) = request {
         let end = scan.end.as_deref();
-        let mut rows = scheduler.seek(Space::Rows, &scan.start, end)?;
+        let mut rows = version.scan(Space::Rows, &scan.start, end, NEWEST)?;
         // A page, and the row that the next one starts at.
         let mut bytes = 0;
         for _ in 0..=ROWS_PER_STEP.min(scan.limit as usize) {
-            let Some(row) = rows.advance_key()?.filter(|row| end.is_none_or(|end| row.key() < end)) else { break };
+            let Some(row) = rows.advance()?.filter(|row| end.is_none_or(|end| row.key() < end)) else { break };
             if bytes >= CHUNK_BYTES as u64 {
                 break;
             }
             bytes += row.bytes();
         }
     }
-    keys(request).into_iter().try_for_each(|key| scheduler.get(Part::of(Space::Rows, key), key, NEWEST).map(drop))
+    keys(request).into_iter().try_for_each(|key| version.get(Part::of(Space::Rows, key), key, NEWEST).map(drop))
 }
 
 #[cfg(test)]

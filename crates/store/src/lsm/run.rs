@@ -67,7 +67,7 @@ impl Run {
         let tables = tables_from(&self.newest, start);
         let wanted = tables.partition_point(|table| end.is_none_or(|end| table.first_key() < end));
         let mut cursor = Cursor::before(&tables[..wanted], true);
-        cursor.entries = cursor.tables.last().map(|table| table.seek(start));
+        cursor.entries = cursor.tables.last().map(|table| table.seek(start)).transpose()?;
         cursor.advance()?;
         Ok(cursor)
     }
@@ -100,7 +100,7 @@ impl Cursor {
         while let Some(table) = self.tables.last() {
             let entries = match &mut self.entries {
                 Some(entries) => entries,
-                none => none.insert(if self.cached { table.seek(&[]) } else { table.stream()? }),
+                none => none.insert(if self.cached { table.seek(&[])? } else { table.stream()? }),
             };
             if let Some(entry) = entries.next() {
                 return Ok(self.head.replace(entry.reading(table.path())?.into()));
@@ -122,6 +122,7 @@ impl Cursor {
 }
 
 /// The entries of several runs, in key order and then newest first.
+#[derive(Default)]
 pub struct Merge {
     /// Each with its age. Sorted by place and then age, and none is at its end.
     cursors: Vec<(usize, Box<Cursor>)>,
@@ -131,7 +132,7 @@ pub struct Merge {
 impl Merge {
     /// Takes the newest run first.
     pub fn new(cursors: impl Iterator<Item = Result<Cursor>>) -> Result<Merge> {
-        let mut merge = Merge { cursors: Vec::new(), lineage: Lineage::default() };
+        let mut merge = Merge::default();
         for (age, cursor) in cursors.enumerate() {
             merge.cursors.insert(0, (age, Box::new(cursor?)));
             merge.settle_first();
@@ -191,9 +192,10 @@ impl Merge {
             self.cursors.remove(0);
             return;
         };
+        let is_ahead = |(other_age, other): &(usize, Box<Cursor>)| (other.place(), other_age) < (Some(place), age);
+        // Keys often come from one run for a while.
         let ahead =
-            self.cursors[1..].iter().take_while(|(other_age, other)| (other.place(), other_age) < (Some(place), age));
-        let ahead = ahead.count();
+            if self.cursors.get(1).is_some_and(is_ahead) { self.cursors[1..].partition_point(is_ahead) } else { 0 };
         self.cursors[..=ahead].rotate_left(1);
     }
 }

@@ -5,20 +5,17 @@
 
 use super::export::Reader;
 use super::ingest;
-use super::manifest::Runs;
 use super::memtable::{Memtable, Writes};
-use super::part::Part;
-use super::rate_limiter::RateLimiter;
-use super::run::{self, Merge, Run};
+use super::pacer::Pressures;
 use super::tree::Tree;
+use super::version::Version;
 use super::workers::Queue;
 use crate::error::Result;
 use crate::report::Reporter;
+use bytes::Bytes;
 use leasehold_core::machine::Checkpoint;
 use leasehold_core::retention::Retention;
-use leasehold_core::rows::{Put, Space, StoreError};
-use leasehold_proto::Timestamp;
-use lsm_tree::Slice;
+use leasehold_core::rows::{Put, StoreError};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::Receiver;
@@ -28,9 +25,12 @@ use std::time::Duration;
 pub enum Task {
     Create,
     /// With the checkpoint's log index and contents, if there is one.
-    Flush([Arc<Writes>; 3], Option<(u64, Checkpoint)>),
+    Flush([Arc<Writes>; 3], Option<(u64, Checkpoint)>, Pressures),
     Ingest(Receiver<Vec<Put>>),
-    Sweep(Part),
+    /// Follows a flush, and looks from each of these keys.
+    FindGaps(Vec<Bytes>),
+    /// The bytes of compaction that scans have earned for each part.
+    Earned([u64; 3]),
     /// Follows a flush, so the tables hold every write that came before it.
     Export(Reader),
     /// Freeing a large index takes a while.
@@ -43,20 +43,19 @@ pub struct Scheduler {
     tree: Mutex<Tree>,
     /// The tasks, and whether a turn is queued or running for them.
     tasks: Mutex<(VecDeque<Task>, bool)>,
-    runs: Mutex<Arc<Runs>>,
+    version: Mutex<Arc<Version>>,
     queue: Arc<Queue>,
     pub reporter: Arc<Reporter>,
-    /// How many flushes [`Scheduler::runs`] includes.
+    /// How many flushes [`Scheduler::version`] includes.
     pub flushed: AtomicU64,
     pub checkpointed: AtomicU64,
+    /// The size of the last checkpoint that it wrote.
+    pub checkpoint_bytes: AtomicUsize,
     pub retention: Mutex<Retention>,
     /// The bytes that wait to be ingested.
     pub ingesting: AtomicUsize,
     /// How many exports are holding on to tables.
     pub exports: AtomicU64,
-    /// A compaction is waiting for the rate limiter.
-    postponed: AtomicBool,
-    limiter: Arc<RateLimiter>,
     pub closed: AtomicBool,
     pub fault: OnceLock<StoreError>,
 }
@@ -64,15 +63,14 @@ pub struct Scheduler {
 impl Scheduler {
     pub fn new(tree: Tree, queue: Arc<Queue>, reporter: Arc<Reporter>) -> Scheduler {
         Scheduler {
-            runs: Mutex::new(Arc::new(tree.runs().clone())),
-            limiter: tree.limiter.clone(),
-            postponed: AtomicBool::new(false),
+            version: Mutex::new(Arc::new(tree.version().clone())),
             tree: Mutex::new(tree),
             tasks: Mutex::default(),
             queue,
             reporter,
             flushed: AtomicU64::new(0),
             checkpointed: AtomicU64::new(0),
+            checkpoint_bytes: AtomicUsize::new(0),
             retention: Mutex::default(),
             ingesting: AtomicUsize::new(0),
             exports: AtomicU64::new(0),
@@ -81,27 +79,8 @@ impl Scheduler {
         }
     }
 
-    pub fn runs(&self) -> Arc<Runs> {
-        self.runs.lock().unwrap().clone()
-    }
-
-    /// Reads the tables alone.
-    pub fn get(&self, part: Part, key: &[u8], at: Timestamp) -> Result<Option<Slice>> {
-        run::get(&self.runs()[part as usize], key, at)
-    }
-
-    /// Reads the tables alone, and may run past `end`.
-    pub fn seek(&self, space: Space, start: &[u8], end: Option<&[u8]>) -> Result<Merge> {
-        let runs = self.runs();
-        let runs = Part::of_range(space, start, end).iter().flat_map(|&part| &runs[part as usize]);
-        Merge::new(runs.map(|run| run.seek(start, end)))
-    }
-
-    /// All that the tables have.
-    pub fn stream(&self, space: Space) -> Result<Merge> {
-        let runs = self.runs();
-        let runs = Part::of_range(space, &[], None).iter().flat_map(|&part| &runs[part as usize]);
-        Merge::new(runs.flat_map(Run::stream))
+    pub fn version(&self) -> Arc<Version> {
+        self.version.lock().unwrap().clone()
     }
 
     pub fn submit(self: &Arc<Self>, task: Task) {
@@ -112,13 +91,6 @@ impl Scheduler {
         if !running {
             let scheduler = self.clone();
             self.queue.push(Box::new(move || scheduler.take_turn()));
-        }
-    }
-
-    pub fn resume_compaction(self: &Arc<Self>) {
-        if self.postponed.load(SeqCst) && self.limiter.is_left() {
-            self.postponed.store(false, SeqCst);
-            self.submit(Task::Compact);
         }
     }
 
@@ -152,18 +124,25 @@ impl Scheduler {
         let task = if tree.crowded() { None } else { self.tasks.lock().unwrap().0.pop_front() };
         match task {
             Some(Task::Create) => tree.create()?,
-            Some(Task::Flush(writes, checkpoint)) => {
+            Some(Task::Flush(writes, checkpoint, pressures)) => {
+                drop(pressures.until_begun);
                 let (index, contents) = checkpoint.unzip();
-                tree.flush(&writes, contents.map(Checkpoint::into_bytes))?;
+                let contents = contents.map(Checkpoint::into_bytes);
+                contents.iter().for_each(|bytes| self.checkpoint_bytes.store(bytes.len(), SeqCst));
+                tree.flush(&writes, contents)?;
                 self.publish(tree);
                 self.flushed.fetch_add(1, SeqCst);
                 self.checkpointed.fetch_max(index.unwrap_or(0), SeqCst);
             }
             Some(Task::Ingest(batches)) => tree.begin_ingest(|site| ingest::start(site, self.clone(), batches))?,
-            Some(Task::Sweep(part)) => tree.sweep(part)?,
+            Some(Task::FindGaps(starts)) => {
+                tree.find_gaps(starts)?;
+                self.publish(tree);
+            }
+            Some(Task::Earned(bytes)) => tree.earned.iter_mut().zip(bytes).for_each(|(earned, more)| *earned += more),
             Some(Task::Export(reader)) => reader.start(self.clone())?,
             Some(Task::Free(_) | Task::Compact) => {}
-            None => return self.compact(tree),
+            None => return Ok(tree.open_next_table()? || self.compact(tree)?),
         }
         Ok(true)
     }
@@ -174,8 +153,7 @@ impl Scheduler {
         if changed {
             self.publish(tree);
         }
-        self.postponed.store(!changed && tree.is_compacting(), SeqCst);
-        let in_use = tree.remove_retired() && self.exports.load(SeqCst) == 0;
+        let in_use = tree.remove_retired()? && self.exports.load(SeqCst) == 0;
         if in_use && !changed {
             // Only a read in progress can be using them.
             std::thread::sleep(Duration::from_millis(1));
@@ -184,7 +162,7 @@ impl Scheduler {
     }
 
     fn publish(&self, tree: &Tree) {
-        let runs = Arc::new(tree.runs().clone());
-        let _freed_after_unlocking = std::mem::replace(&mut *self.runs.lock().unwrap(), runs);
+        let version = Arc::new(tree.version().clone());
+        let _freed_after_unlocking = std::mem::replace(&mut *self.version.lock().unwrap(), version);
     }
 }

@@ -3,8 +3,12 @@
 //! Invariant: a write is visible as soon as it is made. It stays in a memtable until the runs that
 //! include it are published, and reads look at memtables first, newest first.
 
+use super::deletions::Deletions;
+use super::flush_plan::FlushPlan;
 use super::memtable::Memtable;
+use super::pacer::Pacer;
 use super::part::Part;
+use super::policy::SEEK_BYTES;
 use super::scheduler::{Scheduler, Task};
 use super::{disk_waits, export, ingest};
 use crate::error::Result;
@@ -12,52 +16,51 @@ use bytes::Bytes;
 use leasehold_core::machine::Checkpoint;
 use leasehold_core::node::disk::{Export, Store};
 use leasehold_core::retention::Retention;
-use leasehold_core::rows::{NEWEST, Put, REPLACES, Rows, Space, StoreError, expired, header};
+use leasehold_core::rows::{EXPIRES, NEWEST, Put, REPLACES, Rows, Space, header};
 use leasehold_proto::Timestamp;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Sender, channel};
 
-/// Scans step over at least this many expired entries before they ask for a sweep.
-const MIN_WASTE: u64 = 10_000;
-
-/// How large a memtable may grow. It shrinks as a node takes on more stores.
-pub type MemtableLimit = Arc<AtomicUsize>;
+/// What scans have earned is passed on in amounts of this size.
+const EARNED_BYTES: u64 = 1 << 20;
 
 pub struct TableStore {
     scheduler: Arc<Scheduler>,
     /// For each part, newest first. The first takes the writes, and the others are being flushed.
     memtables: [RefCell<VecDeque<Memtable>>; 3],
-    limit: MemtableLimit,
-    active_bytes: usize,
+    plan: FlushPlan,
+    pacer: Arc<Pacer>,
     /// The sizes of the flushes whose memtables are still here, oldest first.
     sealed_bytes: RefCell<VecDeque<usize>>,
     flushes: u64,
     visible: u64,
-    retention: Retention,
+    safe_point: Timestamp,
     /// The first write since the last flush that deleted or replaced a row.
     first_garbage: Timestamp,
-    /// The expired rows that scans have stepped over since each part's last sweep.
-    waste: [Cell<u64>; 3],
+    deletions: RefCell<Deletions>,
+    /// For each part, the bytes of compaction that scans have earned.
+    earned: Cell<[u64; 3]>,
     /// From a snapshot's first batch until the next flush. The backlog bounds what it holds.
     ingest: Option<Sender<Vec<Put>>>,
 }
 
 impl TableStore {
-    pub fn new(scheduler: Arc<Scheduler>, limit: MemtableLimit) -> TableStore {
+    pub fn new(scheduler: Arc<Scheduler>, plan: FlushPlan, pacer: Arc<Pacer>) -> TableStore {
         TableStore {
             scheduler,
             memtables: std::array::from_fn(|_| RefCell::new([Memtable::default()].into())),
-            limit,
-            active_bytes: 0,
+            plan,
+            pacer,
             sealed_bytes: RefCell::default(),
             flushes: 0,
             visible: 0,
-            retention: Retention::default(),
+            safe_point: Timestamp::NONE,
             first_garbage: NEWEST,
-            waste: Default::default(),
+            deletions: RefCell::default(),
+            earned: Cell::default(),
             ingest: None,
         }
     }
@@ -68,32 +71,36 @@ impl TableStore {
             memtables.get_mut().push_front(Memtable::default());
             memtables.get_mut()[1].share()
         });
-        self.sealed_bytes.get_mut().push_back(std::mem::take(&mut self.active_bytes));
+        let (bytes, filled_in) = self.plan.flushed(checkpoint.is_some());
+        let pressures = self.pacer.flushing(bytes, filled_in);
+        self.sealed_bytes.get_mut().push_back(bytes);
         self.flushes += 1;
-        self.scheduler.submit(Task::Flush(writes, checkpoint));
+        self.scheduler.submit(Task::Flush(writes, checkpoint, pressures));
+    }
+
+    fn unfinished_flushes(&self) -> u64 {
+        self.flushes - self.scheduler.flushed.load(SeqCst)
     }
 
     fn free_flushed(&self) {
         let mut sealed = self.sealed_bytes.borrow_mut();
-        while sealed.len() as u64 > self.flushes - self.scheduler.flushed.load(SeqCst) {
+        while sealed.len() as u64 > self.unfinished_flushes() {
             sealed.pop_front();
             let flushed = self.memtables.iter().filter_map(|memtables| memtables.borrow_mut().pop_back());
             self.scheduler.submit(Task::Free(flushed.collect()));
         }
     }
 
-    /// Sweeps once scans have wasted about as much work as the sweep would take.
-    fn sweep_if_wasteful(&mut self, part: Part) {
-        let waste = &self.waste[part as usize];
-        if waste.get() < MIN_WASTE {
-            return;
+    /// Starts the background work that makes scans quicker.
+    fn serve_scans(&mut self) {
+        if self.earned.get().iter().sum::<u64>() >= EARNED_BYTES {
+            self.scheduler.submit(Task::Earned(self.earned.take()));
         }
-        let runs = self.scheduler.runs();
-        let tables = runs[part as usize].iter().flat_map(|run| &run.newest);
-        if waste.get() * 4 > tables.map(|table| table.summary.entries).sum() {
-            waste.set(0);
+        if self.unfinished_flushes() == 0
+            && let Some(starts) = self.deletions.get_mut().take_due()
+        {
             self.flush(None);
-            self.scheduler.submit(Task::Sweep(part));
+            self.scheduler.submit(Task::FindGaps(starts));
         }
     }
 
@@ -103,7 +110,7 @@ impl TableStore {
             return Ok(Some(Bytes::copy_from_slice(value)));
         }
         // A copy, so that a value that is kept does not keep its whole block.
-        Ok(self.scheduler.get(part, key, at)?.map(|value| Bytes::copy_from_slice(&value)))
+        Ok(self.scheduler.version().get(part, key, at)?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     fn try_scan(
@@ -111,14 +118,18 @@ impl TableStore {
         space: Space,
         start: &[u8],
         end: Option<&[u8]>,
+        at: Timestamp,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
-        let parts = Part::of_range(space, start, end).iter();
+        let (parts, version) = (Part::of_range(space, start, end).iter(), self.scheduler.version());
+        let mut earned = self.earned.get();
+        parts.clone().for_each(|&part| earned[part as usize] += version.runs[part as usize].len() as u64 * SEEK_BYTES);
+        self.earned.set(earned);
         let memtables: Vec<_> = parts.map(|&part| self.memtables[part as usize].borrow()).collect();
         let ordered: Vec<_> =
             memtables.iter().flat_map(|it| it.iter()).filter_map(|memtable| memtable.ordered(start, end)).collect();
         let mut fresh: Vec<_> = ordered.iter().map(|writes| writes.from(start).peekable()).collect();
-        let mut stored = self.scheduler.seek(space, start, end)?;
+        let mut stored = version.scan(space, start, end, at)?;
         loop {
             // Of equal keys this takes the first, which is the newest.
             let newest = fresh.iter_mut().filter_map(|entries| entries.peek().copied()).min_by_key(|&(key, _)| key);
@@ -129,12 +140,12 @@ impl TableStore {
                         entries.next_if(|&(other, _)| other == key);
                     }
                     if stored.key() == Some(key) {
-                        stored.advance_key()?;
+                        stored.advance()?;
                     }
                     (key, value)
                 }
                 None => {
-                    let Some(entry) = stored.advance_key()? else { return Ok(()) };
+                    let Some(entry) = stored.advance()? else { return Ok(()) };
                     from_table = entry;
                     (from_table.key(), &*from_table.value)
                 }
@@ -142,15 +153,12 @@ impl TableStore {
             if end.is_some_and(|end| key >= end) || !visit(key, value) {
                 return Ok(());
             }
-            if space == Space::Rows && expired(value, self.retention.oldest) {
-                self.waste[Part::of(space, key) as usize].update(|waste| waste + 1);
-            }
         }
     }
 }
 
 impl Rows for TableStore {
-    fn get(&self, space: Space, key: &[u8], at: Timestamp) -> std::result::Result<Option<Bytes>, StoreError> {
+    fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
         self.scheduler.reporter.check(disk_waits::timed(|| self.try_get(space, key, at)))
     }
 
@@ -160,8 +168,33 @@ impl Rows for TableStore {
         start: &[u8],
         end: Option<&[u8]>,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
-    ) -> std::result::Result<(), StoreError> {
-        self.scheduler.reporter.check(disk_waits::timed(|| self.try_scan(space, start, end, visit)))
+    ) -> Result<()> {
+        self.scheduler.reporter.check(disk_waits::timed(|| self.try_scan(space, start, end, Timestamp::NONE, visit)))
+    }
+
+    fn scan_at(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        at: Timestamp,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<()> {
+        // The deleted rows that it has come to since the last live one.
+        let (mut first, mut steps) = (Vec::new(), 0);
+        let mut count = |key: &[u8], value: &[u8]| {
+            if header(value).is_some_and(|(flags, deleted)| flags & EXPIRES != 0 && deleted <= at) {
+                if steps == 0 {
+                    key.clone_into(&mut first);
+                }
+                steps += 1;
+            } else if steps > 0 {
+                self.deletions.borrow_mut().stepped_over(&first, std::mem::take(&mut steps));
+            }
+            visit(key, value)
+        };
+        let scanned = disk_waits::timed(|| self.try_scan(Space::Rows, start, end, at, &mut count));
+        self.deletions.borrow_mut().stepped_over(&first, steps);
+        self.scheduler.reporter.check(scanned)
     }
 
     fn visible(&self) -> u64 {
@@ -172,14 +205,15 @@ impl Rows for TableStore {
 impl Store for TableStore {
     fn write(&mut self, index: u64, puts: Vec<Put>) {
         self.free_flushed();
-        let limit = self.limit.load(Relaxed);
         for put in &puts {
             let part = Part::of(put.space, &put.key);
-            self.active_bytes += self.memtables[part as usize].get_mut()[0].put(&put.key, &put.value);
-            if let Some((_, at)) = header(&put.value).filter(|(flags, _)| flags & REPLACES != 0) {
+            if let Some((flags, at)) = header(&put.value).filter(|(flags, _)| flags & REPLACES != 0) {
                 self.first_garbage = self.first_garbage.min(at);
+                if flags & EXPIRES != 0 {
+                    self.deletions.get_mut().written(&put.key);
+                }
             }
-            if self.active_bytes >= limit {
+            if self.plan.written(self.memtables[part as usize].get_mut()[0].put(&put.key, &put.value)) {
                 self.flush(None);
             }
         }
@@ -208,7 +242,7 @@ impl Store for TableStore {
         self.flush(Some((index, blob)));
     }
 
-    fn checkpointed(&self) -> std::result::Result<u64, StoreError> {
+    fn checkpointed(&self) -> Result<u64> {
         self.free_flushed();
         match self.scheduler.fault.get() {
             Some(fault) => Err(fault.clone()),
@@ -216,14 +250,17 @@ impl Store for TableStore {
         }
     }
 
+    fn wants_checkpoint(&self) -> bool {
+        self.plan.wants_checkpoint(self.scheduler.checkpoint_bytes.load(SeqCst))
+    }
+
     fn set_retention(&mut self, retention: &Retention) {
         self.free_flushed();
-        Part::ALL.into_iter().for_each(|part| self.sweep_if_wasteful(part));
-        self.scheduler.resume_compaction();
-        if retention.safe_point <= self.retention.safe_point {
+        self.serve_scans();
+        if retention.safe_point <= self.safe_point {
             return;
         }
-        self.retention.clone_from(retention);
+        self.safe_point = retention.safe_point;
         self.scheduler.retention.lock().unwrap().clone_from(retention);
         // Only what is in a table can free another's space.
         if self.first_garbage < retention.safe_point {
@@ -234,7 +271,7 @@ impl Store for TableStore {
 
     /// Reads see every write, so this counts what waits behind the flush that is running.
     fn backlog(&self) -> usize {
-        let waiting = (self.flushes - self.scheduler.flushed.load(SeqCst)).saturating_sub(1);
+        let waiting = self.unfinished_flushes().saturating_sub(1);
         let sealed: usize = self.sealed_bytes.borrow().iter().rev().take(waiting as usize).sum();
         sealed + self.scheduler.ingesting.load(SeqCst)
     }

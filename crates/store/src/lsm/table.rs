@@ -4,22 +4,26 @@
 //! the library parses before it checks, is first checked against the manifest.
 
 use super::part::Part;
+use super::writer::Site;
 use crate::error::{At, Result, damaged};
 use crate::os;
+use bytes::Bytes;
 use leasehold_core::rows::NEWEST;
 use leasehold_proto::Timestamp;
 use lsm_tree::config::BloomConstructionPolicy;
 use lsm_tree::table::{Writer, filter::standard_bloom};
-use lsm_tree::{Cache, Checksum, DescriptorTable, GlobalTableId, InternalValue, Slice, ValueType};
+use lsm_tree::{Cache, Checksum, DescriptorTable, InternalValue, Slice, ValueType};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 const FOOTER_BYTES: u64 = 1024;
-const WRITE_BACK_BYTES: u64 = 512 << 10;
+
+/// A table goes to the disk in pieces of this size. A WAL sync may have to wait for one.
+const PIECE_BYTES: u64 = 128 << 10;
 
 /// What all the tables of a node share.
 pub struct Caches {
@@ -44,6 +48,8 @@ pub struct Summary {
     pub last_expiry: Timestamp,
     /// No version is lower.
     pub first_version: Timestamp,
+    pub first_key: Bytes,
+    pub last_key: Bytes,
 }
 
 /// One version of a key.
@@ -96,23 +102,30 @@ impl Lineage {
     }
 }
 
+/// Its file is not read until the table is, so a store opens at once.
 pub struct Table {
     pub summary: Summary,
-    inner: lsm_tree::Table,
-    files: Arc<DescriptorTable>,
-    cached_as: GlobalTableId,
+    path: PathBuf,
+    caches: Arc<Caches>,
+    /// Tells the blocks of tables with equal numbers apart in the caches.
+    id: u64,
+    opened: OnceLock<lsm_tree::Table>,
 }
 
 impl Drop for Table {
     /// An open descriptor would keep a deleted file's space.
     fn drop(&mut self) {
-        self.files.remove_for_table(&self.cached_as);
+        self.caches.files.remove_for_table(&(self.id, self.summary.number).into());
     }
 }
 
 /// The library refuses an empty key, so every key is stored behind one byte.
 fn stored_key(key: &[u8]) -> Slice {
-    Slice::new(&[&[0], key].concat())
+    // Most keys fit, and then cost no allocation of ours.
+    let mut short = [0; 64];
+    let Some(room) = short.get_mut(1..=key.len()) else { return Slice::new(&[&[0], key].concat()) };
+    room.copy_from_slice(key);
+    Slice::new(&short[..=key.len()])
 }
 
 fn plain_key(stored: &[u8]) -> &[u8] {
@@ -152,49 +165,60 @@ fn measure(path: &Path) -> Result<(u64, u64)> {
 }
 
 impl Table {
-    pub fn open(folder: &Path, summary: Summary, caches: &Caches) -> Result<Table> {
-        /// Tells the blocks of tables with equal numbers apart in the caches.
-        static OPENED: AtomicU64 = AtomicU64::new(0);
+    pub fn new(site: &Site, summary: Summary) -> Table {
+        static TABLES: AtomicU64 = AtomicU64::new(0);
+        let (path, id) = (path(&site.folder, summary.number), TABLES.fetch_add(1, Ordering::Relaxed));
+        Table { summary, path, caches: site.caches.clone(), id, opened: OnceLock::new() }
+    }
 
-        let path = path(folder, summary.number);
-        if measure(&path)? != (summary.bytes, summary.footer_sum) {
-            return Err(damaged(&path, "its length or footer is not what the manifest says"));
+    pub fn is_open(&self) -> bool {
+        self.opened.get().is_some()
+    }
+
+    /// Reads its footer, index and filter, unless that has been done.
+    pub fn open(&self) -> Result<&lsm_tree::Table> {
+        if let Some(opened) = self.opened.get() {
+            return Ok(opened);
         }
-        let (id, unused) = (OPENED.fetch_add(1, Ordering::Relaxed), Checksum::from_raw(0));
-        let (blocks, files) = (caches.blocks.clone(), Some(caches.files.clone()));
-        let inner = lsm_tree::Table::recover(path.clone(), unused, 0, id, blocks, files, true, true).reading(&path)?;
-        Ok(Table { cached_as: (id, summary.number).into(), summary, inner, files: caches.files.clone() })
+        if measure(&self.path)? != (self.summary.bytes, self.summary.footer_sum) {
+            return Err(damaged(&self.path, "its length or footer is not what the manifest says"));
+        }
+        let (blocks, files, unused) =
+            (self.caches.blocks.clone(), Some(self.caches.files.clone()), Checksum::from_raw(0));
+        let opened = lsm_tree::Table::recover(self.path.clone(), unused, 0, self.id, blocks, files, true, true);
+        opened.map(|opened| self.opened.get_or_init(|| opened)).reading(&self.path)
     }
 
     pub fn path(&self) -> &Path {
-        &self.inner.path
+        &self.path
     }
 
     pub fn first_key(&self) -> &[u8] {
-        plain_key(self.inner.metadata.key_range.min())
+        &self.summary.first_key
     }
 
     pub fn last_key(&self) -> &[u8] {
-        plain_key(self.inner.metadata.key_range.max())
+        &self.summary.last_key
+    }
+
+    /// The first and the last key, as the file has them.
+    pub fn read_key_range(&self) -> Result<(Bytes, Bytes)> {
+        let range = &self.open()?.metadata.key_range;
+        Ok((Bytes::copy_from_slice(plain_key(range.min())), Bytes::copy_from_slice(plain_key(range.max()))))
     }
 
     pub fn get(&self, probe: &Probe) -> Result<Option<Slice>> {
-        Ok(self.inner.get(&probe.stored, probe.below, probe.hash).reading(self.path())?.map(|entry| entry.value))
+        Ok(self.open()?.get(&probe.stored, probe.below, probe.hash).reading(&self.path)?.map(|entry| entry.value))
     }
 
     /// Reads through the block cache.
-    pub fn seek(&self, start: &[u8]) -> Entries {
-        Box::new(self.inner.range(stored_key(start)..))
+    pub fn seek(&self, start: &[u8]) -> Result<Entries> {
+        Ok(Box::new(self.open()?.range(stored_key(start)..)))
     }
 
     /// Reads past the block cache, in large pieces.
     pub fn stream(&self) -> Result<Entries> {
-        Ok(Box::new(self.inner.scan().reading(self.path())?))
-    }
-
-    /// The file goes when the table is dropped.
-    pub fn condemn(&self) {
-        self.inner.is_deleted.store(true, Ordering::Release);
+        Ok(Box::new(self.open()?.scan().reading(&self.path)?))
     }
 }
 
@@ -210,6 +234,7 @@ pub enum Residence {
 }
 
 pub struct TableWriter {
+    site: Site,
     writer: Writer,
     path: PathBuf,
     file: File,
@@ -218,12 +243,12 @@ pub struct TableWriter {
 }
 
 impl TableWriter {
-    pub fn create(folder: &Path, number: u64, part: Part, residence: Residence) -> Result<TableWriter> {
-        let path = path(folder, number);
+    pub fn create(site: &Site, number: u64, part: Part, residence: Residence) -> Result<TableWriter> {
+        let path = path(&site.folder, number);
         let bits = match (part, residence) {
             // Heartbeats and watches look for absent verdicts too, and nobody reads ahead for those.
             (Part::Verdicts, _) => 20.0,
-            (_, Residence::Pinned) => 12.0,
+            (_, Residence::Pinned) => 14.0,
             (_, Residence::Cached) => 10.0,
         };
         let writer = Writer::new(path.clone(), number, 0).writing(&path)?;
@@ -234,7 +259,7 @@ impl TableWriter {
         };
         let summary = Summary { number, first_expiry: NEWEST, first_version: NEWEST, ..Summary::default() };
         let file = File::open(&path).writing(&path)?;
-        Ok(TableWriter { writer, file, path, summary, written_back: 0 })
+        Ok(TableWriter { site: site.clone(), writer, file, path, summary, written_back: 0 })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -259,8 +284,9 @@ impl TableWriter {
             summary.first_expiry = summary.first_expiry.min(at);
             summary.last_expiry = summary.last_expiry.max(at);
         }
-        if summary.bytes >= self.written_back + WRITE_BACK_BYTES {
-            self.written_back = summary.bytes;
+        if summary.bytes >= self.written_back + PIECE_BYTES {
+            let piece = summary.bytes - std::mem::replace(&mut self.written_back, summary.bytes);
+            self.site.pacer.iter().for_each(|pacer| pacer.wait(piece));
             os::write_back(&self.file).writing(&self.path)?;
         }
         let entry = InternalValue::from_components(entry.stored_key, entry.value, entry.version.0, ValueType::Value);
@@ -268,9 +294,11 @@ impl TableWriter {
     }
 
     /// Makes the table durable. It must have an entry.
-    pub fn finish(mut self, caches: &Caches) -> Result<Table> {
+    pub fn finish(mut self) -> Result<Table> {
         self.writer.finish().writing(&self.path)?;
         (self.summary.bytes, self.summary.footer_sum) = measure(&self.path)?;
-        Table::open(self.path.parent().expect("a table is in a folder"), self.summary, caches)
+        let mut table = Table::new(&self.site, self.summary);
+        (table.summary.first_key, table.summary.last_key) = table.read_key_range()?;
+        Ok(table)
     }
 }

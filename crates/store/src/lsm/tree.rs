@@ -8,19 +8,19 @@
 //! smaller compactions go in between, and leaves a valid list of runs wherever it is interrupted.
 
 use super::ingest::Ingesting;
-use super::manifest::{self, Manifest, Runs};
+use super::manifest::{self, Manifest};
 use super::memtable::Writes;
 use super::part::Part;
-use super::rate_limiter::RateLimiter;
 use super::run::{Merge, Run};
 use super::table::{self, Entry, Lineage, Residence, Summary, Table};
+use super::version::Version;
 use super::writer::{RunWriter, Site};
 use super::{migrate, policy};
 use crate::error::{At, Result};
 use crate::file;
 use bytes::Bytes;
 use leasehold_core::retention::Retention;
-use leasehold_core::rows::expired;
+use leasehold_core::rows::{NEWEST, Space, expired};
 use leasehold_proto::Timestamp;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -37,16 +37,15 @@ struct Compaction {
     inputs: usize,
     merge: Merge,
     residence: Residence,
-    /// It takes more than one step, and waits for the rate limiter.
-    large: bool,
 }
 
 pub struct Tree {
     site: Site,
-    pub limiter: Arc<RateLimiter>,
     last_number: u64,
     checkpoint: Option<u64>,
-    runs: Runs,
+    version: Version,
+    /// For each part, the bytes of compaction that scans have earned.
+    pub earned: [u64; 3],
     /// In each part, a later compaction works on newer runs than an earlier one, and ends first.
     compactions: [Vec<Compaction>; 3],
     /// The tables in the durable manifest.
@@ -62,9 +61,9 @@ fn checkpoint_path(folder: &Path, number: u64) -> PathBuf {
 
 impl Tree {
     /// An empty tree. [`Tree::load`] or [`Tree::create`] must come next.
-    pub fn new(site: Site, limiter: Arc<RateLimiter>) -> Tree {
-        let (runs, compactions, named, retired) = Default::default();
-        Tree { site, limiter, last_number: 0, checkpoint: None, runs, compactions, named, retired, ingesting: None }
+    pub fn new(site: Site) -> Tree {
+        let (version, earned, compactions, named, retired) = Default::default();
+        Tree { site, last_number: 0, checkpoint: None, version, earned, compactions, named, retired, ingesting: None }
     }
 
     /// Reads the folder, and returns its checkpoint.
@@ -74,7 +73,7 @@ impl Tree {
         let checkpoint =
             manifest.checkpoint.map(|number| file::read(&checkpoint_path(&self.site.folder, number))).transpose()?;
         (self.last_number, self.checkpoint) = (manifest.last_number, manifest.checkpoint);
-        self.runs = manifest.open_tables(&self.site)?;
+        self.version.runs = manifest.runs(|line| Ok(Table::new(&self.site, line)))?;
         self.named = self.tables().cloned().collect();
         // The last process may have died before the manifest's name was durable, and the WAL is trimmed by it.
         file::sync_parent(&manifest::path(&self.site.folder))?;
@@ -93,16 +92,25 @@ impl Tree {
         self.save()
     }
 
-    pub fn runs(&self) -> &Runs {
-        &self.runs
+    pub fn version(&self) -> &Version {
+        &self.version
     }
 
-    pub fn is_compacting(&self) -> bool {
-        self.compactions.iter().any(|compactions| !compactions.is_empty())
+    /// Opens one table that no read has opened yet. Returns whether there was one.
+    pub fn open_next_table(&self) -> Result<bool> {
+        let closed = self.tables().find(|table| !table.is_open());
+        closed.map_or(Ok(false), |table| table.open().map(|_| true))
+    }
+
+    /// Looks from each key, and from the gap before it, which the same deletions may have lengthened.
+    pub fn find_gaps(&mut self, starts: Vec<Bytes>) -> Result<()> {
+        let starts: BTreeSet<_> =
+            starts.iter().flat_map(|start| self.version.gaps.end_before(start)).chain(starts.clone()).collect();
+        starts.into_iter().try_for_each(|start| self.version.find_gaps(start))
     }
 
     pub fn crowded(&self) -> bool {
-        self.runs.iter().any(|runs| runs.len() > policy::MAX_RUNS)
+        self.version.runs.iter().any(|runs| runs.len() > policy::MAX_RUNS)
     }
 
     /// For a tree that has just been created.
@@ -114,7 +122,7 @@ impl Tree {
     /// Waits for the last batch to be written.
     pub fn end_ingest(&mut self) -> Result<()> {
         if let Some(thread) = self.ingesting.take() {
-            (self.runs, self.last_number) = thread.join().expect("a thread that panics ends the node")?;
+            (self.version.runs, self.last_number) = thread.join().expect("a thread that panics ends the node")?;
         }
         Ok(())
     }
@@ -123,17 +131,22 @@ impl Tree {
     pub fn flush(&mut self, writes: &[Arc<Writes>; 3], checkpoint: Option<Bytes>) -> Result<()> {
         self.end_ingest()?;
         for (part, writes) in Part::ALL.into_iter().zip(writes) {
-            let mut writer = RunWriter::new(&self.site, part, Residence::Pinned, &self.runs[part as usize]);
+            let mut writer = RunWriter::new(&self.site, part, Residence::Pinned, &self.version.runs[part as usize]);
             let mut run = Run::default();
             let mut lineage = Lineage::default();
-            for (key, value) in writes.sorted(part.space()) {
+            let sorted = writes.sorted(part.space());
+            if part.space() == Space::Rows && !self.version.gaps.is_empty() {
+                let live: Vec<_> =
+                    sorted.iter().filter(|(_, value)| !expired(value, NEWEST)).map(|&(key, _)| key).collect();
+                Arc::make_mut(&mut self.version.gaps).fill(&live);
+            }
+            for (key, value) in sorted {
                 writer
                     .add(lineage.follow(Entry::new(key, part.space().version(value), value)), &mut self.last_number)?;
             }
             writer.end_tables(&mut run)?;
             if run.bytes() > 0 {
-                self.limiter.flushed(run.bytes());
-                self.runs[part as usize].insert(0, run);
+                self.version.runs[part as usize].insert(0, run);
             }
         }
         let Some(checkpoint) = checkpoint else { return self.save() };
@@ -145,16 +158,6 @@ impl Tree {
         replaced.map_or(Ok(()), |path| std::fs::remove_file(&path).writing(&path))
     }
 
-    /// Starts compacting all the runs of a part, unless it is being compacted already.
-    pub fn sweep(&mut self, part: Part) -> Result<()> {
-        match self.runs[part as usize].len() {
-            count if count > 0 && self.compactions[part as usize].is_empty() => {
-                self.start_compaction(part as usize, count)
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// Does one bounded piece of compaction in each part. Returns whether there was any to do.
     pub fn compact(&mut self, retention: &Retention) -> Result<bool> {
         let mut changed = false;
@@ -162,21 +165,21 @@ impl Tree {
             let index = part as usize;
             if self.compactions[index].is_empty() {
                 let expiry = retention.expiry(part.space());
-                changed |= drop_expired(&mut self.runs[index], retention, expiry);
-                if policy::much_garbage(&self.runs[index], retention.safe_point, expiry) {
-                    self.sweep(part)?;
+                changed |= drop_expired(&mut self.version.runs[index], retention, expiry);
+                if policy::much_garbage(&self.version.runs[index], retention.safe_point, expiry) {
+                    self.start_compaction(index, self.version.runs[index].len())?;
                 }
             }
-            let runs = &self.runs[index];
+            let runs = &self.version.runs[index];
             let taken = self.compactions[index].last().map_or(0, |compaction| compaction.below + compaction.inputs + 1);
             let sizes: Vec<u64> = runs[..runs.len() - taken].iter().map(Run::bytes).collect();
-            if let Some(count) = policy::by_size(part, &sizes) {
+            if let Some(count) =
+                policy::by_size(&sizes, self.site.table_bytes).or(policy::for_scans(&sizes, self.earned[index]))
+            {
+                self.earned[index] = self.earned[index].saturating_sub(sizes[..count].iter().sum());
                 self.start_compaction(index, count)?;
             }
-            let urgent = self.runs[index].len() > policy::MAX_RUNS / 2;
-            if let Some(compaction) =
-                self.compactions[index].pop_if(|compaction| !compaction.large || urgent || self.limiter.is_left())
-            {
+            if let Some(compaction) = self.compactions[index].pop() {
                 self.step(index, compaction, retention)?;
                 changed = true;
             }
@@ -188,18 +191,20 @@ impl Tree {
     }
 
     /// Removes the files that nobody uses any more. Returns whether some are still in use.
-    pub fn remove_retired(&mut self) -> bool {
-        self.retired.retain(|table| Arc::strong_count(table) > 1);
-        !self.retired.is_empty()
+    pub fn remove_retired(&mut self) -> Result<bool> {
+        for table in self.retired.extract_if(.., |table| Arc::strong_count(table) == 1) {
+            std::fs::remove_file(table.path()).writing(table.path())?;
+        }
+        Ok(!self.retired.is_empty())
     }
 
     fn start_compaction(&mut self, part: usize, inputs: usize) -> Result<()> {
-        let runs = &mut self.runs[part];
+        let runs = &mut self.version.runs[part];
         let bytes: u64 = runs[..inputs].iter().map(Run::bytes).sum();
-        let (small, large) = (bytes <= PINNED_TABLES * self.site.table_bytes, bytes > self.site.table_bytes);
-        let residence = if small { Residence::Pinned } else { Residence::Cached };
+        let residence =
+            if bytes <= PINNED_TABLES * self.site.table_bytes { Residence::Pinned } else { Residence::Cached };
         let merge = Merge::new(runs[..inputs].iter().flat_map(Run::stream))?;
-        self.compactions[part].push(Compaction { below: runs.len() - inputs, inputs, merge, residence, large });
+        self.compactions[part].push(Compaction { below: runs.len() - inputs, inputs, merge, residence });
         runs.insert(0, Run::default());
         Ok(())
     }
@@ -210,7 +215,7 @@ impl Tree {
             0 => (retention.safe_point, retention.expiry(Part::ALL[part].space())),
             _ => (Timestamp::NONE, Timestamp::NONE),
         };
-        let below = &self.runs[part][self.runs[part].len() - compaction.below..];
+        let below = &self.version.runs[part][self.version.runs[part].len() - compaction.below..];
         let mut writer = RunWriter::new(&self.site, Part::ALL[part], compaction.residence, below);
         let mut kept = Vec::new();
         let mut read = 0;
@@ -232,11 +237,8 @@ impl Tree {
                 writer.add(entry, &mut self.last_number)?;
             }
         }
-        if compaction.large {
-            self.limiter.merged(read);
-        }
 
-        let runs = &mut self.runs[part];
+        let runs = &mut self.version.runs[part];
         let output = runs.len() - compaction.below - compaction.inputs - 1;
         let inputs = output + 1..=output + compaction.inputs;
         writer.end_tables(&mut runs[output])?;
@@ -254,18 +256,17 @@ impl Tree {
     }
 
     fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.runs.iter().flatten().flat_map(Run::tables)
+        self.version.runs.iter().flatten().flat_map(Run::tables)
     }
 
     fn save(&mut self) -> Result<()> {
-        let manifest = Manifest::new(self.last_number, self.checkpoint, &self.runs);
+        let manifest = Manifest::new(self.last_number, self.checkpoint, &self.version.runs);
         file::write(&manifest::path(&self.site.folder), &manifest)?;
 
         let numbers: BTreeSet<u64> = self.tables().map(|table| table.summary.number).collect();
         let named = self.tables().cloned().collect();
         for table in std::mem::replace(&mut self.named, named) {
             if !numbers.contains(&table.summary.number) {
-                table.condemn();
                 self.retired.push(table);
             }
         }

@@ -1,5 +1,6 @@
 //! Writes entries into the tables of a run.
 
+use super::pacer::Pacer;
 use super::part::Part;
 use super::run::{self, Run};
 use super::table::{Caches, Entry, Residence, TableWriter};
@@ -17,6 +18,8 @@ pub struct Site {
     pub folder: PathBuf,
     pub caches: Arc<Caches>,
     pub table_bytes: u64,
+    /// `None` for writes that are paced at their source, or that nothing is served beside.
+    pub pacer: Option<Arc<Pacer>>,
 }
 
 pub struct RunWriter {
@@ -64,7 +67,7 @@ impl RunWriter {
             Some(writer) => writer,
             none => {
                 *number += 1;
-                none.insert(TableWriter::create(&self.site.folder, *number, self.part, residence)?)
+                none.insert(TableWriter::create(&self.site, *number, self.part, residence)?)
             }
         };
         writer.add(entry, expires, replaces)
@@ -83,7 +86,7 @@ impl RunWriter {
     /// Makes the tables so far durable, and puts them on the end of `run`.
     pub fn end_tables(&mut self, run: &mut Run) -> Result<()> {
         for (writer, tables) in [(self.newest.take(), &mut run.newest), (self.older.take(), &mut run.older)] {
-            tables.extend(writer.map(|writer| writer.finish(&self.site.caches).map(Arc::new)).transpose()?);
+            tables.extend(writer.map(|writer| writer.finish().map(Arc::new)).transpose()?);
         }
         Ok(())
     }

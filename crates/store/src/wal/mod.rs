@@ -34,7 +34,7 @@ struct Shared {
     reading: Mutex<()>,
     /// The oldest segment that the last durable record needs, and the one being written.
     oldest: AtomicU64,
-    newest: AtomicU64,
+    newest: Arc<AtomicU64>,
 }
 
 pub struct Wal {
@@ -76,7 +76,7 @@ impl Wal {
             index: Mutex::new(index),
             reading: Mutex::default(),
             oldest: tail.last.map_or(0, |head| head.oldest).into(),
-            newest: tail.segment.number.into(),
+            newest: Arc::new(tail.segment.number.into()),
         });
         let ((messages, inbox), (prepared, ready), (nudge, nudges)) =
             (mpsc::channel(), mpsc::channel(), mpsc::sync_channel(1));
@@ -102,6 +102,11 @@ impl Wal {
         self.threads
             .push(thread::Builder::new().name(name.into()).spawn(move || run(&reporter)).writing(&self.shared.folder)?);
         Ok(())
+    }
+
+    /// Follows the number of the segment that is being written.
+    pub fn newest_segment(&self) -> Arc<AtomicU64> {
+        self.shared.newest.clone()
     }
 
     pub fn write(&mut self, write: LogWrite) {

@@ -3,6 +3,8 @@
 //! Invariant: what comes back is the WAL as it was after some sync, or an error. Segments are
 //! numbered, records are numbered, and the last record names the oldest segment that it needs, so
 //! nothing can go missing unnoticed except from the very end. The node's marker notices that.
+//!
+//! Of the segments that wait to be recycled it reads nothing, and of the spare ones only the start.
 
 use super::index::Index;
 use super::record::Head;
@@ -10,7 +12,7 @@ use super::segment::{self, BLOCK_BYTES, Contents, Segment};
 use super::writer::Tail;
 use crate::error::{Result, damaged};
 use crate::file;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 
 pub struct Found {
@@ -32,8 +34,18 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
     // The segment with the newest record, and where in it that record is.
     let mut written: Option<(Contents, Range<usize>)> = None;
     let mut spares = Vec::new();
-    for number in first..=last {
-        let contents = Contents::read(folder, number)?;
+    let needed = needed_segments(folder, first..=last)?;
+    if let Some((missing, _)) =
+        (first.min(*needed.start())..).zip(&numbers).find(|(expected, found)| expected != *found)
+    {
+        return Err(damaged(&segment::path(folder, missing), "it is missing"));
+    }
+    for number in *needed.start()..=last {
+        // A spare that was next in turn may have had its first record damaged.
+        let was_next =
+            spares.is_empty() && written.as_ref().is_none_or(|(last, record)| Segment::is_full(last.bytes, record.end));
+        let read = if needed.contains(&number) || was_next { Contents::read } else { Contents::read_start };
+        let contents = read(folder, number)?;
         let mut start = None;
         let end = contents.records(|record, offset| {
             if !spares.is_empty() || newest.is_some_and(|head| head.serial + 1 != record.head.serial) {
@@ -47,10 +59,6 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
             Some(start) => written = Some((contents, start..end)),
             None => spares.push(contents.open_for_writing()?),
         }
-    }
-    let needed = newest.map_or(0, |head| head.oldest);
-    if needed < first {
-        return Err(damaged(&segment::path(folder, needed), "it is missing"));
     }
     let tail = match written {
         None => Tail::empty(spares.remove(0)),
@@ -66,4 +74,21 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
     // So may the newest segment's name.
     file::sync_parent(&tail.segment.path)?;
     Ok(Found { index, files: first..last + 1, tail, spares })
+}
+
+/// From the oldest that the newest record needs, to the one that has that record.
+fn needed_segments(folder: &Path, existing: RangeInclusive<u64>) -> Result<RangeInclusive<u64>> {
+    for number in existing.rev() {
+        if Contents::read_start(folder, number)?.is_begun() {
+            let mut oldest = None;
+            Contents::read(folder, number)?.records(|record, _| {
+                oldest = Some(record.head.oldest);
+                Ok(())
+            })?;
+            if let Some(oldest) = oldest {
+                return Ok(oldest..=number);
+            }
+        }
+    }
+    Ok(0..=0)
 }

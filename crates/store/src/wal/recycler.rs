@@ -23,7 +23,7 @@ const SPARES: u64 = 3;
 const SLACK: u64 = 16;
 
 /// Unneeded segments that are kept for reuse, since trimming frees them in bursts.
-const KEPT: u64 = 128;
+const KEPT: u64 = 32;
 
 /// The index is locked for this many chunks at a time.
 const CHUNKS_AT_ONCE: usize = 256;

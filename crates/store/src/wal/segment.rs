@@ -7,6 +7,7 @@ use super::record::{self, Record, Salt};
 use crate::error::{At, Result, damaged, unknown};
 use crate::{file, os};
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
@@ -74,6 +75,10 @@ impl Segment {
         let salt = rand::random();
         file.write_all_at(&header(number, salt, bytes as u64), 0).writing(&draft)?;
         file.set_len(bytes as u64).and_then(|()| file.sync_all()).writing(&draft)?;
+        // A recycled file keeps its pages, which a write would otherwise have to allocate again.
+        if reuse.is_none() {
+            os::uncache(&file);
+        }
         let path = path(folder, number);
         fs::rename(&draft, &path).writing(&path)?;
         file::sync_parent(&path)?;
@@ -82,8 +87,13 @@ impl Segment {
 
     fn open(path: PathBuf, number: u64, salt: Salt, bytes: usize) -> Result<Segment> {
         let file = File::options().write(true).open(&path).writing(&path)?;
-        os::uncache(&file);
         Ok(Segment { number, salt, bytes, path, file })
+    }
+
+    /// Whether the record after `offset` goes in the next segment. One that does not fit in the room left makes the file
+    /// longer, which is only slower.
+    pub fn is_full(bytes: usize, offset: usize) -> bool {
+        offset >= bytes - bytes / 64
     }
 
     pub fn write_durably(&self, blocks: &[u8], offset: usize) -> Result<()> {
@@ -91,28 +101,45 @@ impl Segment {
     }
 }
 
-/// A segment that has been read whole.
+/// A segment that has been read, whole or up to its first record's salt.
 pub struct Contents {
     pub path: PathBuf,
     pub data: Vec<u8>,
     number: u64,
     salt: Salt,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 impl Contents {
     pub fn read(folder: &Path, number: u64) -> Result<Contents> {
+        Contents::read_up_to(folder, number, u64::MAX)
+    }
+
+    /// Enough for [`Contents::is_begun`].
+    pub fn read_start(folder: &Path, number: u64) -> Result<Contents> {
+        Contents::read_up_to(folder, number, (FIRST_RECORD + size_of::<Salt>()) as u64)
+    }
+
+    fn read_up_to(folder: &Path, number: u64, limit: u64) -> Result<Contents> {
         let path = path(folder, number);
-        let data = fs::read(&path).reading(&path)?;
+        let mut file = File::open(&path).reading(&path)?;
+        let length = file.metadata().reading(&path)?.len();
+        let mut data = vec![0; length.min(limit) as usize];
+        file.read_exact(&mut data).reading(&path)?;
         let found = data.get(..HEADER_BYTES).ok_or_else(|| damaged(&path, "it is too short"))?;
         let (salt, bytes) = (found[..8].try_into().unwrap(), u64::from_le_bytes(found[8..16].try_into().unwrap()));
         if found != header(number, salt, bytes) {
             return Err(damaged(&path, "its header fails its checksum"));
         }
-        if (data.len() as u64) < bytes {
+        if length < bytes {
             return Err(damaged(&path, "it is too short"));
         }
         Ok(Contents { path, data, number, salt, bytes: bytes as usize })
+    }
+
+    /// Whether a first record has been written to it, even in part.
+    pub fn is_begun(&self) -> bool {
+        self.data.get(FIRST_RECORD..).is_some_and(|rest| rest.starts_with(&self.salt))
     }
 
     /// Shows `visit` each record and its offset, and returns where the last one ends.
@@ -136,5 +163,6 @@ impl Contents {
 
     pub fn open_for_writing(&self) -> Result<Segment> {
         Segment::open(self.path.clone(), self.number, self.salt, self.bytes)
+            .inspect(|segment| os::uncache(&segment.file))
     }
 }

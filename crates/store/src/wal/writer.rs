@@ -98,8 +98,7 @@ impl Writer {
     }
 
     fn commit(&mut self, writes: &[LogWrite], moves: &[Move]) -> Result<()> {
-        // A record that does not fit in the room left makes the file longer, which is only slower.
-        if self.tail.block >= self.tail.segment.bytes - self.tail.segment.bytes / 64 {
+        if Segment::is_full(self.tail.segment.bytes, self.tail.block) {
             // The recycler leaves only after it has reported a failure.
             let Ok(segment) = self.spares.recv() else { return Ok(()) };
             self.tail = Tail { last: self.tail.last, ..Tail::empty(segment) };

@@ -90,23 +90,6 @@ fn disk_use_levels_off_under_steady_updates_and_empties_as_history_expires() {
 }
 
 #[test]
-fn a_scan_over_deleted_rows_recovers_even_when_they_are_few() {
-    let root = tempfile::tempdir().unwrap();
-    let mut node = Node::open(root.path());
-    let mut store = node.disk.open(STORE).unwrap().store;
-    let put = |key: String, gone| Put { space: Space::Rows, key: key.into(), value: value(gone, gone.into(), b"") };
-    store.write(1, (0..5_000).map(|row| put(format!("kept/{row}"), false)).collect());
-    store.write(2, (0..200).map(|row| put(format!("queue/{row}"), false)).collect());
-    checkpoint(&mut *store, 2);
-    store.write(3, (0..200).map(|row| put(format!("queue/{row}"), true)).collect());
-    eventually("the scan finds nothing to step over", || {
-        store.set_retention(&Retention::at(Timestamp(2)));
-        scan(&*store, Space::Rows, b"queue/", None).unwrap().is_empty()
-    });
-    assert_eq!(scan(&*store, Space::Rows, b"", None).unwrap().len(), 5_000);
-}
-
-#[test]
 fn a_destroyed_store_leaves_nothing_and_spares_its_successor() {
     let root = tempfile::tempdir().unwrap();
     let successor = StoreId { generation: 2, ..STORE };

@@ -1,0 +1,82 @@
+//! Scans jump over deleted rows, and over nothing else.
+
+use crate::harness::*;
+use leasehold_core::node::disk::Store;
+use leasehold_core::retention::Retention;
+use leasehold_core::rows::{NEWEST, Put, Space, expired};
+use leasehold_proto::Timestamp;
+use rand::prelude::*;
+use std::collections::BTreeMap;
+
+fn key(row: u64) -> String {
+    // Tagged and plain keys take turns.
+    format!("queue/{row:05}{}", if row.is_multiple_of(3) { "{t}" } else { "" })
+}
+
+fn put(row: u64, deleted: bool, at: u64) -> Put {
+    Put { space: Space::Rows, key: key(row).into(), value: value(deleted, at, b"") }
+}
+
+/// The first `limit` keys from a row on that are live at `at`, and how many the scan was shown.
+fn live(store: &dyn Store, from: u64, at: u64, limit: usize) -> (Vec<String>, usize) {
+    let (mut keys, mut shown) = (Vec::new(), 0);
+    let mut visit = |key: &[u8], _: &[u8]| {
+        shown += 1;
+        if store.get(Space::Rows, key, Timestamp(at)).unwrap().is_some_and(|value| !expired(&value, NEWEST)) {
+            keys.push(String::from_utf8(key.into()).unwrap());
+        }
+        keys.len() < limit
+    };
+    store.scan_at(key(from).as_bytes(), None, Timestamp(at), &mut visit).unwrap();
+    (keys, shown)
+}
+
+#[test]
+fn a_scan_jumps_over_a_burst_of_deletions_also_after_a_restart() {
+    let root = tempfile::tempdir().unwrap();
+    let mut rows: Vec<u64> = (0..6_000).collect();
+    rows.shuffle(&mut SmallRng::seed_from_u64(1));
+    for restarted in [false, true] {
+        let mut node = Node::open(root.path());
+        let (mut store, _) = node.open_store().unwrap();
+        if !restarted {
+            store.write(1, (0..6_001).map(|row| put(row, false, 1)).collect());
+            store.write(2, rows.iter().map(|&row| put(row, true, 2)).collect());
+            checkpoint(&mut *store, 2);
+        }
+        eventually("the scan is short", || {
+            store.set_retention(&Retention::default());
+            let (keys, shown) = live(&*store, 0, 2, 1);
+            assert_eq!(keys, [key(6_000)]);
+            shown < 100
+        });
+        assert_eq!(live(&*store, 0, 1, usize::MAX).0.len(), 6_001, "an older snapshot has them all");
+    }
+}
+
+#[test]
+fn scans_match_a_model_while_ranges_are_deleted_and_filled_again() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut node, mut rng) = (Node::open(root.path()), SmallRng::seed_from_u64(2));
+    let (mut store, _) = node.open_store().unwrap();
+    let (mut states, mut jumped) = (vec![BTreeMap::new()], 0);
+    // Steps are 4 s apart, so that gaps settle and join.
+    let time = |step: usize| Timestamp::from_tick(step as u64 * 4_000_000).0;
+    for step in 1..=120 {
+        let (mut state, first) = (states[step - 1].clone(), rng.random_range(0..1_500));
+        let (deleted, count) = *[(true, 500), (true, 100), (false, 30), (false, 1)].choose(&mut rng).unwrap();
+        state.extend((first..first + count).map(|row| (row, deleted)));
+        store.write(step as u64, (first..first + count).map(|row| put(row, deleted, time(step))).collect());
+        states.push(state);
+        checkpoint(&mut *store, step as u64);
+        for _ in 0..4 {
+            let (from, then) = (rng.random_range(0..1_500), step - rng.random_range(0..step.min(6)));
+            let (keys, shown) = live(&*store, from, time(then), usize::MAX);
+            let wanted = states[then].range(from..).filter(|(_, deleted)| !**deleted).map(|(&row, _)| key(row));
+            assert_eq!(keys, Vec::from_iter(wanted), "step {step}, as of {then}");
+            jumped += u32::from(shown < states[step].range(from..).count());
+            store.set_retention(&Retention::default());
+        }
+    }
+    assert!(jumped > 50, "only {jumped} scans jumped");
+}
