@@ -25,7 +25,9 @@ async def main() -> None:
     async with leasehold.aio.Client() as db:
         await db.put(LEFT, "11")
         bought = await asyncio.gather(*(buy_two(db, buyer) for buyer in range(20)))
-        print(sum(bought), "orders,", int(await db.get(LEFT) or 0), "left,", int(await db.get(TAKINGS) or 0), "taken in")
+        print(
+            sum(bought), "orders,", int(await db.get(LEFT) or 0), "left,", int(await db.get(TAKINGS) or 0), "taken in"
+        )
 
 
 asyncio.run(main())

@@ -16,7 +16,19 @@ from typing import Self
 from leasehold import errors
 from leasehold._channel import Channel, Stream, now
 from leasehold._gateways import Gateways
-from leasehold._values import Data, Expect, Key, Outcome, Row, encode, encode_keys, int64, lock_keys, milliseconds, scan_of
+from leasehold._values import (
+    Data,
+    Expect,
+    Key,
+    Outcome,
+    Row,
+    encode,
+    encode_keys,
+    int64,
+    lock_keys,
+    milliseconds,
+    scan_of,
+)
 from leasehold.v1 import gateway_pb2 as pb
 
 _CHUNK_BYTES = 1 << 20
