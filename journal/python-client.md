@@ -56,6 +56,14 @@ Connecting at the first call makes the commonest case work, a client that is cre
 A transport in pure Python would work in every child and under gevent. I did not build it: it would replace the best-kept gRPC library
 for cases that have a one-line cure.
 
+## Signals
+
+A test calls the client from a signal handler, 200 times, in the middle of other calls. It passed several times, and then hung on a busy
+machine. I had removed the client's own lock and forgotten the one inside `concurrent.futures.Future`: the handler can run while its thread
+holds that, and the loop's thread needs it to deliver the interrupted call's result. A stack dump of a tighter loop showed
+just that. Results now go through a `SimpleQueue`, which is reentrant. Other shared locks exist, such as `logging`'s, so a waiting call also
+watches that the loop still runs.
+
 ## Errors that gRPC does not explain
 
 Missing TLS and a node's port were both "Socket closed", and an expired certificate was `TSI_DATA_CORRUPTED`. The text has too little to

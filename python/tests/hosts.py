@@ -1,6 +1,7 @@
 """Usage: hosts.py NAME GATEWAY KEY. Uses the client in a process of one kind, and prints what came of it."""
 
 import os
+import random
 import signal
 import sys
 import time
@@ -63,10 +64,12 @@ def green_threads() -> None:
 
 
 def signal_handlers() -> None:
+    """The handler runs at any step of the call that it interrupts."""
+
     def handle(*_: object) -> None:
         handled.append(db.get(key))
         if len(handled) < 200:
-            signal.setitimer(signal.ITIMER_REAL, 0.0005)
+            signal.setitimer(signal.ITIMER_REAL, random.uniform(1e-5, 1e-3))
 
     handled: list[object] = []
     with leasehold.Client(gateway) as db:

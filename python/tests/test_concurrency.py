@@ -4,6 +4,7 @@ import asyncio
 import gc
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -37,6 +38,18 @@ def test_a_forked_child_is_told_and_costs_its_parent_nothing(cluster: Cluster, d
 def test_it_names_the_cure(cluster: Cluster, key: str, name: str, cure: str) -> None:
     [said] = host(name, cluster, key)
     assert cure in said
+
+
+def test_a_call_does_not_wait_for_a_stuck_thread(
+    db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("leasehold._blocking._STUCK_SECONDS", 2)
+    with (held := threading.Lock()):
+        leasehold._blocking._loop().call_soon_threadsafe(held.acquire)
+        with pytest.raises(RuntimeError, match="stuck"):
+            db.get(key)
+    monkeypatch.undo()
+    assert db.get(key) is None
 
 
 def test_a_generator_of_keys_may_call_the_client(db: leasehold.Client, key: str) -> None:

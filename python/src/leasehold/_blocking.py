@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import functools
 import os
+import queue
 import sys
 import threading
 import time
@@ -22,6 +23,8 @@ from leasehold.v1 import gateway_pb2 as pb
 
 T = TypeVar("T")
 P = ParamSpec("P")
+
+_STUCK_SECONDS = 10
 
 _loops: dict[int, tuple[asyncio.AbstractEventLoop, threading.Thread]] = {}
 """One for each process, since threads do not survive a fork. No lock guards it: a signal could find that held."""
@@ -44,18 +47,52 @@ def _loop() -> asyncio.AbstractEventLoop:
 
 
 def _finish(coroutine: Coroutine[Any, Any, T]) -> T:
+    """Shares no lock with the loop's thread, as a `concurrent.futures.Future` would: a signal handler may call the
+    client while this thread holds it."""
     try:
-        future = asyncio.run_coroutine_threadsafe(coroutine, _loop())
+        loop = _loop()
     except errors.Error:
         coroutine.close()
         raise
-    try:
-        return future.result()
-    finally:
-        # After a KeyboardInterrupt the call would otherwise go on unseen.
-        future.cancel()
+    running: list[asyncio.Task[T]] = []
+    ended: queue.SimpleQueue[asyncio.Task[T]] = queue.SimpleQueue()
+
+    def start() -> None:
+        running.append(loop.create_task(coroutine))
+        running[0].add_done_callback(end)
+
+    def end(task: asyncio.Task[T]) -> None:
         # An error's traceback has this frame. A cycle through it would keep a dropped transaction, and its locks.
-        del future
+        running.clear()
+        if not task.cancelled():
+            task.exception()
+        ended.put(task)
+
+    def cancel() -> None:
+        for task in running:
+            task.cancel()
+
+    try:
+        loop.call_soon_threadsafe(start)
+        return _wait(loop, ended).result()
+    except BaseException:
+        # After a KeyboardInterrupt the call would otherwise go on unseen.
+        loop.call_soon_threadsafe(cancel)
+        raise
+
+
+def _wait(loop: asyncio.AbstractEventLoop, ended: queue.SimpleQueue[T]) -> T:
+    """The loop keeps every timeout, so this only watches that it runs."""
+    probes: list[None] = []
+    while len(probes) < _STUCK_SECONDS:
+        with contextlib.suppress(queue.Empty):
+            return ended.get(timeout=1)
+        probes.append(None)
+        loop.call_soon_threadsafe(probes.clear)
+    raise RuntimeError(
+        "the Leasehold client's thread is stuck, so this call counts as interrupted. It may need a lock that this"
+        " thread holds, as in a signal handler or a finalizer: set a flag there, and call the client afterwards"
+    )
 
 
 def _clean_up(coroutine: Coroutine[Any, Any, None]) -> None:
