@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import queue
 import subprocess
 import sys
 import threading
@@ -50,6 +51,23 @@ def test_a_call_does_not_wait_for_a_stuck_thread(
             db.get(key)
     monkeypatch.undo()
     assert db.get(key) is None
+
+
+def test_a_take_that_is_interrupted_as_it_ends_is_not_paid_for(
+    db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt(_: object, ended: queue.SimpleQueue[object]) -> None:
+        ended.get()
+        raise KeyboardInterrupt
+
+    db.add(key, 5)
+    txn = db.transaction()
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("leasehold._blocking._wait", interrupt)
+        txn.take(key, 5)
+    with pytest.raises(leasehold.RolledBack):
+        txn.commit()
+    assert db.get(key) == b"5"
 
 
 def test_a_generator_of_keys_may_call_the_client(db: leasehold.Client, key: str) -> None:

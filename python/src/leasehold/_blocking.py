@@ -46,7 +46,7 @@ def _loop() -> asyncio.AbstractEventLoop:
     return loop
 
 
-def _finish(coroutine: Coroutine[Any, Any, T]) -> T:
+def _finish(coroutine: Coroutine[Any, Any, T], interrupted: Callable[[], None] = lambda: None) -> T:
     """Shares no lock with the loop's thread, as a `concurrent.futures.Future` would: a signal handler may call the
     client while this thread holds it."""
     try:
@@ -62,7 +62,6 @@ def _finish(coroutine: Coroutine[Any, Any, T]) -> T:
         running[0].add_done_callback(end)
 
     def end(task: asyncio.Task[T]) -> None:
-        # An error's traceback has this frame. A cycle through it would keep a dropped transaction, and its locks.
         running.clear()
         if not task.cancelled():
             task.exception()
@@ -71,14 +70,17 @@ def _finish(coroutine: Coroutine[Any, Any, T]) -> T:
     def cancel() -> None:
         for task in running:
             task.cancel()
+        interrupted()
 
     try:
         loop.call_soon_threadsafe(start)
-        return _wait(loop, ended).result()
+        results = [_wait(loop, ended)]
     except BaseException:
         # After a KeyboardInterrupt the call would otherwise go on unseen.
         loop.call_soon_threadsafe(cancel)
         raise
+    # An error's traceback has this frame. A cycle through it would keep a dropped transaction, and its locks.
+    return results.pop().result()
 
 
 def _wait(loop: asyncio.AbstractEventLoop, ended: queue.SimpleQueue[T]) -> T:
@@ -115,7 +117,7 @@ def _blocking(
     @functools.wraps(method)
     def call(self: "Transaction", /, *args: P.args, **kwargs: P.kwargs) -> T:
         named = {name: _evaluated(value) for name, value in kwargs.items()}
-        return _finish(method(self._inner, *map(_evaluated, args), **named))
+        return _finish(method(self._inner, *map(_evaluated, args), **named), self._inner._interrupt)
 
     return call
 

@@ -362,6 +362,12 @@ class Transaction:
         if self._busy:
             raise errors.Invalid("a transaction takes one call at a time")
 
+    def _interrupt(self) -> None:
+        """The application has given a call up, and so cannot know what it has locked or taken, even if it has ended."""
+        if self._stream is not None and not self._finished and not self._may_have_committed:
+            self._failure = self._failure or errors.RolledBack("a call was interrupted")
+            self._on_drop()
+
     def _finish(self) -> None:
         self._finished = True
         self._failure = None

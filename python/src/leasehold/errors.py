@@ -22,7 +22,7 @@ class Error(Exception):
         """For `Locked` and `LockTimeout`: the transaction that was in the way, as `leasehold locks` shows it."""
         self.holder_name: str | None = None
         self.keys = list(keys)
-        """The rows that the error is about, for `Locked`, `LockTimeout`, `Unexpected`, `Insufficient` and `Conflict`."""
+        """The rows at fault, for `Locked`, `LockTimeout`, `Unexpected`, `Insufficient` and `Conflict`."""
 
 
 class Invalid(Error):
