@@ -8,9 +8,12 @@ ann: stop at BeforeResolve
 ann: commit
 kill ann
 bob: get seat/A2
-cut bob from seat2 seat3 meta &
 suspend seat1 &
-cut seat1 from seat2 seat3
+bob: get seat/A1 &
+advance 1ms
+suspend bob &
+cut seat1 from seat2 seat3 meta
+cut order from seat1
 advance 60s
 ---
 ann: holds order/7=free
@@ -18,12 +21,9 @@ ann: stops
 bob: reads seat/A2=free
 
 # The primary now knows nothing of her. Under the old ceiling that would read as "not committed yet".
-bob: get seat/A1
+heal order
 resume seat1
-advance 200ms
----
-
-heal bob
+resume bob
 advance 2s
 ---
 bob: fails (too old)
