@@ -91,7 +91,7 @@ impl Client {
 
     /// A new timestamp from the oracle.
     pub async fn timestamp(&self) -> Result<Timestamp> {
-        ask!(self.session()?, Op::Stamp, Timestamp)
+        ask!(self.session()?, Op::StartTs, Timestamp)
     }
 
     /// What became of a transaction, whichever client of this cluster ran it. Without an answer this fails with

@@ -53,7 +53,7 @@ pub struct Snapshot {
 impl Snapshot {
     pub(crate) async fn take(client: &Client) -> Result<Snapshot> {
         let mut session = Session::begin(client, Options { pinned: true, ..Options::default() })?;
-        let at = ask!(session, Op::Stamp, Timestamp)?;
+        let at = ask!(session, Op::StartTs, Timestamp)?;
         Ok(Snapshot { pin: Arc::new(session), at })
     }
 

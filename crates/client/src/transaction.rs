@@ -83,7 +83,7 @@ impl Transaction {
     pub(crate) async fn begin(client: &Client, options: TxnOptions) -> Result<Transaction> {
         let mut session = Session::begin(client, options.resolve(client.settings()))?;
         if options.start_now {
-            session.run(Op::Stamp).await?;
+            session.run(Op::StartTs).await?;
         }
         let lock_wait = options.lock_wait.unwrap_or(client.settings().lock_wait);
         Ok(Transaction { session, lock_wait, failure: None })
@@ -97,7 +97,7 @@ impl Transaction {
 
     /// The start timestamp, which is taken now if there is none yet.
     pub async fn take_start_ts(&mut self) -> Result<Timestamp> {
-        let result = ask!(self.session, Op::Stamp, Timestamp);
+        let result = ask!(self.session, Op::StartTs, Timestamp);
         self.note(result)
     }
 

@@ -100,7 +100,7 @@ pub(crate) fn within(what: &str, bytes: usize, limit: usize) -> Result<(), Error
 #[derive(Clone, Debug)]
 pub enum Op {
     /// Takes the start timestamp, if there is none: [`Answer::Timestamp`].
-    Stamp,
+    StartTs,
     /// [`Answer::Values`].
     Get(Vec<Key>),
     /// The first `limit` rows of `start..end`: [`Answer::Rows`].

@@ -9,7 +9,7 @@ use leasehold_proto::{Forbidden, Permissions};
 pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden> {
     match op {
         // Each write was judged as it was buffered.
-        Op::Stamp | Op::Commit { wait: _ } | Op::Rollback => Ok(()),
+        Op::StartTs | Op::Commit { wait: _ } | Op::Rollback => Ok(()),
         Op::Get(keys) => keys.iter().try_for_each(|key| permissions.read(key)),
         Op::Scan { start, end, limit: _ } | Op::Page { start, end, limit: _ } => {
             permissions.read_range(start, end.as_deref())

@@ -149,9 +149,9 @@ pub struct Batch {
     pub after_commit: Vec<Output>,
     /// Sent at once.
     pub immediate: Vec<Output>,
-    /// Asks for [`Machine::stamp`] with this ticket and a timestamp that the oracle issues from now on.
+    /// Asks for [`Machine::oracle_answered`] with this ticket and a timestamp that the oracle issues from now on.
     /// The node keeps trying. Serving a ticket serves all lower ones.
-    pub stamp: Option<u64>,
+    pub oracle_ticket: Option<u64>,
     /// There is more to do, so flush again without waiting for input.
     pub more: bool,
 }
@@ -216,7 +216,7 @@ pub trait Machine: Send {
 
     fn message(&mut self, cx: &Context, message: GroupMessage) -> Result<(), StoreError>;
 
-    fn stamp(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result<(), StoreError>;
+    fn oracle_answered(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result<(), StoreError>;
 
     fn tick(&mut self, cx: &Context) -> Result<(), StoreError>;
 
@@ -229,7 +229,7 @@ pub trait Machine: Send {
     fn flush(&mut self, cx: &Context) -> Result<Batch, StoreError>;
 
     /// In place of [`Machine::flush`] while the node lets the next entry fill: only the advice and the
-    /// stamp, with `more` set if anything is kept back.
+    /// ticket, with `more` set if anything is kept back.
     fn flush_immediate(&mut self, cx: &Context) -> Result<Batch, StoreError> {
         self.flush(cx)
     }

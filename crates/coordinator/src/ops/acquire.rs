@@ -22,9 +22,9 @@ use crate::*;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
 
-/// The timestamps of one call.
+/// Where one call leaves the start timestamp.
 #[derive(Clone, Copy)]
-pub(super) struct Stamps {
+pub(super) struct StartTs {
     /// The start timestamp, raised to the newest row granted so far.
     raised: Timestamp,
     /// The highest that the primary has confirmed.
@@ -36,11 +36,11 @@ pub(super) struct Stamps {
     pub pinned: bool,
 }
 
-impl Stamps {
-    fn of(txn: &Transaction, pinned: bool) -> Stamps {
+impl StartTs {
+    fn of(txn: &Transaction, pinned: bool) -> StartTs {
         let opened = txn.identity.as_ref().is_some_and(|identity| identity.opened);
         let covered = (txn.start_ts == Timestamp::NONE).then_some(Timestamp(u64::MAX));
-        Stamps { raised: txn.start_ts, confirmed: opened.then_some(txn.start_ts), fresh: None, covered, pinned }
+        StartTs { raised: txn.start_ts, confirmed: opened.then_some(txn.start_ts), fresh: None, covered, pinned }
     }
 
     fn granted(&mut self, granted: &Granted, from_primary: bool) {
@@ -67,8 +67,8 @@ impl Stamps {
 
     /// The next lock request to `shard`. Until the primary has taken a timestamp, it is asked for one.
     pub fn request(&self, txn: &mut Transaction, shard: GroupId) -> Lock {
-        let unstamped = self.confirmed.is_none() && txn.start_ts == Timestamp::NONE;
-        txn.lock_request(shard, if unstamped { Timestamp::NONE } else { self.start_ts() }, self.pinned)
+        let is_unknown = self.confirmed.is_none() && txn.start_ts == Timestamp::NONE;
+        txn.lock_request(shard, if is_unknown { Timestamp::NONE } else { self.start_ts() }, self.pinned)
     }
 }
 
@@ -88,7 +88,7 @@ enum Stage {
 pub(crate) struct Acquire {
     plan: Plan,
     stage: Stage,
-    stamps: Stamps,
+    start: StartTs,
     reading: Reading,
     /// The identity may be replaced.
     first: bool,
@@ -104,7 +104,7 @@ impl Acquire {
         Acquire {
             plan,
             stage: Stage::Taking,
-            stamps: Stamps::of(txn, pinned),
+            start: StartTs::of(txn, pinned),
             reading: Reading::new(world, Timestamp::NONE),
             first: txn.identity.is_none(),
             opens: None,
@@ -192,7 +192,7 @@ impl Acquire {
                     granted.rows.iter_mut().for_each(|row| row.value = Found::Omitted);
                 }
                 self.reading.give_up_at = world.give_up_at();
-                self.stamps.granted(&granted, from_primary);
+                self.start.granted(&granted, from_primary);
                 txn.met_holder |= granted.waited;
                 match (&self.stage, plan) {
                     (Stage::Taking, Plan::InOrder(plan)) => plan.granted(world, reply.group, granted),
@@ -247,17 +247,17 @@ impl Acquire {
             };
             let Some(primary) = primary.or(self.opens) else { return Ok(Progress::Done(())) };
             // A timestamp that cannot move must be known to every shard.
-            let stamped = !self.stamps.pinned || self.reading.at(txn, world, usize::MAX).is_some();
-            if !stamped || !txn.identify_with_lease(world, primary) {
+            let has_start_ts = !self.start.pinned || self.reading.at(txn, world, usize::MAX).is_some();
+            if !has_start_ts || !txn.identify_with_lease(world, primary) {
                 return pending(world, self.reading.give_up_at);
             }
-            self.stamps = Stamps::of(txn, self.stamps.pinned);
+            self.start = StartTs::of(txn, self.start.pinned);
         }
         if let Stage::Taking = self.stage {
             let give_up_at = self.reading.give_up_at;
             let taking = match &mut self.plan {
-                Plan::InOrder(plan) => plan.advance(txn, world, &self.stamps, give_up_at)?,
-                Plan::Skip(plan) => plan.advance(txn, world, &self.stamps, give_up_at)?,
+                Plan::InOrder(plan) => plan.advance(txn, world, &self.start, give_up_at)?,
+                Plan::Skip(plan) => plan.advance(txn, world, &self.start, give_up_at)?,
             };
             if let Progress::Until(at) = taking {
                 return Ok(Progress::Until(at));
@@ -291,7 +291,7 @@ impl Acquire {
         txn.pin(world);
         self.give_back(txn, world);
         self.forget_grants(world);
-        (self.stamps, self.reading.give_up_at) = (Stamps::of(txn, true), world.give_up_at());
+        (self.start, self.reading.give_up_at) = (StartTs::of(txn, true), world.give_up_at());
     }
 
     fn forget_grants(&mut self, world: &World) {
@@ -308,10 +308,10 @@ impl Acquire {
 
     /// Once all keys are granted: confirms the start timestamp, and then refreshes the reads that it leaves behind.
     fn settle_start_ts(&mut self, txn: &mut Transaction, world: &mut World) {
-        let (primary, start_ts) = (txn.identity().txn.primary, self.stamps.start_ts());
-        if !self.stamps.is_settled() {
+        let (primary, start_ts) = (txn.identity().txn.primary, self.start.start_ts());
+        if !self.start.is_settled() {
             if !txn.is_releasing(primary) {
-                let request = self.stamps.request(txn, primary);
+                let request = self.start.request(txn, primary);
                 txn.call_shard(world, primary, Request::Lock(request));
                 self.stage = Stage::Confirming;
             }
@@ -325,7 +325,7 @@ impl Acquire {
     fn fetch(&mut self, world: &World) {
         let omitted = self.granted().filter(|(_, found)| self.wants_values && **found == Found::Omitted);
         let omitted = omitted.map(|(key, _)| key.clone()).collect();
-        self.stage = Stage::Fetching(Read::committed(world, omitted, self.stamps.start_ts()));
+        self.stage = Stage::Fetching(Read::committed(world, omitted, self.start.start_ts()));
     }
 
     /// The keys taken, with their committed values. Those of a `skip_locked` are in the order offered.
@@ -350,7 +350,7 @@ impl Acquire {
             }
             txn.hold(key.clone(), value);
         }
-        txn.stamp(world, self.stamps.start_ts());
+        txn.set_start_ts(world, self.start.start_ts());
         if txn.phase == Phase::Fresh {
             txn.phase = Phase::Established;
         }

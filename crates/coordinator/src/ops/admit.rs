@@ -25,7 +25,7 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).max(),
         Op::Take { key, .. } => Some(at(key)),
         Op::Token | Op::Commit { .. } => txn.written().map(at).max(),
-        Op::Stamp
+        Op::StartTs
         | Op::Rollback
         | Op::Detach { .. }
         | Op::Resume(_)

@@ -12,7 +12,7 @@ use leasehold_proto::*;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
-    Stamp,
+    StartTs,
     Rollback,
     Outcome(Token),
     Raw,
@@ -29,11 +29,11 @@ impl Ask {
         Ask { kind, reply: None, give_up_at: world.give_up_at() }
     }
 
-    pub fn stamp(txn: &mut Transaction, world: &mut World) -> Ask {
+    pub fn start_ts(txn: &mut Transaction, world: &mut World) -> Ask {
         if txn.start_ts == Timestamp::NONE {
             txn.call(world, Target::AnyNode, Request::Timestamp);
         }
-        Ask::new(Kind::Stamp, world)
+        Ask::new(Kind::StartTs, world)
     }
 
     pub fn rollback(txn: &mut Transaction, world: &mut World) -> Ask {
@@ -80,7 +80,7 @@ impl Ask {
                 return Ok(Progress::Done(Answer::Outcome(outcome(token, reply.response)?)));
             }
             (kind, Some(reply)) => match (kind, reply.response) {
-                (Kind::Stamp, Response::Timestamp(at)) => txn.stamp(world, at),
+                (Kind::StartTs, Response::Timestamp(at)) => txn.set_start_ts(world, at),
                 (Kind::Rollback, Response::Decided(verdict)) if txn.identity().believes(verdict) => {
                     txn.identity().verdict = Some(verdict);
                 }
@@ -88,7 +88,7 @@ impl Ask {
             },
         }
         match self.kind {
-            Kind::Stamp if txn.start_ts != Timestamp::NONE => Ok(Progress::Done(Answer::Timestamp(txn.start_ts))),
+            Kind::StartTs if txn.start_ts != Timestamp::NONE => Ok(Progress::Done(Answer::Timestamp(txn.start_ts))),
             Kind::Rollback if txn.verdict().is_some() || txn.identity.is_none() => {
                 txn.commit_error().map_or(Ok(Progress::Done(Answer::Done)), Err)
             }

@@ -8,7 +8,7 @@
 //! Every shard is tried at once, which is a single round when nobody is in the way. Within a shard,
 //! keys that do not fit in one request are taken in key order.
 
-use super::acquire::Stamps;
+use super::acquire::StartTs;
 use super::{Advance, Progress, by_shard, pending};
 use crate::txn::Transaction;
 use crate::world::World;
@@ -195,7 +195,7 @@ impl InOrder {
         &mut self,
         txn: &mut Transaction,
         world: &mut World,
-        stamps: &Stamps,
+        start: &StartTs,
         give_up_at: Micros,
     ) -> Advance<()> {
         let now = world.now();
@@ -224,7 +224,7 @@ impl InOrder {
             wake = wake.min(*self.recheck_at.insert(if now >= at { now + RECHECK } else { at }));
         }
         for index in prefix..self.parts.len() {
-            self.ask(txn, world, stamps, index);
+            self.ask(txn, world, start, index);
         }
         if self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. })) {
             return Ok(Progress::Until(wake));
@@ -275,7 +275,7 @@ impl InOrder {
         }
     }
 
-    fn ask(&mut self, txn: &mut Transaction, world: &mut World, stamps: &Stamps, index: usize) {
+    fn ask(&mut self, txn: &mut Transaction, world: &mut World, start: &StartTs, index: usize) {
         let part = &self.parts[index];
         if part.is_complete() || txn.is_releasing(part.shard) {
             return;
@@ -297,7 +297,7 @@ impl InOrder {
         let part = &mut self.parts[index];
         let keys = chunk::first(&part.keys[part.found.len()..]).to_vec();
         part.asked = part.asked.max(part.found.len() + keys.len());
-        let lock = Lock { keys, wait, yielding, ..stamps.request(txn, part.shard) };
+        let lock = Lock { keys, wait, yielding, ..start.request(txn, part.shard) };
         let queued = matches!(part.state, State::Asking { queued: true, .. });
         part.state = State::Asking { call: txn.call_shard(world, part.shard, Request::Lock(lock)), wait, queued };
     }

@@ -119,7 +119,7 @@ impl Running {
         }
         admit::check(&op, txn, world)?;
         Ok(match op {
-            Op::Stamp => Running::Ask(Ask::stamp(txn, world)),
+            Op::StartTs => Running::Ask(Ask::start_ts(txn, world)),
             Op::Get(keys) => Running::Read(Read::new(txn, world, keys)?),
             Op::Scan { start, end, limit } => Running::Scan(Merge::new(world, start, end, limit, usize::MAX)?),
             Op::Page { start, end, limit } => Running::Scan(Merge::new(world, start, end, limit, PAGE_BYTES)?),

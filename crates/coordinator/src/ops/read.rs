@@ -14,14 +14,14 @@ use leasehold_proto::*;
 pub(super) struct Reading {
     /// `NONE` stands for the transaction's start timestamp.
     at: Timestamp,
-    stamping: bool,
+    asking: bool,
     pub failure: Option<Error>,
     pub give_up_at: Micros,
 }
 
 impl Reading {
     pub fn new(world: &World, at: Timestamp) -> Reading {
-        Reading { at, stamping: false, failure: None, give_up_at: world.give_up_at() }
+        Reading { at, asking: false, failure: None, give_up_at: world.give_up_at() }
     }
 
     /// The timestamp to send to `shards` shards, or `None` while it is being fetched.
@@ -30,7 +30,7 @@ impl Reading {
         if at != Timestamp::NONE || shards <= 1 {
             return Some(at);
         }
-        if !std::mem::replace(&mut self.stamping, true) {
+        if !std::mem::replace(&mut self.asking, true) {
             txn.call(world, Target::AnyNode, Request::Timestamp);
         }
         None
@@ -40,7 +40,7 @@ impl Reading {
     pub fn answered(&mut self, txn: &mut Transaction, world: &World, at: Timestamp) {
         self.give_up_at = world.give_up_at();
         if self.at == Timestamp::NONE {
-            txn.stamp(world, at);
+            txn.set_start_ts(world, at);
         }
     }
 

@@ -4,7 +4,7 @@
 //! then given back. Each round asks for as many keys as are missing, or for a run of keys on one shard,
 //! which can count for itself.
 
-use super::acquire::Stamps;
+use super::acquire::StartTs;
 use super::{Advance, Progress, pending};
 use crate::txn::Transaction;
 use crate::world::World;
@@ -76,7 +76,7 @@ impl Skip {
         &mut self,
         txn: &mut Transaction,
         world: &mut World,
-        stamps: &Stamps,
+        start: &StartTs,
         give_up_at: Micros,
     ) -> Advance<()> {
         if !self.asking.is_empty() {
@@ -98,7 +98,7 @@ impl Skip {
         for (&shard, offers) in &self.asking {
             let keys = offers.iter().map(|&offer| self.offers[offer].clone()).collect();
             let wait = Wait::Skip { limit: missing.min(offers.len()) as u32 };
-            let lock = Lock { keys, wait, ..stamps.request(txn, shard) };
+            let lock = Lock { keys, wait, ..start.request(txn, shard) };
             txn.call_shard(world, shard, Request::Lock(lock));
         }
         pending(world, give_up_at)

@@ -37,7 +37,7 @@ pub(crate) struct Transaction {
     pub options: Options,
     pub phase: Phase,
     pub start_ts: Timestamp,
-    pub stamped_at: Micros,
+    pub started_at: Micros,
     /// The start timestamp cannot move.
     pub pinned: bool,
     pub reads: ReadSet,
@@ -79,7 +79,7 @@ impl Transaction {
             handle,
             phase: Phase::Fresh,
             start_ts: options.start_ts,
-            stamped_at: now,
+            started_at: now,
             pinned: options.pinned,
             reads: ReadSet::default(),
             options,
@@ -186,12 +186,12 @@ impl Transaction {
     /// Whether its snapshot has used up a quarter of the history window.
     pub fn is_old(&self, world: &World) -> bool {
         self.start_ts != Timestamp::NONE
-            && world.now() - self.stamped_at >= (world.router.map.history_ms / 4).saturating_mul(MS)
+            && world.now() - self.started_at >= (world.router.map.history_ms / 4).saturating_mul(MS)
     }
 
-    pub fn stamp(&mut self, world: &World, at: Timestamp) {
+    pub fn set_start_ts(&mut self, world: &World, at: Timestamp) {
         if self.start_ts == Timestamp::NONE {
-            self.stamped_at = world.now();
+            self.started_at = world.now();
         }
         self.start_ts = self.start_ts.max(at);
     }

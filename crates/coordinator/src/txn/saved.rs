@@ -52,7 +52,7 @@ impl Transaction {
             handle: _,
             options: _,
             phase: _,
-            stamped_at: _,
+            started_at: _,
             admitted_as: _,
             alive_at: _,
             lost: _,

@@ -27,7 +27,7 @@ const FURTHEST_SKIP: Timestamp = Timestamp(u64::MAX / 2);
 type Result<T = ()> = std::result::Result<T, StoreError>;
 
 #[derive(Serialize, Deserialize)]
-struct State {
+struct MetaState {
     map: ClusterMap,
     /// No tick at or above this has been issued.
     bound: u64,
@@ -59,13 +59,13 @@ struct Leader {
 }
 
 pub struct Meta {
-    applied: State,
+    applied: MetaState,
     leader: Option<Leader>,
 }
 
 impl Meta {
     pub fn new(map: ClusterMap) -> Meta {
-        Meta { applied: State { map, bound: 1, clock: 0, repaired: 0 }, leader: None }
+        Meta { applied: MetaState { map, bound: 1, clock: 0, repaired: 0 }, leader: None }
     }
 
     pub fn map(&self) -> &ClusterMap {
@@ -156,7 +156,7 @@ impl Machine for Meta {
         let (state, rest) = postcard::take_from_bytes(format::body(checkpoint)?).map_err(format::malformed)?;
         // One from disk format 1 or 2 ends here.
         let repaired = if rest.is_empty() { 0 } else { postcard::from_bytes(rest).map_err(format::malformed)? };
-        self.applied = State { repaired, ..state };
+        self.applied = MetaState { repaired, ..state };
         Ok(())
     }
 
@@ -254,7 +254,7 @@ impl Machine for Meta {
         Ok(())
     }
 
-    fn stamp(&mut self, _: &Context, _: u64, _: Timestamp) -> Result {
+    fn oracle_answered(&mut self, _: &Context, _: u64, _: Timestamp) -> Result {
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Takes clients' calls to the replica or the node that can answer them.
 
 use super::io::Helpers;
-use super::oracle::Waiter;
+use super::oracle_client::Waiter;
 use super::reactors::Order;
 use super::transport::message::{Part, Work};
 use super::{Mail, Node};
@@ -157,9 +157,11 @@ impl Node {
                 Waiter::Call(to) => self.reply(to, META, Response::Timestamp(at)),
                 Waiter::Node { node, id } => self.io.send(node, Part::Timestamp { id, at }),
                 Waiter::Reactor { reactor, id } => self.io.order(reactor, Order::Timestamp { id, at }),
-                Waiter::Stamp { group, term, ticket } => {
+                Waiter::Shard { group, term, ticket } => {
                     if let Some((replica, io)) = self.wake(group).filter(|(replica, _)| replica.raft.term() == term) {
-                        replica.exec.with_machine(io, &mut replica.raft, |machine, cx| machine.stamp(cx, ticket, at));
+                        replica
+                            .exec
+                            .with_machine(io, &mut replica.raft, |machine, cx| machine.oracle_answered(cx, ticket, at));
                     }
                 }
             }

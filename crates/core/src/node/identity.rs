@@ -9,7 +9,7 @@
 
 use super::disk::{Change, Position, StoreId};
 use super::io::Io;
-use super::oracle::Oracle;
+use super::oracle_client::OracleClient;
 use super::reactors::{Place, Share, Stored};
 use super::record::{self, NodeRecord, RecoveryState, ReplicaRecord};
 use super::replica::Replica;
@@ -89,7 +89,7 @@ impl Node {
             tuning: config.tuning,
             disk,
             wal: Wal::new(),
-            oracle: Oracle::new(rng.random::<u64>() >> 8),
+            oracle: OracleClient::new(rng.random::<u64>() >> 8),
             issued: Default::default(),
             rng,
             transport: Transport::new(start, number),

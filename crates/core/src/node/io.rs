@@ -1,7 +1,7 @@
 //! What the replicas of one reactor share: the node's identity and disk, the links, and the output of this round.
 
 use super::issued::KnownIssued;
-use super::oracle::{Asker, Oracle};
+use super::oracle_client::{Asker, OracleClient};
 use super::reactors::Place;
 use super::shared_disk::SharedDisk;
 use super::snapshot::Throttle;
@@ -44,7 +44,7 @@ pub(super) struct Io {
     pub wal: Wal,
     pub transport: Transport,
     pub throttle: Throttle,
-    pub oracle: Oracle,
+    pub oracle: OracleClient,
     pub issued: KnownIssued,
 
     /// Parts that the node has sent to itself.

@@ -22,7 +22,7 @@ mod identity;
 mod io;
 mod issued;
 mod map_history;
-mod oracle;
+mod oracle_client;
 mod output;
 mod peers;
 mod raft;

@@ -1,7 +1,7 @@
 //! Takes in other nodes' messages, and routes work to leaders.
 
 use super::io::Helpers;
-use super::oracle::Waiter;
+use super::oracle_client::Waiter;
 use super::transport::Delivery;
 use super::transport::message::{Leadership, Part, Work};
 use super::{Mail, Node, PeerMessage};

@@ -9,7 +9,7 @@
 use super::Node;
 use super::disk::{Change, StoreId};
 use super::io::Io;
-use super::oracle::{Asker, Waiter};
+use super::oracle_client::{Asker, Waiter};
 use super::record::{self, ReplicaRecord};
 use super::transport::Delivery;
 use super::transport::message::{Part, PeerMessage};

@@ -70,7 +70,7 @@ impl Leader {
     pub fn advance_oracle(&mut self) {
         let advance = GroupMessage::AdvanceOracle(self.ceiling.inherited);
         self.out.immediate.push(Output::Group(META, Route::Leader, advance));
-        self.stamps.ask();
+        self.oracle.ask();
     }
 
     /// Logs a new ceiling if the oracle is near the last.

@@ -34,7 +34,7 @@ impl Leader {
             }
         }
         let Some(lowest) = self.lowest_commit(start_ts) else {
-            return self.wait_for_stamp(from, Request::Commit(commit));
+            return self.wait_for_oracle(from, Request::Commit(commit));
         };
         let (reason, refusal) = match self.check_writes(cx, txn, start_ts, &commit.writes)? {
             Ok(values) => {

@@ -19,7 +19,7 @@ const ORACLE_PATIENCE_MICROS: u64 = 100_000;
 
 #[derive(Default)]
 pub struct EarlyGrants {
-    unstamped: FxHashMap<TxnId, Early>,
+    waiting: FxHashMap<TxnId, Early>,
     /// The ticket that each waits for, and since when.
     order: VecDeque<(u64, u64, TxnId)>,
 }
@@ -40,17 +40,17 @@ impl Leader {
     }
 
     /// Keeps the answer to a grant that has just been logged.
-    pub fn answer_when_stamped(&mut self, cx: &Context, to: ReplyTo, request: Lock, granted: Granted) {
+    pub fn answer_with_timestamp(&mut self, cx: &Context, to: ReplyTo, request: Lock, granted: Granted) {
         self.renew_ceiling(cx);
-        let (ticket, entry) = (self.stamps.ask(), self.out.entries());
+        let (ticket, entry) = (self.oracle.ask(), self.out.entries());
         self.out.count_granted(&granted);
         self.early.order.push_back((ticket, cx.micros, request.txn.id));
-        self.early.unstamped.insert(request.txn.id, Early { ticket, entry, to, request, granted });
+        self.early.waiting.insert(request.txn.id, Early { ticket, entry, to, request, granted });
     }
 
-    pub fn stamp_early_grants(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
+    pub fn answer_early_grants(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
         while let Some((_, _, txn)) = self.early.order.pop_front_if(|(awaited, ..)| *awaited <= ticket) {
-            let std::collections::hash_map::Entry::Occupied(early) = self.early.unstamped.entry(txn) else { continue };
+            let std::collections::hash_map::Entry::Occupied(early) = self.early.waiting.entry(txn) else { continue };
             if early.get().ticket > ticket {
                 continue;
             }
@@ -67,7 +67,7 @@ impl Leader {
 
     /// The transaction's rows may change from now on, so a later timestamp says nothing of them.
     pub fn refuse_early_grant(&mut self, txn: TxnId, refusal: &Response) {
-        if let Some(early) = self.early.unstamped.remove(&txn) {
+        if let Some(early) = self.early.waiting.remove(&txn) {
             self.out.reply(early.to, refusal.clone());
         }
     }

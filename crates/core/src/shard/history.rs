@@ -40,7 +40,7 @@ impl Leader {
             self.reports.next = now + REPORT_MS;
             self.reports.young_from = std::mem::replace(&mut self.reports.earlier_read_ts, self.max_read_ts);
             self.reports.sweep.begin();
-            self.stamps.ask();
+            self.oracle.ask();
         }
     }
 

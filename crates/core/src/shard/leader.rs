@@ -11,11 +11,11 @@ use super::early::EarlyGrants;
 use super::effect::{Change, Effect, Record};
 use super::history::Reports;
 use super::lease::Leases;
+use super::oracle_queue::OracleQueue;
 use super::outbox::Outbox;
 use super::overlay::{Overlay, View};
 use super::push::Pushes;
 use super::read::Readers;
-use super::stamp::Stamps;
 use super::state::State;
 use super::versions::Puts;
 use super::wait_queue::WaitQueues;
@@ -46,7 +46,7 @@ pub struct Leader {
     pub deliveries: Deliveries,
     pub pushes: Pushes,
     pub readers: Readers,
-    pub stamps: Stamps,
+    pub oracle: OracleQueue,
     pub reports: Reports,
     pub handoffs: inspect::Handoffs,
     pub listings: VecDeque<inspect::Listing>,
@@ -73,7 +73,7 @@ impl Leader {
             deliveries: Deliveries::default(),
             pushes: Pushes::default(),
             readers: Readers::default(),
-            stamps: Stamps::new(),
+            oracle: OracleQueue::new(),
             reports: Reports::new(cx.now),
             handoffs: inspect::Handoffs::default(),
             counters,
@@ -129,7 +129,7 @@ impl Leader {
 
     /// For a transaction that is new here.
     pub fn turns_away(&self, cx: &Context, txn: TxnId) -> bool {
-        cx.shed.refuses(Priority::of(txn)) || self.stamps.is_full()
+        cx.shed.refuses(Priority::of(txn)) || self.oracle.is_full()
     }
 
     pub fn refuse_as_overloaded(&mut self, from: ReplyTo) -> Result {
@@ -192,7 +192,7 @@ impl Leader {
         }
         if !self.is_issued(cx, validate::highest_timestamp(&request)) {
             return match fresh {
-                None => self.wait_for_stamp(from, request),
+                None => self.wait_for_oracle(from, request),
                 Some(_) => self.answer(from, Response::Invalid("this cluster never issued that timestamp".into())),
             };
         }
@@ -307,6 +307,6 @@ impl Leader {
         self.send_probes();
         self.send_pushes();
         let immediate = std::mem::take(&mut self.out.immediate);
-        Batch { immediate, stamp: self.stamps.take_request(), more: !self.out.is_empty(), ..Batch::default() }
+        Batch { immediate, oracle_ticket: self.oracle.take_request(), more: !self.out.is_empty(), ..Batch::default() }
     }
 }

@@ -53,15 +53,15 @@ impl Leader {
             if refuses && lock.open.is_some() && self.state.table.get(txn.id).is_none() {
                 return self.refuse_as_overloaded(from);
             }
-            let unstamped = lock.start_ts == Timestamp::NONE;
+            let lacks_start_ts = lock.start_ts == Timestamp::NONE;
             match self.check_txn_status(cx, txn.id)? {
-                TxnStatus::Open { start_ts: Timestamp::NONE } if unstamped => {
-                    let Some(start_ts) = fresh else { return self.wait_for_stamp(from, Request::Lock(lock)) };
+                TxnStatus::Open { start_ts: Timestamp::NONE } if lacks_start_ts => {
+                    let Some(start_ts) = fresh else { return self.wait_for_oracle(from, Request::Lock(lock)) };
                     self.change(txn.id, Change::Start(start_ts));
                     lock.start_ts = start_ts;
                 }
                 // A late copy of the first request may have given the record a later timestamp than the transaction's.
-                TxnStatus::Open { .. } if lock.pinned && !unstamped => {}
+                TxnStatus::Open { .. } if lock.pinned && !lacks_start_ts => {}
                 TxnStatus::Open { start_ts } => lock.start_ts = lock.start_ts.max(start_ts),
                 TxnStatus::Overdue => return self.defer(from, Request::Lock(lock)),
                 TxnStatus::Decided(verdict) => return self.answer(from, Response::Decided(verdict)),
@@ -71,10 +71,10 @@ impl Leader {
                         return self.answer(from, Response::Stale);
                     }
                     match fresh {
-                        _ if !unstamped => {}
+                        _ if !lacks_start_ts => {}
                         Some(fresh) => lock.start_ts = fresh,
                         None if self.may_grant_early(cx) => {}
-                        None => return self.wait_for_stamp(from, Request::Lock(lock)),
+                        None => return self.wait_for_oracle(from, Request::Lock(lock)),
                     }
                     let deadline = lease::counts_from(txn.lease_ms, open.reading, cx.now) + u64::from(txn.lease_ms);
                     let hold_until = open.max_hold_ms.map(|ms| cx.now.saturating_add(ms));
@@ -120,7 +120,7 @@ impl Leader {
         let early = lock.start_ts == Timestamp::NONE && self.may_grant_early(cx);
         match (&attempt, record) {
             // A waiter's timestamp is logged, so that it can be granted while the oracle is away.
-            (Attempt::Blocked(..), Some(_)) if early => return self.wait_for_stamp(from, Request::Lock(lock)),
+            (Attempt::Blocked(..), Some(_)) if early => return self.wait_for_oracle(from, Request::Lock(lock)),
             // A refused first call leaves nothing behind, so the losers of a sale cost no log write.
             (Attempt::Refuse(_), _) | (_, None) => {}
             (_, Some((record, deadline))) => self.open(cx, txn, record, deadline),
@@ -129,7 +129,7 @@ impl Leader {
             Attempt::Refuse(refusal) => self.out.reply(from, refusal),
             Attempt::Blocked(key, blocker) => self.block(cx, from, lock, key, blocker),
             Attempt::Grant(rows, shared) => match self.grant(cx, from, &lock, (rows, shared), None) {
-                granted if early => self.answer_when_stamped(cx, from, lock, granted),
+                granted if early => self.answer_with_timestamp(cx, from, lock, granted),
                 granted => self.out.reply(from, Response::Granted(granted)),
             },
         }

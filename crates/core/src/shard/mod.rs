@@ -24,6 +24,7 @@ mod inspect;
 mod leader;
 mod lease;
 mod lock;
+mod oracle_queue;
 mod outbox;
 mod overlay;
 mod prewrite;
@@ -32,7 +33,6 @@ mod read;
 mod release;
 mod resolve;
 mod rollback;
-mod stamp;
 pub(crate) mod state;
 mod sweep;
 mod table;
@@ -193,8 +193,8 @@ impl Machine for Shard {
         self.step(cx, |leader| leader.message(cx, message))
     }
 
-    fn stamp(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
-        self.step(cx, |leader| leader.stamped(cx, ticket, at))
+    fn oracle_answered(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
+        self.step(cx, |leader| leader.oracle_answered(cx, ticket, at))
     }
 
     fn tick(&mut self, cx: &Context) -> Result {
@@ -211,7 +211,7 @@ impl Machine for Shard {
     fn disconnected(&mut self, cx: &Context, caller: Caller) -> Result {
         self.step(cx, |leader| {
             leader.queues.leave_all(caller);
-            leader.stamps.forget(caller);
+            leader.oracle.forget(caller);
             Ok(())
         })
     }

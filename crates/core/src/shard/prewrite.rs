@@ -35,7 +35,7 @@ impl Leader {
             return self.answer(from, Response::TooOld);
         }
         let Some(min_commit) = self.lowest_commit(prewrite.start_ts) else {
-            return self.wait_for_stamp(from, Request::Prewrite(prewrite));
+            return self.wait_for_oracle(from, Request::Prewrite(prewrite));
         };
         let Values { writes, deltas, .. } = match self.check_writes(cx, txn.id, prewrite.start_ts, &prewrite.writes)? {
             Ok(writes) => writes,

@@ -61,10 +61,10 @@ impl Leader {
         if *at == Timestamp::NONE {
             match fresh {
                 Some(fresh) => *at = fresh,
-                None if cx.shed.refuses(Priority::of_read(from.id)) || self.stamps.is_full() => {
+                None if cx.shed.refuses(Priority::of_read(from.id)) || self.oracle.is_full() => {
                     return self.refuse_as_overloaded(from);
                 }
-                None => return self.wait_for_stamp(from, request),
+                None => return self.wait_for_oracle(from, request),
             }
         }
         let at = *at;

@@ -129,15 +129,15 @@ impl Rig {
         self.with(|shard, cx| shard.lead(cx));
     }
 
-    /// Commits and stamps until the shard is idle, and returns what it sent.
+    /// Commits, and answers for the oracle, until the shard is idle, and returns what it sent.
     fn settle(&mut self) -> Vec<Output> {
         let mut outputs = Vec::new();
         loop {
             let batch = self.flush();
             outputs.extend(batch.immediate.into_iter().chain(batch.after_commit));
-            if let Some(ticket) = batch.stamp {
+            if let Some(ticket) = batch.oracle_ticket {
                 self.now += 1;
-                self.with(|shard, cx| shard.stamp(cx, ticket, Timestamp::from_tick(cx.micros))).unwrap();
+                self.with(|shard, cx| shard.oracle_answered(cx, ticket, Timestamp::from_tick(cx.micros))).unwrap();
             } else if !batch.more && batch.entry.is_none() {
                 return outputs;
             }

@@ -149,7 +149,7 @@ impl Run {
                 self.gossip.handles.push(handle);
                 self.cues.push(self.world.now + ttl + HANDOFF, Cue::Inspect);
             }
-            (Op::Get(_), Ok(_)) => self.gossip.stamps.extend(self.world.history.txns[txn].start_ts()),
+            (Op::Get(_), Ok(_)) => self.gossip.timestamps.extend(self.world.history.txns[txn].start_ts()),
             // Most applications give up at an error, but the transaction must be usable if they do not.
             (_, Err(_)) if self.world.rng.random() => worker.steps.clear(),
             _ => {}

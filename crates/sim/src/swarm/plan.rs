@@ -79,7 +79,7 @@ pub struct Gossip {
     pub values: FxHashMap<Key, Value>,
     pub tokens: Vec<Token>,
     pub handles: Vec<HoldHandle>,
-    pub stamps: Vec<Timestamp>,
+    pub timestamps: Vec<Timestamp>,
 }
 
 pub struct Planner<'a> {
@@ -116,7 +116,7 @@ impl Planner<'_> {
             Kind::Blind => vec![self.write(), self.write(), self.finish()],
             Kind::Reader => vec![self.read(), self.hold(), self.read(), self.read()],
             Kind::Historian => {
-                options.start_ts = self.gossip.stamps.choose(self.rng).copied().unwrap_or_default();
+                options.start_ts = self.gossip.timestamps.choose(self.rng).copied().unwrap_or_default();
                 vec![self.read(), self.read()]
             }
             Kind::Inquirer => self.inquiry().into_iter().collect(),
@@ -179,7 +179,7 @@ impl Planner<'_> {
             6 => self.write(),
             7 => Action::WriteHeld,
             8 => self.hold(),
-            _ => Action::Run(Op::Stamp),
+            _ => Action::Run(Op::StartTs),
         }
     }
 

@@ -202,7 +202,7 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
         Seen::Value(key, value.clone())
     };
     match (op, result) {
-        (Op::Stamp, Ok(_)) => seen.push(Seen::Nothing),
+        (Op::StartTs, Ok(_)) => seen.push(Seen::Nothing),
         (Op::Get(keys), Ok(Answer::Values(values))) => {
             assert_eq!(keys.len(), values.len(), "one value for each key");
             seen.extend(keys.into_iter().zip(values).map(|(key, value)| Seen::Value(key, value.clone())));

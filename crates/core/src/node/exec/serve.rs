@@ -10,7 +10,7 @@ use crate::machine::{Batch, Caller, Context, Machine, Output, ReplyTo, Route};
 use crate::meta::Meta;
 use crate::node::Event;
 use crate::node::io::{Helpers, Io};
-use crate::node::oracle::{Asker, Waiter};
+use crate::node::oracle_client::{Asker, Waiter};
 use crate::node::raft::Consensus;
 use crate::node::transport::encoded_size;
 use crate::node::transport::message::{Leadership, Work};
@@ -244,10 +244,10 @@ impl Executor {
             if cx.micros < next_batch_at { machine.flush_immediate(cx) } else { machine.flush(cx) }
         };
         let Some(batch) = self.with_machine(io, raft, flush) else { return false };
-        let Batch { entry, mut after_commit, immediate, stamp, more } = batch;
+        let Batch { entry, mut after_commit, immediate, oracle_ticket, more } = batch;
         self.deliver(io, raft, immediate);
-        if let Some(ticket) = stamp {
-            io.oracle.wait(Waiter::Stamp { group: raft.group, term: raft.term(), ticket });
+        if let Some(ticket) = oracle_ticket {
+            io.oracle.wait(Waiter::Shard { group: raft.group, term: raft.term(), ticket });
         }
         if more {
             io.wake_at(io.now.max(next_batch_at), raft.group);

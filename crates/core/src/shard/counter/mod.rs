@@ -230,7 +230,7 @@ impl Leader {
         match fresh {
             _ if writers.is_empty() => return Ok(Some(request)),
             Some(at) => self.wait_for_writers(cx, from, request, at, writers),
-            None => self.wait_for_stamp(from, request)?,
+            None => self.wait_for_oracle(from, request)?,
         }
         Ok(None)
     }

@@ -9,16 +9,16 @@ use std::collections::VecDeque;
 /// New work is refused past this many. Past twice as many, requests are dropped, to be sent again.
 const MAX_PARKED: usize = 20_000;
 
-pub struct Stamps {
+pub struct OracleQueue {
     parked: VecDeque<(u64, ReplyTo, Request)>,
     /// The ticket that has not been asked for yet.
     ticket: u64,
     wanted: bool,
 }
 
-impl Stamps {
-    pub fn new() -> Stamps {
-        Stamps { parked: VecDeque::new(), ticket: 1, wanted: false }
+impl OracleQueue {
+    pub fn new() -> OracleQueue {
+        OracleQueue { parked: VecDeque::new(), ticket: 1, wanted: false }
     }
 
     pub fn is_full(&self) -> bool {
@@ -29,7 +29,7 @@ impl Stamps {
         self.parked.retain(|(_, from, _)| from.caller != caller);
     }
 
-    /// Returns the ticket that the stamp will come with.
+    /// Returns the ticket that the timestamp will come with.
     pub fn ask(&mut self) -> u64 {
         self.wanted = true;
         self.ticket
@@ -44,20 +44,20 @@ impl Stamps {
 }
 
 impl Leader {
-    pub fn wait_for_stamp(&mut self, from: ReplyTo, request: Request) -> Result {
-        let ticket = self.stamps.ask();
-        if self.stamps.parked.len() < 2 * MAX_PARKED {
-            self.stamps.parked.push_back((ticket, from, request));
+    pub fn wait_for_oracle(&mut self, from: ReplyTo, request: Request) -> Result {
+        let ticket = self.oracle.ask();
+        if self.oracle.parked.len() < 2 * MAX_PARKED {
+            self.oracle.parked.push_back((ticket, from, request));
         }
         Ok(())
     }
 
-    pub fn stamped(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
+    pub fn oracle_answered(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
         self.raise_max_read_ts(at);
         self.pass_ceiling(cx, at);
-        let ticket = ticket.min(self.stamps.ticket - 1);
-        self.stamp_early_grants(cx, ticket, at)?;
-        while let Some((_, from, request)) = self.stamps.parked.pop_front_if(|(parked, ..)| *parked <= ticket) {
+        let ticket = ticket.min(self.oracle.ticket - 1);
+        self.answer_early_grants(cx, ticket, at)?;
+        while let Some((_, from, request)) = self.oracle.parked.pop_front_if(|(parked, ..)| *parked <= ticket) {
             self.serve(cx, from, request, Some(at))?;
         }
         Ok(())

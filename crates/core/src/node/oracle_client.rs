@@ -59,7 +59,7 @@ pub(super) enum Waiter {
         node: NodeId,
         id: u64,
     },
-    Stamp {
+    Shard {
         group: GroupId,
         term: u64,
         ticket: u64,
@@ -72,7 +72,7 @@ impl Waiter {
         match (self, older) {
             (Waiter::Reactor { reactor: new, .. }, Waiter::Reactor { reactor: old, .. }) => new == old,
             (Waiter::Node { node: new, .. }, Waiter::Node { node: old, .. }) => new == old,
-            (Waiter::Stamp { group: new, .. }, Waiter::Stamp { group: old, .. }) => new == old,
+            (Waiter::Shard { group: new, .. }, Waiter::Shard { group: old, .. }) => new == old,
             _ => false,
         }
     }
@@ -97,7 +97,7 @@ struct Halves {
 }
 
 #[derive(Default)]
-pub(super) struct Oracle {
+pub(super) struct OracleClient {
     next: u64,
     /// The highest request that has been answered.
     answered: u64,
@@ -118,10 +118,10 @@ pub(super) struct Oracle {
     served: Vec<(Waiter, Timestamp)>,
 }
 
-impl Oracle {
+impl OracleClient {
     /// `first` is random, so that an answer to an earlier start of the node matches nothing.
-    pub fn new(first: u64) -> Oracle {
-        Oracle { next: first + 1, answered: first, ..Oracle::default() }
+    pub fn new(first: u64) -> OracleClient {
+        OracleClient { next: first + 1, answered: first, ..OracleClient::default() }
     }
 
     pub fn is_full(&self) -> bool {
