@@ -413,7 +413,11 @@ impl Coordinator {
         let old = self.entries.values().map(|entry| &entry.txn).filter(|txn| !txn.frozen && txn.is_old(&self.world));
         let pins = Pins::of(old.map(|txn| (txn.start_ts, self.world.config.id, &*txn.options.name)));
         if !pins.snapshots.is_empty() {
-            self.world.router.open(Owner::Until(now + period), Target::Leader(META), Request::Pin(pins));
+            self.world.router.open(
+                Owner::Until(now + period),
+                Target::Leader(META),
+                Request::Pin(Pins { sequence: now, ..pins }),
+            );
         }
     }
 

@@ -8,6 +8,8 @@ pub const MAX_PINS: usize = 1_024;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pins {
+    /// Grows with each that one sender makes, so that a late copy cannot replace a newer one.
+    pub sequence: u64,
     /// In order.
     pub snapshots: Vec<Timestamp>,
     /// All history from here on is needed too.
@@ -26,6 +28,7 @@ impl Pins {
         let (_, coordinator, name) = held.first().copied().unwrap_or_default();
         let mut snapshots = held.iter().map(|&(at, ..)| at);
         Pins {
+            sequence: 0,
             snapshots: snapshots.by_ref().take(MAX_PINS).collect(),
             from: snapshots.next(),
             coordinator,

@@ -52,6 +52,9 @@ impl SafePoint {
     }
 
     pub fn report(&mut self, shard: GroupId, pins: Pins, unresolved: Vec<Txn>, now_ms: u64) {
+        if self.shards.get(&shard).is_some_and(|last| last.pins.sequence > pins.sequence && now_ms < last.silent_at) {
+            return;
+        }
         let last = self.shards.insert(shard, Report { pins, unresolved, silent_at: now_ms + SILENT_MS });
         if last.is_none_or(|last| now_ms >= last.silent_at) {
             // It was made without this shard.
@@ -62,6 +65,8 @@ impl SafePoint {
     pub fn pin(&mut self, pins: Pins, now_ms: u64) -> Response {
         if pins.snapshots.len() > MAX_PINS || !pins.snapshots.is_sorted() || pins.name.len() > limits::MAX_NAME_BYTES {
             Response::Invalid("the pins are too many or out of order, or their name is too long".into())
+        } else if self.coordinators.get(&pins.coordinator).is_some_and(|(last, _)| last.sequence > pins.sequence) {
+            Response::Done
         } else if self.coordinators.len() < MAX_COORDINATORS || self.coordinators.contains_key(&pins.coordinator) {
             self.coordinators.insert(pins.coordinator, (pins, now_ms + PIN_MS));
             Response::Done
@@ -109,5 +114,23 @@ impl SafePoint {
     /// The old transactions whose verdicts `primary` must keep, whatever the last [`SafePoint::retention`] says.
     pub fn unresolved(&self, primary: GroupId) -> Vec<TxnId> {
         self.summary.unresolved.get(&primary).cloned().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_copy_of_older_pins_unpins_nothing() {
+        let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 1_000).unwrap();
+        let pins = |sequence, at| Pins { sequence, snapshots: vec![Timestamp(at)], ..Pins::default() };
+        let mut safe_point = SafePoint::new(0);
+        for sequence in [2, 1] {
+            safe_point.pin(pins(sequence, sequence), PIN_MS);
+            safe_point.report(0, pins(sequence, 10 + sequence), Vec::new(), PIN_MS);
+        }
+        let retention = safe_point.retention(&map, Timestamp::from_tick(9_000_000), PIN_MS).unwrap();
+        assert_eq!(retention.snapshots, [2, 12].map(Timestamp));
     }
 }

@@ -219,7 +219,8 @@ impl Tree {
         let mut writer = RunWriter::new(&self.site, Part::ALL[part], compaction.residence, below);
         let mut kept = Vec::new();
         let mut read = 0;
-        while read < self.site.table_bytes {
+        // Where much is garbage it reads on for a while, so as not to leave tiny tables.
+        while !writer.is_full() && read < 2 * self.site.table_bytes {
             let keeps = |table: &&Arc<Table>| {
                 table.summary.bytes >= self.site.table_bytes / 2 && table.summary.first_expiry >= settled
             };
