@@ -226,7 +226,8 @@ impl InOrder {
         for index in prefix..self.parts.len() {
             self.ask(txn, world, start, index);
         }
-        if self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. })) {
+        let queued = self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. }));
+        if queued || self.last_try.is_some() {
             return Ok(Progress::Until(wake));
         }
         pending::<()>(world, give_up_at).map(|_| Progress::Until(wake.min(give_up_at)))
