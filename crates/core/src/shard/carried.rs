@@ -9,7 +9,7 @@ use super::Result;
 use super::budget::Shares;
 use super::effect::Effect;
 use super::leader::Leader;
-use super::table::{Blob, LOCK_BYTES, START};
+use super::table::{Blob, LOCK_BYTES};
 use crate::format;
 use crate::machine::{GroupMessage, Output, Route};
 use leasehold_proto::*;
@@ -61,7 +61,7 @@ impl Carried {
     }
 
     fn from(&self, shard: GroupId) -> impl Iterator<Item = (GroupId, TxnId)> {
-        self.values.range((shard, START.0)..).map(|(&key, _)| key)
+        self.values.range((shard, TxnId { coordinator: 0, number: 0 })..).map(|(&key, _)| key)
     }
 }
 

@@ -26,7 +26,7 @@ pub enum TxnStatus {
 
 impl Leader {
     pub fn check_txn_status(&mut self, cx: &Context, txn: TxnId) -> Result<TxnStatus> {
-        let Some(Slot { lease, state: holder }) = self.state.table.txns().slots.get(&txn) else {
+        let Some(Slot { lease, state: holder }) = self.state.table.slot(txn) else {
             return Ok(self.view(cx).verdict(txn)?.map_or(TxnStatus::Unknown, TxnStatus::Decided));
         };
         let Some(record) = &holder.record else { return Ok(TxnStatus::Unknown) };

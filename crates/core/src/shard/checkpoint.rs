@@ -23,7 +23,7 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
     let pieces = std::iter::from_fn(move || {
         let mut piece = Vec::new();
         let mut add = |item: Item<&TxnState, &RowLock>| format::append(&item, &mut piece);
-        next = txns.walk(next?, |slot, numbers| {
+        next = txns.walk(next?, |_, slot, numbers| {
             if numbers.start == 0 {
                 add(Item::Txn(&slot.state, slot.lease));
             }

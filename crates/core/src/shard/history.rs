@@ -50,7 +50,7 @@ impl Leader {
         if !sweep.is_running() {
             return;
         }
-        sweep.step(self.state.table.txns(), |_, slot| match slot.state.oldest {
+        sweep.step(self.state.table.txns(), |slot| match slot.state.oldest {
             oldest if oldest < aging && old.len() < MAX_PINS => old.push(slot.state.txn.id),
             oldest => *young_from = oldest.min(*young_from),
         });

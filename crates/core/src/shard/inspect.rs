@@ -3,7 +3,7 @@
 use super::Result;
 use super::leader::Leader;
 use super::overlay::bounds;
-use super::table::{Blob, Cursor, Held, START, Slot};
+use super::table::{Blob, Cursor, Held, Keys, START, Slot};
 use crate::machine::{Context, ReplyTo};
 use leasehold_proto::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
 use leasehold_proto::shed::Priority;
@@ -45,7 +45,7 @@ impl Leader {
 
     pub fn listing_step(&mut self) {
         let Some(Listing { to, prefix, limit, next, mut keys }) = self.listings.pop_front() else { return };
-        let next = self.state.table.txns().walk(next, |Slot { state, .. }, numbers| {
+        let next = self.state.table.txns().walk(next, |_, Slot { state, .. }, numbers| {
             for lock in state.locks.range(numbers).filter(|lock| state.holds(lock) && lock.key.starts_with(&prefix)) {
                 keys.insert(lock.key.clone());
                 if keys.len() > limit {
@@ -77,8 +77,7 @@ impl Leader {
         if self.out.is_full() || cx.shed.refuses(Priority::of_read(to.id)) {
             return self.refuse_as_overloaded(to);
         }
-        self.state.table.keep_in_order();
-        if self.state.table.is_ordering() {
+        if !self.state.table.keep_in_order(Keys::All) {
             return self.defer(to, Request::Held { start, end, limit });
         }
         let mut held = self.state.table.held_from(&start).take_while(|key| end.as_deref().is_none_or(|end| *key < end));
@@ -115,7 +114,7 @@ impl Leader {
 
     pub fn list_leases(&self, now: LeaseTime, txns: &[TxnId]) -> Vec<LeaseInfo> {
         let lease = |&txn: &TxnId| {
-            let slot = self.state.table.txns().slots.get(&txn)?;
+            let slot = self.state.table.slot(txn)?;
             let (lease, record) = (slot.lease?, slot.state.record.as_ref()?);
             Some(LeaseInfo {
                 txn,

@@ -149,8 +149,8 @@ impl Leader {
             return Ok(());
         }
         let (Leases { sweep, next_sweep, .. }, mut overdue) = (&mut self.leases, Vec::new());
-        sweep.step(self.state.table.txns(), |txn, slot| match slot.lease {
-            Some(lease) if cx.now > lease.deadline => overdue.push(txn),
+        sweep.step(self.state.table.txns(), |slot| match slot.lease {
+            Some(lease) if cx.now > lease.deadline => overdue.push(slot.state.txn.id),
             Some(lease) => *next_sweep = lease.deadline.min(*next_sweep),
             None => {}
         });

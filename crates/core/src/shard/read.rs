@@ -13,6 +13,7 @@
 use super::Result;
 use super::leader::Leader;
 use super::overlay::{View, bounds};
+use super::table::Keys;
 use super::versions::Row;
 use crate::machine::{Context, ReplyTo, Route};
 use crate::rows::ROWS_PER_STEP;
@@ -72,6 +73,15 @@ impl Leader {
             return self.answer(from, Response::TooOld);
         }
         self.raise_max_read_ts(at);
+        let in_doubt = match &request {
+            Request::Scan(scan) if cx.map.shard_of_range(&scan.start, scan.end.as_deref()).is_some() => {
+                Keys::TaggedIntents
+            }
+            _ => Keys::InDoubt,
+        };
+        if matches!(request, Request::Scan(_)) && !self.state.table.keep_in_order(in_doubt) {
+            return self.defer(from, request);
+        }
         let (table, view) = (&self.state.table, self.view(cx));
         let (response, writers) = match &request {
             Request::Get(get) => {
@@ -86,7 +96,7 @@ impl Leader {
                 let (rows, resume) = rows(&view, scan)?;
                 let covered = bounds(&scan.start, resume.as_deref().or(scan.end.as_deref()));
                 let adders = self.state.counters.range(covered).flat_map(|(_, counter)| counter.in_doubt(at));
-                let writers = self.writers(table.in_doubt(covered), adders, at);
+                let writers = self.writers(table.holders(in_doubt, covered), adders, at);
                 (Response::Rows { at, rows, resume }, writers)
             }
             _ => (Response::Rows { at, rows: Vec::new(), resume: None }, Vec::new()),
@@ -130,8 +140,7 @@ impl Leader {
         adders: impl Iterator<Item = TxnId>,
         at: Timestamp,
     ) -> Vec<Txn> {
-        let mut last = None;
-        let holders = holders.filter(|&txn| last.replace(txn) != Some(txn)).filter_map(|txn| self.state.table.get(txn));
+        let holders = holders.filter_map(|txn| self.state.table.get(txn));
         let writers = holders.filter(|holder| holder.may_commit_by(at));
         let writers = writers.chain(adders.filter_map(|txn| self.state.table.get(txn)));
         let mut writers: Vec<_> = writers.map(|holder| holder.txn).collect();

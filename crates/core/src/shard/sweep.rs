@@ -1,16 +1,15 @@
 //! Goes through all of a shard's transactions, a step at a time.
 
-use super::table::{START, Slot, TXN_BYTES, Txns};
-use leasehold_proto::TxnId;
+use super::table::{Slot, TXN_BYTES, Txns};
 
 #[derive(Default)]
 pub struct Sweep {
-    next: Option<TxnId>,
+    next: Option<u32>,
 }
 
 impl Sweep {
     pub fn begin(&mut self) {
-        self.next = Some(START.0);
+        self.next = Some(0);
     }
 
     pub fn is_running(&self) -> bool {
@@ -18,10 +17,10 @@ impl Sweep {
     }
 
     /// A transaction that enters meanwhile may be missed.
-    pub fn step(&mut self, txns: &Txns, mut visit: impl FnMut(TxnId, &Slot)) {
+    pub fn step(&mut self, txns: &Txns, mut visit: impl FnMut(&Slot)) {
         let Some(first) = self.next else { return };
-        let mut rest = txns.slots.range(first..);
-        rest.by_ref().take(txns.step_bytes.div_ceil(TXN_BYTES)).for_each(|(&txn, slot)| visit(txn, slot));
-        self.next = rest.next().map(|(&txn, _)| txn);
+        let mut rest = (first..txns.end()).filter_map(|at| Some((at, txns.get(at)?)));
+        rest.by_ref().take(txns.step_bytes.div_ceil(TXN_BYTES)).for_each(|(_, slot)| visit(slot));
+        self.next = rest.next().map(|(at, _)| at);
     }
 }

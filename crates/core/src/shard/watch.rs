@@ -144,7 +144,7 @@ impl Leader {
 
     pub fn watch_step(&mut self, now: LeaseTime) {
         let (mut sweep, mut asks) = (std::mem::take(&mut self.watches.sweep), Asks::new());
-        sweep.step(self.state.table.txns(), |_, Slot { lease, state }| {
+        sweep.step(self.state.table.txns(), |Slot { lease, state }| {
             if lease.is_none() && state.awaits_verdict() {
                 self.watches.start_if_due(state.txn, state.since, now, &mut asks);
             }

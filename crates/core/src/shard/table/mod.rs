@@ -2,66 +2,34 @@
 //!
 //! Invariant: no operation takes time in proportion to the table, or to more of a transaction than it names.
 //!
-//! Transactions lie in a persistent B-tree, so a copy costs nothing: a new leader takes one to run ahead of its log,
+//! Transactions lie in pages that copies share, so a copy costs next to nothing: a new leader takes one to run ahead of its log,
 //! and a checkpoint is written from one on another thread. Each transaction has its locks in a flat list. That is all
 //! that a follower keeps, unless the table is so large that a new leader would need long to [`Index`] it.
 
 mod blob;
 mod index;
 mod locks;
+mod ordered;
 mod txn;
+mod txns;
 
 pub use blob::Blob;
 pub use index::Held;
 pub use locks::{Kind, LOCK_BYTES, RowLock};
+pub use ordered::Keys;
 pub use txn::{Lease, Slot, TXN_BYTES, TxnState};
+pub use txns::{Cursor, START, Txns};
 
 use super::budget::Shares;
 use index::Index;
 use leasehold_proto::*;
 use std::collections::VecDeque;
-use std::ops::{Bound, Range};
+use std::ops::Bound;
 use std::sync::Arc;
+use txns::Directory;
 
 /// A follower keeps an index once the table's memory is this many steps, about 50,000 locks, and until half is left.
 const INDEXED_STEPS: usize = 8;
-
-#[derive(Clone)]
-pub struct Txns {
-    pub slots: imbl::OrdMap<TxnId, Slot>,
-    /// The work of one step, as a sum of [`RowLock::weight`].
-    pub step_bytes: usize,
-}
-
-/// A transaction, and the number of one of its locks.
-pub type Cursor = (TxnId, usize);
-
-pub const START: Cursor = (TxnId { coordinator: 0, number: 0 }, 0);
-
-impl Txns {
-    /// Visits a step's worth of transactions, each with the numbers of its locks that the step covers. Returns where to go on.
-    pub fn walk(&self, from: Cursor, mut visit: impl FnMut(&Slot, Range<usize>)) -> Option<Cursor> {
-        let mut weight = 0;
-        for (&txn, slot) in self.slots.range(from.0..) {
-            let first = if txn == from.0 { from.1 } else { 0 };
-            if weight >= self.step_bytes {
-                return Some((txn, first));
-            }
-            let mut locks = slot.state.locks.from(first);
-            let last = locks.find(|(_, lock)| {
-                weight += lock.weight();
-                weight >= self.step_bytes
-            });
-            if let Some((last, _)) = last {
-                visit(slot, first..last + 1);
-                return Some((txn, last + 1));
-            }
-            visit(slot, first..slot.state.locks.end());
-            weight += LOCK_BYTES;
-        }
-        None
-    }
-}
 
 #[derive(Clone, Default)]
 pub struct Totals {
@@ -86,6 +54,7 @@ impl Totals {
 
 pub struct LockTable {
     txns: Txns,
+    directory: Directory,
     totals: Totals,
     /// Those that have a verdict, in the order in which to clear them: commits first, since they still hold rows.
     clearing: VecDeque<TxnId>,
@@ -94,8 +63,8 @@ pub struct LockTable {
 
 impl LockTable {
     pub fn new(step_bytes: usize) -> LockTable {
-        let txns = Txns { slots: imbl::OrdMap::new(), step_bytes };
-        LockTable { txns, totals: Totals::default(), clearing: VecDeque::new(), index: None }
+        let (txns, directory) = (Txns::new(step_bytes), Directory::default());
+        LockTable { txns, directory, totals: Totals::default(), clearing: VecDeque::new(), index: None }
     }
 
     pub fn txns(&self) -> &Txns {
@@ -106,17 +75,25 @@ impl LockTable {
         &self.totals
     }
 
+    pub fn slot(&self, txn: TxnId) -> Option<&Slot> {
+        self.txns.get(self.directory.get(txn)?)
+    }
+
+    fn slot_mut(&mut self, txn: TxnId) -> Option<&mut Slot> {
+        self.txns.get_mut(self.directory.get(txn)?).as_mut()
+    }
+
     pub fn get(&self, txn: TxnId) -> Option<&TxnState> {
-        self.txns.slots.get(&txn).map(|slot| &*slot.state)
+        self.slot(txn).map(|slot| &*slot.state)
     }
 
     /// Not for changing its locks or its verdict.
     pub fn get_mut(&mut self, txn: TxnId) -> Option<&mut TxnState> {
-        self.txns.slots.get_mut(&txn).map(|slot| Arc::make_mut(&mut slot.state))
+        self.slot_mut(txn).map(|slot| Arc::make_mut(&mut slot.state))
     }
 
     pub fn lease_mut(&mut self, txn: TxnId) -> Option<&mut Lease> {
-        self.txns.slots.get_mut(&txn)?.lease.as_mut()
+        self.slot_mut(txn)?.lease.as_mut()
     }
 
     /// The number of the first lock that the next step would clear.
@@ -133,7 +110,7 @@ impl LockTable {
     pub fn insert(&mut self, state: TxnState, lease: Option<Lease>) {
         let (txn, verdict, slot) = (state.txn.id, state.verdict, Slot { lease, state: Arc::new(state) });
         self.totals.change(txn, [0; 3], Totals::of(&slot));
-        self.txns.slots.insert(txn, slot);
+        *self.txns.get_mut(self.directory.add(txn)) = Some(slot);
         if let Some(verdict) = verdict {
             self.plan_clearing(txn, verdict);
         }
@@ -150,22 +127,25 @@ impl LockTable {
 
     /// Changes a transaction, if it is here.
     pub fn edit(&mut self, txn: TxnId, edit: impl FnOnce(&mut Edit)) {
-        let Some(slot) = self.txns.slots.get_mut(&txn) else { return };
+        let Some(at) = self.directory.get(txn) else { return };
+        let Some(slot) = self.txns.get_mut(at) else { return };
         let before = Totals::of(slot);
-        edit(&mut Edit { txn: Arc::make_mut(&mut slot.state), index: self.index.as_mut() });
+        edit(&mut Edit { at, txn: Arc::make_mut(&mut slot.state), index: self.index.as_mut() });
         self.totals.change(txn, before, Totals::of(slot));
     }
 
     /// Gives a transaction its verdict, and clears its locks from number `keep` on, once `last_look` has seen them.
     /// With the last of them it leaves the table.
     pub fn clear(&mut self, txn: TxnId, verdict: Verdict, keep: usize, last_look: impl FnOnce(Option<&TxnState>)) {
-        let Some(mut slot) = self.txns.slots.remove(&txn) else { return last_look(None) };
+        let Some(at) = self.directory.get(txn) else { return last_look(None) };
+        let mut slot = self.txns.get_mut(at).take().expect("the directory has it");
         let (before, was_decided) = (Totals::of(&slot), slot.state.verdict.is_some());
         last_look(Some(&slot.state));
         if let Some(index) = &mut self.index {
-            slot.state.locks.from(keep).for_each(|(number, lock)| index.remove(txn, number, lock));
+            slot.state.locks.from(keep).for_each(|(number, lock)| index.remove(at, number, lock));
         }
         if keep == 0 {
+            self.directory.remove(txn);
             self.totals.change(txn, before, [0; 3]);
             return self.clearing.retain(|&other| other != txn);
         }
@@ -174,7 +154,7 @@ impl LockTable {
         state.counters.clear();
         (state.verdict, slot.lease) = (Some(verdict), None);
         self.totals.change(txn, before, Totals::of(&slot));
-        self.txns.slots.insert(txn, slot);
+        *self.txns.get_mut(at) = Some(slot);
         if !was_decided {
             self.plan_clearing(txn, verdict);
         }
@@ -183,12 +163,12 @@ impl LockTable {
     /// A copy, which takes the index with it.
     pub fn fork(&mut self) -> LockTable {
         let (txns, totals, clearing) = (self.txns.clone(), self.totals.clone(), self.clearing.clone());
-        LockTable { txns, totals, clearing, index: self.index.take() }
+        LockTable { txns, directory: self.directory.clone(), totals, clearing, index: self.index.take() }
     }
 
     /// Frees a transaction or a key for each item.
     pub fn into_garbage(self) -> impl Iterator<Item = ()> {
-        self.txns.slots.into_iter().map(drop).chain(self.index.into_iter().flat_map(Index::into_garbage))
+        self.txns.into_garbage().chain(self.index.into_iter().flat_map(Index::into_garbage))
     }
 
     pub fn is_indexed(&self) -> bool {
@@ -216,9 +196,10 @@ impl LockTable {
         self.index().find(&self.txns, key)
     }
 
-    /// From now on the index also has every key in order, once [`LockTable::index_step`] has brought it up to date.
-    pub fn keep_in_order(&mut self) {
-        self.index.get_or_insert_default().keep_in_order(&self.txns);
+    /// From now on the index keeps these keys in order. Returns whether it has them all yet, or needs
+    /// [`LockTable::index_step`] first.
+    pub fn keep_in_order(&mut self, keys: Keys) -> bool {
+        self.index.get_or_insert_default().keep_in_order(&self.txns, keys)
     }
 
     pub fn is_ordering(&self) -> bool {
@@ -227,17 +208,22 @@ impl LockTable {
 
     /// The held keys from `start` on, if they are kept in order.
     pub fn held_from(&self, start: &[u8]) -> impl Iterator<Item = &[u8]> {
-        self.index().ordered_from(start).filter(|key| self.find(key).is_some())
+        let keys = self.index().range(Keys::All, (Bound::Included(start), Bound::Unbounded));
+        // Among them are the keys of a rollback that has not been cleared yet.
+        keys.map(|(key, _)| key).filter(|key| self.find(key).is_some())
     }
 
-    /// The holder of each key in the range whose committed value may not be the stored one.
-    pub fn in_doubt(&self, range: (Bound<&[u8]>, Bound<&[u8]>)) -> impl Iterator<Item = TxnId> {
-        self.index().in_doubt(range)
+    /// The holders of these keys in the range, if they are kept in order. One may come more than once.
+    pub fn holders(&self, keys: Keys, range: (Bound<&[u8]>, Bound<&[u8]>)) -> impl Iterator<Item = TxnId> {
+        let mut last = None;
+        let slots = self.index().range(keys, range).map(|(_, at)| at).filter(move |&at| last.replace(at) != Some(at));
+        slots.filter_map(|at| Some(self.txns.get(at)?.state.txn.id))
     }
 }
 
 /// Changes one transaction's locks, and the index with them.
 pub struct Edit<'a> {
+    at: u32,
     pub txn: &'a mut TxnState,
     index: Option<&'a mut Index>,
 }
@@ -245,26 +231,26 @@ pub struct Edit<'a> {
 impl Edit<'_> {
     pub fn push(&mut self, lock: RowLock) {
         if let Some(index) = self.index.as_mut().filter(|_| self.txn.holds(&lock)) {
-            index.insert(self.txn.txn.id, self.txn.locks.end(), &lock);
+            index.insert(self.at, self.txn.locks.end(), &lock);
         }
         self.txn.locks.push(lock);
     }
 
     /// The key stays as it is.
     pub fn update(&mut self, number: u32, update: impl FnOnce(&mut RowLock)) {
-        let (txn, number) = (self.txn.txn.id, number as usize);
+        let (at, number) = (self.at, number as usize);
         self.txn.locks.update(number, |lock| {
             update(lock);
-            self.index.iter_mut().for_each(|index| index.update(txn, number, lock));
+            self.index.iter_mut().for_each(|index| index.update(at, lock));
         });
     }
 
     pub fn release(&mut self, numbers: &[u32]) {
-        let (txn, locks) = (self.txn.txn.id, &mut self.txn.locks);
+        let (at, locks) = (self.at, &mut self.txn.locks);
         for &number in numbers {
             let released = locks.update(number as usize, |lock| std::mem::replace(lock, RowLock::released()));
             if let (Some(lock), Some(index)) = (released, &mut self.index) {
-                index.remove(txn, number as usize, &lock);
+                index.remove(at, number as usize, &lock);
             }
         }
         let last = locks.from(0).rfind(|(_, lock)| !lock.is_released()).map(|(number, _)| number);

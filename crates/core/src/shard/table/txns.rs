@@ -1,0 +1,113 @@
+//! The transactions of a lock table, in numbered slots.
+//!
+//! Invariant: a transaction stays in its slot, so an index or a cursor can name it by that. No log or checkpoint does.
+//!
+//! Copies share their pages until one writes to them.
+
+use super::locks::LOCK_BYTES;
+use super::txn::Slot;
+use leasehold_proto::TxnId;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::hash::BuildHasher;
+use std::ops::Range;
+use std::sync::Arc;
+
+const PAGE: usize = 32;
+
+/// A hash table grows by moving all that it holds, so there are several, each with a small part.
+const TABLES: usize = 16;
+
+/// A slot, and the number of one of its transaction's locks.
+pub type Cursor = (u32, usize);
+
+pub const START: Cursor = (0, 0);
+
+#[derive(Clone)]
+pub struct Txns {
+    pages: Vec<Arc<[Option<Slot>; PAGE]>>,
+    /// The work of one step, as a sum of [`super::RowLock::weight`].
+    pub step_bytes: usize,
+}
+
+impl Txns {
+    pub fn new(step_bytes: usize) -> Txns {
+        Txns { pages: Vec::new(), step_bytes }
+    }
+
+    /// Above every slot that is in use.
+    pub fn end(&self) -> u32 {
+        (self.pages.len() * PAGE) as u32
+    }
+
+    pub fn get(&self, slot: u32) -> Option<&Slot> {
+        self.pages.get(slot as usize / PAGE)?[slot as usize % PAGE].as_ref()
+    }
+
+    /// The slot is below [`Txns::end`], or the first after it.
+    pub(super) fn get_mut(&mut self, slot: u32) -> &mut Option<Slot> {
+        if slot == self.end() {
+            self.pages.push(Arc::default());
+        }
+        &mut Arc::make_mut(&mut self.pages[slot as usize / PAGE])[slot as usize % PAGE]
+    }
+
+    /// Visits a step's worth of transactions, each with the numbers of its locks that the step covers. Returns where to go on.
+    pub fn walk(&self, from: Cursor, mut visit: impl FnMut(u32, &Slot, Range<usize>)) -> Option<Cursor> {
+        let mut weight = 0;
+        for (at, slot) in (from.0..self.end()).filter_map(|at| Some((at, self.get(at)?))) {
+            let first = if at == from.0 { from.1 } else { 0 };
+            if weight >= self.step_bytes {
+                return Some((at, first));
+            }
+            let last = slot.state.locks.from(first).find(|(_, lock)| {
+                weight += lock.weight();
+                weight >= self.step_bytes
+            });
+            if let Some((last, _)) = last {
+                visit(at, slot, first..last + 1);
+                return Some((at, last + 1));
+            }
+            visit(at, slot, first..slot.state.locks.end());
+            weight += LOCK_BYTES;
+        }
+        None
+    }
+
+    /// Frees a page for each item.
+    pub(super) fn into_garbage(self) -> impl Iterator<Item = ()> {
+        self.pages.into_iter().flat_map(|page| std::iter::repeat_n(drop(page), PAGE))
+    }
+}
+
+/// Which transaction has which slot.
+#[derive(Clone, Default)]
+pub struct Directory {
+    tables: [Arc<FxHashMap<TxnId, u32>>; TABLES],
+    /// The last to be freed is the first to be used again, while the processor still has it in its cache.
+    free: Vec<u32>,
+    used: u32,
+}
+
+fn table(txn: TxnId) -> usize {
+    (FxBuildHasher.hash_one(txn) >> 32) as usize % TABLES
+}
+
+impl Directory {
+    pub fn get(&self, txn: TxnId) -> Option<u32> {
+        self.tables[table(txn)].get(&txn).copied()
+    }
+
+    /// The transaction's slot, which is a free one if it had none.
+    pub fn add(&mut self, txn: TxnId) -> u32 {
+        *Arc::make_mut(&mut self.tables[table(txn)]).entry(txn).or_insert_with(|| {
+            self.free.pop().unwrap_or_else(|| {
+                self.used += 1;
+                self.used - 1
+            })
+        })
+    }
+
+    pub fn remove(&mut self, txn: TxnId) {
+        self.free.extend(Arc::make_mut(&mut self.tables[table(txn)]).remove(&txn));
+    }
+}
