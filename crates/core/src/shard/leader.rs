@@ -52,7 +52,7 @@ pub struct Leader {
     pub listings: VecDeque<inspect::Listing>,
     pub counters: Counters,
     pub next_floor_push: LeaseTime,
-    overlay: Overlay,
+    pub overlay: Overlay,
     puts: Puts,
     deferred: Vec<(ReplyTo, Request)>,
 }
@@ -261,6 +261,7 @@ impl Leader {
         self.repeat_probes(cx.now);
         self.tick_ceiling(cx);
         self.report(cx.now);
+        self.out.hurry();
         Ok(())
     }
 
@@ -293,13 +294,13 @@ impl Leader {
         self.overlay.retire(cx.rows);
         self.log_renewals(cx);
         self.update_charge();
-        let (draft, more) = self.out.take();
+        let draft = self.out.take();
         let entry = draft.entry.map(|entry| {
             self.overlay.logged(cx.next_index, draft.writes);
             self.counters.entries += 1;
             entry.finish(cx.now)
         });
-        let more = more || self.has_background_work(cx.now);
+        let more = self.out.wants_flush() || self.has_background_work(cx.now);
         Batch { entry, after_commit: draft.after_commit, more, ..self.flush_immediate() }
     }
 
@@ -307,6 +308,6 @@ impl Leader {
         self.send_probes();
         self.send_pushes();
         let immediate = std::mem::take(&mut self.out.immediate);
-        Batch { immediate, oracle_ticket: self.oracle.take_request(), more: !self.out.is_empty(), ..Batch::default() }
+        Batch { immediate, oracle_ticket: self.oracle.take_request(), more: self.out.wants_flush(), ..Batch::default() }
     }
 }

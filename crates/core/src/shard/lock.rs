@@ -280,7 +280,8 @@ impl Leader {
 
     fn say_queued(&mut self, from: ReplyTo, lock: &Lock) {
         let queued = Response::Queued { start_ts: lock.start_ts };
-        if lock.txn.primary == self.id { self.out.reply(from, queued) } else { self.out.reply_now(from, queued) }
+        // The holder's commit is probably on its way, and can bring the waiter's record along.
+        if lock.txn.primary == self.id { self.out.reply_soon(from, queued) } else { self.out.reply_now(from, queued) }
     }
 
     /// `waiting_since` is `Some` for a request that stood in line.

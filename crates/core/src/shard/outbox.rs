@@ -2,6 +2,9 @@
 //!
 //! Invariant: an output is never in an earlier batch than an effect that came before it, unless it names the
 //! entry that it depends on.
+//!
+//! An entry costs a sync on every replica, and delays whatever comes just after it. So effects that nobody is in a
+//! hurry for, such as another primary's verdict, wait for the next entry that is wanted, or for the next tick.
 
 use super::effect::{Effect, Entry};
 use crate::machine::{Output, ReplyTo};
@@ -24,6 +27,8 @@ pub struct Draft {
 pub struct Outbox {
     full: VecDeque<Draft>,
     open: Draft,
+    /// The open draft is to go with the next flush.
+    hurried: bool,
     pub immediate: Vec<Output>,
     value_bytes: usize,
     entries: u64,
@@ -87,10 +92,15 @@ impl Outbox {
     /// For a grant that is answered later.
     pub fn count_granted(&mut self, granted: &Granted) {
         self.value_bytes += granted.value_bytes();
+        self.hurry();
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.full.is_empty() && self.open.entry.is_none() && self.open.after_commit.is_empty()
+    pub fn hurry(&mut self) {
+        self.hurried = self.has_entry() || !self.open.after_commit.is_empty();
+    }
+
+    pub fn wants_flush(&self) -> bool {
+        self.hurried || self.is_behind()
     }
 
     pub fn is_full(&self) -> bool {
@@ -100,6 +110,12 @@ impl Outbox {
     /// Sent once everything decided so far is certain.
     pub fn send(&mut self, output: Output) {
         self.open.after_commit.push(output);
+        self.hurry();
+    }
+
+    /// For an answer that may wait a tick.
+    pub fn reply_soon(&mut self, to: ReplyTo, response: Response) {
+        self.open.after_commit.extend((to.id != 0).then_some(Output::Reply(to, response)));
     }
 
     pub fn reply(&mut self, to: ReplyTo, response: Response) {
@@ -116,6 +132,9 @@ impl Outbox {
             self.reply_now(to, response);
         } else if to.id != 0 {
             self.after_entry.entry(entry).or_default().push(Output::Reply(to, response));
+            if entry == self.entries {
+                self.hurry();
+            }
         }
     }
 
@@ -126,12 +145,12 @@ impl Outbox {
         }
     }
 
-    /// The next draft, and whether another follows.
-    pub fn take(&mut self) -> (Draft, bool) {
+    pub fn take(&mut self) -> Draft {
         self.value_bytes = 0;
         match self.full.pop_front() {
-            Some(draft) => (draft, true),
-            None => (std::mem::take(&mut self.open), false),
+            Some(draft) => draft,
+            None if std::mem::take(&mut self.hurried) => std::mem::take(&mut self.open),
+            None => Draft::default(),
         }
     }
 }

@@ -12,8 +12,7 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 #[derive(Default)]
 pub struct Overlay {
-    /// The number of each key's last write.
-    spaces: [BTreeMap<Bytes, u64>; Space::ALL.len()],
+    spaces: [BTreeMap<Bytes, Last>; Space::ALL.len()],
     /// Oldest first, each with the number of the one before it to the same key. The last has the number `count`.
     writes: VecDeque<(Put, Option<u64>)>,
     count: u64,
@@ -21,11 +20,25 @@ pub struct Overlay {
     logged: VecDeque<(u64, u64)>,
 }
 
+/// A key's last write.
+#[derive(Clone, Copy)]
+struct Last {
+    number: u64,
+    /// It is true even if its entry never commits.
+    certain: bool,
+}
+
 impl Overlay {
+    /// The row's last write will be made by this leader or by its successor.
+    pub fn vouch_for(&mut self, key: &[u8]) {
+        self.spaces[Space::Rows as usize].get_mut(key).into_iter().for_each(|last| last.certain = true);
+    }
+
     pub fn put(&mut self, put: Put) {
         self.count += 1;
-        let previous = self.spaces[put.space as usize].insert(put.key.clone(), self.count);
-        self.writes.push_back((put, previous));
+        let previous =
+            self.spaces[put.space as usize].insert(put.key.clone(), Last { number: self.count, certain: false });
+        self.writes.push_back((put, previous.map(|last| last.number)));
     }
 
     /// The values of this write and of the earlier ones to its key, newest first.
@@ -53,7 +66,7 @@ impl Overlay {
         while let Some((_, count)) = self.logged.pop_front_if(|(index, _)| *index <= rows.visible()) {
             for (Put { space, key, .. }, _) in self.writes.drain(..(count - self.retired()) as usize) {
                 if let std::collections::btree_map::Entry::Occupied(entry) = self.spaces[space as usize].entry(key)
-                    && *entry.get() <= count
+                    && entry.get().number <= count
                 {
                     entry.remove();
                 }
@@ -78,14 +91,16 @@ pub fn bounds<'a>(start: &'a [u8], end: Option<&'a [u8]>) -> (Bound<&'a [u8]>, B
 }
 
 impl View<'_> {
-    /// The number of the overlay's last write to any key that has been looked at, or zero.
+    /// The number of the overlay's last uncertain write to any key that has been looked at, or zero.
     pub fn last_write(&self) -> u64 {
         self.last_write.get()
     }
 
-    fn looked_at(&self, write: u64) -> u64 {
-        self.last_write.set(self.last_write.get().max(write));
-        write
+    fn looked_at(&self, last: Last) -> u64 {
+        if !last.certain {
+            self.last_write.set(self.last_write.get().max(last.number));
+        }
+        last.number
     }
 
     /// As [`Rows::get`].

@@ -28,7 +28,8 @@ impl Leader {
         }
         self.watches.decided(txn, verdict);
         self.end_requests(cx, txn, verdict, Response::Decided(verdict));
-        self.finish(cx, txn, verdict, true, values)
+        self.finish(txn, verdict, true, values);
+        self.wake_readers(cx, txn)
     }
 
     /// From a primary. If this leader is deposed and its successor has resolved the transaction, the primary may have
@@ -53,7 +54,12 @@ impl Leader {
         let values = holder.map(|holder| Values { writes: holder.voted(verdict, carried), ..Values::default() });
         self.watches.forget(txn);
         self.end_requests(cx, txn, verdict, Response::LockLost);
-        values.map_or(Ok(()), |values| self.finish(cx, txn, verdict, false, values))
+        let Some(values) = values else { return Ok(()) };
+        let all_voted = values.writes.len() == carried.len();
+        self.finish(txn, verdict, false, values);
+        // The vote and the verdict are durable, so a reader need not wait for this entry.
+        carried.iter().filter(|_| all_voted).for_each(|write| self.overlay.vouch_for(&write.key));
+        self.wake_readers(cx, txn)
     }
 
     /// One more step for a transaction that was too large to go with its verdict.
@@ -61,7 +67,8 @@ impl Leader {
         let Some((txn, Some(verdict))) = self.state.table.decided().map(|it| (it.txn.id, it.verdict)) else {
             return Ok(());
         };
-        self.finish(cx, txn, verdict, false, Values::default())?;
+        self.finish(txn, verdict, false, Values::default());
+        self.wake_readers(cx, txn)?;
         if self.state.table.get(txn).is_none() { self.serve_deferred(cx) } else { Ok(()) }
     }
 
@@ -84,7 +91,7 @@ impl Leader {
         }
     }
 
-    fn finish(&mut self, cx: &Context, txn: TxnId, verdict: Verdict, store_verdict: bool, values: Values) -> Result {
+    fn finish(&mut self, txn: TxnId, verdict: Verdict, store_verdict: bool, values: Values) {
         let holder = self.state.table.get(txn);
         let keep = holder.map_or(0, |holder| self.state.table.last_step(holder)) as u32;
         if self.queues.waiting() > 0 {
@@ -107,8 +114,11 @@ impl Leader {
                 None => {}
             }
         }
+        let is_step = keep > 0 || holder.is_some_and(|holder| holder.verdict.is_some());
         self.offer_counters(txn);
         self.change(txn, Change::Finish { verdict, store_verdict, values, keep });
-        self.wake_readers(cx, txn)
+        if is_step {
+            self.out.hurry();
+        }
     }
 }

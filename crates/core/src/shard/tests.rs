@@ -287,3 +287,19 @@ fn a_lease_ends_where_its_last_renewal_put_it_even_after_a_restore() {
     assert_eq!(expired_after(|reading| Heartbeat { reading, numbers: vec![1], ..NONE }), 8);
     assert_eq!(expired_after(|reading| Heartbeat { reading, capped: vec![(reading - 2_000, vec![1])], ..NONE }), 6);
 }
+
+#[test]
+fn a_hot_row_costs_one_entry_for_each_commit_however_its_waiters_arrive() {
+    let mut rig = Rig::new();
+    (1..=2).for_each(|number| rig.lock(txn(number, 0), Expect::Any));
+    rig.advance(10);
+    let before = rig.entries;
+    for holder in 1..=20 {
+        rig.lock(txn(holder + 2, 0), Expect::Any);
+        rig.settle();
+        rig.commit(txn(holder, 0), Some("ann"), false);
+        assert_eq!(replies(&rig.settle()).len(), 3, "queued, decided and granted");
+        rig.now += 1;
+    }
+    assert_eq!(rig.entries - before, 20);
+}

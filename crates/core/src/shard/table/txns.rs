@@ -73,9 +73,9 @@ impl Txns {
         None
     }
 
-    /// Frees a page for each item.
+    /// Has an item for each slot.
     pub(super) fn into_garbage(self) -> impl Iterator<Item = ()> {
-        self.pages.into_iter().flat_map(|page| std::iter::repeat_n(drop(page), PAGE))
+        self.pages.into_iter().flat_map(|_page| [(); PAGE])
     }
 }
 

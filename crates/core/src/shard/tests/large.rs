@@ -62,7 +62,7 @@ fn a_large_rollback_frees_a_wanted_row_in_its_first_entry() {
     let (mut rig, large) = (Rig::new(), txn(1, 1));
     assert_eq!(lock(&mut rig, large, std::iter::once(SEAT).chain((0..ROWS).map(key))), None);
     rig.lock(txn(2, 0), Expect::Any);
-    rig.settle();
+    rig.advance(10);
     let verdict = Verdict::RolledBack { reason: AbortReason::Expired, floor: rig.timestamp() };
     rig.send(0, Request::Resolve { txn: large.id, verdict, carried: None });
     assert!(matches!(replies(&rig.flush().after_commit)[..], [(2, Response::Granted(_))]));

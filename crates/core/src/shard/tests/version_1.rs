@@ -31,7 +31,7 @@ fn a_checkpoint_has_its_deadlines_with_or_without_the_renewed_ones() {
         };
         assert_eq!(only_reply(&mut rig), Response::Leases(vec![lease]));
         rig.lock(txn(2, 0), Expect::Any);
-        assert!(matches!(only_reply(&mut rig), Response::Queued { .. }));
+        assert!(matches!(replies(&rig.advance(10))[..], [(2, Response::Queued { .. })]));
     }
 }
 

@@ -49,7 +49,7 @@ fn one_question_and_one_entry_drop_all_the_values_that_a_shard_has_had() {
     let (before, answer) = (rig.entries, GroupMessage::Resolved { from: 1, txns: txns.clone() });
     assert!(rig.shard.applied.memory() > 100 * 500);
     rig.with(|shard, cx| shard.message(cx, answer)).unwrap();
-    rig.settle();
+    rig.advance(10);
     assert_eq!((rig.shard.applied.memory(), rig.entries - before), (0, 1));
 }
 
@@ -75,4 +75,19 @@ fn a_commits_verdict_without_its_values_clears_no_vote() {
     let watch = GroupMessage::Watch { from: 0, txns: vec![ann.id], route: Route::Leader };
     assert!(rig.advance(100).contains(&Output::Group(1, Route::Leader, watch)));
     assert_eq!(rig.shard.applied.table.totals().locks, 1);
+}
+
+#[test]
+fn a_delivered_value_is_read_at_once_and_logged_with_the_next_tick() {
+    let (mut rig, ann) = (Rig::new(), txn(1, 1));
+    rig.send(1, Request::Get(Get { at: rig.timestamp(), keys: vec![SEAT] }));
+    rig.lock(ann, Expect::Any);
+    rig.advance(10);
+    let (before, at) = (rig.entries, rig.timestamp());
+    rig.send(0, Request::Resolve { txn: ann.id, verdict: Verdict::Committed(at), carried: Some(vec![write(SEAT, 1)]) });
+    rig.send(1, Request::Get(Get { at, keys: vec![SEAT] }));
+    assert_eq!(only_reply(&mut rig), Response::Values { at, values: vec![write(SEAT, 1).value] });
+    assert_eq!(rig.entries, before);
+    rig.advance(10);
+    assert_eq!((rig.entries, rig.rows.entries.len()), (before + 1, 1));
 }
