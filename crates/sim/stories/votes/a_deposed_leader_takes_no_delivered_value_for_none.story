@@ -1,22 +1,24 @@
-# The old leader sleeps on Ann's vote, while its successor applies her value and the primary drops it.
+# The old leader sleeps on Ann's vote and Bob's read, while its successor applies her value and the primary drops it.
+cut order from account1
 ann: lock order/7 account.ann
+cut account from order &
 ann: put account.ann paid
 ann: stop at BeforeResolve
-ann: commit &
-advance 10ms
-kill ann &
-bob: get account.bob &
-advance 10ms
-cut bob from account2 account3 meta &
+ann: commit
+kill ann
+advance 100ms
+cut bob from account2 account3 meta
+bob: get account.ann
+cut account1 from account2 account3 meta &
 suspend account1 &
-cut account1 from account2 account3
+heal account &
 advance 3s
 ---
 ann: holds order/7=free account.ann=free
 ann: stops
-bob: reads account.bob=free
 
-bob: get account.ann
+# The verdict now comes without a value. Under the old ceiling that would read as "she did not write it".
+heal order &
 resume account1
 advance 200ms
 ---
