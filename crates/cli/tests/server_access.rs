@@ -95,7 +95,15 @@ fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
         }),
         Request::Release(Release { txn, seq: 99, keys: vec![key.into()], shares: Vec::new() }),
         Request::Prewrite(Prewrite { txn, start_ts, writes: writes.clone() }),
-        Request::Commit(Commit { txn, start_ts, min_commit: start_ts, writes, carried: vec![], one_shot: true }),
+        Request::Commit(Commit {
+            txn,
+            start_ts,
+            min_commit: start_ts,
+            writes,
+            carried: vec![],
+            awaits: vec![],
+            one_shot: true,
+        }),
     ]
 }
 
@@ -113,6 +121,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
             min_commit: start_ts,
             writes: Vec::new(),
             carried: vec![],
+            awaits: vec![],
             one_shot: false,
         }),
         Request::Heartbeat(Heartbeat { numbers: vec![number], ..heartbeat.clone() }),

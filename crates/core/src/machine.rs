@@ -60,6 +60,12 @@ pub enum GroupMessage {
     },
     /// Each with the values that its commit carried for the receiver.
     Verdicts(Vec<(TxnId, Verdict, Vec<Mutation>)>),
+    /// To a primary: all that the transaction writes on shard `from` is durable, with this floor. `None` if it was refused.
+    Prewritten {
+        from: GroupId,
+        txn: TxnId,
+        min_commit: Option<Timestamp>,
+    },
     /// From a primary that keeps carried values: which of these transactions have had their verdict here?
     AskResolved {
         from: GroupId,

@@ -215,6 +215,8 @@ pub enum Response {
     },
     /// The transaction is open, but can never commit with carried values. Prewrite them.
     Demoted,
+    /// A shard that the commit awaits has refused its prewrite, or has not been heard. Send it one that wants a reply.
+    NotPrewritten,
     /// A secondary no longer has a lock that it granted, so there is a verdict: ask the primary.
     LockLost,
     /// The transaction's durable verdict. Any request to the primary may get this.

@@ -105,7 +105,7 @@ impl Permissions {
             Request::Prewrite(Prewrite { txn, writes, start_ts: _ }) => {
                 self.act(txn.id, writes.iter().map(|write| &write.key))
             }
-            Request::Commit(Commit { txn, writes, carried, start_ts: _, min_commit: _, one_shot: _ }) => {
+            Request::Commit(Commit { txn, writes, carried, start_ts: _, min_commit: _, awaits: _, one_shot: _ }) => {
                 let carried = carried.iter().flat_map(|(_, writes)| writes);
                 self.act(txn.id, writes.iter().chain(carried).map(|write| &write.key))
             }
@@ -177,6 +177,7 @@ impl Permissions {
             | Response::Stale
             | Response::Prewritten { .. }
             | Response::Demoted
+            | Response::NotPrewritten
             | Response::LockLost
             | Response::LockMemoryFull
             | Response::Decided(_)

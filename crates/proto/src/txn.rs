@@ -205,7 +205,8 @@ impl Mutation {
 }
 
 /// Stages values under their locks, all or none. The primary takes these too, once its record is
-/// durable, for writes that do not fit in the commit.
+/// durable, for writes that do not fit in the commit. Sent as a call that wants no reply, it is all that the
+/// transaction writes on its shard, and is answered to the primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prewrite {
     pub txn: Txn,
@@ -214,8 +215,8 @@ pub struct Prewrite {
 }
 
 /// Writes the primary shard's rows and the verdict in one log entry. Sent after every prewrite has
-/// been acknowledged. After [`crate::Response::Blocked`] the transaction is still open, and a copy of
-/// the request may yet commit it.
+/// been acknowledged, but for those that it `awaits`. After [`crate::Response::Blocked`] or
+/// [`crate::Response::NotPrewritten`] the transaction is still open, and a copy of the request may yet commit it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
     pub txn: Txn,
@@ -225,6 +226,8 @@ pub struct Commit {
     pub writes: Vec<Mutation>,
     /// The writes to other shards whose locks are votes, in the order of the shards.
     pub carried: Vec<(GroupId, Vec<Mutation>)>,
+    /// The shards that have been sent all their writes in one [`Prewrite`], whose answer goes to the primary.
+    pub awaits: Vec<GroupId>,
     /// The transaction has no record and nothing on any other shard.
     pub one_shot: bool,
 }

@@ -1,4 +1,5 @@
 //! Commits: prewrites on the other shards whose locks are not votes, then one request to the primary.
+//! A small transaction that has a record sends them all at once, and the primary collects the prewrites' answers.
 //!
 //! Invariant: once a commit request has been sent, only the primary's verdict ends the transaction.
 //! Whatever goes wrong after that, a copy of the request may still commit it, so the coordinator asks
@@ -23,6 +24,8 @@ enum Stage {
     Starting,
     /// The record is being opened, if there is none, while the prewrites are on their way.
     Prewriting,
+    /// The commit is about to follow its prewrites to these shards.
+    Following(Vec<GroupId>),
     Locking(Box<Acquire>),
     Committing,
     /// The commit request met a holder.
@@ -72,6 +75,8 @@ impl Committing {
             (_, Response::Leader { .. } | Response::Decided(_)) => return,
             (Stage::Prewriting, Response::Granted(_)) => {}
             (Stage::Prewriting, Response::Prewritten { min_commit }) => self.staging.prewritten(reply.id, min_commit),
+            // The prewrites are still waiting. Their own answers will say what is wrong.
+            (stage @ Stage::Committing, Response::NotPrewritten) => *stage = Stage::Prewriting,
             (stage @ (Stage::Prewriting | Stage::Committing), Response::Blocked { key, holder }) => {
                 txn.met_holder = true;
                 world.contention.note(&key);
@@ -213,13 +218,17 @@ impl Committing {
                         self.lock(txn, world, unheld(txn, &blocked));
                         return Ok(None);
                     }
-                    if txn.stops_at(world, Step::BeforeCommit) {
+                    if self.commit_or_stop(txn, world, Vec::new()) {
                         return Ok(FROZEN);
                     }
-                    self.send_commit(txn, world);
-                    if txn.stops_at(world, Step::CommitSent) {
-                        return Ok(FROZEN);
-                    }
+                }
+            }
+            Stage::Following(awaits) => {
+                // If it is stopped here, the primary may have forgotten the answers by the time that it goes on.
+                let awaits = std::mem::take(awaits);
+                self.stage = Stage::Prewriting;
+                if txn.stops_at(world, Step::PrewriteSent) || self.commit_or_stop(txn, world, awaits) {
+                    return Ok(FROZEN);
                 }
             }
             Stage::Committing | Stage::Settling(_) => {}
@@ -247,11 +256,19 @@ impl Committing {
             }
         }
         self.staging = Staging::new(txn, shards);
-        self.stage = Stage::Prewriting;
+        // One that may start again under a new identity must not have sent a commit.
+        let (opened, primary) = (txn.identity().opened, txn.identity().txn.primary);
+        let may_follow = opened && !self.may_restart && !txn.is_releasing(primary);
+        let awaits = if may_follow { self.staging.send_for_primary(txn, world) } else { Vec::new() };
+        self.stage = if awaits.is_empty() { Stage::Prewriting } else { Stage::Following(awaits) };
         true
     }
 
-    fn send_commit(&mut self, txn: &mut Transaction, world: &mut World) {
+    /// Sends the commit request. Returns whether a test has stopped the transaction, before that or after.
+    fn commit_or_stop(&mut self, txn: &mut Transaction, world: &mut World, awaits: Vec<GroupId>) -> bool {
+        if txn.stops_at(world, Step::BeforeCommit) {
+            return true;
+        }
         let carried = self.staging.carried.iter().map(|(shard, writes)| (*shard, stage::marked(txn, writes)));
         let carried: Vec<_> = carried.collect();
         txn.identity().carried = carried.clone();
@@ -262,11 +279,13 @@ impl Committing {
             min_commit: self.staging.min_commit,
             writes: stage::marked(txn, &self.staging.last),
             carried,
+            awaits,
             one_shot: self.one_shot,
         };
         txn.call_shard(world, commit.txn.primary, Request::Commit(commit));
         self.reading.give_up_at = world.give_up_at();
         self.stage = Stage::Committing;
+        txn.stops_at(world, Step::CommitSent)
     }
 }
 

@@ -39,6 +39,14 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    /// Before anything is sent that may leave something of it on `shard`.
+    pub fn visit(&mut self, shard: GroupId) {
+        if shard != self.txn.primary && !self.secondaries.contains(&shard) {
+            self.secondaries.push(shard);
+            self.patient.push(shard);
+        }
+    }
+
     pub fn next_seq(&mut self) -> u32 {
         self.seq += 1;
         self.seq
@@ -89,11 +97,7 @@ impl Transaction {
 
     /// Makes a call that may leave something of the identity on `shard`.
     pub fn call_shard(&mut self, world: &mut World, shard: GroupId, request: Request) -> u64 {
-        let identity = self.identity();
-        if shard != identity.txn.primary && !identity.secondaries.contains(&shard) {
-            identity.secondaries.push(shard);
-            identity.patient.push(shard);
-        }
+        self.identity().visit(shard);
         self.call(world, Target::Leader(shard), request)
     }
 

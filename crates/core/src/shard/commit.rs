@@ -25,13 +25,18 @@ impl Leader {
         if !is_open && self.turns_away(cx, txn) {
             return self.refuse_as_overloaded(from);
         }
+        let is_demoted = || self.state.table.get(txn).is_some_and(|holder| holder.demoted);
+        if !commit.carried.is_empty() && is_demoted() {
+            return self.answer(from, Response::Demoted);
+        }
+        if !commit.awaits.is_empty() {
+            return self.await_prewrites(cx, from, commit);
+        }
         let carried: Vec<_> = commit.carried.iter().map(|(shard, writes)| (*shard, carried::encode(writes))).collect();
-        if !carried.is_empty() {
-            let memory = carried.iter().map(|(_, writes)| carried::memory(writes)).sum();
-            if self.state.table.get(txn).is_some_and(|holder| holder.demoted) || !self.has_room(txn, 0, memory, false) {
-                self.demote(txn);
-                return self.answer(from, Response::Demoted);
-            }
+        let memory = carried.iter().map(|(_, writes)| carried::memory(writes)).sum();
+        if memory > 0 && !self.has_room(txn, 0, memory, false) {
+            self.demote(txn);
+            return self.answer(from, Response::Demoted);
         }
         let Some(lowest) = self.lowest_commit(start_ts) else {
             return self.wait_for_oracle(from, Request::Commit(commit));

@@ -3,6 +3,7 @@
 //! The sibling modules each add one job to [`Leader`]. All of it is dropped when the term ends.
 
 use super::Result;
+use super::awaited::Awaited;
 use super::budget::Charge;
 use super::carried::Deliveries;
 use super::ceiling::Ceiling;
@@ -43,6 +44,7 @@ pub struct Leader {
     pub deadlocks: Detector,
     pub leases: Leases,
     pub watches: Watches,
+    pub awaited: Awaited,
     pub deliveries: Deliveries,
     pub pushes: Pushes,
     pub readers: Readers,
@@ -70,6 +72,7 @@ impl Leader {
             deadlocks: Detector::default(),
             leases: Leases::new(cx.now),
             watches: Watches::default(),
+            awaited: Awaited::default(),
             deliveries: Deliveries::default(),
             pushes: Pushes::default(),
             readers: Readers::default(),
@@ -229,6 +232,7 @@ impl Leader {
         match message {
             GroupMessage::Watch { from, txns, route } => self.watched(cx, from, txns, route),
             GroupMessage::Verdicts(verdicts) => self.heard_verdicts(cx, verdicts),
+            GroupMessage::Prewritten { from, txn, min_commit } => self.heard_prewritten(cx, from, txn, min_commit),
             GroupMessage::AskResolved { from, txns, route } => {
                 self.asked_if_resolved(cx.now, from, txns, route);
                 Ok(())
@@ -258,6 +262,7 @@ impl Leader {
         self.watch(cx.now);
         self.push_min_commit(cx.now);
         self.ask_about_deliveries(cx.now);
+        self.give_up_awaiting(cx.now);
         self.repeat_probes(cx.now);
         self.tick_ceiling(cx);
         self.report(cx.now);

@@ -7,6 +7,7 @@
 //!
 //! Every replica keeps the applied [`State`]. A leader also keeps a speculative copy, which runs ahead of the log.
 
+mod awaited;
 mod budget;
 mod carried;
 mod ceiling;

@@ -32,14 +32,14 @@ impl Leader {
             }
         }
         if prewrite.start_ts < self.state.header.retention.oldest {
-            return self.answer(from, Response::TooOld);
+            return self.answer_prewrite(from, txn, Response::TooOld);
         }
         let Some(min_commit) = self.lowest_commit(prewrite.start_ts) else {
             return self.wait_for_oracle(from, Request::Prewrite(prewrite));
         };
         let Values { writes, deltas, .. } = match self.check_writes(cx, txn.id, prewrite.start_ts, &prewrite.writes)? {
             Ok(writes) => writes,
-            Err(refusal) => return self.answer(from, refusal),
+            Err(refusal) => return self.answer_prewrite(from, txn, refusal),
         };
         let memory = writes.iter().map(|write| {
             let lock = if let Target::Free(key, _) = write.row { LOCK_BYTES + key.len() } else { 0 };
@@ -62,7 +62,7 @@ impl Leader {
             self.change(txn.id, Change::Prewrite { min_commit, writes });
             self.prewrite_deltas(txn, &deltas, min_commit);
         }
-        self.answer(from, Response::Prewritten { min_commit })
+        self.answer_prewrite(from, txn, Response::Prewritten { min_commit })
     }
 
     pub fn check_writes<'a>(

@@ -157,8 +157,15 @@ impl Rig {
 
     fn commit(&mut self, txn: Txn, value: Option<&'static str>, one_shot: bool) {
         let writes = vec![Mutation { key: SEAT, value: value.map(Value::from), delta: None, held: !one_shot }];
-        let commit =
-            Commit { txn, start_ts: self.timestamp(), min_commit: Timestamp::NONE, writes, carried: vec![], one_shot };
+        let commit = Commit {
+            txn,
+            start_ts: self.timestamp(),
+            min_commit: Timestamp::NONE,
+            writes,
+            carried: vec![],
+            awaits: vec![],
+            one_shot,
+        };
         self.send(txn.id.number, Request::Commit(commit));
     }
 

@@ -51,6 +51,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
         Request::Prewrite(prewrite) => writes(shard, prewrite.start_ts, &prewrite.writes),
         Request::Commit(commit) => {
             require(commit.txn.primary == shard, "only the primary takes a commit")?;
+            at_most("shards awaited", commit.awaits.len(), map.shards.len())?;
             // Their own shards cannot refuse them after the verdict.
             for (other, carried) in &commit.carried {
                 let are_votes = *other != shard

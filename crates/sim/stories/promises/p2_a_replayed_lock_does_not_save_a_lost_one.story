@@ -25,6 +25,6 @@ cat: get seat/A1
 locks
 ---
 seat/A1: held by ann
-ann: fails (conflict)
+ann: rolled back (lease expired)
 cat: reads seat/A1=bob
 no locks

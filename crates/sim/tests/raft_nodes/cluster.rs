@@ -215,7 +215,15 @@ impl Cluster {
         let key = Bytes::from(key.to_owned());
         let writes = vec![Mutation { value: Some(key.clone()), key, delta: None, held: false }];
         let start_ts = Timestamp::from_tick(1);
-        Request::Commit(Commit { txn, start_ts, min_commit: Timestamp::NONE, writes, carried: vec![], one_shot: true })
+        Request::Commit(Commit {
+            txn,
+            start_ts,
+            min_commit: Timestamp::NONE,
+            writes,
+            carried: vec![],
+            awaits: vec![],
+            one_shot: true,
+        })
     }
 
     /// Whether the commit was acknowledged.

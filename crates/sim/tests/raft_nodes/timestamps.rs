@@ -115,6 +115,7 @@ fn no_request_from_the_future_hides_a_later_commit() {
             min_commit,
             writes: Vec::new(),
             carried: vec![],
+            awaits: vec![],
             one_shot: true,
         })
     };

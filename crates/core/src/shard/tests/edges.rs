@@ -57,6 +57,7 @@ fn a_collected_deletion_does_not_hide_a_conflict() {
             min_commit: Timestamp::NONE,
             writes,
             carried: vec![],
+            awaits: vec![],
             one_shot: false,
         }),
     );
@@ -70,8 +71,15 @@ fn an_overloaded_shard_refuses_a_commit_that_would_begin_a_transaction() {
     rig.settle();
     let commit = |rig: &mut Rig, txn: Txn, one_shot: bool| {
         let writes = vec![Mutation { key: SEAT, value: Some("ann".into()), delta: None, held: !one_shot }];
-        let commit =
-            Commit { txn, start_ts: rig.timestamp(), min_commit: Timestamp::NONE, writes, carried: vec![], one_shot };
+        let commit = Commit {
+            txn,
+            start_ts: rig.timestamp(),
+            min_commit: Timestamp::NONE,
+            writes,
+            carried: vec![],
+            awaits: vec![],
+            one_shot,
+        };
         rig.with(|shard, cx| shard.request(&Context { shed: Shed::ALL, ..*cx }, reply_to(1), Request::Commit(commit)))
             .unwrap();
         let response = only_reply(rig);

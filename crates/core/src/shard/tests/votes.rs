@@ -15,7 +15,10 @@ fn carry(rig: &mut Rig, number: u64, carried: Vec<Mutation>) -> Response {
     rig.lock(txn, Expect::Any);
     rig.settle();
     let (start_ts, min_commit, carried) = (rig.timestamp(), Timestamp::NONE, vec![(1, carried)]);
-    rig.send(1, Request::Commit(Commit { txn, start_ts, min_commit, writes: vec![], carried, one_shot: false }));
+    rig.send(
+        1,
+        Request::Commit(Commit { txn, start_ts, min_commit, writes: vec![], carried, awaits: vec![], one_shot: false }),
+    );
     only_reply(rig)
 }
 
