@@ -64,8 +64,7 @@ The simulator found the first two within 2,000 seeds.
 Changing one to three bytes in real messages, 344,107 of which still decoded, panicked nothing. That test
 was written after the checks in `consensus.rs`, and found no case that reading the source had missed.
 
-## Not built: noticing a link that loses only large packets
+## Noticing a link that loses only large packets
 
-Beats are small and have a connection of their own. Behind a link with a wrong MTU a leader keeps its followers loyal and commits nothing. A leader could step
-down when fit followers have taken no entry for a second. But a 64 MiB transaction on a slow link looks the same to it, and would then depose every leader in turn,
-for ever. Only TCP knows the difference, so the cure would carry its timeouts from the server into the node. I left it, and the manual names the limit.
+I left that at first. A leader could step down when fit followers have taken no entry for a second, but a 64 MiB transaction on a slow link looks the same to it.
+[sick-nodes.md](sick-nodes.md#large-packets) has the cure.

@@ -101,12 +101,7 @@ impl Consensus {
                 self.read_index.confirm(from, ack.round);
                 follower.last_ack = ack;
                 let prompt = io.transport.delay_of(io.now, from).is_near(io.transport.health.delay());
-                follower.probation.observe(
-                    io.now,
-                    HeartbeatAck { fit: ack.fit && prompt, ..ack },
-                    committed,
-                    self.transfer.usual_lag(),
-                );
+                follower.probation.observe(io.now, ack, prompt, committed, self.transfer.usual_lag());
                 let stuck = std::mem::replace(&mut follower.matched_at_heartbeat, matched) == matched;
                 let progress = self.raft.mut_prs().get_mut(from).expect("it is a member");
                 if ack.lost {

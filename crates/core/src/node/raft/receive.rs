@@ -70,6 +70,7 @@ impl Consensus {
                     round,
                     lost: self.log_end().index < matched,
                     fit: self.is_fit(io),
+                    resting: self.transfer.is_resting(io.now),
                     applied: self.execution.applied.unwrap_or(0),
                     needs_snapshot: self.execution.applied.is_none(),
                     members: self.members.durable_index(&io.wal),

@@ -125,7 +125,8 @@ impl Consensus {
     fn wanted_transfer(&self, io: &Io) -> Option<(NodeId, Reason)> {
         let delay = |follower: &Follower| io.transport.delay_of(io.now, follower.id);
         let least = self.transferees(io).map(delay).min()?;
-        let best = self.transferees(io).find(|follower| !delay(follower).is_far_above(least))?;
+        let prompt = || self.transferees(io).filter(move |follower| !delay(follower).is_far_above(least));
+        let best = prompt().find(|follower| !follower.last_ack.resting).or_else(|| prompt().next())?;
         let tried = io.now >= io.next_transfer_at && best.probation.is_over(io.now);
         let preferred = io.map.replicas(self.group).first() == Some(&best.id);
         let reasons = [

@@ -24,6 +24,10 @@ const INTERVAL: u64 = 5_000 * MS;
 /// For a preferred replica that doubles, this often at most, whenever the lead comes back within it.
 const MAX_DOUBLINGS: u32 = 3;
 
+/// A replica that is too slow to lead again within this time rests before it asks for the group back: for two
+/// [`INTERVAL`]s, and twice as long at each further relapse.
+const RELAPSE: u64 = 60_000 * MS;
+
 /// How long the leader waits for answers that are on their way.
 const DRAIN: u64 = ELECTION_TIMEOUT / 3;
 
@@ -72,9 +76,10 @@ pub(super) struct Probation {
 }
 
 impl Probation {
-    pub fn observe(&mut self, now: u64, ack: HeartbeatAck, committed: u64, usual_lag: u64) {
+    /// `prompt`: its node is not much slower than the leader's.
+    pub fn observe(&mut self, now: u64, ack: HeartbeatAck, prompt: bool, committed: u64, usual_lag: u64) {
         let keeps_up = ack.applied >= self.awaited.0 || now <= self.awaited.1 + usual_lag;
-        self.since = (ack.fit && keeps_up).then(|| self.since.unwrap_or(now));
+        self.since = (ack.fit && !ack.resting && prompt && keeps_up).then(|| self.since.unwrap_or(now));
         if ack.applied >= self.awaited.0 {
             self.awaited = (committed, now);
         }
@@ -103,6 +108,8 @@ pub(super) struct Transfer {
     began_at: Option<u64>,
     /// How many in a row have not lasted.
     failures: u32,
+    /// Its relapses in a row, and when its last rest ends.
+    rest: Option<(u32, u64)>,
     /// The term that the last transferee stood in.
     transferees_term: u64,
     /// The last entry that was timed, and since when if it has not committed.
@@ -131,7 +138,17 @@ impl Transfer {
     }
 
     pub fn begin(&mut self, now: u64, to: NodeId, why: Reason) {
+        if why == Reason::Slow {
+            let relapses = self.rest.filter(|(_, until)| now < until + RELAPSE).map_or(0, |(count, _)| count + 1);
+            let rest = if relapses == 0 { 0 } else { INTERVAL << relapses.min(MAX_DOUBLINGS + 1) };
+            self.rest = Some((relapses, now + rest));
+        }
         (self.under_way, self.began_at) = (Some(UnderWay { to, why, since: now, invited: false }), Some(now));
+    }
+
+    /// Whether it should get the group only in an emergency.
+    pub fn is_resting(&self, now: u64) -> bool {
+        self.rest.is_some_and(|(_, until)| now < until)
     }
 
     /// The transferee, once, when it is time to ask it to stand in `term`.

@@ -230,6 +230,8 @@ pub(in crate::node) struct HeartbeatAck {
     pub lost: bool,
     /// It could serve at once.
     pub fit: bool,
+    /// It has been too slow to lead several times lately.
+    pub resting: bool,
     /// The last entry that it has applied.
     pub applied: u64,
     /// It has no usable store.
