@@ -69,6 +69,7 @@ impl Leader {
         }
         let mut pins = Pins::of(snapshots.into_iter());
         pins.keep_from(*young_from);
+        pins.sequence = self.max_read_ts.0;
         if *young_from != Timestamp::NONE {
             self.out.send(Output::Group(META, Route::Leader, GroupMessage::Pins { from: self.id, pins, unresolved }));
         }
