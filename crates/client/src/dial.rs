@@ -155,7 +155,7 @@ async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl serde::Seri
 pub(crate) struct Frames {
     reader: ReadHalf<Box<dyn Stream>>,
     buffer: Vec<u8>,
-    /// How many the node has.
+    /// How many of its reactors the node wants calls spread over.
     pub reactors: usize,
 }
 

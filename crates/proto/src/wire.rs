@@ -30,7 +30,8 @@ pub struct Hello {
     pub callee: Option<(NodeId, String)>,
     pub purpose: Purpose,
     /// From the side that dials: the node's reactor that should have the connection, modulo their number. From the node:
-    /// that number. Any reactor takes any message, but one for a group of another costs a hop between threads.
+    /// how many a client should spread its calls over.
+    /// Any reactor takes any message, but one for a group of another costs a hop between threads.
     pub reactor: u8,
     /// From a node that was dialled, and now closes the connection.
     pub refusal: Option<Refusal>,
@@ -67,11 +68,15 @@ impl Hello {
     }
 }
 
-pub const MAX_REACTORS: usize = 64;
+pub const MAX_REACTORS: usize = 65;
+
+/// On a node with this many reactors the first has no shard, and is free to serve clients' sockets for the others.
+pub const REACTORS_WITH_FRONT: usize = 5;
 
 /// The reactor that runs `group` on a node that has so many.
 pub fn reactor_of(group: GroupId, reactors: usize) -> usize {
-    if group == META { 0 } else { group as usize % reactors }
+    let front = usize::from(reactors >= REACTORS_WITH_FRONT);
+    if group == META { 0 } else { front + group as usize % (reactors - front) }
 }
 
 /// What a client connects for. A node keeps room for the later ones when the earlier ones have filled theirs.

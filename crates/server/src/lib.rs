@@ -14,6 +14,7 @@ mod intake;
 mod link;
 pub mod logging;
 mod mailbox;
+mod mailed_calls;
 mod metrics;
 mod peers;
 mod reactor;

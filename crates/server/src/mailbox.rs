@@ -6,21 +6,22 @@
 //! sleeper, so one of them sees the other. A reactor that is awake is thus told without a system call.
 
 use crate::callers::Connection;
+use crate::mailed_calls::MailedCall;
 use crate::metrics::Probe;
 use leasehold_core::node::Mail;
 use leasehold_proto::{NodeId, Notice};
 use mio::{Events, Poll, Token, Waker};
-use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-/// Past this, what came from the network or is bound for it is dropped, as the network may.
+/// Past this, what came from other nodes is dropped, as the network may.
 const MAX_BYTES: usize = 64 << 20;
 
 pub enum Letter {
     Mail(Mail),
+    Call(MailedCall),
     /// For one of the receiver's connections.
     Notice(u64, Notice),
     Broadcast(Notice),
@@ -38,7 +39,6 @@ impl Letter {
         let size = match self {
             Letter::Mail(Mail::Call(_, call)) => postcard::experimental::serialized_size(call),
             Letter::Mail(Mail::Peer(message)) => postcard::experimental::serialized_size(message),
-            Letter::Notice(_, notice) => postcard::experimental::serialized_size(notice),
             Letter::Mail(Mail::Sibling(sibling)) => Ok(sibling.droppable_bytes()?),
             Letter::Probe(_) => Ok(0),
             _ => return None,
@@ -49,7 +49,7 @@ impl Letter {
 
 #[derive(Default)]
 struct Queue {
-    letters: VecDeque<(Letter, usize)>,
+    letters: Vec<Letter>,
     bytes: usize,
 }
 
@@ -80,7 +80,7 @@ impl Mailbox {
                 Some(_) if queue.bytes > MAX_BYTES => {}
                 bytes => {
                     queue.bytes += bytes.unwrap_or(0);
-                    queue.letters.push_back((letter, bytes.unwrap_or(0)));
+                    queue.letters.push(letter);
                 }
             }
         }
@@ -88,11 +88,11 @@ impl Mailbox {
         self.wake();
     }
 
-    pub fn take(&self) -> Option<Letter> {
+    /// Moves all letters into `empty`.
+    pub fn take(&self, empty: &mut Vec<Letter>) {
         let mut queue = self.queue();
-        let (letter, bytes) = queue.letters.pop_front()?;
-        queue.bytes -= bytes;
-        Some(letter)
+        std::mem::swap(&mut queue.letters, empty);
+        queue.bytes = 0;
     }
 
     /// To be called after leaving the news where the reactor looks for it.

@@ -9,6 +9,7 @@ use crate::hold_ups::HoldUps;
 use crate::intake::Intake;
 use crate::logging;
 use crate::mailbox::{Letter, Mailbox};
+use crate::mailed_calls::MailedCalls;
 use crate::metrics::Report;
 use crate::peers::{self, Peers};
 use crate::shared::{MAILBOX, Shared};
@@ -24,8 +25,8 @@ use std::time::Duration;
 const LISTENER: Token = Token(0);
 const SWEEP_MICROS: u64 = 200_000;
 const SLOW_ROUND_MICROS: u64 = 150_000;
-/// How long letters may be served in one round.
-const LETTERS_MICROS: u64 = 2_000;
+/// How long calls from other reactors may be served in one round.
+const MAILED_CALLS_MICROS: u64 = 2_000;
 const TRANSFER_MICROS: u64 = 2_000_000;
 /// After the leaders have been transferred, clients still have to hear of the new ones.
 const LINGER_MICROS: u64 = 100_000;
@@ -39,6 +40,8 @@ pub struct Reactor {
     callers: Callers,
     peers: Peers,
     intake: Intake,
+    inbox: Vec<Letter>,
+    mailed: MailedCalls,
     admission: Admission,
     outputs: Outputs,
     /// This round's letters, for each reactor.
@@ -65,6 +68,8 @@ impl Reactor {
             callers: Callers::new(number, shared.clone(), poll.registry().try_clone()?),
             peers: Peers::new(settings.routes.clone(), settings.tls.clone(), poll.registry().try_clone()?),
             intake: Intake { node, ahead },
+            inbox: Vec::new(),
+            mailed: MailedCalls::default(),
             admission: Admission::default(),
             outputs: Outputs::default(),
             letters: shared.mailboxes.iter().map(|_| Vec::new()).collect(),
@@ -83,7 +88,7 @@ impl Reactor {
         let mut hold_ups = HoldUps::new(clock.now());
         loop {
             let rested_from = clock.now();
-            let busy = accepting || self.callers.has_work();
+            let busy = accepting || self.callers.has_work() || !self.mailed.is_empty();
             let idle = if busy { 0 } else { due.min(next_sweep).saturating_sub(rested_from) };
             mailbox.wait(&mut self.poll, &mut events, Duration::from_micros(idle))?;
 
@@ -100,6 +105,7 @@ impl Reactor {
             accepting = accepting && self.listener.as_ref().is_some_and(|listener| self.callers.accept(listener));
             self.callers.serve(&mut self.intake);
             self.read_letters(mailbox);
+            self.serve_mailed_calls();
             let node = &mut self.intake.node;
             node.synced(clock.now(), shared.synced());
             due = node.poll(clock.now(), &mut self.outputs);
@@ -130,22 +136,38 @@ impl Reactor {
 
     fn read_letters(&mut self, mailbox: &Mailbox) {
         let clock = self.shared.clock;
-        let deadline = clock.now() + LETTERS_MICROS;
-        while let Some(letter) = mailbox.take() {
-            let now = clock.now();
+        mailbox.take(&mut self.inbox);
+        let (mut inbox, now) = (std::mem::take(&mut self.inbox), clock.now());
+        for letter in inbox.drain(..) {
             match letter {
                 Letter::Mail(mail) => self.intake.mail(now, mail),
+                Letter::Call(it) if it.is_urgent() => self.intake.call(now, it.connection, it.call),
+                Letter::Call(call) => self.mailed.push(call),
                 Letter::Notice(id, notice) => self.callers.notify(id, now, notice),
                 Letter::Broadcast(notice) => self.callers.broadcast(&notice),
                 Letter::Connection(connection) => self.callers.adopt(*connection),
-                Letter::ClientClosed(id) => self.intake.node.closed(now, id),
+                Letter::ClientClosed(id) => {
+                    self.mailed.close(id).into_iter().for_each(|last| self.intake.call(now, id, last.call));
+                    self.intake.node.closed(now, id);
+                }
                 // After the sockets, and so after what the peer sent before it died.
                 Letter::PeerClosed(peer) => self.intake.node.peer_closed(now, peer),
                 Letter::PeerAppeared(peer) => self.peers.appeared(peer),
                 Letter::Probe(probe) => _ = probe.send(self.report()),
             }
+        }
+        self.inbox = inbox;
+    }
+
+    fn serve_mailed_calls(&mut self) {
+        let clock = self.shared.clock;
+        let deadline = clock.now() + MAILED_CALLS_MICROS;
+        while let Some(mailed) = self.mailed.pop() {
+            let now = clock.now();
+            self.callers.note_wait(now - mailed.arrived);
+            self.intake.call(now, mailed.connection, mailed.call);
             if now > deadline {
-                return mailbox.wake();
+                return;
             }
         }
     }

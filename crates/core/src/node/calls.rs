@@ -13,8 +13,7 @@ impl Node {
     /// A client's call. `connection` is below `1 << 32`, and not used again while the node runs.
     pub fn call(&mut self, micros: u64, connection: u64, call: Call) {
         self.advance(micros);
-        let owner = self.io.place.of_call(&call);
-        if owner != self.reactor() {
+        if let Some(owner) = self.other_reactor_for(&call) {
             return self.io.outputs.mail.push((owner, Mail::Call(connection, call)));
         }
         let Call { id, group, relay, issued, request } = call;

@@ -92,7 +92,7 @@ impl Place {
         Some(self.number + 1).filter(|&next| next < self.reactors)
     }
 
-    pub fn of_call(self, call: &Call) -> usize {
+    fn of_call(self, call: &Call) -> usize {
         match call.request {
             Request::Map | Request::Timestamp => self.number,
             Request::Status | Request::Command(_) => 0,
@@ -123,6 +123,11 @@ impl Node {
     /// Its number among its node's reactors.
     pub fn reactor(&self) -> usize {
         self.io.place.number
+    }
+
+    /// The reactor that serves the call, unless that is this one.
+    pub fn other_reactor_for(&self, call: &Call) -> Option<usize> {
+        Some(self.io.place.of_call(call)).filter(|&owner| owner != self.reactor())
     }
 
     pub fn mail(&mut self, micros: u64, mail: Mail) {

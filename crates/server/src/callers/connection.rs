@@ -3,9 +3,12 @@
 //! Invariant: nothing reaches the node before a matching hello, a peer's message only under a node's certificate, and
 //! a client's call only if its certificate allows it.
 
+use super::PAUSE_BYTES;
 use crate::frames::Limit;
 use crate::intake::Intake;
 use crate::link::Link;
+use crate::mailbox::Letter;
+use crate::mailed_calls::{MailedCall, Outstanding};
 use crate::stopwatch::Stopwatch;
 use leasehold_proto::{Call, NodeId, Notice, Reply, Response};
 use std::collections::VecDeque;
@@ -44,7 +47,8 @@ pub struct Connection {
     pub ready: bool,
     /// It is in `Callers::dirty`.
     pub dirty: bool,
-    /// It waits for its replies to drain.
+    outstanding: Outstanding,
+    /// It waits for its replies to drain, or for other reactors to serve its calls.
     pub paused: bool,
     /// It has sent something since the last sweep.
     pub heard: bool,
@@ -64,6 +68,7 @@ impl Connection {
             arrived: now,
             ready: false,
             dirty: false,
+            outstanding: Outstanding::default(),
             paused: false,
             heard: false,
             counted: 0,
@@ -71,7 +76,14 @@ impl Connection {
     }
 
     /// Hands the node the next frame that has been read, if there is a whole one.
-    pub fn deliver(&mut self, id: u64, now: u64, intake: &mut Intake, stopwatch: &mut Stopwatch) -> io::Result<bool> {
+    pub fn deliver(
+        &mut self,
+        id: u64,
+        now: u64,
+        intake: &mut Intake,
+        stopwatch: &mut Stopwatch,
+        letters: &mut Vec<(usize, Letter)>,
+    ) -> io::Result<bool> {
         match self.kind {
             Kind::Stranger { .. } => return Ok(false),
             Kind::Peer(_) => {
@@ -79,6 +91,7 @@ impl Connection {
                 intake.peer(now, message);
             }
             Kind::Client => {
+                let unread = self.link.buffered();
                 let Some(mut call) = self.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
                 if let Err(why) = self.link.access().admit(&mut call.request) {
                     self.forbid(&call, why);
@@ -86,7 +99,14 @@ impl Connection {
                 }
                 call.request.sent_from(self.from);
                 stopwatch.start(id, &call, now);
-                intake.call(now, id, call);
+                match intake.node.other_reactor_for(&call) {
+                    None => intake.call(now, id, call),
+                    Some(reactor) => {
+                        let _charge = self.outstanding.charge(unread - self.link.buffered());
+                        let mailed = MailedCall { connection: id, call, arrived: self.arrived, _charge };
+                        letters.push((reactor, Letter::Call(mailed)));
+                    }
+                }
             }
         }
         Ok(true)
@@ -104,6 +124,11 @@ impl Connection {
         }));
     }
 
+    /// Whether it should not be read from.
+    pub fn is_backed_up(&self) -> bool {
+        self.link.unsent() > PAUSE_BYTES || self.outstanding.bytes() > PAUSE_BYTES
+    }
+
     pub fn mark_ready(&mut self, id: u64, ready: &mut [VecDeque<u64>]) {
         if !std::mem::replace(&mut self.ready, true) {
             ready[self.class as usize].push_back(id);
@@ -117,7 +142,7 @@ impl Connection {
     }
 
     pub fn recount(&mut self, total: &mut usize) {
-        let now = self.link.buffered();
+        let now = self.link.buffered() + self.outstanding.bytes();
         *total = *total - std::mem::replace(&mut self.counted, now) + now;
     }
 }

@@ -8,7 +8,11 @@ use crate::shared::Shared;
 use leasehold_core::node::Node;
 use leasehold_net::Role;
 use leasehold_proto::NodeId;
-use leasehold_proto::wire::{Hello, Lane, Purpose, Refusal};
+use leasehold_proto::wire::{Hello, Lane, Purpose, REACTORS_WITH_FRONT, Refusal};
+
+/// Up to this many clients' connections, replies from all shards share packets often enough to pay for the way through the
+/// front reactor. Later clients connect to each shard's own.
+const FRONT_CONNECTIONS: usize = 128;
 
 pub struct Seat {
     pub kind: Kind,
@@ -29,7 +33,7 @@ impl Greeter<'_> {
         });
         link.push(&Hello {
             refusal: seat.as_ref().err().cloned(),
-            reactor: settings.reactors as u8,
+            reactor: self.reactors_for_clients(),
             ..hello(node, Lane::Work)
         });
         if let Ok(Seat { kind: Kind::Peer(peer), .. }) = seat
@@ -65,6 +69,11 @@ impl Greeter<'_> {
             return Err(Refusal::Full);
         }
         Ok((Kind::Client, if theirs.lane == Lane::Pulse { Class::ClientPulse } else { Class::Client }))
+    }
+
+    fn reactors_for_clients(&self) -> u8 {
+        let reactors = self.0.settings.reactors;
+        if reactors >= REACTORS_WITH_FRONT && self.0.room().clients() <= FRONT_CONNECTIONS { 1 } else { reactors as u8 }
     }
 
     /// A node that is empty, or has been removed and added again, learns its number from those who dial its address.

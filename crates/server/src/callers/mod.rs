@@ -48,7 +48,7 @@ const ROUND_MICROS: u64 = 2_000;
 /// How long one connection may be served before the next in line.
 const TURN_MICROS: u64 = 500;
 const READ_BYTES: usize = 256 << 10;
-/// A client is not read from while this much waits to be sent to it.
+/// A client is not read from while this much waits to be sent to it, or to be served for it by other reactors.
 const PAUSE_BYTES: usize = 4 << 20;
 /// Past this, its reads are refused instead of answered.
 const REFUSE_BYTES: usize = 32 << 20;
@@ -105,6 +105,11 @@ impl Callers {
     /// Whether another round is due without waiting for a socket.
     pub fn has_work(&self) -> bool {
         !self.letters.is_empty() || self.ready.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// For a call that another reactor has read.
+    pub fn note_wait(&mut self, micros: u64) {
+        self.waits = (self.waits.0 + 1, self.waits.1 + micros);
     }
 
     /// How long the calls that were served since this was last asked had waited, on average over the turns.
@@ -213,16 +218,20 @@ impl Callers {
             connection.dirty = false;
             let flushed = connection.link.flush();
             connection.recount(&mut self.buffered);
-            if connection.paused && connection.link.unsent() <= PAUSE_BYTES {
+            if connection.paused && !connection.is_backed_up() {
                 // It has waited for itself, and not for the loop.
                 let now = self.clock.now();
                 (connection.paused, connection.readable_since, connection.arrived) = (false, now, now);
                 connection.mark_ready(id, &mut self.ready);
+            } else if connection.paused && connection.link.unsent() == 0 {
+                // No event will say when the other reactors have caught up.
+                connection.mark_dirty(id, &mut self.dirty);
             }
             if let Err(error) = flushed {
                 self.close(id, &error);
             }
         }
+        dirty.append(&mut self.dirty);
         self.dirty = dirty;
         self.enforce_budget();
     }
@@ -317,14 +326,15 @@ impl Callers {
         if connection.class == Class::Stranger {
             return self.greet(id, &intake.node);
         }
-        connection.paused = connection.link.unsent() > PAUSE_BYTES;
+        connection.paused = connection.is_backed_up();
         if connection.paused {
+            connection.mark_dirty(id, &mut self.dirty);
             return Ok(());
         }
         let (start, mut filled, mut served) = (self.clock.now(), false, false);
         let mut now = start;
         let unfinished = loop {
-            if connection.deliver(id, now, intake, &mut self.stopwatch)? {
+            if connection.deliver(id, now, intake, &mut self.stopwatch, &mut self.letters)? {
                 (served, now) = (true, self.clock.now());
                 if now > start + TURN_MICROS {
                     break true;

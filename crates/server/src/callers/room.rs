@@ -33,6 +33,10 @@ impl Room {
         oldest
     }
 
+    pub fn clients(&self) -> usize {
+        self.clients
+    }
+
     pub fn seat_peer(&mut self, id: u64) {
         self.strangers.remove(&id);
         self.peers += 1;

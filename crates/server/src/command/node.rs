@@ -9,7 +9,7 @@ use leasehold_core::node::{Config, Node, Tuning};
 use leasehold_core::shard::{LockBudget, TableTuning};
 use leasehold_flags as flags;
 use leasehold_net::{Role, Routes, Tls};
-use leasehold_proto::wire::MAX_REACTORS;
+use leasehold_proto::wire::{MAX_REACTORS, REACTORS_WITH_FRONT};
 use leasehold_store::DataFolder;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use socket2::{Domain, Socket, Type};
@@ -140,7 +140,9 @@ fn run_all(shared: &Shared, mut reactors: Vec<Reactor>) {
 }
 
 fn reactors(cores: usize) -> usize {
-    (cores / CORES_FOR_EACH_REACTOR).clamp(1, MAX_REACTORS)
+    // A power of two shares no factor with three, the period in which shards' leaders go round the nodes.
+    let for_shards = 1 << (cores / CORES_FOR_EACH_REACTOR).clamp(1, MAX_REACTORS).ilog2();
+    for_shards + usize::from(for_shards + 1 >= REACTORS_WITH_FRONT)
 }
 
 fn config(args: &Args, address: &str, reactors: usize) -> Config {

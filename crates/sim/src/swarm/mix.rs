@@ -163,7 +163,7 @@ impl Mix {
             latency: pick(rng, &[(50, 200), (200, 2 * MS), (100, 5 * MS)]),
             sync: pick(rng, &[(100, 400), (300, 3 * MS), (MS, 12 * MS)]),
             store_lag: pick(rng, &[0, 0, MS, 20 * MS]),
-            reactors: 3,
+            reactors: leasehold_proto::wire::REACTORS_WITH_FRONT as u64,
             round: pick(rng, &[0, 100, 2 * MS]),
             drift: pick(rng, &[0, 100, 1_000]),
         };

@@ -1,0 +1,108 @@
+//! Clients' calls that one reactor has read for another.
+//!
+//! Invariant: a connection's calls stay in order, and cost it their memory until they are served.
+//!
+//! Connections take turns, as they do at the sockets, so one client's backlog delays only that client.
+
+use leasehold_proto::{Call, Request};
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// The memory that one connection's calls take in other reactors.
+#[derive(Default)]
+pub struct Outstanding(Arc<AtomicUsize>);
+
+impl Outstanding {
+    pub fn bytes(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    pub fn charge(&self, frame_bytes: usize) -> Charge {
+        let bytes = frame_bytes + size_of::<MailedCall>();
+        self.0.fetch_add(bytes, Relaxed);
+        Charge(self.0.clone(), bytes)
+    }
+}
+
+pub struct Charge(Arc<AtomicUsize>, usize);
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+pub struct MailedCall {
+    pub connection: u64,
+    pub call: Call,
+    /// When it reached the node.
+    pub arrived: u64,
+    pub _charge: Charge,
+}
+
+impl MailedCall {
+    /// A backlog of work must not delay these.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.call.request, Request::Heartbeat(_) | Request::Probe)
+    }
+}
+
+#[derive(Default)]
+pub struct MailedCalls {
+    /// A queue is kept while it is empty, until its connection closes.
+    queues: FxHashMap<u64, VecDeque<MailedCall>>,
+    /// The connections whose queues are not empty.
+    turns: VecDeque<u64>,
+}
+
+impl MailedCalls {
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
+    pub fn push(&mut self, call: MailedCall) {
+        let queue = self.queues.entry(call.connection).or_default();
+        if queue.is_empty() {
+            self.turns.push_back(call.connection);
+        }
+        queue.push_back(call);
+    }
+
+    pub fn pop(&mut self) -> Option<MailedCall> {
+        let connection = self.turns.pop_front()?;
+        let queue = self.queues.get_mut(&connection).expect("it has a turn");
+        let call = queue.pop_front();
+        if queue.is_empty() {
+            queue.shrink_to(16);
+        } else {
+            self.turns.push_back(connection);
+        }
+        call
+    }
+
+    /// Returns what the connection sent before it closed, and is still here.
+    pub fn close(&mut self, connection: u64) -> VecDeque<MailedCall> {
+        self.turns.retain(|&other| other != connection);
+        self.queues.remove(&connection).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_take_turns_and_pay_until_their_calls_are_served() {
+        let (mut calls, outstanding) = (MailedCalls::default(), Outstanding::default());
+        for (connection, id) in [(1, 10), (1, 11), (1, 12), (2, 20), (3, 30), (2, 21)] {
+            let call = Call::new(id, 0, Request::Activity);
+            calls.push(MailedCall { connection, call, arrived: 0, _charge: outstanding.charge(100) });
+        }
+        assert!(outstanding.bytes() > 600);
+        assert_eq!(calls.close(3).len(), 1);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| Some(calls.pop()?.call.id))), [10, 20, 11, 21, 12]);
+        assert_eq!((calls.is_empty(), outstanding.bytes()), (true, 0));
+    }
+}
