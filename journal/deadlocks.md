@@ -1,0 +1,42 @@
+# Breaking deadlocks as they form
+
+## The problem
+
+Each shard sent the meta group all its waits older than 100 ms, every 100 ms, and a wait counted once two reports in a
+row had it. So a cycle took about 300 ms to break, even on one shard, and every client queued behind it. The reports
+listed each waiter that held a lock, so they grew with a hot row's queue.
+
+## Where to look for the cycle
+
+The hard part is that a row's shard knows who holds the row, but not where that holder waits. These were weighed on paper,
+and only the last was built.
+
+| Design | Why not, or why |
+|---|---|
+| Report each wait to the meta group at once | Each handoff changes the edge of every waiter in the queue. With rows as nodes of the graph that goes away, but making up for a lost report still means sending all of them again. |
+| Report only contended holders, and let the meta group ask for their waits | The meta group must tell every shard with waiters about every contended row, at the rate of handoffs. |
+| Chase edges backwards, through the shards at which a waiter holds locks | When a hot row's holder waits, the probe fans out to its whole queue. |
+| Ask the holder's coordinator where it waits | A new leader does not know the holder's connection, so it needs a second mechanism after an election. |
+| Chase edges forwards, with the primary as the place that knows where a transaction waits | A wait costs two messages and a probe when it begins. A handoff costs none. The meta group has no part. |
+
+Two waits can close a cycle at the same moment, each probe arriving before the other wait is known. So a probe sets out only
+once the waiter's primary has noted its wait. A search that stays on the shard runs first, without that round trip.
+
+Lost messages are the remaining way for traffic to grow. Acknowledgements would need a retry for each waiter. Instead a shard
+repeats, every 100 ms, the stalest wait behind each holder, and 64 at most. A unit test counts the same number of probes over 2 s
+for 3 waiters as for 3,000. The price: if a message about one of N waiters for a row is lost, and not by an election, a cycle
+through it can last N tenths of a second.
+
+## Which request fails
+
+Eight clients lock A and then B, and one locks B and then A. It stands at the back of A's line, and A's holder waits for B.
+
+- Failing the reversed one costs a single deadlock. But tried again it goes to the back of the line and meets the next
+  holder in the same way, so it never commits. Failing the youngest does just that, since a retry is always the youngest.
+- Failing the holder of A, and moving the reversed one to the front, costs a single deadlock and starves nobody. But waiters
+  are served in order, and that is a promise.
+- So the one that had the fewest ahead of it when it joined its line fails. Each of the six that are ahead of the reversed one then
+  gets A, closes the cycle and fails in turn. A cycle must therefore cost well under one transaction's time.
+
+The count at joining never changes, so two probes that go round one cycle pick the same request. One ahead counts as none,
+which leaves the youngest as the victim where there is no line to speak of.
