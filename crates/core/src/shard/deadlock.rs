@@ -229,7 +229,7 @@ impl Leader {
             && let Some(waiter) = self.queues.leave(wait.txn)
         {
             self.counters.deadlocks += 1;
-            self.out.reply(waiter.reply, Response::Deadlock);
+            self.out.reply_now(waiter.reply, Response::Deadlock);
         }
     }
 }
