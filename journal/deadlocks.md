@@ -40,3 +40,19 @@ Eight clients lock A and then B, and one locks B and then A. It stands at the ba
 
 The count at joining never changes, so two probes that go round one cycle pick the same request. One ahead counts as none,
 which leaves the youngest as the victim where there is no line to speak of.
+
+## Measured
+
+`leasehold bench handoff --nodes 3 --shards 12 --secs 24 --case deadlock,reverse-order`, release builds, on two 8-core EPYC VMs whose
+hosts were busy: the rate without reversals drifted between 170 and 620 a second. Three runs on each VM, the builds taking turns.
+Each cell has the median and the range of six runs. A cycle's time is the slowest of a run's twelve.
+
+| Build | One shard, ms | Across shards, ms | Rate with 1% reversed, one shard | Across shards |
+|---|---|---|---|---|
+| Reports to the meta group (97b9c03) | 316 (310–323) | 328 (319–334) | 0.16 (0.09–0.18) | 0.22 (0.11–0.32) |
+| Edge chasing | 1.9 (0.8–5.4) | 2.4 (1.3–6.1) | 0.91 (0.74–0.99) | 0.93 (0.78–1.06) |
+| And the victim is told without a ReadIndex round | 1.0 (0.5–3.2) | 2.3 (1.1–5.6) | 0.95 (0.80–1.04) | 0.94 (0.85–0.99) |
+
+The first build is older than the others in more than its detector, but the ratios are of each build to itself. Four of the last row's
+twelve ratios were under 0.9, all on the VM that lost more time to its host. The ratios' noise is larger than the last step's gain, which is clear only in
+the time on one shard. What is left is the seven failed calls for each reversal.

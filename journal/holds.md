@@ -58,3 +58,16 @@ builds an ordered index, in steps, when it is first asked, and keeps it for its 
   its start timestamp in `detach`, not at its resumer's first read.
 - Of 16 planted bugs, 600 seeds caught 13. A late heartbeat, a late copy of a detach and a probe that is never repeated were caught
   only by stories.
+
+## Measured
+
+`leasehold bench handoff --nodes 3 --shards 12 --case detached,aborted,seat-map`, a release build, three runs on each of two 8-core EPYC VMs.
+
+| | Range of six runs |
+|---|---|
+| `detach` of a checkout on three shards, p50 | 1.1–1.6 ms |
+| `resume`, p50 | 1.0–1.4 ms |
+| From the end of `ttl` to the next buyer's grant, worst of three | 9–20 ms |
+| From an abort at the primary alone to the next grant, worst of 20 | 62–67 ms, of which 50 are the wait before a watch starts. `leasehold abort` tells every shard itself. |
+| `held` of 100 keys, beside 100,000 other locks on the shard, p50 | 0.5–1.1 ms, the same as a scan of 100 rows |
+| The first `held`, which builds the index | 52–81 ms |
