@@ -1,0 +1,93 @@
+# A reactor for every few cores
+
+## The problem
+
+A node was one loop that lent shards to workers ([shifts.md](shifts.md)) and sockets to writer threads, and all of them polled
+before they slept. At 30,000 transactions a second that was 53-58 `sched_yield` calls for each, and lending a shard's state touched
+most of `Replica`. Without any helper, one thread carried a sale night of about 15,000 a second (p50 11 ms, 225 µs).
+
+Unless it says otherwise, a figure is **one run** of 6 s on a 32-core virtual machine that ran nothing else, with three nodes, 12 shards, a
+million accounts, no cuts and the data on tmpfs. CPU is all three nodes', for each transaction. Each series had a machine of its own,
+so compare only within one. I had few turns on such a machine, and chose many variants over repeats.
+
+## What was built
+
+Each *reactor* is a whole `Node` value that has only some of the groups. That needed little of the core: a rule for who owns a
+message, mail between reactors, and one mutex around the disk. The first reactor alone decides who the node is.
+
+One trap: the doubt about an old disk must be in the node's *first* WAL write. If each reactor wrote its own, the first one's sync
+would move the synced-position marker, and a crash then would leave another's replicas trusted. So the others start with nothing,
+and the first writes their records before it mails them.
+
+## Where the sockets go
+
+| Shape | Clients' sockets | Peers' sockets |
+|---|---|---|
+| Direct | One connection for each reactor | The same |
+| Shared | All on the first reactor, which has shards too | One for each reactor |
+| Front | All on a reactor that has no shards | One for each reactor |
+
+First series, on a prototype with the old lock table and protocol:
+
+| Checkout p50 / p99 ms; CPU µs | 30,000/s | 60,000/s |
+|---|---|---|
+| 46b102b | 6.7 / 15.3; 375 | 11.5 / 97; 230 |
+| Direct, 2 reactors | 9.5 / 19.8; 226 | |
+| Direct, 4 | 5.3 / 14.8; 388 | 87 / 205; 169 |
+| Direct, 4, sleeping until 400 µs after a round began | 8.2 / 13.1; 319 | |
+| Direct, 8 | | 16.8 / 44; 235 |
+| Shared, 4 | 8.7 / 15.2; 325 | 25 / 53; 169 |
+| Front and 4 | 5.4 / 10.8; 429 | 16.4 / 33; 203 |
+
+The host took 140 s of processor time during the four runs at 60,000, and 12 s during 46b102b's. Second series, with the new lock table, votes and
+ceiling reads. \* marks jemalloc never returning memory.
+
+| | 30,000/s | 60,000/s |
+|---|---|---|
+| Direct, 2\* | 8.6 / 15.7; 231 | 18% refused; 145 |
+| Direct, 4 | 4.6 / 7.6; 410\* | 16.8 / 39.5; 236 |
+| Direct, 4, with huge pages\* | | 10.7 / 30.2; 228 |
+| Direct, 4, sleeping until 300 µs\* (a busy host) | | 44 / 102; 198 |
+| Front and 4 | | **10.2 / 18.1**; 237 |
+
+`checkout --clients 256 --coordinators 4`, on 14 cores with the driver, on disk, for 2-3 s:
+
+| Commits a second; CPU µs | First series | Second |
+|---|---|---|
+| 46b102b | 32,200; 241 | |
+| 1 reactor | 29,800; 127 | 33,200; 113 |
+| Direct, 2 | **40,600**; 168 | **44,200**; 155 |
+| Shared, 2 | | 36,800; 172 |
+| Direct, 4 | 24,500; 322 | 33,200; 260 |
+| Shared, 4 | 27,600; 296 | |
+| Front and 2 | 34,300; 229 | |
+
+So there is one reactor for every 7 cores, and a front from four of them on. A front can make only so many writes, and with hundreds of
+connections nothing shares a packet anyway, so after 128 the node tells clients to connect directly. I did not measure that threshold.
+All three shapes are the same code with another number in the hello, which is why no loser had to be removed.
+
+A fourth shape, with the peers' sockets on the front too, would have needed no table of links for each reactor. I could only try it on a
+machine with a load of 30-60. It was slower in all three pairs (11,300, 20,800 and 56,300 commits a second against 32,300, 32,600 and 69,000),
+and adds four hops between threads to each Raft round.
+
+## Wrong guesses
+
+- **That removing the spinning would remove its cost.** On these machines waking a sleeping thread costs 20-40 µs, and a write to a socket
+  usually wakes one. A reactor with spare time runs more and smaller rounds, so CPU for each transaction *rises* with the number of reactors: 231 µs
+  with two and 410 with four at the same load. The same code needs 145 when it is saturated. The goal of 150 µs at 30,000 and that of a 15 ms p99
+  pull against each other, and I chose the p99.
+- **That a thread for each core is the aim.** Four reactors on 14 shared cores do no more than one.
+- **That clients' connections for each reactor do not pay.** I said so after the first series, whose direct run at 60,000 had met a busy host. With
+  two reactors they gain a fifth.
+- **That freshness belongs to a link.** Each reactor has its own table of links, and a peer with another number of reactors answers through another
+  table. A restarted replica then got no *fresh* reading of the lease clock from its voters, was elected, and expired live leases. The simulator draws
+  each node's number of reactors at each start, and found it in 1 of 2,400 seeds before the change reached main. Whichever reactor takes a message now echoes it.
+
+## Admission control
+
+A node used to refuse once calls had waited over 30 ms for 0.3 s of work. That is also true after a stall, while the backlog shrinks by itself, and behind a
+fixed number of busy clients. It now takes the shortest wait of each 100 ms, and refuses when four in a row have risen. In the controller's model, a stall
+of 1 s at 70% load costs no refusal.
+
+I did not fold the read-ahead's refusals into the controller. They are a deadline at the head of a queue, and in the 0.4 s that the controller needs, a rebooted
+node can queue seconds of disk reads.
