@@ -27,7 +27,7 @@ timestamp" already means "all folded", and a reader has no sum to make. It waits
 watches, deadlock detection and detach for nothing. The mode is per key, so a commit that meets holders locks its writes and its counters
 in one ordered call. A request names the transaction's whole reservation, not the increase, which makes a repeat harmless.
 
-`add` travels as a write, and is prewritten beside the order row. A plain checkout with a counter therefore has the same four round trips as
+`add` travels as a write, and is prewritten beside the order row. A plain checkout with a counter therefore has the same round trips as
 one without. A delta cannot be a vote: a floor logged at the grant would hold up the fold, and every reader, for a whole payment. So a
 checkout that locks its order's key loses its one-round commit to a counter on another shard.
 

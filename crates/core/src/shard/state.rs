@@ -147,7 +147,7 @@ impl State {
                         committed(holder, writes, keep).for_each(|(key, old, value)| puts.row(key, old, value, at));
                         deltas.iter().for_each(|delta| counters.commit(id, delta, at, puts));
                     }
-                    for key in holder.into_iter().flat_map(|holder| &holder.counters) {
+                    for key in holder.into_iter().flat_map(|holder| holder.counters.iter()) {
                         counters.leave(id, key, commit_ts, puts);
                     }
                 });
@@ -167,15 +167,15 @@ impl State {
             Change::Backdate(since) => table.get_mut(id).into_iter().for_each(|holder| holder.since = since),
             Change::Share { key, stored, share } => table.edit(id, |edit| {
                 if counters.share(id, key, stored, share) {
-                    edit.txn.counters.push(key.into());
+                    edit.txn.counters.insert(key);
                 }
             }),
             Change::Unshare { key } => table.edit(id, |edit| {
                 counters.leave(id, key, None, puts);
-                edit.txn.counters.retain(|other| **other != *key);
+                edit.txn.counters.remove(key);
             }),
             Change::RaiseFloors(at) => {
-                for key in table.get(id).into_iter().flat_map(|holder| &holder.counters) {
+                for key in table.get(id).into_iter().flat_map(|holder| holder.counters.iter()) {
                     counters.raise_floor(id, key, at, puts);
                 }
             }

@@ -1,5 +1,6 @@
 //! What a shard's work costs, counted in messages and log entries. The simulator checks the promises.
 
+mod counters;
 mod edges;
 mod large;
 mod version_1;

@@ -11,7 +11,7 @@
 
 mod state;
 
-pub use state::{CounterTable, Share};
+pub use state::{CounterKeys, CounterTable, Share};
 
 use super::Result;
 use super::effect::{Change, Delta, Number};
@@ -183,7 +183,7 @@ impl Leader {
 
     /// Before a verdict ends the transaction's shares. The one other that may be left can be the waiter's own.
     pub fn offer_counters(&mut self, txn: TxnId) {
-        for key in self.state.table.get(txn).into_iter().flat_map(|holder| &holder.counters) {
+        for key in self.state.table.get(txn).into_iter().flat_map(|holder| holder.counters.iter()) {
             if self.state.counters.get(key).is_some_and(|counter| counter.shares().len() <= 2) {
                 self.queues.released(key);
             }

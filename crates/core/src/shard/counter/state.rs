@@ -4,13 +4,14 @@
 //!
 //! A row is here only while a transaction has a share in it. Otherwise it is a plain row in the store.
 
+use super::SHARE_BYTES;
 use crate::shard::effect::{Delta, Number};
 use crate::shard::table::Blob;
 use crate::shard::versions::Puts;
 use imbl::{OrdMap, OrdSet};
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
-use std::ops::Bound;
+use std::ops::{Bound, Deref};
 
 /// A map has the same bytes as a list of pairs. Read as a map, it would reserve whatever length the bytes claim.
 fn pairs<'de, D, K, V>(deserializer: D) -> Result<OrdMap<K, V>, D::Error>
@@ -42,6 +43,38 @@ impl Share {
 
     pub fn credit(&self) -> i128 {
         self.delta.map_or(0, |delta| delta.max(0).into())
+    }
+}
+
+/// The counters that one transaction has a share in.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct CounterKeys {
+    keys: Vec<Blob>,
+    bytes: usize,
+}
+
+impl CounterKeys {
+    pub fn insert(&mut self, key: &[u8]) {
+        self.keys.push(key.into());
+        self.bytes += key.len();
+    }
+
+    pub fn remove(&mut self, key: &[u8]) {
+        if let Some(index) = self.keys.iter().rposition(|other| **other == *key) {
+            self.bytes -= self.keys.swap_remove(index).len();
+        }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.keys.len() * SHARE_BYTES + self.bytes
+    }
+}
+
+impl Deref for CounterKeys {
+    type Target = [Blob];
+
+    fn deref(&self) -> &[Blob] {
+        &self.keys
     }
 }
 

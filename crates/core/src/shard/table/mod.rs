@@ -151,7 +151,7 @@ impl LockTable {
         }
         let state = Arc::make_mut(&mut slot.state);
         state.locks.truncate(keep);
-        state.counters.clear();
+        state.counters = Default::default();
         (state.verdict, slot.lease) = (Some(verdict), None);
         self.totals.change(txn, before, Totals::of(&slot));
         *self.txns.get_mut(at) = Some(slot);

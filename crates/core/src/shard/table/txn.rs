@@ -1,9 +1,8 @@
 //! All that one transaction has on a shard.
 
-use super::blob::Blob;
 use super::locks::{Locks, RowLock};
 use crate::machine::Caller;
-use crate::shard::counter::SHARE_BYTES;
+use crate::shard::counter::CounterKeys;
 use crate::shard::detach::Detached;
 use crate::shard::effect::Record;
 use crate::shard::flush_hint::FlushHint;
@@ -60,7 +59,7 @@ pub struct TxnState {
     /// Only a transaction that takes several steps to clear is still here with its verdict.
     pub verdict: Option<Verdict>,
     /// The keys of the counters that it has a share in.
-    pub counters: Vec<Blob>,
+    pub counters: CounterKeys,
     /// A checkpoint has them one by one, after the rest.
     #[serde(skip)]
     pub locks: Locks,
@@ -86,7 +85,7 @@ impl TxnState {
             lowest_vote: Timestamp::NONE,
             demoted: false,
             verdict: None,
-            counters: Vec::new(),
+            counters: CounterKeys::default(),
             locks: Locks::default(),
             commits_above: Timestamp::NONE,
             yields_to: None,
@@ -95,8 +94,7 @@ impl TxnState {
     }
 
     pub fn memory(&self) -> usize {
-        let shares: usize = self.counters.iter().map(|key| SHARE_BYTES + key.len()).sum();
-        TXN_BYTES + self.locks.size().memory + shares + self.detached().map_or(0, Detached::bytes)
+        TXN_BYTES + self.locks.size().memory + self.counters.memory() + self.detached().map_or(0, Detached::bytes)
     }
 
     pub fn detached(&self) -> Option<&Detached> {

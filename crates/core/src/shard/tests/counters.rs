@@ -1,0 +1,57 @@
+//! A counter that cannot fold, which takes more deltas than the simulator draws.
+
+use super::*;
+
+fn adding(amount: i64) -> Vec<Mutation> {
+    vec![Mutation { key: SEAT, value: None, delta: Some(amount), held: false }]
+}
+
+/// Adds one in each of these transactions.
+fn add(rig: &mut Rig, numbers: std::ops::Range<u64>) -> Vec<Output> {
+    let mut outputs = Vec::new();
+    for number in numbers {
+        let commit = Commit {
+            txn: txn(number, 0),
+            start_ts: rig.timestamp(),
+            min_commit: Timestamp::NONE,
+            writes: adding(1),
+            carried: vec![],
+            awaits: vec![],
+            one_shot: true,
+        };
+        rig.send(number, Request::Commit(commit));
+        if number % 1_000 == 0 {
+            outputs.extend(rig.advance(TICK_MS));
+        }
+    }
+    outputs.extend(rig.settle());
+    outputs
+}
+
+#[test]
+fn a_prewrite_that_stands_still_is_pushed_and_what_waits_for_it_is_bounded() {
+    let (mut rig, stopped) = (Rig::new(), txn(1, 1));
+    rig.send(1, Request::Prewrite(Prewrite { txn: stopped, start_ts: rig.timestamp(), writes: adding(-7) }));
+    let pushed_to = |outputs: &[Output]| {
+        outputs.iter().rev().find_map(|output| match output {
+            Output::Group(1, _, GroupMessage::PushMinCommit { at, .. }) => Some(*at),
+            _ => None,
+        })
+    };
+    assert_eq!(pushed_to(&add(&mut rig, 2..10_000)), None);
+
+    let outputs = add(&mut rig, 10_000..100_012);
+    let refused = replies(&outputs).iter().filter(|(_, reply)| **reply == Response::Overloaded).count();
+    assert_eq!(refused, 10);
+
+    let (txns, at) = (vec![(stopped.id, Undecided::Open)], pushed_to(&outputs).expect("it is pushed"));
+    rig.with(|shard, cx| shard.message(cx, GroupMessage::CommitsAbove { txns, at })).unwrap();
+    rig.settle();
+    assert!(matches!(replies(&add(&mut rig, 200_001..200_002))[..], [(_, Response::Decided(Verdict::Committed(_)))]));
+
+    rig.now += 1;
+    let verdict = Verdict::Committed(rig.timestamp());
+    rig.send(0, Request::Resolve { txn: stopped.id, verdict, carried: None });
+    rig.send(1, Request::Get(Get { at: rig.timestamp(), keys: vec![SEAT] }));
+    assert!(matches!(only_reply(&mut rig), Response::Values { values, .. } if values == [Some("99994".into())]));
+}
