@@ -38,7 +38,8 @@ checkout that locks its order's key loses its one-round commit to a counter on a
 - **An acknowledged credit.** The counter's shard may hear of a commit 100 ms after its client. A `take` right after a restock would then
   be refused. Pending credits must not count, so a request that only they could cover waits for them as a read would.
 - **A coordinator that stops after its prewrite** holds the fold up for its lease, which may be ten minutes. With 16,000 deltas waiting, the
-  shard asks the primaries of the lowest floors to commit later, as a reader does. At 100,000 it refuses.
+  shard asks the primaries of the lowest floors to commit later, as a reader does. At 100,000 it refuses. Folding that many is
+  one step, and took the leader 45 ms of CPU in a unit test. I left it whole, since a partial fold would give readers and locks a new reason to wait.
 - **A late copy of a prewrite** is staged again after the commit. No record of applied deltas is needed: its floor is above the verdict.
 
 ## What I got wrong

@@ -208,7 +208,7 @@ impl Leader {
             let mut blockers: Vec<_> = self.blockers(waiter).collect();
             blockers.sort_unstable();
             blockers.dedup();
-            self.deadlocks.work += blockers.len();
+            self.deadlocks.work += blockers.len().saturating_sub(waiter.request.keys.len());
             for blocker in blockers {
                 match self.state.table.get(blocker).map(|holder| holder.txn.primary) {
                     _ if self.queues.waiter(blocker).is_some() => stack.push((search, blocker)),

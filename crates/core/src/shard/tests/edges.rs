@@ -160,7 +160,7 @@ fn so_do_the_probes_of_many_waits_for_many_holders() {
     let starts = txns.map(|txn| Probe::Start(deadlock::WaitId { txn, seq: 1, shard: 0 })).collect();
     rig.with(|shard, cx| shard.message(cx, GroupMessage::Probes(starts))).unwrap();
     let sizes: Vec<_> = probes(rig.advance(250)).map(|probes| crate::format::encode(&probes).len()).collect();
-    assert!(sizes.len() > 10 && sizes.iter().all(|&bytes| bytes < MOST_MESSAGE_BYTES), "{sizes:?}");
+    assert!(sizes.len() > 50 && sizes.iter().all(|&bytes| bytes < MOST_MESSAGE_BYTES), "{sizes:?}");
 }
 
 #[test]
