@@ -41,3 +41,12 @@ Forwarded lease heartbeats are still handed to the leader by the second follower
   one got a new story, one a stricter story, and one had been made too mild when I refitted it.
 - **An old outage came to light** in seed 81403616. A follower acknowledged new members before its record of them was durable, the map dropped the old replica, and all lost
   power. They restarted with that replica as a voter, and waited for its report for ever.
+
+## Raft's and the codec's processor time
+
+In a profile of `bench sale-night --rate 10000` on tmpfs, the reactors had 48% of the samples of nodes and load together. Of theirs, sorted by symbol, 3.5% were Raft's, 8.6% the codec's,
+0.4% the transport's and 8.9% the rest of `node/`. The lock table and the kernel had half. So I changed one thing only, and did not measure it by itself: a follower sends one acknowledgement for each sync,
+and no longer one for each WAL write. Commit indexes already ride on entries and heartbeats.
+
+Idle ticks are not cut. An idle node with 12 shards on 32 cores used 2.4% of a core on 46b102b and 9.5% now, in one run each on a busy machine, because every reactor wakes 100 times a second. Ticking only at
+heartbeats would save perhaps half of that and nothing under load, and would make each timer in the failover's sum up to 40 ms later.

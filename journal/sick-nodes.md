@@ -39,7 +39,8 @@ The figure is the median of the payments' p99 in the sixth to ninth second, over
 - That cap on the disk was too mild to move a leader or to hurt. A leader's own sync is not on a commit's path while both followers are quicker.
 - In the first run the machines were unsteady by themselves, and one second of the four after the network slowed had 2.9 times the usual p99.
 
-`scripts/sick-node` runs the same on one machine, with syncs that take 30 ms longer.
+`scripts/sick-node` runs the same on one machine, with syncs that take 30 ms longer. In one run on a machine that was too busy for its latencies to mean anything, leaders changed 18 times, which is
+the three groups leaving and returning once for each sickness.
 
 ## What went wrong
 

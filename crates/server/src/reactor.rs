@@ -206,12 +206,12 @@ impl Reactor {
         let node = &mut self.intake.node;
         let exit_at = self.exit_at.get_or_insert_with(|| {
             if self.number == 0 {
-                tracing::info!("handing over before stopping");
+                tracing::info!("transferring leaders before stopping");
             }
-            node.hand_over();
+            node.transfer_leaders();
             now + TRANSFER_MICROS
         });
-        self.shared.leading[self.number].store(!node.handed_over(), SeqCst);
+        self.shared.leading[self.number].store(!node.leaders_transferred(), SeqCst);
         if !self.shared.leading.iter().any(|leading| leading.load(SeqCst)) {
             *exit_at = (now + LINGER_MICROS).min(*exit_at);
         }

@@ -110,11 +110,11 @@ impl Disk for DataFolder {
         self.wal.entries_later(group, low, high, max_bytes)
     }
 
-    fn mark(&mut self, cluster: u64, node: NodeId) -> Option<Position> {
+    fn marker(&mut self, cluster: u64, node: NodeId) -> Option<Position> {
         self.reporter.check(self.markers.get(cluster, node)).ok().flatten()
     }
 
-    fn set_mark(&mut self, cluster: u64, node: NodeId, position: Position) {
+    fn set_marker(&mut self, cluster: u64, node: NodeId, position: Position) {
         if let Err(fault) = self.markers.set(cluster, node, position) {
             // The caller goes on to acknowledge, which an older marker must not outlive.
             self.reporter.fail(&fault);

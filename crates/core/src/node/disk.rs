@@ -101,13 +101,13 @@ pub trait Disk: Send {
     /// Does [`Disk::entries`] on another thread, whatever is written meanwhile. Nothing is sent if that fails.
     fn entries_later(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Receiver<Vec<Entry>>;
 
-    /// What [`Disk::set_mark`] was last given for this node, unless the machine has booted since.
-    fn mark(&mut self, cluster: u64, node: NodeId) -> Option<Position>;
+    /// What [`Disk::set_marker`] was last given for this node, unless the machine has booted since.
+    fn marker(&mut self, cluster: u64, node: NodeId) -> Option<Position>;
 
     /// Keeps `position` apart from the data folder, in memory that outlives the process but not the
     /// boot. Called after every sync, before anything is acknowledged. If it cannot be kept, no older
-    /// mark may remain.
-    fn set_mark(&mut self, cluster: u64, node: NodeId, position: Position);
+    /// marker may remain.
+    fn set_marker(&mut self, cluster: u64, node: NodeId, position: Position);
 
     /// Opens the store, or creates an empty one. Its rows hold every write made before its checkpoint,
     /// and any of the later ones.

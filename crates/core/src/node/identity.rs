@@ -33,7 +33,7 @@ impl Node {
             Some(bytes) => record::decode(bytes)?.0,
             None => NodeRecord { id: 0, map: ClusterMap::default(), founding: None },
         };
-        let marker = if id == 0 { None } else { disk.mark(map.cluster, id) };
+        let marker = if id == 0 { None } else { disk.marker(map.cluster, id) };
         let (recovery, position) = match (recovered.position, marker) {
             (Some(last), Some(marker)) if last.lineage == marker.lineage && last.sequence >= marker.sequence => {
                 (RecoveryState::Proven, last)

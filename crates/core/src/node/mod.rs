@@ -161,12 +161,12 @@ impl Node {
     }
 
     /// Before a shutdown: transfers every group that it leads, and stands for no election.
-    pub fn hand_over(&mut self) {
+    pub fn transfer_leaders(&mut self) {
         self.io.leaving = true;
     }
 
     /// Whether it leads no group that another replica could take over.
-    pub fn handed_over(&self) -> bool {
+    pub fn leaders_transferred(&self) -> bool {
         self.replicas
             .values()
             .all(|replica| !replica.raft.voting_followers().any(|follower| follower.is_live(self.io.now)))

@@ -35,7 +35,7 @@ impl SharedDisk {
         assert!(sequence <= last.sequence, "a write was synced before it was made");
         if sequence > *marked {
             *marked = sequence;
-            disk.set_mark(cluster, node, Position { sequence, ..*last });
+            disk.set_marker(cluster, node, Position { sequence, ..*last });
         }
     }
 

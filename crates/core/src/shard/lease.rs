@@ -12,11 +12,12 @@ use super::effect::Effect;
 use super::leader::Leader;
 use super::sweep::Sweep;
 use crate::machine::{Context, ReplyTo};
+use crate::timing::{GRACE, MS};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::*;
 use std::collections::BTreeMap;
 
-const GRACE_MS: u64 = 200;
+const GRACE_MS: u64 = GRACE / MS;
 /// A leader that has not ticked for this long was stalled.
 const STALL_MS: u64 = 150;
 /// Renewals are logged once in each period of this length.

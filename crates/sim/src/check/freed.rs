@@ -15,8 +15,8 @@ pub const HANDOFF: Micros = 2 * SECOND;
 /// A failed leader is replaced within this time.
 pub const ELECTION: Micros = 700 * MS;
 
-/// An inspection is repeated for this long, since a sound leader may be handing over.
-pub const HANDOVER: Micros = 300 * MS;
+/// An inspection is repeated for this long, since a sound leader may be transferring its group.
+pub const TRANSFER: Micros = 300 * MS;
 
 /// A serving leader answers an inspection within this time, so the last before a deadline is made then.
 pub const LAST_LOOK: Micros = 50 * MS;
@@ -131,9 +131,9 @@ impl Run<'_> {
         }
     }
 
-    /// A shard with a majority is without a leader only for a handover, or for an election after a failure.
+    /// A shard with a majority is without a leader only for a transfer, or for an election after a failure.
     fn led(&self, &Inspection { at, shard, answered, .. }: &Inspection, findings: &mut Findings) {
-        let (from, due) = (at.saturating_sub(SECOND), at + HANDOVER);
+        let (from, due) = (at.saturating_sub(SECOND), at + TRANSFER);
         let mut failures = self.timeline.failures(shard, from, due + LAST_LOOK);
         let settled = failures.next().is_none_or(|failure| failure + ELECTION <= due) && failures.next().is_none();
         if settled && self.timeline.majority(shard, from, due + LAST_LOOK) {

@@ -9,7 +9,7 @@ mod service;
 mod snapshots;
 mod versions;
 
-pub use freed::{ELECTION, HANDOFF, HANDOVER, LAST_LOOK};
+pub use freed::{ELECTION, HANDOFF, LAST_LOOK, TRANSFER};
 
 use crate::history::{History, TxnRecord};
 use crate::time::{At, MS, Micros};

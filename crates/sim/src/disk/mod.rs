@@ -23,7 +23,7 @@ pub struct Medium {
     pub folder: Folder,
     unsynced: VecDeque<LogWrite>,
     /// Stands for the file on tmpfs.
-    pub mark: Option<(u64, NodeId, Position)>,
+    pub marker: Option<(u64, NodeId, Position)>,
     /// The entries that have been written, until the simulator takes them.
     pub written: Vec<(GroupId, Entry)>,
     /// Those that have become durable, and the verdicts that have been applied, likewise.
@@ -141,7 +141,7 @@ impl MemoryDisk {
         MemoryDisk(Arc::new(Mutex::new(Medium {
             folder: Folder::default(),
             unsynced: VecDeque::new(),
-            mark: None,
+            marker: None,
             written: Vec::new(),
             synced: Vec::new(),
             applied: Vec::new(),
@@ -202,12 +202,12 @@ impl Disk for MemoryDisk {
         receiver
     }
 
-    fn mark(&mut self, cluster: u64, node: NodeId) -> Option<Position> {
-        self.medium().mark.filter(|mark| (mark.0, mark.1) == (cluster, node)).map(|mark| mark.2)
+    fn marker(&mut self, cluster: u64, node: NodeId) -> Option<Position> {
+        self.medium().marker.filter(|marker| (marker.0, marker.1) == (cluster, node)).map(|marker| marker.2)
     }
 
-    fn set_mark(&mut self, cluster: u64, node: NodeId, position: Position) {
-        self.medium().mark = Some((cluster, node, position));
+    fn set_marker(&mut self, cluster: u64, node: NodeId, position: Position) {
+        self.medium().marker = Some((cluster, node, position));
     }
 
     fn open(&mut self, id: StoreId) -> Result<Opened, StoreError> {

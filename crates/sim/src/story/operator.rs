@@ -3,7 +3,7 @@
 //! | Command | Does |
 //! |---|---|
 //! | `add spare`, `drain NODE` | The first spare is `spare1`, node 13 |
-//! | `stop NODE` | It hands over, as at SIGTERM |
+//! | `stop NODE` | It transfers its groups, as at SIGTERM |
 //! | `await NODE WORDS..` | Lets time pass until the node logs these words |
 //! | `leaders GROUP` | Who has led it, in order |
 //! | `watch GROUP for 2s gaps under 200ms` | Lets time pass, and tells the longest that no replica served |
@@ -29,7 +29,7 @@ impl Story {
             }
             ["stop", who] => {
                 let node = self.node(who);
-                self.world.hand_over(node);
+                self.world.transfer_leaders(node);
             }
             ["await", who, ref text @ ..] => {
                 let node = self.node(who);

@@ -10,7 +10,7 @@ mod plan;
 
 pub use mix::Shape;
 
-use crate::check::{ELECTION, Findings, HANDOFF, HANDOVER, LAST_LOOK, Promise};
+use crate::check::{ELECTION, Findings, HANDOFF, LAST_LOOK, Promise, TRANSFER};
 use crate::time::{MS, Micros, Queue, SECOND};
 use crate::trouble::Trouble;
 use crate::world::{Fault, Happening, TxnIndex, World};
@@ -44,7 +44,7 @@ enum Cue {
     AppFault,
     Noise,
     Operate,
-    /// Ends a node that has been handing over.
+    /// Ends a node that has been transferring leaders.
     Terminate(NodeId, Micros),
     Relieve(usize),
     Inspect,
@@ -63,7 +63,7 @@ struct Run {
     gossip: plan::Gossip,
     /// Those in force.
     faults: Vec<Option<Fault>>,
-    /// Nodes that are handing over, and have yet to be ended.
+    /// Nodes that are transferring leaders, and have yet to be ended.
     terminating: usize,
     /// Strikes the next transaction that reaches a drawn step of the protocol.
     ambush: Option<nemesis::AppFault>,
@@ -167,7 +167,7 @@ impl Run {
                     let after = [HANDOFF / 2, HANDOFF * 3 / 4, HANDOFF - LAST_LOOK, HANDOFF, HANDOFF + SECOND];
                     ends.flat_map(|end| after.map(|after| end + after)).collect()
                 }
-                Trouble::Node(_) => vec![from + ELECTION - HANDOVER, from + SECOND + 1],
+                Trouble::Node(_) => vec![from + ELECTION - TRANSFER, from + SECOND + 1],
                 _ => continue,
             };
             moments.into_iter().for_each(|at| self.cues.push(at.max(self.world.now), Cue::Inspect));

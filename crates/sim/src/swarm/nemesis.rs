@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeFault {
     Kill,
-    /// It hands over its groups first.
+    /// It transfers its groups first.
     Terminate,
     PowerLoss,
     /// Two or three replicas of a group die together.
@@ -142,7 +142,7 @@ impl Run {
             }
             NodeFault::Rot if !self.world.has_bad_disk() => return self.world.damage_store(node),
             NodeFault::Terminate => {
-                self.world.hand_over(node);
+                self.world.transfer_leaders(node);
                 self.terminating += 1;
                 let patience = self.within(200 * MS);
                 return self.cues.push(self.world.now + patience, Cue::Terminate(node, lasting));

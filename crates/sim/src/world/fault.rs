@@ -12,7 +12,7 @@ use leasehold_proto::{NodeId, wire::Lane};
 /// Lasts from [`World::inflict`] to [`World::relieve`].
 #[derive(Clone, Debug)]
 pub enum Fault {
-    /// The node dies, and starts again. A loss of power also takes the mark on tmpfs, and closes no connection.
+    /// The node dies, and starts again. A loss of power also takes the marker on tmpfs, and closes no connection.
     Crash {
         node: NodeId,
         power: bool,
@@ -214,7 +214,7 @@ impl World {
         server.bad_disk |= damage.is_some();
         let mut medium = server.disk.medium();
         medium.crash();
-        medium.mark.take_if(|_| power);
+        medium.marker.take_if(|_| power);
         match damage {
             None => {}
             Some(Damage::Empty) => medium.folder = Folder::default(),
@@ -248,11 +248,11 @@ impl World {
     }
 
     /// Tells a running node that it is about to be stopped.
-    pub fn hand_over(&mut self, node: NodeId) {
-        self.note(format_args!("! n{node} hands over"));
+    pub fn transfer_leaders(&mut self, node: NodeId) {
+        self.note(format_args!("! n{node} transfers its groups"));
         self.findings.tally.count("fault: node terminated");
         self.timeline.add(Trouble::Node(node), Spell { from: self.now, until: self.now + RECOVERY });
-        self.server(node).node.as_mut().expect("it runs").each(leasehold_core::node::Node::hand_over);
+        self.server(node).node.as_mut().expect("it runs").each(leasehold_core::node::Node::transfer_leaders);
     }
 
     /// Copies the node's folder as a crash would leave it.

@@ -1,7 +1,7 @@
 //! Looks at what no application can see: each verdict as it is logged, synced and applied, and each shard's locks.
 
 use super::{Event, Happening, World};
-use crate::check::{HANDOVER, Promise};
+use crate::check::{Promise, TRANSFER};
 use crate::history::Inspection;
 use crate::time::{MS, NEVER};
 use leasehold_core::machine::Machine;
@@ -24,13 +24,13 @@ impl World {
         }
     }
 
-    /// Asks again for a while, since a leader may be handing over.
+    /// Asks again for a while, since a leader may be transferring its group.
     pub(super) fn ask_for_locks(&mut self, inspection: usize) {
         let Inspection { at, shard, locks: None, .. } = self.history.inspections[inspection] else { return };
         for node in self.newest_map().replicas(shard).to_vec() {
             self.ask(node, inspection as u64 + 1, shard, Request::Locks { prefix: Key::new(), limit: 10_000 });
         }
-        if self.now < at + HANDOVER {
+        if self.now < at + TRANSFER {
             self.queue.push(self.now + 100 * MS, Event::Inspect(inspection));
         }
     }

@@ -97,8 +97,10 @@ fn a_node_that_is_cut_off_from_the_oracle_reaches_it_through_another() {
 fn a_node_hands_over_within_a_few_round_trips() {
     let mut cluster = Cluster::new(3);
     cluster.pass(100);
-    cluster.node(1).hand_over();
-    cluster.wait_for(30, |cluster| cluster.node(1).handed_over() && cluster.leader(SHARD).is_some_and(|id| id != 1));
+    cluster.node(1).transfer_leaders();
+    cluster.wait_for(30, |cluster| {
+        cluster.node(1).leaders_transferred() && cluster.leader(SHARD).is_some_and(|id| id != 1)
+    });
     cluster.pass(8_000);
     assert_ne!(cluster.leader(SHARD), Some(1));
 }

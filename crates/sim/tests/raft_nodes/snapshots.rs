@@ -52,8 +52,8 @@ fn a_transfer_goes_on_where_a_cut_stopped_it() {
     cluster.wait_for(1_000, has_caught_up);
     assert_eq!(begun(&cluster), 1);
 
-    cluster.node(1).hand_over();
-    cluster.node(2).hand_over();
+    cluster.node(1).transfer_leaders();
+    cluster.node(2).transfer_leaders();
     cluster.wait_for(1_000, |cluster| cluster.leader(SHARD) == Some(3));
     assert!((0..ROWS).all(|row| cluster.has(3, &key(row))));
 }

@@ -34,28 +34,28 @@ fn somebody_elses_folder_is_refused_and_left_alone() {
 fn a_mark_follows_the_node_and_not_its_folder() {
     let root = tempfile::tempdir().unwrap();
     let mut node = Node::open(root.path());
-    assert_eq!(node.disk.mark(1, 2), None);
-    node.disk.set_mark(1, 2, AT);
+    assert_eq!(node.disk.marker(1, 2), None);
+    node.disk.set_marker(1, 2, AT);
     drop(node);
     fs::remove_dir_all(root.path().join("data")).unwrap();
     let mut node = Node::open(root.path());
-    assert_eq!([node.disk.mark(1, 2), node.disk.mark(1, 3), node.disk.mark(2, 2)], [Some(AT), None, None]);
+    assert_eq!([node.disk.marker(1, 2), node.disk.marker(1, 3), node.disk.marker(2, 2)], [Some(AT), None, None]);
 }
 
 #[test]
 fn a_copy_of_a_running_node_is_stopped() {
     let root = tempfile::tempdir().unwrap();
     let mut original = Node::open(root.path());
-    original.disk.set_mark(1, 2, AT);
+    original.disk.set_marker(1, 2, AT);
     let mut copy = Node::try_open_named(root.path(), "copy").unwrap();
-    assert_eq!(copy.disk.mark(1, 2), None);
+    assert_eq!(copy.disk.marker(1, 2), None);
     assert!(matches!(copy.events.try_recv(), Ok(Event::Failed(why)) if why.contains("another process")));
 }
 
 #[test]
 fn an_old_mark_goes_only_when_its_folder_has() {
     let root = tempfile::tempdir().unwrap();
-    Node::open(root.path()).disk.set_mark(1, 2, AT);
+    Node::open(root.path()).disk.set_marker(1, 2, AT);
     let (mark, _) = files(root.path()).into_iter().find(|(path, _)| path.ends_with("0000000000000001-2")).unwrap();
     fs::File::open(&mark).unwrap().set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
     Node::open(root.path());
