@@ -2,6 +2,8 @@
 
 ## A state machine behind a mutex
 
+The mutex did not last: see [client-threads.md](client-threads.md).
+
 The simulator must drive the coordinator, and the same code must cost few thread hops, since waking a
 thread costs tens of microseconds here. I weighed three shapes on paper, and built one.
 
