@@ -1,4 +1,4 @@
-//! One replica's store, as its event loop sees it.
+//! One replica's store, as its reactor sees it.
 //!
 //! Invariant: a write is visible as soon as it is made. It stays in a memtable until the runs that
 //! include it are published, and reads look at memtables first, newest first.

@@ -23,7 +23,7 @@ use std::sync::{Arc, OnceLock};
 const FOOTER_BYTES: u64 = 1024;
 
 /// A table goes to the disk in pieces of this size. A WAL sync may have to wait for one.
-const PIECE_BYTES: u64 = 128 << 10;
+const PIECE_BYTES: u64 = 256 << 10;
 
 /// What all the tables of a node share.
 pub struct Caches {

@@ -200,3 +200,23 @@ fn a_few_large_rows_give_their_space_back_with_no_further_write() {
         eventually("their space is free", || bytes_in(&root.path().join("data/stores")) < 100_000);
     }
 }
+
+#[test]
+fn a_store_asks_for_a_checkpoint_with_a_full_memtable_unless_that_would_be_large() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let mut store = node.disk.open(STORE).unwrap().store;
+    let mut index = 0;
+    let mut asks = |store: &mut dyn Store| {
+        (0..1_000).any(|_| {
+            index += 1;
+            let put = Put { space: Space::Rows, key: index.to_string().into(), value: vec![0; 20].into() };
+            write_patiently(store, index, vec![put]);
+            store.wants_checkpoint()
+        })
+    };
+    assert!(!store.wants_checkpoint() && asks(&mut *store));
+    store.checkpoint(1, vec![0; 1 << 20].into());
+    eventually("the checkpoint is durable", || store.checkpointed().unwrap() == 1);
+    assert!(!asks(&mut *store));
+}

@@ -47,3 +47,26 @@ fn a_quiet_group_does_not_keep_the_log_from_levelling_off() {
     drop(node);
     assert_eq!(Node::open(root.path()).disk.entries(2, 1, 101, usize::MAX).unwrap(), quiet);
 }
+
+#[test]
+fn a_start_does_not_read_the_segments_that_are_no_longer_needed() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let entry = |index| Entry { index, term: 1, members: false, data: vec![0; 20_000].into() };
+    for index in 1..=40 {
+        node.write(vec![Change::Append(1, vec![entry(index)])]);
+        node.sync().unwrap();
+    }
+    let folder = root.path().join("data/log");
+    node.write(vec![Change::Trim(1, 40)]);
+    node.sync().unwrap();
+    // The index lets go of trimmed entries in the background, and only a later record says so.
+    eventually("the first segment has been recycled", || {
+        node.write(vec![Change::Append(2, vec![Entry { data: vec![0; 1_000].into(), ..entry(1) }])]);
+        node.sync().unwrap();
+        !folder.join("0000000000.segment").exists()
+    });
+    drop(node);
+    std::fs::write(&files(&folder)[0].0, "unreadable").unwrap();
+    assert_eq!(Node::open(root.path()).disk.entries(1, 40, 41, 0).unwrap(), [entry(40)]);
+}
