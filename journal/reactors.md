@@ -70,6 +70,19 @@ A fourth shape, with the peers' sockets on the front too, would have needed no t
 machine with a load of 30-60. It was slower in all three pairs (11,300, 20,800 and 56,300 commits a second against 32,300, 32,600 and 69,000),
 and adds four hops between threads to each Raft round.
 
+## Fewer rounds
+
+Each entry costs about a dozen wake-ups, so I tried making fewer. On disk, with a front and 4, 8 s each, under a host that took up to 23 s a run:
+
+| | 30,000/s | 60,000/s | `checkout`, twice | `payment --lock-receipt` |
+|---|---|---|---|---|
+| As it is | 9.1 / 19.1; 433 | 13.4 / 66; 251 | 38,100 and 32,400 | 20,400 |
+| 800 µs between entries; in the sale nights also 300 between the front's rounds | 8.4 / 14.5; 373 | 13.1 / 97, 0.6% refused; 236 | 35,300 and 34,600 | 17,300 |
+| 500 µs between all reactors' rounds | 12.4 / 20.5; 302 | | | |
+
+Neither is kept. The first saves a seventh of the CPU and costs payments as much. The second saves 30% for 3 ms of median, and does nothing for capacity,
+since a busy reactor's rounds are longer than that anyway.
+
 ## Wrong guesses
 
 - **That removing the spinning would remove its cost.** On these machines waking a sleeping thread costs 20-40 µs, and a write to a socket
@@ -79,6 +92,8 @@ and adds four hops between threads to each Raft round.
 - **That a thread for each core is the aim.** Four reactors on 14 shared cores do no more than one.
 - **That clients' connections for each reactor do not pay.** I said so after the first series, whose direct run at 60,000 had met a busy host. With
   two reactors they gain a fifth.
+- **That more connections cost only descriptors.** A node that is full refused the second connection of a client that it had accepted, which then took the whole
+  node for gone. Such a link now shares the connection that exists.
 - **That freshness belongs to a link.** Each reactor has its own table of links, and a peer with another number of reactors answers through another
   table. A restarted replica then got no *fresh* reading of the lease clock from its voters, was elected, and expired live leases. The simulator draws
   each node's number of reactors at each start, and found it in 1 of 2,400 seeds before the change reached main. Whichever reactor takes a message now echoes it.

@@ -124,6 +124,24 @@ fn applications_leave_room_for_gateways_operators_and_peers() {
     eventually("all are healthy", || run(&["status", "--endpoints", &places[1]]).status.success());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_a_full_node_has_accepted_once_reaches_all_its_reactors() {
+    let (dir, place) = (tempfile::tempdir().unwrap(), free_address());
+    let _node = node(dir.path(), &place, &["--cores", "14"]);
+    assert!(run(&["init", "--nodes", &place, "--shards", "2", "--replicas", "1"]).status.success());
+    let db = leasehold::Client::connect([&place]).await.unwrap();
+    db.snapshot().await.unwrap();
+    let hello = Hello::new(0, None, Lane::Work);
+    let _open: Vec<_> = (0..200).map_while(|_| greet(&place, &hello).ok()).collect();
+    assert_eq!(greet(&place, &hello).err(), Some(Refusal::Full));
+
+    let mut txn = db.begin().await.unwrap();
+    let keys = Vec::from_iter((0..20).map(|number| format!("row/{number}")));
+    txn.lock(&keys).await.unwrap();
+    keys.iter().for_each(|key| txn.put(key, "sold"));
+    txn.commit().await.unwrap();
+}
+
 #[test]
 fn a_node_that_hears_its_leaders_but_cannot_answer_them_is_not_ready() {
     let (dir, places, metrics) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| free_address()), free_address());

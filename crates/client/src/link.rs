@@ -7,13 +7,14 @@ use crate::causes::{Causes, dial_error};
 use crate::dial::{Frames, stalled};
 use crate::driver::{Driver, State};
 use leasehold_coordinator::Micros;
-use leasehold_proto::wire::{self, Hello, Lane, STALL};
+use leasehold_proto::wire::{self, Hello, Lane, Refusal, STALL};
 use leasehold_proto::{Call, NodeId};
 use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
@@ -23,6 +24,9 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 
 /// A write buffer that has grown past this is not kept.
 const KEPT_BYTES: usize = 256 << 10;
+
+/// How long a link that a full node refused shares another's connection, before it tries again.
+const SHARING: Duration = Duration::from_secs(5);
 
 /// With the number of the node's reactor.
 pub(crate) type LinkId = (NodeId, Lane, usize);
@@ -37,6 +41,7 @@ struct Outbox {
     queued: Vec<u8>,
     /// Present while the writer has nothing to write.
     idle: Option<Waker>,
+    connected: bool,
 }
 
 impl Link {
@@ -46,12 +51,17 @@ impl Link {
             let (driver, outbox) = (driver.clone(), outbox.clone());
             async move {
                 let served = serve(&driver, id, &address, cluster, &outbox).await;
+                let full = served.as_ref().is_err_and(|error| Refusal::of(error) == Some(&Refusal::Full));
+                if full && id.1 != Lane::Bulk && driver.update(|state, _| share_another(state, id)) {
+                    tokio::time::sleep(SHARING).await;
+                    return driver.update(|state, _| drop(state.links.remove(&id)));
+                }
                 driver.update(|state, now| {
                     note(state, now, |causes| match served {
                         Ok(()) => causes.disconnected(),
                         Err(error) => causes.dial_failed(id.0, dial_error(&address, &error)),
                     });
-                    state.links.remove(&id);
+                    state.links.retain(|_, link| !Arc::ptr_eq(&link.outbox, &outbox));
                     // That lane carries only echoes, which are expected to get stuck.
                     if id.1 != Lane::Bulk {
                         state.coordinator.disconnected(now, id.0);
@@ -82,6 +92,20 @@ impl Drop for Link {
     }
 }
 
+/// Has the link send on one that the node has already accepted, if there is any. A client would otherwise lose a node that
+/// it is connected to, as soon as it needs another lane or reactor there.
+fn share_another(state: &mut State, id: LinkId) -> bool {
+    let usable =
+        |(other, link): &(&LinkId, &Link)| other.0 == id.0 && other.1 != Lane::Bulk && link.outbox.lock().connected;
+    let Some(shared) = state.links.iter().find(usable).map(|(_, link)| link.outbox.clone()) else { return false };
+    let Some(link) = state.links.get_mut(&id) else { return false };
+    let own = std::mem::replace(&mut link.outbox, shared);
+    let mut shared = link.outbox.lock();
+    shared.queued.append(&mut own.lock().queued);
+    shared.idle.take().into_iter().for_each(Waker::wake);
+    true
+}
+
 /// Fails if no connection is made. Otherwise returns when that breaks.
 async fn serve(
     driver: &Arc<Driver>,
@@ -93,6 +117,7 @@ async fn serve(
     let hello =
         Hello { callee: Some((id.0, address.to_owned())), reactor: id.2 as u8, ..Hello::new(cluster, None, id.1) };
     let (frames, writer) = driver.dialer.dial(address, hello).await?;
+    outbox.lock().connected = true;
     driver.update(|state, now| {
         state.coordinator.set_reactors(id.0, frames.reactors);
         note(state, now, |causes| causes.connected(id.0));
