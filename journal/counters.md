@@ -51,8 +51,45 @@ and Python's blocking calls had the same gap.
 
 I charged a deadlock probe for each blocker as well as each key. That halved the budget for ordinary locks.
 
+## One row, against PostgreSQL
+
+Commit 5a08749 on one virtual machine of 8 cores, which also ran the clients. Three rounds in turn, of 5 s for `leasehold bench hot-row`
+and 4 s for `scripts/hot-counter`. PostgreSQL had two standbys and quorum commit. Each run's sum was checked.
+
+| | Commits a second | p99 ms | Server CPU µs |
+|---|---|---|---|
+| PostgreSQL, one `UPDATE`, best of 1, 4 and 32 clients | 1,005, 1,094, 930 | | |
+| The same behind an advisory lock | 979, 1,063, 1,082 | | |
+| By lock, 256 clients | 1,490, 875, 1,148 | 217–281 | 812–1,333 |
+| `--counter add`, 1 client | 1,110, 667, 1,127 | 1.2–4.8 | 909–1,451 |
+| `--counter add`, 256 clients | 118,785, 96,051, 102,976 | 3.3–4.5 | 21–23 |
+| `--counter add`, 2,048 clients | 156,315, 163,544, 159,151 | 18–20 | 14 |
+| `--counter take`, 2,048 clients | 79,792, 75,209, 71,351 | 34–42 | 24–26 |
+
+So `add` does at least 140 times PostgreSQL's best, which holds the row until its standby has the commit. With one client the two are level:
+all the gain is from sharing log entries. A lone `add` takes no token first, which would double its durable rounds.
+
+## A counter in every checkout
+
+The same commit, `sale-night --secs 15 --accounts 500000`, with each rate on its own machine of 8 cores and one run of each kind, in varying
+order. The machines differ, so only a row's three figures compare. Every audit passed.
+
+| Rate | Commits a second: plain, `add`, `take` | Server CPU µs | p99 ms |
+|---|---|---|---|
+| 6,000 | 5,621, 5,636, 5,621 | 521, 545, 542 | 78, 83, 195 |
+| 8,000 | 7,524, 7,555, 7,476 | 435, 437, 440 | 49, 43, 100 |
+| 10,000 | 9,341, 9,080, 8,897 | 327, 350, 362 | 86, refused, refused |
+| 12,000 | 10,004, 11,267, 9,736 | 294, 286, 310 | refused, 104, refused |
+| 14,000 | 13,120, 12,808, 11,570 | 243, 260, 276 | 130, refused, refused |
+| 16,000 | 4,550, 3,876, 3,362 | 385, 467, 522 | All refused |
+| 18,000 | 8,223, 9,898, 9,403 | 329, 299, 318 | All refused |
+| 20,000 | 15,508, 14,417, 13,333 | 206, 226, 236 | All refused |
+
+"Refused" means that over 1% were. `take` is a call of its own after the lock call, so it adds a durable round to the checkout.
+
 ## Checks
 
-4,500 seeds of the `counting` shape judged 170,000 committed deltas and 129,000 reservations, with no failure. Each of twelve planted bugs
+7,500 seeds of the `counting` shape judged 284,000 committed deltas and 214,000 reservations, with no failure. Three runs of `chaos` of
+40 s judged 6,640 sums and 3,861 takes after that fix. Each of twelve planted bugs
 is caught by a story. Eight are also caught within the first 20 seeds. The seeds do not draw overflows, and do not judge a refusal or a
 wait that was needless, so the other four rest on their stories.
