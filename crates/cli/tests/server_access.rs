@@ -102,6 +102,7 @@ fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
             writes,
             carried: vec![],
             awaits: vec![],
+            others: Vec::new(),
             one_shot: true,
         }),
     ]
@@ -122,6 +123,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
             writes: Vec::new(),
             carried: vec![],
             awaits: vec![],
+            others: Vec::new(),
             one_shot: false,
         }),
         Request::Heartbeat(Heartbeat { numbers: vec![number], ..heartbeat.clone() }),

@@ -30,14 +30,16 @@ mod socket;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transaction;
+mod watch;
 
 pub use builder::ClientBuilder;
 pub use client::Client;
-pub use leasehold_coordinator::{Error, HoldHandle, Lease, Outcome, Stats, Token};
+pub use leasehold_coordinator::{Committed, Cursor, Error, HoldHandle, Lease, Outcome, Stats, Token};
 pub use leasehold_proto as proto;
 pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, Timestamp, Value, limits};
 pub use run::Attempt;
 pub use snapshot::{Page, Pages, Range, Snapshot};
 pub use transaction::{Locking, Transaction, TxnOptions};
+pub use watch::{Since, Watch};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

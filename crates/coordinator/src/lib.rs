@@ -7,7 +7,9 @@ mod api;
 mod chunk;
 mod contention;
 mod coordinator;
+mod cursor;
 mod error;
+mod feed;
 mod heartbeats;
 mod hold_handle;
 mod ops;
@@ -19,6 +21,8 @@ mod world;
 
 pub use api::*;
 pub use coordinator::Coordinator;
+pub use cursor::Cursor;
 pub use error::Error;
+pub use feed::{Committed, FEED_PAUSE, Feed};
 pub use hold_handle::HoldHandle;
 pub use token::Token;

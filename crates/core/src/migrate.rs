@@ -76,6 +76,7 @@ type DeadlinesV1 = BTreeMap<u64, BTreeMap<u64, (LeaseTime, u32)>>;
 pub fn shard_entry(state: &mut State, body: &[u8], puts: &mut Puts) -> Result<LeaseTime, StoreError> {
     let (clock, mut effects) = effect::decode(body)?;
     effects.try_for_each(|effect| effect.map(|effect| apply(state, effect, puts)))?;
+    state.header.change_log.since = state.header.high;
     Ok(clock)
 }
 
@@ -103,6 +104,7 @@ pub fn shard_checkpoint(mut state: State, mut body: &[u8]) -> Result<State, Stor
         apply(EffectV1::Release { txn: id, seq, keys: Vec::new() });
         apply(EffectV1::Prewrite { txn: id, min_commit, writes: intents });
     }
+    state.header.change_log.since = state.header.high;
     Ok(state)
 }
 

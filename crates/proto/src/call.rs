@@ -77,6 +77,10 @@ pub enum Request {
     Resume(Resume),
     Get(Get),
     Scan(Scan),
+    /// [`Response::Commits`].
+    ListCommits(ListCommits),
+    /// [`Response::Writes`].
+    ListWrites(ListWrites),
     /// [`Response::Locks`]: the shard's first `limit` locks under `prefix`.
     Locks {
         prefix: Key,
@@ -250,6 +254,9 @@ pub enum Response {
         keys: Vec<Key>,
         resume: Option<Key>,
     },
+    Commits(Commits),
+    Writes(Writes),
+
     Locks(Vec<LockInfo>),
     Leases(Vec<LeaseInfo>),
     Activity(Box<Activity>),

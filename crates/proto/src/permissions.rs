@@ -94,6 +94,10 @@ impl Permissions {
             Request::Pin(_) | Request::Leases { .. } | Request::Activity | Request::Status => Ok(()),
             Request::Get(Get { at: _, keys }) => keys.iter().try_for_each(|key| self.read(key)),
             Request::Scan(Scan { at: _, start, end, limit: _ }) => self.read_range(start, end.as_deref()),
+            Request::ListCommits(ListCommits { start, end, after: _ })
+            | Request::ListWrites(ListWrites { start, end, txns: _, resume: _ }) => {
+                self.read_range(start, end.as_deref())
+            }
             Request::Held { start, end, limit: _ } => self.read_range(start, end.as_deref()),
             Request::Locks { prefix, limit: _ } => self.read_range(prefix, prefix_end(prefix).as_deref()),
             Request::Lock(Lock { txn, keys, seq: _, open: _, start_ts: _, pinned: _, wait: _, yielding: _ }) => {
@@ -105,7 +109,16 @@ impl Permissions {
             Request::Prewrite(Prewrite { txn, writes, start_ts: _ }) => {
                 self.act(txn.id, writes.iter().map(|write| &write.key))
             }
-            Request::Commit(Commit { txn, writes, carried, start_ts: _, min_commit: _, awaits: _, one_shot: _ }) => {
+            Request::Commit(Commit {
+                txn,
+                writes,
+                carried,
+                start_ts: _,
+                min_commit: _,
+                awaits: _,
+                others: _,
+                one_shot: _,
+            }) => {
                 let carried = carried.iter().flat_map(|(_, writes)| writes);
                 self.act(txn.id, writes.iter().chain(carried).map(|write| &write.key))
             }
@@ -186,6 +199,8 @@ impl Permissions {
             | Response::Renewed { .. }
             | Response::Values { .. }
             | Response::Rows { .. }
+            | Response::Commits(_)
+            | Response::Writes(_)
             | Response::Locks(_) => {}
         }
     }

@@ -228,6 +228,8 @@ pub struct Commit {
     pub carried: Vec<(GroupId, Vec<Mutation>)>,
     /// The shards that have been sent all their writes in one [`Prewrite`], whose answer goes to the primary.
     pub awaits: Vec<GroupId>,
+    /// All the other shards that it writes, for the change feed.
+    pub others: Vec<GroupId>,
     /// The transaction has no record and nothing on any other shard.
     pub one_shot: bool,
 }

@@ -1,7 +1,7 @@
 //! The record of a run, which the checks judge once it is over.
 
 use crate::time::{Micros, NEVER};
-use leasehold_coordinator::{Error, HoldHandle};
+use leasehold_coordinator::{Committed, Error, HoldHandle};
 use leasehold_proto::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
@@ -35,6 +35,17 @@ pub struct History {
     pub aborts_arrived: FxHashSet<TxnId>,
     pub inspections: Vec<Inspection>,
     pub listings: Vec<Listing>,
+    pub feeds: Vec<FeedRecord>,
+}
+
+/// What one consumer of the change feed was given.
+pub struct FeedRecord {
+    pub range: (Key, Option<Key>),
+    pub part: (usize, usize),
+    pub after: Timestamp,
+    /// Its cursor says that it has all commits up to this.
+    pub through: Timestamp,
+    pub commits: Vec<Committed>,
 }
 
 /// One transaction, or one snapshot, as its application saw it.

@@ -280,6 +280,7 @@ impl Committing {
             writes: stage::marked(txn, &self.staging.last),
             carried,
             awaits,
+            others: self.staging.others.clone(),
             one_shot: self.one_shot,
         };
         txn.call_shard(world, commit.txn.primary, Request::Commit(commit));

@@ -54,7 +54,7 @@ fn pending<T>(world: &World, give_up_at: Micros) -> Advance<T> {
 }
 
 /// The error for a response that is not the answer hoped for.
-fn refusal(response: Response) -> Error {
+pub(crate) fn refusal(response: Response) -> Error {
     match response {
         Response::Invalid(why) => Error::Invalid(why),
         Response::Overloaded => Error::Overloaded,

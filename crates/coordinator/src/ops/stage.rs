@@ -27,6 +27,8 @@ pub(super) struct Staging {
     /// The writes that it carries for other shards, whose locks are votes.
     pub carried: Vec<Chunk>,
     pub min_commit: Timestamp,
+    /// The shards that are written, but for the primary.
+    pub others: Vec<GroupId>,
 }
 
 /// The transaction's writes, by shard.
@@ -54,6 +56,7 @@ pub(super) fn is_held(txn: &Transaction, write: &Mutation) -> bool {
 impl Staging {
     pub fn new(txn: &mut Transaction, mut shards: Vec<Chunk>) -> Staging {
         let (primary, mut min_commit, mut room) = (txn.identity().txn.primary, Timestamp::NONE, MAX_CARRIED_BYTES);
+        let others = shards.iter().map(|&(shard, _)| shard).filter(|&shard| shard != primary).collect();
         let is_carried = |(shard, writes): &mut Chunk| {
             // A key that was granted and given back is not held.
             let floor = txn.identity().votes.floor(*shard);
@@ -73,7 +76,7 @@ impl Staging {
         // Shards take turns, so that the window is spread over them.
         chunks.sort_by_key(|&(turn, _)| turn);
         let waiting = chunks.into_iter().map(|(_, chunk)| chunk).collect();
-        Staging { waiting, last, carried, min_commit, ..Staging::default() }
+        Staging { waiting, last, carried, min_commit, others, ..Staging::default() }
     }
 
     /// Only once the primary has refused the votes for good, so that no copy of a request that carries them can commit.

@@ -44,7 +44,7 @@ impl Leader {
         let (reason, refusal) = match self.check_writes(cx, txn, start_ts, &commit.writes)? {
             Ok(values) => {
                 let verdict = Verdict::Committed(lowest.max(commit.min_commit));
-                self.decide_with(cx, txn, verdict, Values { carried, ..values })?;
+                self.decide_with(cx, txn, verdict, Values { carried, others: commit.others[..].into(), ..values })?;
                 return self.answer(from, Response::Decided(verdict));
             }
             Err(Response::Conflict { .. }) => (AbortReason::Conflict, None),

@@ -18,6 +18,7 @@ use std::net::SocketAddr;
 pub type List<T> = SmallVec<[T; 4]>;
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "an effect lives only on the stack, one at a time")]
 pub enum Effect<'a> {
     /// The changes that follow in this entry are to this transaction.
     Txn(TxnId),
@@ -175,6 +176,8 @@ pub struct Values<'a> {
     pub deltas: Vec<Delta<'a>>,
     /// At the primary: each other shard's [`Mutation`]s, encoded.
     pub carried: Vec<(GroupId, Blob)>,
+    /// At the primary: all the other shards that it writes.
+    pub others: List<GroupId>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

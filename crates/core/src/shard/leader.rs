@@ -10,6 +10,7 @@ use super::ceiling::Ceiling;
 use super::deadlock::Detector;
 use super::early::EarlyGrants;
 use super::effect::{Change, Effect, Record};
+use super::feed::Consumers;
 use super::history::Reports;
 use super::lease::Leases;
 use super::oracle_queue::OracleQueue;
@@ -48,6 +49,7 @@ pub struct Leader {
     pub deliveries: Deliveries,
     pub pushes: Pushes,
     pub readers: Readers,
+    pub consumers: Consumers,
     pub oracle: OracleQueue,
     pub reports: Reports,
     pub handoffs: inspect::Handoffs,
@@ -76,6 +78,7 @@ impl Leader {
             deliveries: Deliveries::default(),
             pushes: Pushes::default(),
             readers: Readers::default(),
+            consumers: Consumers::default(),
             oracle: OracleQueue::new(),
             reports: Reports::new(cx.now),
             handoffs: inspect::Handoffs::default(),
@@ -221,6 +224,7 @@ impl Leader {
             Request::Resume(resume) => self.resume(cx, from, resume),
             Request::Held { start, end, limit } => self.list_held(cx, from, start, end, limit),
             Request::Get(_) | Request::Scan(_) => self.read(cx, from, request, fresh),
+            Request::ListCommits(_) | Request::ListWrites(_) => self.feed(cx, from, request, fresh),
             Request::Locks { prefix, limit } => self.list_locks(from, prefix, limit),
             Request::Leases { txns } => self.answer(from, Response::Leases(self.list_leases(cx.now, &txns))),
             Request::Activity => self.answer(from, Response::Activity(Box::new(self.activity(cx.now)))),
@@ -281,6 +285,7 @@ impl Leader {
         self.watch_step(cx.now);
         self.report_step(cx);
         self.listing_step();
+        self.feed_step(cx)?;
         if self.out.is_behind() { Ok(()) } else { self.clear_step(cx) }
     }
 
@@ -293,6 +298,7 @@ impl Leader {
             || table.decided().is_some()
             || !self.listings.is_empty()
             || self.readers.has_woken()
+            || self.consumers.has_more()
     }
 
     pub fn flush(&mut self, cx: &Context) -> Batch {

@@ -11,6 +11,7 @@ mod awaited;
 mod budget;
 mod carried;
 mod ceiling;
+mod change_log;
 mod check_txn_status;
 mod checkpoint;
 mod commit;
@@ -19,6 +20,7 @@ mod deadlock;
 mod detach;
 mod early;
 pub(crate) mod effect;
+mod feed;
 mod flush_hint;
 mod history;
 mod inspect;
@@ -132,6 +134,10 @@ impl Machine for Shard {
             }
         };
         self.applied.header.clock = self.applied.header.clock.max(clock);
+        self.applied.header.change_log.end_record(&mut self.puts);
+        if let Some(leader) = &mut self.leader {
+            leader.state.header.change_log = self.applied.header.change_log;
+        }
         puts.extend(self.puts.drain());
         self.charge.set(self.applied.memory());
         self.free_some_garbage();

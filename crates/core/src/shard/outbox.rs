@@ -64,7 +64,8 @@ impl Outbox {
         self.unapplied.back_mut().into_iter().for_each(|count| *count = writes);
     }
 
-    fn applied(&self) -> u64 {
+    /// The number of the last entry that has been applied.
+    pub fn applied(&self) -> u64 {
         self.entries - self.unapplied.len() as u64
     }
 
@@ -159,6 +160,9 @@ fn value_bytes(response: &Response) -> usize {
     match response {
         Response::Values { values, .. } => values.iter().flatten().map(|value| value.len()).sum(),
         Response::Rows { rows, .. } => rows.iter().map(|(key, value)| key.len() + value.len()).sum(),
+        Response::Writes(listed) => {
+            listed.writes.iter().filter_map(|(_, _, value)| value.as_ref()).map(|value| value.len()).sum()
+        }
         Response::Granted(granted) => granted.value_bytes(),
         Response::Held { keys, .. } => keys.iter().map(|key| key.len()).sum(),
         Response::Resumed(resumed) => resumed.saved.len(),

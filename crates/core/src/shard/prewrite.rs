@@ -104,6 +104,6 @@ impl Leader {
         if let Err(problem) = within {
             return Ok(Err(Response::Invalid(problem)));
         }
-        Ok(self.check_deltas(cx, txn, mutations)?.map(|deltas| Values { writes, deltas, carried: Vec::new() }))
+        Ok(self.check_deltas(cx, txn, mutations)?.map(|deltas| Values { writes, deltas, ..Values::default() }))
     }
 }

@@ -6,6 +6,7 @@
 //! reach the state store.
 
 use super::carried::Carried;
+use super::change_log::ChangeLog;
 use super::counter::CounterTable;
 use super::effect::{Change, Effect, Record, Target, Values, Write};
 use super::table::{Blob, Kind, LockTable, RowLock, TxnState};
@@ -23,6 +24,8 @@ pub struct Header {
     pub high: Timestamp,
     /// No leader reads above this without a majority's confirmation.
     pub read_ceiling: Timestamp,
+    /// A speculative state adds nothing to it, and is given the applied one's.
+    pub change_log: ChangeLog,
 }
 
 pub struct State {
@@ -32,6 +35,7 @@ pub struct State {
     pub counters: CounterTable,
     /// Named by the last [`Effect::Txn`].
     selected: Option<TxnId>,
+    is_speculative: bool,
 }
 
 impl State {
@@ -42,6 +46,7 @@ impl State {
             carried: Carried::default(),
             counters: CounterTable::default(),
             selected: None,
+            is_speculative: false,
         }
     }
 
@@ -53,6 +58,7 @@ impl State {
             carried: self.carried.clone(),
             counters: self.counters.clone(),
             selected: None,
+            is_speculative: true,
         }
     }
 
@@ -135,7 +141,12 @@ impl State {
                 }
             }),
             Change::Demote => table.get_mut(id).into_iter().for_each(|holder| holder.demoted = true),
-            Change::Finish { verdict, store_verdict, values: Values { ref writes, ref deltas, ref carried }, keep } => {
+            Change::Finish {
+                verdict,
+                store_verdict,
+                values: Values { ref writes, ref deltas, ref carried, ref others },
+                keep,
+            } => {
                 carried.iter().for_each(|(shard, writes)| self.carried.insert(*shard, id, writes.clone()));
                 *high = verdict.timestamp().max(*high);
                 if store_verdict {
@@ -143,6 +154,14 @@ impl State {
                 }
                 let commit_ts = if let Verdict::Committed(at) = verdict { Some(at) } else { None };
                 table.clear(id, verdict, keep as usize, |holder| {
+                    if let Some(at) = commit_ts.filter(|_| !self.is_speculative) {
+                        let shares = holder.into_iter().flat_map(|holder| holder.counters.iter());
+                        let added = shares.filter(|key| counters.adds_to(id, key, at)).map(|key| &key[..]);
+                        let keys = committed(holder, writes, keep).map(|(key, ..)| key);
+                        let keys = keys.chain(deltas.iter().map(|delta| delta.key)).chain(added);
+                        let step = (holder.is_none_or(|holder| holder.verdict.is_none()), keep == 0);
+                        self.header.change_log.add((at, id), store_verdict.then_some(others), keys, step, puts);
+                    }
                     if let Some(at) = commit_ts {
                         committed(holder, writes, keep).for_each(|(key, old, value)| puts.row(key, old, value, at));
                         deltas.iter().for_each(|delta| counters.commit(id, delta, at, puts));

@@ -165,6 +165,7 @@ impl Rig {
             writes,
             carried: vec![],
             awaits: vec![],
+            others: Vec::new(),
             one_shot,
         };
         self.send(txn.id.number, Request::Commit(commit));

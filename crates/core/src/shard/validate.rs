@@ -52,6 +52,9 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
         Request::Commit(commit) => {
             require(commit.txn.primary == shard, "only the primary takes a commit")?;
             at_most("shards awaited", commit.awaits.len(), map.shards.len())?;
+            let is_other = |&other: &GroupId| other != shard && (other as usize) < map.shards.len();
+            let are_others = commit.others.iter().all(is_other) && commit.others.is_sorted_by(|a, b| a < b);
+            require(are_others, "the other shards that it writes must be listed in order")?;
             // Their own shards cannot refuse them after the verdict.
             for (other, carried) in &commit.carried {
                 let are_votes = *other != shard
@@ -72,6 +75,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
             at_most("parts", detach.part as usize, MAX_DETACHED_BYTES / CHUNK_BYTES)
         }
         Request::Get(get) => get.keys.iter().try_for_each(key),
+        Request::ListWrites(list) => at_most("transactions", list.txns.len(), MAX_LISTED),
         Request::Scan(Scan { start, end, .. }) | Request::Held { start, end, .. } => {
             let longest = start.len().max(end.as_ref().map_or(0, Key::len));
             // The key that follows the longest key is one byte longer.
@@ -109,7 +113,9 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         | Request::Prewrite(Prewrite { start_ts: at, .. })
         | Request::Rollback { start_ts: at, .. }
         | Request::Get(Get { at, .. })
+        | Request::ListCommits(ListCommits { after: at, .. })
         | Request::Scan(Scan { at, .. }) => *at,
+        Request::ListWrites(list) => list.txns.iter().map(|&(at, _)| at).max().unwrap_or_default(),
         Request::Commit(commit) => commit.start_ts.max(commit.min_commit),
         Request::Resolve { verdict, .. } => verdict.timestamp(),
         _ => Timestamp::NONE,

@@ -4,6 +4,7 @@
 //! |---|---|---|---|
 //! | `Rows` | the row's key | when it was committed | the value; a deletion has none, and expires |
 //! | `Verdicts` | coordinator, number | the verdict's | the reason for a rollback |
+//! | `Verdicts` | 16 bytes of ones, a number | the highest commit's so far | a record of the [change log](super::change_log) |
 //!
 //! The newest version costs one point read however often the row has changed, and an older one costs a second.
 
@@ -48,6 +49,8 @@ pub fn may_show(stored: &[u8], at: Timestamp) -> bool {
 pub struct Puts {
     puts: Vec<Put>,
     buffer: BytesMut,
+    /// The change log's record that is being written.
+    pub changes: Vec<u8>,
 }
 
 impl Puts {
@@ -65,6 +68,13 @@ impl Puts {
             format::append(&why, &mut reason);
         }
         self.add(Space::Verdicts, &verdict_key(txn), EXPIRES, verdict.timestamp(), &reason);
+    }
+
+    pub fn change_record(&mut self, key: &[u8], high: Timestamp) {
+        let mut record = std::mem::take(&mut self.changes);
+        self.add(Space::Verdicts, key, EXPIRES, high, &record);
+        record.clear();
+        self.changes = record;
     }
 
     fn add(&mut self, space: Space, key: &[u8], flags: u8, at: Timestamp, rest: &[u8]) {
@@ -92,7 +102,7 @@ fn parse_verdict(stored: &[u8]) -> Result<Verdict> {
 
 /// The verdict that a write stores, if it stores one.
 pub fn verdict_in(put: &Put) -> Option<(TxnId, Verdict)> {
-    let key = u128::from_be_bytes(*put.key.first_chunk().filter(|_| put.space == Space::Verdicts)?);
+    let key = u128::from_be_bytes(put.key[..].try_into().ok().filter(|_| put.space == Space::Verdicts)?);
     Some((TxnId { coordinator: (key >> 64) as u64, number: key as u64 }, parse_verdict(&put.value).ok()?))
 }
 

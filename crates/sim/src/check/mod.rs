@@ -1,6 +1,7 @@
 //! Judges a finished run against the promises. Nothing here shares logic with the store.
 
 mod counters;
+mod feed;
 mod freed;
 mod holds;
 mod leases;
@@ -30,6 +31,8 @@ pub enum Promise {
     Recovery,
     /// A call fails only for a reason that the promises allow.
     Service,
+    /// The change feed gives every commit once, whole and in order.
+    Feed,
     NoPanic,
 }
 
@@ -45,6 +48,7 @@ impl fmt::Display for Promise {
             Promise::Exclusion => "exclusion",
             Promise::Recovery => "recovery",
             Promise::Service => "service",
+            Promise::Feed => "feed",
             Promise::NoPanic => "panic",
         })
     }
@@ -80,6 +84,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     let versions = versions::Versions::new(history);
     snapshots::check(history, &versions, findings);
     counters::check(history, &versions, findings);
+    feed::check(history, &versions, findings);
     freed::check(history, timeline, findings);
     leases::check(history, timeline, findings);
     holds::check(history, timeline, findings);

@@ -12,14 +12,15 @@
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
 //! | `detach 30s`, `resume bob`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret |
 //! | `abort bob`, `held SHARD` | |
+//! | `follow [from bob]` | Consumes the change feed from the beginning, or from Bob's first snapshot |
 //! | `stop at STEP`, `go on` | `STEP` is a [`Step`] |
 
 use super::Story;
 use super::words::{self, Words, key, plain};
 use crate::time::{MS, SECOND};
-use crate::world::{TxnIndex, World};
-use leasehold_coordinator::{Answer, Error, HoldHandle, Op, Options, Outcome, Step, Token};
-use leasehold_proto::{AbortReason, Expect, Key, Request, Response, TxnId, Value, Verdict};
+use crate::world::{Subscription, TxnIndex, World};
+use leasehold_coordinator::{Answer, Committed, Error, FEED_PAUSE, HoldHandle, Op, Options, Outcome, Step, Token};
+use leasehold_proto::{AbortReason, Expect, Key, Request, Response, Timestamp, TxnId, Value, Verdict};
 use rustc_hash::FxHashMap;
 
 pub(super) struct Character {
@@ -63,6 +64,9 @@ impl Story {
             return;
         }
         let (app, words) = (self.character(who), &Words::new(command));
+        if let ["follow", ref rest @ ..] = words.plain[..] {
+            return self.follow(app, rest);
+        }
         let txn = match self.cast[app].txn {
             Some(txn) if !["begin", "resume", "guess"].contains(&words.plain[0]) => txn,
             _ => self.begin(app, words),
@@ -138,13 +142,34 @@ impl Story {
         options.lease_ms = words.duration("lease").map_or(options.lease_ms, |lease| (lease / MS) as u32);
         options.max_hold_ms = words.duration("hold").map(|hold| hold / MS);
         if let [.., "as", "of", other] = words.plain[..] {
-            let other = self.character(other);
-            let read = self.world.history.txns.iter().filter(|txn| txn.app == other).find_map(|txn| txn.start_ts());
-            options.start_ts = read.expect("a character who has read");
+            options.start_ts = self.first_read_of(other);
         }
         let txn = self.world.begin(app, options);
         self.cast[app].txn.replace(txn).into_iter().for_each(|last| self.world.end(last));
         txn
+    }
+
+    fn follow(&mut self, app: usize, words: &[&str]) {
+        let after = match words {
+            ["from", other] => self.first_read_of(other),
+            _ => Timestamp::NONE,
+        };
+        let subscription = Subscription { range: (Key::new(), None), part: (0, 1), app: Some(app), pause: FEED_PAUSE };
+        self.world.subscribe(subscription, after);
+    }
+
+    fn first_read_of(&mut self, who: &str) -> Timestamp {
+        let app = self.character(who);
+        let read = self.world.history.txns.iter().filter(|txn| txn.app == app).find_map(|txn| txn.start_ts());
+        read.expect("a character who has read")
+    }
+
+    pub(super) fn fed(&mut self, app: usize, fed: Result<Committed, Error>) {
+        let heard = match fed {
+            Ok(it) => format!("is fed {}", words::rows(it.writes.iter().map(|(key, value)| (key, value.as_ref())))),
+            Err(error) => format!("fails ({})", error.kind().replace('_', " ")),
+        };
+        self.output.push(format!("{}: {heard}", self.cast[app].name));
     }
 
     pub(super) fn say(&mut self, txn: TxnIndex, what: String) {

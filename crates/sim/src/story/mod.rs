@@ -118,6 +118,7 @@ impl Story {
                 Happening::Done(txn, result) => self.hear(txn, result),
                 Happening::Stopped(txn) => self.say(txn, "stops".into()),
                 Happening::Decided(id, verdict) => self.announce(id, verdict),
+                Happening::Fed(app, fed) => self.fed(app, fed),
                 Happening::Logged(node, event) => self.log.push((node, event)),
             }
         }

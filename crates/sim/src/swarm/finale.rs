@@ -29,6 +29,10 @@ impl Run {
         let lease = Micros::from(self.mix.lease_ms.max(2_500)) * MS;
         self.await_that("no lock is left", 6 * SECOND + lease + HANDOFF, Run::is_unlocked)?;
         self.audit()?;
+        let last = self.world.history.txns.iter().filter_map(|txn| self.world.history.committed_at(txn)).max();
+        self.await_that("the feed catches up", 30 * SECOND, |run| {
+            run.world.feeds_have_passed(last.unwrap_or_default())
+        })?;
         self.await_that("replicas hold the same rows", 15 * SECOND, |run| run.world.replicas_agree())
     }
 

@@ -13,9 +13,9 @@ pub use mix::Shape;
 use crate::check::{ELECTION, Findings, HANDOFF, LAST_LOOK, Promise, TRANSFER};
 use crate::time::{MS, Micros, Queue, SECOND};
 use crate::trouble::Trouble;
-use crate::world::{Fault, Happening, TxnIndex, World};
-use leasehold_coordinator::{Answer, Error};
-use leasehold_proto::NodeId;
+use crate::world::{Fault, Happening, Subscription, TxnIndex, World};
+use leasehold_coordinator::{Answer, Error, FEED_PAUSE};
+use leasehold_proto::{Key, NodeId, Timestamp, prefix_end};
 use mix::Mix;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -109,6 +109,7 @@ impl Run {
         }
         (0..self.mix.spares).for_each(|_| _ = self.world.add_machine());
         (0..self.mix.apps).for_each(|_| self.add_app());
+        self.subscribe();
         let Mix { node_faults, app_faults, noisy, operated, .. } = &self.mix;
         let tracks = [
             (!node_faults.is_empty(), Cue::NodeFault),
@@ -124,13 +125,34 @@ impl Run {
         self.world.judge();
     }
 
+    /// A third of the runs have consumers of the change feed, which share one range among them.
+    fn subscribe(&mut self) {
+        let rng = &mut self.world.rng;
+        if !rng.random_ratio(1, 3) {
+            return;
+        }
+        let key = self.mix.keys[rng.random_range(0..self.mix.keys.len())].clone();
+        let tagged = key.slice(..key.iter().position(|&byte| byte == b'}').map_or(0, |at| at + 1));
+        let range = match rng.random_range(0..4) {
+            0 => (key, None),
+            1 => (tagged.clone(), prefix_end(&tagged)),
+            _ => (Key::new(), None),
+        };
+        let parts = rng.random_range(1..=self.world.map.shards.len().min(2));
+        let pause = [FEED_PAUSE, 300 * MS, 2 * SECOND][rng.random_range(0..3)];
+        for index in 0..parts {
+            let subscription = Subscription { range: range.clone(), part: (index, parts), app: None, pause };
+            self.world.subscribe(subscription, Timestamp::NONE);
+        }
+    }
+
     fn run_until(&mut self, limit: Micros) {
         loop {
             self.plan_inspections();
             match self.world.next(limit.min(self.cues.next_at())) {
                 Some(Happening::Done(txn, result)) => self.answered(txn, result),
                 Some(Happening::Stopped(txn)) => self.stopped(txn),
-                Some(Happening::Decided(..) | Happening::Logged(..)) => {}
+                Some(Happening::Decided(..) | Happening::Logged(..) | Happening::Fed(..)) => {}
                 None => match self.cues.pop(limit) {
                     Some((_, cue)) => self.follow(cue),
                     None => return,

@@ -100,7 +100,10 @@ impl World {
                     let connection = self.dial(app, node, lane);
                     self.send(Host::App(app), Host::Node(node), lane, Message::Call(connection, call));
                 }
-                Output::Done { handle, result } => self.done(self.apps[app].txns[&handle], result),
+                Output::Done { handle, result } => match self.apps[app].txns.get(&handle) {
+                    Some(&txn) => self.done(txn, result),
+                    None => self.consumer_heard(app, handle, result),
+                },
                 Output::Stopped { handle, .. } => {
                     self.happenings.push_back(Happening::Stopped(self.apps[app].txns[&handle]));
                 }
@@ -134,6 +137,7 @@ impl World {
         txns.sort_unstable();
         txns.into_iter().for_each(|txn| self.note_identity(txn));
         self.apps[app].coordinator = None;
+        self.orphan_consumers(app);
         self.timeline.begin(Trouble::Silent(app), self.now);
         for connection in std::mem::take(&mut self.apps[app].connections).into_values().filter(|_| close) {
             self.hang_up(connection, on_node);

@@ -6,6 +6,7 @@
 //! inflicts faults, and the world records everything for the checks.
 
 mod app;
+mod consumer;
 mod fault;
 mod handing_on;
 mod links;
@@ -15,6 +16,7 @@ mod session;
 mod sickness;
 mod witness;
 
+pub use consumer::Subscription;
 pub use fault::{Damage, Fault, Way};
 pub use links::{Filter, Message, Packet};
 pub use server::address;
@@ -90,6 +92,8 @@ pub enum Happening {
     Stopped(TxnIndex),
     /// A replica has applied a verdict that none had before.
     Decided(TxnId, Verdict),
+    /// A consumer in this application has been given a commit, or has failed for good.
+    Fed(usize, Result<leasehold_coordinator::Committed, Error>),
     /// A line of a node's own log.
     Logged(NodeId, leasehold_core::node::Event),
 }
@@ -100,6 +104,7 @@ enum Event {
     Read(Box<Packet>),
     Wake(Host),
     Inspect(usize),
+    Consume(usize),
     /// Ends a node's sync of the writes up to `sequence`, unless it has restarted since.
     Synced {
         node: NodeId,
@@ -146,6 +151,7 @@ pub struct World {
     servers: Vec<server::Server>,
     apps: Vec<app::App>,
     sessions: Vec<session::Session>,
+    consumers: Vec<consumer::Consumer>,
     /// By group, term and index.
     entries: FxHashMap<(GroupId, u64, u64), witness::Logged>,
     happenings: VecDeque<Happening>,
@@ -172,6 +178,7 @@ impl World {
             servers: Vec::new(),
             apps: Vec::new(),
             sessions: Vec::new(),
+            consumers: Vec::new(),
             entries: FxHashMap::default(),
             happenings: VecDeque::new(),
         };
@@ -191,6 +198,7 @@ impl World {
             match event {
                 Event::Arrive(packet) => self.arrive(*packet),
                 Event::Inspect(inspection) => self.ask_for_locks(inspection),
+                Event::Consume(consumer) => self.consume(consumer),
                 Event::Read(packet) => self.hand_to_process(*packet),
                 Event::Wake(host) => self.run(host),
                 Event::Synced { node, life, sequence } => self.synced(node, life, sequence),

@@ -222,6 +222,7 @@ impl Cluster {
             writes,
             carried: vec![],
             awaits: vec![],
+            others: Vec::new(),
             one_shot: true,
         })
     }

@@ -116,6 +116,7 @@ fn no_request_from_the_future_hides_a_later_commit() {
             writes: Vec::new(),
             carried: vec![],
             awaits: vec![],
+            others: Vec::new(),
             one_shot: true,
         })
     };

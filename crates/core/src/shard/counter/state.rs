@@ -231,6 +231,13 @@ impl CounterTable {
         });
     }
 
+    /// Whether a commit at `at` applies a delta that the transaction has prewritten.
+    pub fn adds_to(&self, txn: TxnId, key: &[u8], at: Timestamp) -> bool {
+        self.get(key)
+            .and_then(|counter| counter.share(txn))
+            .is_some_and(|share| share.delta.is_some() && share.floor <= at)
+    }
+
     /// Ends a share. Its delta takes effect if the transaction has `committed`, unless it is a late copy: that was
     /// prewritten after the verdict had been here, and so has a floor above it.
     pub fn leave(&mut self, txn: TxnId, key: &[u8], committed: Option<Timestamp>, puts: &mut Puts) {

@@ -17,6 +17,7 @@ fn add(rig: &mut Rig, numbers: std::ops::Range<u64>) -> Vec<Output> {
             writes: adding(1),
             carried: vec![],
             awaits: vec![],
+            others: Vec::new(),
             one_shot: true,
         };
         rig.send(number, Request::Commit(commit));

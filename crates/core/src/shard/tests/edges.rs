@@ -58,6 +58,7 @@ fn a_collected_deletion_does_not_hide_a_conflict() {
             writes,
             carried: vec![],
             awaits: vec![],
+            others: Vec::new(),
             one_shot: false,
         }),
     );
@@ -78,6 +79,7 @@ fn an_overloaded_shard_refuses_a_commit_that_would_begin_a_transaction() {
             writes,
             carried: vec![],
             awaits: vec![],
+            others: Vec::new(),
             one_shot,
         };
         rig.with(|shard, cx| shard.request(&Context { shed: Shed::ALL, ..*cx }, reply_to(1), Request::Commit(commit)))

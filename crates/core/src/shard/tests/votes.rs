@@ -17,7 +17,16 @@ fn carry(rig: &mut Rig, number: u64, carried: Vec<Mutation>) -> Response {
     let (start_ts, min_commit, carried) = (rig.timestamp(), Timestamp::NONE, vec![(1, carried)]);
     rig.send(
         1,
-        Request::Commit(Commit { txn, start_ts, min_commit, writes: vec![], carried, awaits: vec![], one_shot: false }),
+        Request::Commit(Commit {
+            txn,
+            start_ts,
+            min_commit,
+            writes: vec![],
+            carried,
+            awaits: vec![],
+            others: Vec::new(),
+            one_shot: false,
+        }),
     );
     only_reply(rig)
 }

@@ -1,0 +1,37 @@
+//! A consumer of the change feed is given exactly the commits of its range and part, whole and in order.
+
+use super::versions::Versions;
+use super::{Findings, Promise, name};
+use crate::history::{FeedRecord, History, TxnRecord};
+use leasehold_proto::Key;
+use std::collections::BTreeSet;
+
+pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
+    for FeedRecord { range: (start, end), part: (index, parts), after, through, commits } in &history.feeds {
+        let written = |txn: &'_ TxnRecord| {
+            let added = txn.deltas.iter().filter(|&(_, &delta)| delta != 0).map(|(key, _)| key);
+            let in_range = |key: &&Key| *key >= start && end.as_ref().is_none_or(|end| *key < end);
+            BTreeSet::from_iter(txn.writes.keys().chain(added).filter(in_range).cloned())
+        };
+        let committed = history.txns.iter().filter(|txn| !txn.is_handed_on());
+        let mut expected: Vec<_> = committed
+            .filter_map(|txn| Some((history.committed_at(txn)?, *txn.identities.last()?, txn)))
+            .filter(|&(at, (_, primary), _)| *after < at && at <= *through && primary as usize % parts == *index)
+            .filter(|(.., txn)| !written(txn).is_empty())
+            .collect();
+        expected.sort_by_key(|&(at, id, _)| (at, id));
+        let mut given = commits.iter().filter(|committed| committed.commit_ts <= *through);
+        for (at, _, txn) in expected {
+            findings.tally.count("judged: commits in a feed");
+            let writes = written(txn).into_iter().map(|key| (key.clone(), versions.value(&key, at).cloned()));
+            let (writes, next) = (Vec::from_iter(writes), given.next());
+            if next.is_none_or(|next| (next.commit_ts, &next.writes) != (at, &writes)) {
+                let evidence = format!("{} wrote {writes:?} at {at}, and the feed had {next:?}", name(txn));
+                return findings.broken(Promise::Feed, evidence);
+            }
+        }
+        if let Some(extra) = given.next() {
+            findings.broken(Promise::Feed, format!("nobody committed {extra:?}"));
+        }
+    }
+}
