@@ -10,9 +10,9 @@ use tokio::time::{Instant, sleep_until};
 /// Where a [`Watch`] begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Since {
-    /// With the commits that a snapshot taken now would not show.
+    /// With every commit that is asked for once [`Client::watch`] has returned.
     Now,
-    /// With those that a snapshot at this timestamp does not show.
+    /// With the commits that a snapshot at this timestamp does not show.
     After(Timestamp),
     Cursor(Cursor),
 }
@@ -57,13 +57,20 @@ impl Client {
         parts: usize,
     ) -> Result<Watch> {
         let (Range { start, end }, map) = (range.into(), self.map());
-        let cursor = match since.into() {
+        let since = since.into();
+        let cursor = match since {
             Since::Now => Cursor::after(map.cluster, self.timestamp().await?),
             Since::After(at) => Cursor::after(map.cluster, at),
             Since::Cursor(cursor) => cursor,
         };
         let feed = Feed::new(&map, (start, end), cursor, (index, parts))?;
-        Ok(Watch { client: self.clone(), feed, unread: VecDeque::new(), read: cursor, next_call_at: Instant::now() })
+        let mut watch =
+            Watch { client: self.clone(), feed, unread: VecDeque::new(), read: cursor, next_call_at: Instant::now() };
+        if since == Since::Now {
+            // A primary that has not been read at the new timestamp could still commit below it.
+            watch.call_shards().await?;
+        }
+        Ok(watch)
     }
 }
 

@@ -68,3 +68,8 @@ fn votes() {
 fn waiting() {
     tell_all("waiting");
 }
+
+#[test]
+fn feed() {
+    tell_all("feed");
+}

@@ -1,0 +1,106 @@
+//! The change feed, through the library against real processes.
+
+mod client_support;
+
+use client_support::{SHARDS, Store, some};
+use leasehold::{Committed, Cursor, Error, Key, Range, Since, Timestamp, Value, Watch};
+use leasehold_local::Options;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+async fn next(watch: &mut Watch) -> Committed {
+    tokio::time::timeout(Duration::from_secs(60), watch.next()).await.expect("the feed is stuck").unwrap()
+}
+
+fn rows(committed: &Committed) -> Vec<(&str, Option<Value>)> {
+    committed.writes.iter().map(|(key, value)| (str::from_utf8(key).unwrap(), value.clone())).collect()
+}
+
+#[tokio::test]
+async fn a_snapshot_and_then_the_feed_miss_nothing_while_another_row_is_held() {
+    let store = Store::small().await;
+    let [a, b, count, held] = [("a", 0), ("b", 1), ("c", 2), ("held", 3)].map(|(name, shard)| store.key(name, shard));
+    store.put(&a, "before").await;
+    let snapshot = store.db.snapshot().await.unwrap();
+    let mut holder = store.db.begin().await.unwrap();
+    holder.lock([&store.key("first", 0), &held]).await.unwrap();
+
+    let mut txn = store.db.begin().await.unwrap();
+    txn.delete(&a);
+    txn.put(&b, "paid");
+    txn.add(&count, 5);
+    let commit_ts = txn.commit().await.unwrap();
+    store.put(&b, "refunded").await;
+
+    let mut watch = store.db.watch(.., snapshot.timestamp()).await.unwrap();
+    let first = next(&mut watch).await;
+    assert_eq!(first.commit_ts, commit_ts);
+    assert_eq!(rows(&first), [(&*a, None), (&*b, some("paid")), (&*count, some("5"))]);
+    assert_eq!(watch.cursor(), first.cursor);
+
+    let saved: Cursor = first.cursor.to_string().parse().unwrap();
+    let mut resumed = store.db.watch(Range::prefix(&b), saved).await.unwrap();
+    assert_eq!(rows(&next(&mut resumed).await), [(&*b, some("refunded"))]);
+
+    let mut from_now = store.db.watch(.., Since::Now).await.unwrap();
+    holder.put(&held, "sold");
+    holder.commit().await.unwrap();
+    assert_eq!(rows(&next(&mut from_now).await), [(&*held, some("sold"))]);
+}
+
+#[tokio::test]
+async fn transactions_too_large_or_too_many_for_one_reply_come_whole_and_once_in_any_split() {
+    let store = Store::small().await;
+    let since = store.db.timestamp().await.unwrap();
+    let mut expected = BTreeMap::new();
+    let sizes = [(30_000, 10), (12, 1 << 20)].into_iter().chain(std::iter::repeat_n((2, 10), 5_000));
+    let mut commits = tokio::task::JoinSet::new();
+    for (number, (count, bytes)) in sizes.enumerate() {
+        let write = |row| (Key::from(format!("{number}/{row:05}")), Some(Value::from(vec![row as u8; bytes])));
+        let (writes, db): (Vec<_>, _) = ((0..count).map(write).collect(), store.db.clone());
+        expected.insert(writes[0].0.clone(), writes.clone());
+        commits.spawn(async move {
+            let mut txn = db.begin().await.unwrap();
+            writes.into_iter().for_each(|(key, value)| txn.put(key, value.unwrap()));
+            txn.commit().await.unwrap();
+        });
+        if commits.len() >= 32 {
+            commits.join_next().await.unwrap().unwrap();
+        }
+    }
+    commits.join_all().await;
+
+    let end = store.db.timestamp().await.unwrap();
+    for parts in [1, 3] {
+        let mut left = expected.clone();
+        for part in 0..parts {
+            let (mut watch, mut last) = (store.db.watch_part(.., since, part, parts).await.unwrap(), since);
+            while watch.cursor().complete_through() < end {
+                for Committed { commit_ts, writes, .. } in watch.next_batch().await.unwrap() {
+                    assert!(commit_ts >= std::mem::replace(&mut last, commit_ts));
+                    assert!(left.remove(&writes[0].0) == Some(writes));
+                }
+            }
+        }
+        assert_eq!(left.len(), 0);
+    }
+}
+
+#[tokio::test]
+async fn a_start_that_cannot_be_honoured_is_refused() {
+    let store = Store::start(|options| Options { nodes: 1, history: Some(Duration::from_secs(1)), ..options }).await;
+    let (db, old) = (&store.db, store.db.timestamp().await.unwrap());
+    let first_batch = async |since: Since| db.watch(.., since).await?.next_batch().await;
+    let future = Timestamp::from_tick(old.tick() + 3_600_000_000);
+    assert!(matches!(first_batch(future.into()).await, Err(Error::Invalid(_))));
+    let foreign = Cursor::after(db.map().cluster ^ 1, old);
+    assert!(matches!(first_batch(foreign.into()).await, Err(Error::Invalid(why)) if why.contains("another cluster")));
+    assert!(matches!(db.watch_part(.., old, 0, SHARDS as usize + 1).await, Err(Error::Invalid(_))));
+
+    store.put("row", "written").await;
+    while let Ok(batch) = first_batch(old.into()).await {
+        assert_eq!(batch.len(), 1);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    assert_eq!(first_batch(old.into()).await, Err(Error::TooOld));
+}
