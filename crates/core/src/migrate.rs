@@ -75,8 +75,10 @@ type DeadlinesV1 = BTreeMap<u64, BTreeMap<u64, (LeaseTime, u32)>>;
 /// Applies a shard's entry of version 1, and returns its lease clock.
 pub fn shard_entry(state: &mut State, body: &[u8], puts: &mut Puts) -> Result<LeaseTime, StoreError> {
     let (clock, mut effects) = effect::decode(body)?;
+    // Replicas replay different numbers of old entries, and must still agree on the change log.
+    state.logs_changes = false;
     effects.try_for_each(|effect| effect.map(|effect| apply(state, effect, puts)))?;
-    state.header.change_log.since = state.header.high;
+    (state.logs_changes, state.header.change_log.since) = (true, state.header.high);
     Ok(clock)
 }
 

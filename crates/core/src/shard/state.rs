@@ -35,7 +35,8 @@ pub struct State {
     pub counters: CounterTable,
     /// Named by the last [`Effect::Txn`].
     selected: Option<TxnId>,
-    is_speculative: bool,
+    /// It adds commits to the change log. A speculative state does not.
+    pub logs_changes: bool,
 }
 
 impl State {
@@ -46,7 +47,7 @@ impl State {
             carried: Carried::default(),
             counters: CounterTable::default(),
             selected: None,
-            is_speculative: false,
+            logs_changes: true,
         }
     }
 
@@ -58,7 +59,7 @@ impl State {
             carried: self.carried.clone(),
             counters: self.counters.clone(),
             selected: None,
-            is_speculative: true,
+            logs_changes: false,
         }
     }
 
@@ -154,7 +155,7 @@ impl State {
                 }
                 let commit_ts = if let Verdict::Committed(at) = verdict { Some(at) } else { None };
                 table.clear(id, verdict, keep as usize, |holder| {
-                    if let Some(at) = commit_ts.filter(|_| !self.is_speculative) {
+                    if let Some(at) = commit_ts.filter(|_| self.logs_changes) {
                         let shares = holder.into_iter().flat_map(|holder| holder.counters.iter());
                         let added = shares.filter(|key| counters.adds_to(id, key, at)).map(|key| &key[..]);
                         let keys = committed(holder, writes, keep).map(|(key, ..)| key);

@@ -59,3 +59,18 @@ fn a_transaction_that_began_in_old_entries_ends_in_new_ones() {
     let rows = vec![("c".into(), "1".into()), ("d".into(), "2".into())];
     assert_eq!(only_reply(&mut rig), Response::Rows { at, rows, resume: None });
 }
+
+#[test]
+fn the_feed_cannot_begin_below_a_commit_of_version_1() {
+    let (mut rig, ann) = (Rig::new(), txn(1, 0));
+    let at = rig.timestamp();
+    rig.shard.follow();
+    rig.apply(&[&[1][..], &rig.now.to_le_bytes(), &bytes((5u8, ann.id, Verdict::Committed(at), true))].concat());
+    rig.with(|shard, cx| shard.lead(cx));
+    let mut list = |after| {
+        rig.send(1, Request::ListCommits(ListCommits { after, start: Key::new(), end: None }));
+        replies(&rig.advance(20))[0].1.clone()
+    };
+    assert_eq!(list(Timestamp(at.0 - 1)), Response::TooOld);
+    assert!(matches!(list(at), Response::Commits(Commits { commits, .. }) if commits.is_empty()));
+}
