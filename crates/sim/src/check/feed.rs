@@ -9,9 +9,8 @@ use std::collections::BTreeSet;
 pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
     for FeedRecord { range: (start, end), part: (index, parts), after, through, commits } in &history.feeds {
         let written = |txn: &'_ TxnRecord| {
-            let added = txn.deltas.iter().filter(|&(_, &delta)| delta != 0).map(|(key, _)| key);
             let in_range = |key: &&Key| *key >= start && end.as_ref().is_none_or(|end| *key < end);
-            BTreeSet::from_iter(txn.writes.keys().chain(added).filter(in_range).cloned())
+            BTreeSet::from_iter(txn.writes.keys().chain(txn.deltas.keys()).filter(in_range).cloned())
         };
         let committed = history.txns.iter().filter(|txn| !txn.is_handed_on());
         let mut expected: Vec<_> = committed
