@@ -68,7 +68,23 @@ The simulator's `sick` shape corrected the design twice:
 - I first padded only heartbeats. In seed 112000311 a leader stayed in office for 2 s on small entries alone, and fell at the first large one. Now one work message
   in 50 ms is padded too. Padding all of them would send a paused peer 9,000 bytes for every acknowledgement.
 
+## A full network
+
+My worst mistake. With `scripts/saturate nodes 40 200 13000`, which fills the nodes' 40 Mbit/s links and their queues of 200 ms, the first version collapsed. A quickest round trip does include a queue, once that
+is the network's. Nodes noticed at different times, so each in turn looked slower than a follower and began a transfer that could not finish. Links without an echo for 150 ms were padded and relayed round, which filled them further.
+
+Now a link gets four of its recent round trips before it is doubted, peers are told a node's latest round trip and not its best, and no transfer for slowness begins while commits take over 150 ms. I changed the three together.
+These runs were side by side on one very busy machine, with a shorter burst:
+
+| Build | Commits a second, late in the burst | Leaders that stepped down | Live holders that lost locks |
+|---|---|---|---|
+| 46b102b | 1,219 and 1,764 | 0 and 0 | 0 |
+| First version | 90 | 27 | 6 |
+| Now | 1,519 and 995 | 10 and 0 | 0 |
+
+Those ten were five groups that left a node which the machine had held up for 1.2 s, and came back. In the second run 2 to 3 MB still queued behind each Work connection, and commits fell to 200 a second towards the end.
+
 ## Not handled
 
 A link that loses a few packets has quick round trips between its stalls, so it does not show. Nor does a processor that is shared in slices of under about 4 ms.
-A slow node that is a client's only way to the cluster is still that.
+A node whose commits take over 150 ms keeps its groups unless it stalls. A slow node that is a client's only way to the cluster is still that.

@@ -134,7 +134,9 @@ impl Transfer {
 
     pub fn allows(&self, now: u64, why: Reason) -> bool {
         let not_before = if why == Reason::Preferred { self.wary_until } else { self.settled_until };
-        self.under_way.is_none() && (why.is_urgent() || now >= not_before)
+        // Where commits take that long, the transferee's answers would come too late, and nobody would lead.
+        let hopeless = why == Reason::Slow && self.commits.into_iter().flatten().any(|took| took > TIMEOUT);
+        self.under_way.is_none() && (why.is_urgent() || now >= not_before && !hopeless)
     }
 
     pub fn begin(&mut self, now: u64, to: NodeId, why: Reason) {

@@ -43,6 +43,7 @@ pub struct Health {
     syncs: Recent,
     round_trips: Recent,
     delay: Delay,
+    advertised: Delay,
 }
 
 /// In microseconds.
@@ -72,6 +73,12 @@ impl Health {
         self.delay
     }
 
+    /// What it tells its peers: with its latest round trips, and not its best. When the whole network fills, no node then
+    /// looks better than its leader for having noticed later.
+    pub(super) fn advertised(&self) -> Delay {
+        self.advertised
+    }
+
     pub fn held_up(&mut self, micros: u64) {
         self.longest_hold_up = self.longest_hold_up.max(micros);
     }
@@ -93,8 +100,10 @@ impl Health {
         self.hold_ups.push(std::mem::take(&mut self.longest_hold_up));
         self.quickest_sync.take().into_iter().for_each(|took| self.syncs.push(took));
         self.round_trips.push(self.quickest_round_trip.take().unwrap_or(u64::MAX));
-        let network = self.round_trips.0.into_iter().min().filter(|&took| took < u64::MAX).unwrap_or(0);
-        self.delay = Delay((self.hold_ups.median() + self.syncs.median() + network).try_into().unwrap_or(u32::MAX));
+        let measured = || self.round_trips.0.into_iter().filter(|&took| took < u64::MAX);
+        let own = self.hold_ups.median() + self.syncs.median();
+        let with = |network: Option<u64>| Delay((own + network.unwrap_or(0)).try_into().unwrap_or(u32::MAX));
+        (self.delay, self.advertised) = (with(measured().min()), with(measured().next()));
         (NEARBY..u64::MAX).contains(&self.round_trips.0[0])
     }
 }
@@ -118,6 +127,16 @@ mod tests {
     fn one_long_stall_is_no_sickness_and_many_short_ones_are() {
         assert_eq!(delays(5, |health, window| health.held_up(if window == 1 { 900 * MS } else { 0 })), [0; 5]);
         assert_eq!(delays(5, |health, _| health.held_up(20 * MS)), [0, 0, 0, 20, 20]);
+    }
+
+    #[test]
+    fn peers_hear_at_once_that_its_network_has_filled() {
+        let mut health = Health::default();
+        for window in 0..8 {
+            health.round_trip(if window < 7 { MS } else { 200 * MS });
+            health.tick(window * WINDOW);
+        }
+        assert_eq!((health.delay(), health.advertised()), (Delay(1_000), Delay(200_000)));
     }
 
     #[test]

@@ -8,6 +8,9 @@
 //! Heartbeats are small and have a connection of their own, so they cross a link that loses only large packets. When work
 //! is overdue they are therefore padded to a large packet's size, until one has got through. A link that is only slow
 //! passes that test. The other kind falls silent, as after a clean cut.
+//!
+//! Padding and relaying both add traffic, which a congested link cannot take. Its round trips grow before it loses
+//! anything, so it is given that much longer.
 
 use super::health::Delay;
 use crate::timing::{HEARTBEAT, LINK_TIMEOUT, MS, TICK};
@@ -21,6 +24,9 @@ const FRESH: u64 = 400 * MS;
 
 /// How long an echo waits for a message to ride on. A leader's next heartbeat comes sooner.
 const ECHO_DELAY: u64 = HEARTBEAT + TICK;
+
+/// A link whose round trips have lately been long gets up to this much more time before it is doubted.
+const MAX_ALLOWANCE: u64 = 1_000 * MS;
 
 /// The least time between two tests with padding, which a narrow link pays for.
 const TEST_INTERVAL: u64 = 500 * MS;
@@ -66,6 +72,8 @@ struct Link {
     padded_since: Option<u64>,
     work_padded_at: u64,
     next_test_at: u64,
+    /// Beyond the usual patience, as of `answered_at`.
+    allowance: u64,
     helper: Option<(NodeId, u64)>,
 }
 
@@ -143,7 +151,7 @@ impl Links {
         }
         if lane == Lane::Work {
             link.work_sent_at.get_or_insert(now);
-        } else if link.work_sent_at.is_some_and(|at| now >= link.next_test_at.max(at + LINK_TIMEOUT)) {
+        } else if link.work_sent_at.is_some_and(|at| now >= link.next_test_at.max(at + LINK_TIMEOUT + link.allowance)) {
             link.padded_since.get_or_insert(now);
         }
         // Work is padded too, or small entries could keep a leader in office. Now and then is enough to jam its connection.
@@ -155,14 +163,8 @@ impl Links {
     }
 
     /// A message has come directly.
-    pub fn received(
-        &mut self,
-        now: u64,
-        from: NodeId,
-        lane: Lane,
-        Stamps { sent, echoes, .. }: Stamps,
-        wants_echo: bool,
-    ) {
+    pub fn received(&mut self, now: u64, from: NodeId, lane: Lane, stamps: Stamps, wants_echo: bool) {
+        let (Stamps { sent, echoes, .. }, round_trip) = (stamps, self.round_trip(now, from, stamps));
         let [work, other] = [echoes.work, echoes.other].map(|echo| self.own(now, echo).unwrap_or(0));
         let link = self.links.entry(from).or_default();
         *(if lane == Lane::Work { &mut link.heard.work } else { &mut link.heard.other }) = sent;
@@ -170,7 +172,7 @@ impl Links {
         if wants_echo {
             link.owed_since.get_or_insert(now);
         }
-        link.echoed(now, work, other);
+        link.echoed(now, work, other, round_trip.unwrap_or(0));
     }
 
     /// Whether a message with these stamps is known to have been sent a moment ago.
@@ -189,13 +191,15 @@ impl Links {
 
 impl Link {
     fn is_overdue(&self, now: u64, patience: u64) -> bool {
-        self.asked_at.is_some_and(|at| now >= at + patience)
+        self.asked_at.is_some_and(|at| now >= at + patience + self.allowance)
     }
 
-    fn echoed(&mut self, now: u64, work: u64, other: u64) {
+    fn echoed(&mut self, now: u64, work: u64, other: u64, round_trip: u64) {
         if work <= self.echoed.work && other <= self.echoed.other {
             return;
         }
+        let faded = self.allowance.saturating_sub(now - self.answered_at.unwrap_or(now));
+        self.allowance = faded.max((4 * round_trip).saturating_sub(LINK_TIMEOUT).min(MAX_ALLOWANCE));
         (self.answered_at, self.asked_at) = (Some(now), None);
         if work > self.echoed.work {
             self.work_sent_at = None;
@@ -204,5 +208,26 @@ impl Link {
         if self.padded_since.take_if(|since| other > *since).is_some() {
             (self.work_sent_at, self.next_test_at) = (None, now + TEST_INTERVAL);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long work goes unanswered before the link is down, and before it is padded, after a round trip of `took`.
+    fn patience_after(took: u64) -> [u64; 2] {
+        let (mut here, mut there, began) = (Links::new(1 << 40), Links::new(1 << 41), 1_000 * MS);
+        there.received(began, 1, Lane::Work, here.stamps(began, 2), true);
+        let now = began + took;
+        here.received(now, 2, Lane::Work, there.stamps(began, 1), true);
+        here.sending(now, 2, Lane::Work, true);
+        let down = (0..).find(|ms| here.is_down(now + ms * MS, 2));
+        [down, (0..).find(|ms| here.sending(now + ms * MS, 2, Lane::Pulse, true))].map(Option::unwrap)
+    }
+
+    #[test]
+    fn a_congested_link_gets_more_time_before_anything_is_added_to_it() {
+        assert_eq!([1, 30, 200, 5_000].map(|ms| patience_after(ms * MS)), [[150; 2], [150; 2], [800; 2], [1_150; 2]]);
     }
 }

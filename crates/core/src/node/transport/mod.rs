@@ -95,7 +95,7 @@ impl Transport {
     pub fn tick(&mut self, now: u64) -> bool {
         let ping = self.health.tick(now);
         for Channel { links, outbox, .. } in self.channels.values_mut() {
-            links.delay = self.health.delay();
+            links.delay = self.health.advertised();
             links.owed(now).for_each(|to| _ = outbox.entry((to, Lane::Pulse, None)).or_default());
         }
         ping
