@@ -33,6 +33,9 @@ pub struct Move {
 /// The most shards that a cluster can have.
 pub const MAX_SHARDS: u32 = 1024;
 
+/// The most nodes that a cluster can have.
+pub const MAX_NODES: usize = 1_500;
+
 /// The default for [`ClusterMap::history_ms`].
 pub const DEFAULT_HISTORY_MS: u64 = 600_000;
 
@@ -40,6 +43,8 @@ pub const DEFAULT_HISTORY_MS: u64 = 600_000;
 pub enum MapError {
     #[error("a cluster has 1 to {MAX_SHARDS} shards, not {0}")]
     Shards(u32),
+    #[error("a cluster has at most {MAX_NODES} nodes")]
+    TooManyNodes,
     #[error("a shard has 1 or 3 replicas, not {0}")]
     Replicas(usize),
     #[error("{replicas} replicas need at least as many nodes, but there are {nodes}")]
@@ -87,6 +92,9 @@ impl ClusterMap {
         }
         if nodes.len() < replicas {
             return Err(MapError::TooFewNodes { replicas, nodes: nodes.len() });
+        }
+        if nodes.len() > MAX_NODES {
+            return Err(MapError::TooManyNodes);
         }
         let mut seen = BTreeSet::new();
         if let Some((address, _)) = nodes.iter().find(|(address, _)| !seen.insert(address)) {

@@ -8,7 +8,6 @@
 
 use leasehold_proto::*;
 
-const MAX_NODES: usize = 1_000;
 const MAX_LABEL_BYTES: usize = 300;
 
 pub fn command(map: &mut ClusterMap, command: Command) -> Result<(), String> {
@@ -20,7 +19,7 @@ pub fn command(map: &mut ClusterMap, command: Command) -> Result<(), String> {
             } else if let Some(node) = map.nodes.iter_mut().find(|node| node.address == address) {
                 (node.draining, node.zone) = (false, zone);
             } else if map.nodes.len() >= MAX_NODES {
-                return Err(format!("a cluster has at most {MAX_NODES} nodes"));
+                return Err(MapError::TooManyNodes.to_string());
             } else {
                 map.last_node += 1;
                 map.nodes.push(NodeInfo { id: map.last_node, address, zone, draining: false });
