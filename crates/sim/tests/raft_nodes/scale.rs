@@ -12,9 +12,9 @@ fn large() -> NodeId {
     std::env::var("NODES").map_or(200, |nodes| nodes.parse().expect("a number of nodes"))
 }
 
-/// With a shard for each node.
+/// With a shard for each node, as far as that goes.
 fn settled(nodes: NodeId) -> Cluster {
-    let mut cluster = Cluster::with_nodes(7, nodes, nodes as u32 - 1);
+    let mut cluster = Cluster::with_nodes(7, nodes, MAX_SHARDS.min(nodes as u32 - 1));
     cluster.pass(3_000);
     cluster
 }
