@@ -62,7 +62,7 @@ those that it has resolved. That is four messages a second for each pair of shar
 carrying the 500-byte account logs it twice: 4,302 bytes of entries for each transaction on three replicas, against 3,362 when it is
 prewritten, and 3,516 in 46b102b. It saves a prewrite, its answer and a sync on the account's shard, and the commit waits for one shard instead of
 the slower of two. Between machines a checkout's time is its packets, so it carries. That was not measured between machines. The other
-form is four lines in `Staging::new`.
+form is four lines in `Prewrites::new`.
 
 **When to demote.** Demoting at the first reader makes a short transaction on a row that is read often take three rounds instead of one,
 while it holds that row. Never demoting makes each reader of a long hold pay two more round trips. So a vote is demoted when it is asked

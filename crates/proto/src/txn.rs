@@ -204,7 +204,7 @@ impl Mutation {
     }
 }
 
-/// Stages values under their locks, all or none. The primary takes these too, once its record is
+/// Logs intents under their locks, all or none. The primary takes these too, once its record is
 /// durable, for writes that do not fit in the commit. Sent as a call that wants no reply, it is all that the
 /// transaction writes on its shard, and is answered to the primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,8 +11,8 @@
 //! has, and waits for the keys that it lacks.
 
 use super::acquire::Acquire;
+use super::prewrite::{self, Prewrites};
 use super::read::Reading;
-use super::stage::{self, Staging};
 use super::{Advance, Progress, pending, refusal};
 use crate::router::Target;
 use crate::txn::{Phase, Transaction};
@@ -36,7 +36,7 @@ enum Stage {
 
 pub(crate) struct Committing {
     stage: Stage,
-    staging: Staging,
+    prewrites: Prewrites,
     reading: Reading,
     wait_until: Micros,
     one_shot: bool,
@@ -50,7 +50,7 @@ impl Committing {
     pub fn new(txn: &mut Transaction, world: &World, wait: Micros) -> Committing {
         let mut commit = Committing {
             stage: Stage::Starting,
-            staging: Staging::default(),
+            prewrites: Prewrites::default(),
             reading: Reading::new(world, Timestamp::NONE),
             wait_until: world.now().saturating_add(wait),
             one_shot: false,
@@ -74,7 +74,7 @@ impl Committing {
             (Stage::Locking(acquire), response) => return acquire.reply(txn, world, Reply { response, ..reply }),
             (_, Response::Leader { .. } | Response::Decided(_)) => return,
             (Stage::Prewriting, Response::Granted(_)) => {}
-            (Stage::Prewriting, Response::Prewritten { min_commit }) => self.staging.prewritten(reply.id, min_commit),
+            (Stage::Prewriting, Response::Prewritten { min_commit }) => self.prewrites.prewritten(reply.id, min_commit),
             // The prewrites are still waiting. Their own answers will say what is wrong.
             (stage @ Stage::Committing, Response::NotPrewritten) => *stage = Stage::Prewriting,
             (stage @ (Stage::Prewriting | Stage::Committing), Response::Blocked { key, holder }) => {
@@ -82,12 +82,12 @@ impl Committing {
                 world.contention.note(&key);
                 match stage {
                     _ if self.may_restart => self.reading.failure = Some(Error::Locked { key, holder: Some(holder) }),
-                    Stage::Prewriting => self.staging.blocked(reply.id),
+                    Stage::Prewriting => self.prewrites.blocked(reply.id),
                     _ => *stage = Stage::Blocked,
                 }
             }
             (stage @ Stage::Committing, Response::Demoted) => {
-                self.staging.demoted();
+                self.prewrites.demoted();
                 *stage = Stage::Prewriting;
             }
             (Stage::Starting, response) => self.reading.other(txn, world, response),
@@ -127,7 +127,7 @@ impl Committing {
     fn explain(&self, txn: &Transaction, reason: AbortReason) -> Error {
         match (reason, &self.stage) {
             (AbortReason::Conflict, _) => {
-                let keys = unheld(txn, &self.staging.last).into_iter().filter(|key| txn.delta(key).is_none());
+                let keys = unheld(txn, &self.prewrites.last).into_iter().filter(|key| txn.delta(key).is_none());
                 Error::Conflict { keys: keys.collect() }
             }
             // It stopped renewing when it gave up, so even an expiry is not the cause.
@@ -163,7 +163,7 @@ impl Committing {
         }
         txn.met_holder |= cause == Error::RolledBack(AbortReason::Blocked);
         txn.discard_identity(world);
-        (self.one_shot, self.reading.failure, self.staging) = (false, None, Staging::default());
+        (self.one_shot, self.reading.failure, self.prewrites) = (false, None, Prewrites::default());
         let mut keys: Vec<Key> = txn.written().cloned().collect();
         keys.sort();
         self.lock(txn, world, keys);
@@ -203,17 +203,17 @@ impl Committing {
                 return Ok(Some(Progress::Until(at)));
             }
             Stage::Blocked => {
-                self.lock(txn, world, unheld(txn, &self.staging.last));
+                self.lock(txn, world, unheld(txn, &self.prewrites.last));
                 return Ok(None);
             }
             Stage::Prewriting => {
-                self.staging.send(txn, world);
+                self.prewrites.send(txn, world);
                 if txn.stops_at(world, Step::PrewriteSent) {
                     return Ok(FROZEN);
                 }
                 let (primary, opened) = (txn.identity().txn.primary, txn.identity().opened);
-                if !self.staging.is_busy() && (opened || self.one_shot) && !txn.is_releasing(primary) {
-                    let blocked = self.staging.retry_blocked();
+                if !self.prewrites.is_busy() && (opened || self.one_shot) && !txn.is_releasing(primary) {
+                    let blocked = self.prewrites.retry_blocked();
                     if !blocked.is_empty() {
                         self.lock(txn, world, unheld(txn, &blocked));
                         return Ok(None);
@@ -238,7 +238,7 @@ impl Committing {
 
     /// Plans the writes, and takes an identity if there is none. Returns false while that needs a reading.
     fn start(&mut self, txn: &mut Transaction, world: &mut World) -> bool {
-        let shards = stage::writes(txn, world);
+        let shards = prewrite::writes(txn, world);
         if txn.identity.is_none() {
             let best =
                 shards.iter().max_by_key(|&(_, writes)| world.contention.rank(writes.iter().map(|write| &write.key)));
@@ -255,11 +255,11 @@ impl Committing {
                 return false;
             }
         }
-        self.staging = Staging::new(txn, shards);
+        self.prewrites = Prewrites::new(txn, shards);
         // One that may start again under a new identity must not have sent a commit.
         let (opened, primary) = (txn.identity().opened, txn.identity().txn.primary);
         let may_follow = opened && !self.may_restart && !txn.is_releasing(primary);
-        let awaits = if may_follow { self.staging.send_for_primary(txn, world) } else { Vec::new() };
+        let awaits = if may_follow { self.prewrites.send_for_primary(txn, world) } else { Vec::new() };
         self.stage = if awaits.is_empty() { Stage::Prewriting } else { Stage::Following(awaits) };
         true
     }
@@ -269,18 +269,18 @@ impl Committing {
         if txn.stops_at(world, Step::BeforeCommit) {
             return true;
         }
-        let carried = self.staging.carried.iter().map(|(shard, writes)| (*shard, stage::marked(txn, writes)));
+        let carried = self.prewrites.carried.iter().map(|(shard, writes)| (*shard, prewrite::marked(txn, writes)));
         let carried: Vec<_> = carried.collect();
         txn.identity().carried = carried.clone();
         txn.identity().commit_sent = true;
         let commit = Commit {
             txn: txn.identity().txn,
             start_ts: txn.start_ts,
-            min_commit: self.staging.min_commit,
-            writes: stage::marked(txn, &self.staging.last),
+            min_commit: self.prewrites.min_commit,
+            writes: prewrite::marked(txn, &self.prewrites.last),
             carried,
             awaits,
-            others: self.staging.others.clone(),
+            others: self.prewrites.others.clone(),
             one_shot: self.one_shot,
         };
         txn.call_shard(world, commit.txn.primary, Request::Commit(commit));
@@ -293,7 +293,7 @@ impl Committing {
 /// The keys of `writes` that have not been granted, in order.
 fn unheld(txn: &Transaction, writes: &[Mutation]) -> Vec<Key> {
     let mut keys: Vec<Key> =
-        writes.iter().filter(|write| !stage::is_held(txn, write)).map(|write| write.key.clone()).collect();
+        writes.iter().filter(|write| !prewrite::is_held(txn, write)).map(|write| write.key.clone()).collect();
     keys.sort();
     keys
 }

@@ -10,11 +10,11 @@ mod ask;
 mod commit;
 mod detach;
 mod in_order;
+mod prewrite;
 mod read;
 mod refresh;
 mod scan;
 mod skip;
-mod stage;
 
 use crate::router::Target;
 use crate::txn::{Phase, Transaction};

@@ -85,7 +85,7 @@ impl Detector {
 
 impl Search {
     /// The victim is the one that had the fewest ahead of it, and then the youngest. So a request that works its way up
-    /// a long line is not sent to the back by each newcomer. Every search of a cycle picks the same.
+    /// a long queue is not sent to the back by each newcomer. Every search of a cycle picks the same.
     fn consider(&mut self, wait: WaitId, ahead: u32) {
         let rank = |&(loss, wait): &(u32, WaitId)| (std::cmp::Reverse(loss), wait.txn.number, wait.txn.coordinator);
         self.victim = self.victim.into_iter().chain([(ahead / 2, wait)]).max_by_key(rank);

@@ -373,7 +373,7 @@ impl Leader {
         self.answer(from, Response::Granted(Granted { wanted, floor, ..self.granted(cx, &lock, &rows) }))
     }
 
-    /// Offers each row that has come free to the head of its line.
+    /// Offers each row that has come free to the head of its queue.
     pub fn hand_off(&mut self, cx: &Context) -> Result {
         while let Some(txn) = self.queues.next_candidate() {
             let Some(waiter) = self.queues.waiter(txn) else { continue };

@@ -31,7 +31,7 @@ pub struct Waiter {
     pub request: Lock,
     pub reply: ReplyTo,
     pub since: LeaseTime,
-    /// The length of its longest line when it joined.
+    /// The length of its longest queue when it joined.
     pub ahead: u32,
     /// When [`WaitQueues::next_changed`] last gave it.
     pub changed: LeaseTime,

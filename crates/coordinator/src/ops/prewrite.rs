@@ -17,7 +17,7 @@ const WINDOW_BYTES: usize = 8 * CHUNK_BYTES;
 type Chunk = (GroupId, Vec<Mutation>);
 
 #[derive(Default)]
-pub(super) struct Staging {
+pub(super) struct Prewrites {
     waiting: VecDeque<Chunk>,
     sent: Vec<(u64, usize, Chunk)>,
     /// Chunks that met a holder.
@@ -53,8 +53,8 @@ pub(super) fn is_held(txn: &Transaction, write: &Mutation) -> bool {
     if write.delta.is_some() { txn.reserved(&write.key).is_some() } else { txn.held.contains_key(&write.key) }
 }
 
-impl Staging {
-    pub fn new(txn: &mut Transaction, mut shards: Vec<Chunk>) -> Staging {
+impl Prewrites {
+    pub fn new(txn: &mut Transaction, mut shards: Vec<Chunk>) -> Prewrites {
         let (primary, mut min_commit, mut room) = (txn.identity().txn.primary, Timestamp::NONE, MAX_CARRIED_BYTES);
         let others = shards.iter().map(|&(shard, _)| shard).filter(|&shard| shard != primary).collect();
         let is_carried = |(shard, writes): &mut Chunk| {
@@ -76,7 +76,7 @@ impl Staging {
         // Shards take turns, so that the window is spread over them.
         chunks.sort_by_key(|&(turn, _)| turn);
         let waiting = chunks.into_iter().map(|(_, chunk)| chunk).collect();
-        Staging { waiting, last, carried, min_commit, others, ..Staging::default() }
+        Prewrites { waiting, last, carried, min_commit, others, ..Prewrites::default() }
     }
 
     /// Only once the primary has refused the votes for good, so that no copy of a request that carries them can commit.
