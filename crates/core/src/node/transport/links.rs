@@ -218,6 +218,7 @@ mod tests {
     /// How long work goes unanswered before the link is down, and before it is padded, after a round trip of `took`.
     fn patience_after(took: u64) -> [u64; 2] {
         let (mut here, mut there, began) = (Links::new(1 << 40), Links::new(1 << 41), 1_000 * MS);
+        here.sending(began, 2, Lane::Work, true);
         there.received(began, 1, Lane::Work, here.stamps(began, 2), true);
         let now = began + took;
         here.received(now, 2, Lane::Work, there.stamps(began, 1), true);
