@@ -112,3 +112,19 @@ allocation was 2.6%. In a later profile, of a faster node, the WAL had 7.7%, flu
 
 Reads did not get cheaper, and have more filters to pass. Their time is cache misses in the table library's filters and index blocks, and one `pread` and allocation for each block.
 A table format of our own might halve that, at the price of rewriting every table in an upgrade.
+
+## RocksDB again
+
+`git show 537e73f:journal/rocksdb.patch` puts RocksDB 11.8 under `examples/checkouts`. One replica had 5.7 GB of accounts in a cgroup of 1.5 GB, under 2,500 checkouts a second for 30 s, three times in
+turn. That is a sixth of a full shard, at a load of 37-88, with other work on the disk.
+
+| | Ours | RocksDB |
+|---|---|---|
+| A checkout's reads, p50, us | 193, 182, 197 | 211, 239, 216 |
+| p99, ms | 2.7, 3.3, 1.0 | 3.7, 1.9, 1.9 |
+| Processor time without the WAL's, us for each checkout | 193, 159, 181 | 302, 254, 227 |
+| Checkout p99, s | 0.49, 11.8, 0.03 | 8.5, 7.1, 1.2 |
+| Loading, s | 57, 71, 51 | 17, 16, 16 |
+
+The example reads on one thread with no reading ahead, so any slow spell of the disk became a queue, and the checkout's p99 says nothing about either store. Reads are level and ours uses less processor time.
+RocksDB loads three to four times faster, probably because it moves tables of ascending keys without rewriting them. I saw no reason to switch. **Whether its tail is shorter on a quiet machine at full size is still open.**
