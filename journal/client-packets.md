@@ -15,6 +15,22 @@ of the protocol had 1%. So fewer writes is the only large saving. Resolves were 
 connection are under 3 ms apart, for three such gaps. I did not hold them everywhere: a quiet client's commit would then leave rows locked
 for tens of milliseconds after its acknowledgement, which a no-wait lock from another client sees.
 
+The coordinators' CPU for each transaction of `sale-night --rate 30000 --accounts 300000 --no-cuts --hot-buyers 0`, with the workload's own work, over 3 s
+on an idle 32-core machine and tmpfs, three runs in turn:
+
+| Build | µs |
+|---|---|
+| 46b102b | 177, 178, 177 |
+| `17f75cc`, with resolves held only on slow networks | 180, 178, 183 |
+| `17f75cc` | 169, 175, 169 |
+
+So holding gains about 5%, and the client as a whole about as much. It now has a connection to each reactor, on which fewer calls
+share a write. What is left is a write for each call. Only delaying calls would combine those, and I did not try that.
+
+**The packets saved are not measured**, so the 0.64 above is arithmetic, and the aim of 11 at a storage machine is open. `scripts/packets` counts them by kind. Its
+only runs with 400 coordinators were on a machine at a load of over 100, where the sale night could not keep its rate. On separate machines I counted at a tunnel's
+interface, which showed under half of the packets that there must have been.
+
 ## A way that loses only large packets
 
 Probes are small and have their own connection, so a node behind an MTU black hole seemed well while no call reached it. Each reconnection sent the
