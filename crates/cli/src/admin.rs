@@ -63,7 +63,7 @@ fn add(dialler: &Dialler, address: &str) -> Result<String> {
     let status = (dialler.open(address, PATIENCE).and_then(|mut session| node_status(&mut session)))
         .with_context(|| format!("{address} does not answer: start `leasehold node` there first"))?;
     let map = Survey::take(dialler)?.map;
-    if status.cluster == map.cluster && map.node(status.node).is_some() {
+    if status.cluster == map.cluster && map.node(status.node).is_some_and(|node| !node.draining) {
         return Ok(format!("{address} is in the cluster already."));
     }
     ensure!(

@@ -42,6 +42,15 @@ fn a_node_that_was_removed_while_it_was_down_is_told_and_deletes_its_replicas() 
     assert_eq!(site.ok(&["get", "seat"]), "ann\n");
 }
 
+#[test]
+fn adding_a_drained_node_calls_the_drain_off() {
+    let site = Site::start(4, 2);
+    let drained = site.cluster.endpoints().remove(0);
+    site.ok(&["drain-node", &drained]);
+    site.ok(&["add-node", &drained]);
+    eventually(|| site.report(&["status"]), |status| status["nodes"][0]["state"] == "up");
+}
+
 /// An emptied node is in the same state once a peer with an old map has dialled it.
 #[test]
 fn a_node_that_still_has_its_old_number_is_added_again_at_once() {
