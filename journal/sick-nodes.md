@@ -61,12 +61,14 @@ the three groups leaving and returning once for each sickness.
 | Pad heartbeats to 9,000 bytes while work is overdue, until one gets through | Built. A slow link passes, and the other kind falls silent, so the ordinary election does the rest. |
 
 On three processes, one of them in a network namespace that drops packets over 1,000 bytes, a dead holder's row was granted after 4.9, 4.9 and 5.0 s of a 5 s lease.
-The simulator's `sick` shape corrected the design twice:
+The simulator's `sick` shape corrected the design three times:
 
 - I first padded only when a later heartbeat had *overtaken* work. In seed 111000893 the heartbeats went directly and their answers came through a helper, so no echo
   ever showed that. Now overdue work is enough.
 - I first padded only heartbeats. In seed 112000311 a leader stayed in office for 2 s on small entries alone, and fell at the first large one. Now one work message
   in 50 ms is padded too. Padding all of them would send a paused peer 9,000 bytes for every acknowledgement.
+- In seed 115000213 a leader was deaf, its resignation was lost, and its small ReadIndex requests kept a follower loyal. The failover took 0.75 s. A leader that has heard no majority
+  for 0.2 s now says so in its messages, which then put off no election. Saying so only in heartbeats did not help: those were jammed too.
 
 ## A full network
 

@@ -31,9 +31,12 @@ pub const STALL: u64 = ELECTION_TIMEOUT;
 /// A link that brings no answer for this long is down. There is still time to go round it before anybody stands.
 pub const LINK_TIMEOUT: u64 = ELECTION_TIMEOUT / 2;
 
-/// The longest that a group with a majority goes without a leader. At worst the leader sends but cannot hear: it
-/// resigns after one timeout, its followers miss that and wait out another, and the second of them wins.
-pub const FAILOVER: u64 = 2 * ELECTION_TIMEOUT + STAGGER + HEARTBEAT + TICK;
+/// A leader that hears no majority for this long says so in its messages, which then put off no election.
+pub const DOUBT: u64 = 4 * HEARTBEAT;
+
+/// The longest that a group with a majority goes without a leader. At worst the leader's links lose its followers' large
+/// packets, which takes a while to make it deaf. It then doubts, and they miss its resignation and wait out their timeout.
+pub const FAILOVER: u64 = LINK_TIMEOUT + DOUBT + ELECTION_TIMEOUT + STAGGER + TICK;
 
 /// A leader that is new, or has stood still, collects forwarded lease heartbeats for this long before it expires anything.
 pub const GRACE: u64 = 4 * HEARTBEAT;

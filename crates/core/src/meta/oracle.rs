@@ -41,13 +41,14 @@ impl Oracle {
     }
 
     fn clock(&self, micros: u64) -> u64 {
-        self.began.0 + micros.saturating_sub(self.began.1)
+        self.began.0.saturating_add(micros.saturating_sub(self.began.1))
     }
 
     /// A timestamp, and perhaps a new bound. The timestamp may leave once a bound above it is committed.
     pub fn issue(&mut self, micros: u64) -> (Timestamp, Option<u64>) {
         if !std::mem::replace(&mut self.unsent, true) {
-            self.last = Timestamp(self.last.max(Timestamp::from_tick(self.clock(micros))).last_step().0 + 1);
+            self.last =
+                Timestamp(self.last.max(Timestamp::from_tick(self.clock(micros))).last_step().0.saturating_add(1));
         }
         (self.last, self.reserve(micros))
     }
@@ -55,8 +56,8 @@ impl Oracle {
     /// A new bound to log, if one is due.
     pub fn reserve(&mut self, micros: u64) -> Option<u64> {
         let tick = self.clock(micros).max(self.last.tick());
-        (tick + RESERVE_MICROS / 2 >= self.bound).then(|| {
-            self.bound = tick + RESERVE_MICROS;
+        (tick.saturating_add(RESERVE_MICROS / 2) >= self.bound).then(|| {
+            self.bound = tick.saturating_add(RESERVE_MICROS);
             self.bound
         })
     }

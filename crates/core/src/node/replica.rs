@@ -46,7 +46,7 @@ impl Replica {
         let rest = match body {
             _ if term >= MAX_NUMBER => None,
             Body::LeaseHeartbeat(_) => Some(body),
-            _ => self.raft.receive(io, from, term, body),
+            _ => self.raft.receive(io, from, term, gossip.in_doubt, body),
         };
         self.react(io);
         match rest {
@@ -136,7 +136,8 @@ impl Replica {
     fn send_messages(&mut self, io: &mut Io) {
         let (group, members) = (self.raft.group, self.raft.members());
         let members = LogEnd { term: members.term, index: members.index };
-        let gossip = Gossip { clock: self.exec.reading(io.now), risked: self.raft.risked(), members };
+        let (in_doubt, risked) = (self.raft.is_in_doubt(io), self.raft.risked());
+        let gossip = Gossip { clock: self.exec.reading(io.now), in_doubt, risked, members };
         for Outgoing { to, term, body } in self.raft.outbox.drain(..) {
             io.send_for(group, to, Part::Replica { group, term, gossip, body });
         }

@@ -5,7 +5,7 @@ use super::catch_up::CatchUp;
 use super::transfer::Probation;
 use crate::node::io::Io;
 use crate::node::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
-use crate::timing::ELECTION_TIMEOUT;
+use crate::timing::{DOUBT, ELECTION_TIMEOUT};
 use leasehold_proto::NodeId;
 use raft::eraftpb::{Message, MessageType};
 
@@ -52,6 +52,13 @@ impl Consensus {
     /// Whether the leader and the followers that `agree` are a majority.
     pub fn has_majority(&self, agree: impl Fn(&Follower) -> bool) -> bool {
         1 + self.voting_followers().filter(|follower| agree(follower)).count() >= self.members().majority()
+    }
+
+    /// Whether it leads, and may soon have to resign.
+    pub fn is_in_doubt(&self, io: &Io) -> bool {
+        self.is_leader()
+            && io.now >= io.waking_until
+            && !self.has_majority(|follower| io.now < follower.heard_at + DOUBT)
     }
 
     /// How much log the member has acknowledged.

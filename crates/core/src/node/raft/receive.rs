@@ -17,7 +17,7 @@ const MAX_CACHED_BYTES: usize = 256 << 20;
 
 impl Consensus {
     /// Returns a snapshot's message, if it comes from this term's leader or from one of this leader's followers.
-    pub fn receive(&mut self, io: &mut Io, from: NodeId, term: u64, body: Body) -> Option<Body> {
+    pub fn receive(&mut self, io: &mut Io, from: NodeId, term: u64, in_doubt: bool, body: Body) -> Option<Body> {
         match body {
             Body::AskReport { nonce } => self.report(io, from, nonce),
             Body::Report { nonce, report } => self.hear_report(io, from, nonce, *report),
@@ -31,7 +31,7 @@ impl Consensus {
             Body::Append { .. } | Body::Heartbeat(_) | Body::ReadIndex { .. } | Body::Chunk { .. } => {
                 if term < self.term() {
                     self.send(from, Body::Stale);
-                } else if self.follow(io, from, term) {
+                } else if self.follow(io, from, term, in_doubt) {
                     return self.hear_leader(io, from, body);
                 }
             }

@@ -72,15 +72,17 @@ impl Consensus {
         }
     }
 
-    /// Takes `leader` as the leader of `term`, unless this replica is that itself.
-    pub(super) fn follow(&mut self, io: &mut Io, leader: NodeId, term: u64) -> bool {
+    /// Takes `leader` as the leader of `term`, unless this replica is that itself. One that is `in_doubt` puts off no election.
+    pub(super) fn follow(&mut self, io: &mut Io, leader: NodeId, term: u64, in_doubt: bool) -> bool {
         if term == self.term() && self.is_leader() {
             return false;
         }
         if (term, leader) != (self.term(), self.raft.leader_id) {
             self.become_follower(io, term, leader);
         }
-        self.election.reset(io.now, self.turn(io).timeout());
+        if !in_doubt {
+            self.election.reset(io.now, self.turn(io).timeout());
+        }
         true
     }
 

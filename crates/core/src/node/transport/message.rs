@@ -120,6 +120,8 @@ pub(in crate::node) enum Part {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) struct Gossip {
     pub clock: Reading,
+    /// The sender leads, and has not heard a majority lately.
+    pub in_doubt: bool,
     /// As in the sender's record.
     pub risked: u64,
     /// The entry of its members, which is committed. A new voter may be needed before it has heard that.
