@@ -48,7 +48,7 @@ fn adding_a_drained_node_calls_the_drain_off() {
     let drained = site.cluster.endpoints().remove(0);
     site.ok(&["drain-node", &drained]);
     site.ok(&["add-node", &drained]);
-    eventually(|| site.report(&["status"]), |status| status["nodes"][0]["state"] == "up");
+    eventually(|| site.report(&["status"]), |status| status["nodes"][0]["draining"] == false);
 }
 
 /// An emptied node is in the same state once a peer with an old map has dialled it.
