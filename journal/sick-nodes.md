@@ -51,6 +51,9 @@ the three groups leaving and returning once for each sickness.
 - **Flapping.** In the first run above one machine was slow every few seconds, and one shard changed leader six times in 30 s. The existing back-off is kept by the
   leader that gives a group back, and counts only a return within 5 s. Now the slow replica itself rests, longer at each relapse. In the story with twelve spells in 96 s it leads
   again four times. The runs above are from before that change.
+- **Busy leaders looked slow after all.** On 20 machines with three nodes each, at 50,000 a second, leaders moved for slowness 73 times in 25 s, and most that got a group gave it
+  away again. My reading of the logs is that a thread on contended processors is preempted in proportion to its work, while a follower's wait to be woken counts as rest. The margin
+  over twice a follower's delay was 4 ms, and is now 15 ms. The runs above had the old margin.
 
 ## Large packets
 
@@ -88,5 +91,5 @@ Those ten were five groups that left a node which the machine had held up for 1.
 
 ## Not handled
 
-A link that loses a few packets has quick round trips between its stalls, so it does not show. Nor does a processor that is shared in slices of under about 4 ms.
+A link that loses a few packets has quick round trips between its stalls, so it does not show. Nor does a processor that is shared in slices of under about 15 ms.
 A node whose commits take over 150 ms keeps its groups unless it stalls. A slow node that is a client's only way to the cluster is still that.

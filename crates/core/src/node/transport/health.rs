@@ -16,6 +16,10 @@ const WINDOWS: usize = 7;
 /// A round trip that is too short to tell one node from another.
 const NEARBY: u64 = 2 * MS;
 
+/// Where processors are contended a thread is preempted in proportion to its work, so a leader is held up for a few of the
+/// scheduler's slices more than its followers are. That is no sickness.
+const MARGIN: u64 = 15 * MS;
+
 /// One figure for each of the last windows, the newest first.
 #[derive(Default)]
 struct Recent([u64; WINDOWS]);
@@ -55,7 +59,7 @@ impl Delay {
 
     /// Enough to take a group away from this node.
     pub fn is_far_above(self, other: Delay) -> bool {
-        u64::from(self.0) > 2 * u64::from(other.0) + 2 * NEARBY
+        u64::from(self.0) > 2 * u64::from(other.0) + MARGIN
     }
 
     /// Enough to give it back. The gap between the two keeps a node near either line from flapping.
