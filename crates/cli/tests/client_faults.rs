@@ -159,7 +159,9 @@ async fn a_cancelled_commit_has_one_outcome_and_leaves_no_lock() {
             _ = control.stopped() => {}
         }
         control.thaw();
-        assert_eq!(txn.try_put("late", "").unwrap_err().is_retry_safe(), !commits);
+        let late = txn.try_put("late", "").unwrap_err();
+        let kinds = if commits { &["unknown", "committed"][..] } else { &["invalid"] };
+        assert!(kinds.contains(&late.kind()) && late.is_retry_safe() != commits, "{late:?}");
         assert_eq!(txn.commit().await.is_ok(), commits);
         store.until(0, 0).await;
         for key in &keys {

@@ -132,6 +132,16 @@ fn a_saturated_network_is_kept_full_with_a_short_queue() {
 }
 
 #[test]
+fn a_growing_queue_is_throttled_before_its_calls_wait_for_long() {
+    for rate in [3, 8, 20] {
+        let mut rig = Rig::new();
+        rig.capacity = 2;
+        let refused = (0..4_000).any(|_| rig.run(1, rate).refused > 0);
+        assert!(refused && rig.oldest_ms() < 1_300, "{rate}: {} ms", rig.oldest_ms());
+    }
+}
+
+#[test]
 fn a_stall_is_not_overload() {
     for (round_trip_ms, stall_ms) in [(2, 400), (2, 3_000), (200, 400), (200, 3_000)] {
         let mut rig = Rig::new();

@@ -127,6 +127,16 @@ mod tests {
     }
 
     #[test]
+    fn a_growing_backlog_is_refused_within_0_4_s_of_getting_long() {
+        for load in [1.1, 1.2, 2.0, 20.0] {
+            let mut rig = Rig::default();
+            let waits = (1..).map(|ms| (f64::from(ms) * 1_000.0 * (load - 1.0)) as u64);
+            let refused = waits.filter(|&waited| waited > 30_000).take(410).any(|it| rig.round(1_000, it) > Shed::NONE);
+            assert!(refused, "at {load}");
+        }
+    }
+
+    #[test]
     fn a_stall_costs_no_refusal_while_there_is_room_to_catch_up() {
         let mut rig = Rig::default();
         rig.offer(0.7, 1);
