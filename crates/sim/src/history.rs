@@ -207,9 +207,9 @@ impl TxnRecord {
         self.locks.iter().chain(&self.reservations).map(|&(_, when)| when).min()
     }
 
-    /// Whether its lease rests on this owner alone, from this moment on.
+    /// Whether its lease rests on this owner alone, for as long as that is silent from this moment on.
     pub fn is_owned_from(&self, moment: Micros) -> bool {
-        self.resumed.unwrap_or(self.began) <= moment && self.detach.is_none()
+        self.resumed.unwrap_or(self.began) <= moment && self.detach.as_ref().is_none_or(|it| it.asked > moment)
     }
 
     /// Its locks and writes are now in its resumer's record.
