@@ -18,6 +18,13 @@ struct Memory {
     index: u64,
 }
 
+impl Memory {
+    /// How many rows have a version. Verdicts and the change feed's records do not count.
+    fn keys(&self) -> usize {
+        self.entries.keys().filter(|(space, _)| *space == Space::Rows).count()
+    }
+}
+
 impl Rows for Memory {
     fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
         let mut versions = self.entries.get(&(space, Bytes::copy_from_slice(key))).into_iter().flatten();

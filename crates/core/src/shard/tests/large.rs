@@ -42,7 +42,7 @@ fn a_large_commit_is_applied_in_steps_and_seen_whole_even_by_a_new_leader() {
     let (at, keys) = (rig.timestamp(), vec![key(0), key(ROWS - 1)]);
     rig.send(1, Request::Get(Get { at, keys }));
     assert_eq!(only_reply(&mut rig), Response::Values { at, values: vec![Some("new".into()); 2] });
-    assert_eq!(rig.rows.entries.len(), ROWS);
+    assert_eq!(rig.rows.keys(), ROWS);
     assert!(rig.most_puts <= 2_500, "{} rows in one entry", rig.most_puts);
 }
 

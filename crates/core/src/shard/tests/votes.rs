@@ -101,5 +101,5 @@ fn a_delivered_value_is_read_at_once_and_logged_with_the_next_tick() {
     assert_eq!(only_reply(&mut rig), Response::Values { at, values: vec![write(SEAT, 1).value] });
     assert_eq!(rig.entries, before);
     rig.advance(10);
-    assert_eq!((rig.entries, rig.rows.entries.len()), (before + 1, 1));
+    assert_eq!((rig.entries, rig.rows.keys()), (before + 1, 1));
 }
