@@ -87,7 +87,7 @@ impl DataFolder {
         Ok(DataFolder { wal, stores, markers, recovered, reporter, _folder: folder })
     }
 
-    /// To be called on the event loop's thread. `wake` is called from others when a call is ready, and must not block.
+    /// For one reactor. `wake` is called from others when a call is ready, and must not block.
     pub fn read_ahead(&self, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
         self.stores.read_ahead(wake)
     }

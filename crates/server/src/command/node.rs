@@ -100,11 +100,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let options = leasehold_store::Options { memory_bytes, ..Default::default() };
     let listening = shared.clone();
     let disk = DataFolder::open(&args.dir, options, move |event| listening.report(event))?;
-    let read_ahead = |reactor: usize| {
+    let waker = |reactor: usize| {
         let shared = shared.clone();
-        disk.read_ahead(move || shared.mailboxes[reactor].wake())
+        move || shared.mailboxes[reactor].wake()
     };
-    let read_aheads = (0..reactors).map(read_ahead).collect::<Result<Vec<_>, _>>()?;
+    let mut read_aheads = vec![disk.read_ahead(waker(0))?];
+    (1..reactors).for_each(|reactor| read_aheads.push(read_aheads[0].sibling(waker(reactor))));
     let started = Node::start(config(&args, &address, reactors), Box::new(disk), shared.clock.now());
     shared.check()?;
     let nodes = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;

@@ -1,9 +1,9 @@
-//! Keeps the event loop from waiting for the disk when the data has outgrown memory.
+//! Keeps a reactor from waiting for the disk when the data has outgrown memory.
 //!
 //! Invariant: this only delays or loses calls, as the network may, or has new work refused.
 //!
 //! While rows are coming from the disk, a call first goes to a thread that reads its rows and throws
-//! them away. Many calls thus wait for the disk at once, and the loop then finds their blocks cached.
+//! them away. Many calls thus wait for the disk at once, and the reactor then finds their blocks cached.
 //! While the rows are in memory, a call passes straight through. New work that has stood in line for long is
 //! not read for, or a slow disk would spend itself on calls that have timed out.
 
@@ -23,7 +23,7 @@ const THREADS: usize = 16;
 /// New work is given up once the threads have waited this long in all for the disk, while it stood in line.
 const PATIENCE_MICROS: u64 = THREADS as u64 * 300_000;
 
-/// Past these a call is not held, and the loop reads for itself.
+/// Past these a call is not held, and the reactor reads for itself.
 const MAX_HELD_BYTES: usize = 32 << 20;
 const MAX_CALL_BYTES: usize = 64 << 10;
 
@@ -70,27 +70,36 @@ struct Shared {
     wake: Box<dyn Fn() + Send + Sync>,
 }
 
-/// Belongs to the event loop's thread.
+/// Belongs to one reactor.
 pub struct ReadAhead {
     shared: Arc<Shared>,
     done: mpsc::Receiver<(Ticket, Ready)>,
     lines: Reorder<Ready>,
     held_bytes: usize,
     misses: MissDetector,
-    workers: Workers,
+    workers: Arc<Workers>,
 }
 
 impl ReadAhead {
     pub(super) fn start(schedulers: Schedulers, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
+        Ok(ReadAhead::on(Workers::start("read-ahead", THREADS, Priority::Normal)?.into(), schedulers, wake))
+    }
+
+    /// For another reactor. They share the threads, as they do the disk.
+    pub fn sibling(&self, wake: impl Fn() + Send + Sync + 'static) -> ReadAhead {
+        ReadAhead::on(self.workers.clone(), self.shared.schedulers.clone(), wake)
+    }
+
+    fn on(workers: Arc<Workers>, schedulers: Schedulers, wake: impl Fn() + Send + Sync + 'static) -> ReadAhead {
         let (sender, done) = mpsc::channel();
-        Ok(ReadAhead {
+        ReadAhead {
             shared: Arc::new(Shared { schedulers, done: sender, wake: Box::new(wake) }),
             done,
             lines: Reorder::default(),
             held_bytes: 0,
             misses: MissDetector::default(),
-            workers: Workers::start("read-ahead", THREADS, Priority::Normal)?,
-        })
+            workers,
+        }
     }
 
     /// Returns the call, or keeps it for [`ReadAhead::next_ready`]. `micros` is a monotonic clock.
@@ -144,7 +153,7 @@ fn take_up(schedulers: &Schedulers, held: Held, waited: u64) -> Ready {
     if waited > PATIENCE_MICROS && is_new_work(request) {
         return Ready::GivenUp(held);
     }
-    // The loop meets any fault again, and deals with it.
+    // The reactor meets any fault again, and deals with it.
     let _ = disk_waits::timed(|| read(schedulers, group, request));
     Ready::Read(held)
 }
