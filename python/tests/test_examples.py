@@ -38,3 +38,7 @@ def test_webhook_checkout(cluster: Cluster) -> None:
 
 def test_general_admission(cluster: Cluster) -> None:
     assert run(cluster, "general_admission.py") == ["5 orders, 1 left, 400 taken in"]
+
+
+def test_live_seat_map(cluster: Cluster) -> None:
+    assert run(cluster, "live_seat_map.py") == ["ann - - -", "ann bob - -", "- bob - ann"]

@@ -195,6 +195,10 @@ def test_only_a_certificate_from_the_authority_gets_in(spawn: Spawn, tmp_path: P
             db.get("account")
         with pytest.raises(leasehold.Forbidden, match="read-only"):
             db.put("seat", "bob")
+        with db.watch(prefix="seat") as commits:
+            assert commits.next_batch() == []
+        with pytest.raises(leasehold.Forbidden):
+            next(db.watch())
     with leasehold.Client(gateway.address, tls=ours / "monitor") as db, pytest.raises(leasehold.Forbidden):
         db.get("seat")
 

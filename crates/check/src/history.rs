@@ -183,6 +183,33 @@ pub enum Event {
         #[serde(default, skip_serializing_if = "String::is_empty")]
         detail: String,
     },
+    /// A consumer starts on the commits after a timestamp, to keys in `from..to`.
+    Watch {
+        consumer: String,
+        from: String,
+        to: String,
+        after: u64,
+    },
+    /// The next transaction that it got.
+    Fed {
+        t: Micros,
+        consumer: String,
+        commit_ts: u64,
+        writes: Vec<(String, Option<String>)>,
+    },
+    /// It was told that it has had every commit up to this timestamp.
+    FedThrough {
+        consumer: String,
+        through: u64,
+    },
+    /// All the rows in `from..to` of a backup that was restored to the timestamp `at`.
+    Restored {
+        t: Micros,
+        at: u64,
+        from: String,
+        to: String,
+        rows: Vec<(String, String)>,
+    },
 }
 
 /// Why a get, scan or lock failed.

@@ -331,7 +331,7 @@ fn the_store_does_not_recover() {
 
 #[test]
 fn an_empty_check_says_so() {
-    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 12);
+    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 14);
     let text = held().at(20_000).commit_is("ann", "expired").text;
     let unvouched: String = text.split_inclusive('\n').filter(|line| !line.contains("cluster")).collect();
     let report = check_text(&unvouched).unwrap();
@@ -439,4 +439,40 @@ fn a_lock_and_a_reservation_exclude_each_other() {
     ann().lock("bob", 15, "left", "5").rollback("bob").commit("ann", 20).shows(&[Kind::TwoHolders]);
     ann().ask("bob", "left", 30_000).commit("ann", 20).rows("bob", 20, &[("left", "4")]).shows(&[]);
     assert!(check_text(&ann().put("bob", "left").text).unwrap_err().to_string().contains("counter"));
+}
+
+#[test]
+fn a_consumer_gets_each_commit_once_whole_and_in_order() {
+    let consumed = |story: Story, commits: &[(u64, Value)]| {
+        let watch = story.line(json!({"type": "watch", "consumer": "c", "from": "a", "to": "z", "after": 5}));
+        let fed = |story: Story, (ts, writes): &(u64, Value)| {
+            story.line(json!({"type": "fed", "t": 9_000_000, "consumer": "c", "commit_ts": ts, "writes": writes}))
+        };
+        commits.iter().fold(watch, fed).line(json!({"type": "fed_through", "consumer": "c", "through": 20}))
+    };
+    let sale = || {
+        let bob = sold().delete("bob", "x").step("bob", json!({"type": "add", "key": "n", "amount": 3}));
+        bob.put("bob", "z").commit("bob", 20).put("cy", "w").commit("cy", 21)
+    };
+    let ann = || (10, json!([["x", "ann"], ["y", "ann"]]));
+    let bob = |sum: &str| (20, json!([["n", sum], ["x", null]]));
+    assert_eq!(consumed(sale(), &[ann(), bob("3")]).passes().judged.fed, 2);
+    let (torn, dan) = ((10, json!([["x", "ann"]])), || (15, json!([["v", "dan"]])));
+    for wrong in [&[ann()][..], &[ann(), ann(), bob("3")], &[bob("3"), ann()], &[torn, bob("3")], &[ann(), bob("4")]] {
+        consumed(sale(), wrong).shows(&[Kind::WrongFeed]);
+    }
+    let with_dan = |outcome| consumed(sale().put("dan", "v").commit_is("dan", outcome), &[ann(), dan(), bob("3")]);
+    with_dan("unknown").passes();
+    with_dan("rolled_back").shows(&[Kind::WrongFeed]);
+}
+
+#[test]
+fn a_restored_backup_is_the_state_at_its_timestamp() {
+    let restored = |at: u64, rows: Value| {
+        sold().line(json!({"type": "restored", "t": 9_000_000, "at": at, "from": "a", "to": "z", "rows": rows}))
+    };
+    assert_eq!(restored(9, json!([])).passes().judged.restores, 1);
+    restored(10, json!([["x", "ann"], ["y", "ann"]])).passes();
+    restored(9, json!([["x", "ann"], ["y", "ann"]])).shows(&[Kind::TornSnapshot]);
+    restored(10, json!([])).shows(&[Kind::LostCommit]);
 }

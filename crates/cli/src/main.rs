@@ -12,6 +12,7 @@ mod interrupt;
 mod output;
 mod shell;
 mod target;
+mod watch;
 
 use clap::{Parser, Subcommand};
 use leasehold_flags::spelling;
@@ -37,6 +38,7 @@ enum Command {
     Certs(leasehold_server::command::certs::Args),
     #[command(flatten)]
     Data(data::Data),
+    Watch(watch::Args),
     Shell(shell::Args),
     Status(inspect::status::Args),
     Locks(inspect::locks::Args),
@@ -61,6 +63,7 @@ fn main() -> ExitCode {
         Command::Init(args) => leasehold_server::command::init::run(args),
         Command::Certs(args) => leasehold_server::command::certs::run(args),
         Command::Data(command) => data::run(command),
+        Command::Watch(args) => watch::run(args),
         Command::Shell(args) => shell::run(args),
         Command::Status(args) => inspect::status::run(args),
         Command::Locks(args) => inspect::locks::run(args),

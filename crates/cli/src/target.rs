@@ -22,7 +22,16 @@ pub struct Target {
 impl Target {
     /// Runs `work` with a client, and lets its last rollbacks and verdicts out before the process ends.
     pub fn with_client<T>(&self, builder: ClientBuilder, work: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
+        self.with_threads(2, builder, work)
+    }
+
+    pub fn with_threads<T>(
+        &self,
+        threads: usize,
+        builder: ClientBuilder,
+        work: impl AsyncFnOnce(&Client) -> Result<T>,
+    ) -> Result<T> {
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?.block_on(async {
             let builder = self.tls.iter().fold(builder, ClientBuilder::tls);
             let db = match builder.connect(self.endpoints.concat()).await {
                 unreachable @ Err(Error::Unavailable(_)) => unreachable.context(

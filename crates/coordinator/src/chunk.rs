@@ -1,10 +1,7 @@
 //! Splits long requests into messages of about [`CHUNK_BYTES`].
 
-use leasehold_proto::limits::CHUNK_BYTES;
+use leasehold_proto::limits::{CHUNK_BYTES, ROW_BYTES};
 use leasehold_proto::{Expect, Key, Mutation};
-
-/// What each row costs a shard beyond its bytes. It bounds the rows, and so the work, of one message.
-const ROW_BYTES: usize = 1_024;
 
 pub(crate) trait Weigh {
     fn bytes(&self) -> usize;

@@ -10,6 +10,7 @@ mod link;
 mod metrics;
 mod service;
 mod transact;
+mod watch;
 mod worker;
 
 /// The API's messages, server and client.

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 pub struct Metrics {
     registry: Registry,
     pub open: IntGauge,
+    pub watches: IntGauge,
     pub commits: Histogram,
     pub locks: Histogram,
     silent: IntCounter,
@@ -36,6 +37,7 @@ impl Metrics {
         let failures = IntCounterVec::new(Opts::new("errors_total", "Errors sent to applications"), &["kind"])?;
         Ok(Metrics {
             open: add(&registry, IntGauge::new("open_transactions", "Open streams")?)?,
+            watches: add(&registry, IntGauge::new("watches", "Open streams of commits")?)?,
             commits: histogram("commit_seconds", "From a commit call to its acknowledgement")?,
             locks: histogram("lock_seconds", "From a lock call to its answer, waiting included")?,
             silent: counter("expiries_total", "Transactions rolled back because their application fell silent")?,

@@ -2,10 +2,11 @@
 
 use crate::api::gateway_server::{Gateway, GatewayServer};
 use crate::api::outcome::State;
-use crate::api::{self, GetOutcomeRequest, Request, Response};
+use crate::api::{self, GetOutcomeRequest, Request, Response, WatchRequest};
 use crate::connection::Caller;
 use crate::metrics::Metrics;
 use crate::transact::transact;
+use crate::watch::watch;
 use leasehold::limits::MAX_FRAME_BYTES;
 use leasehold::{Client, Error, Outcome};
 use leasehold_net::Role;
@@ -15,6 +16,8 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
 
 const MAX_OPEN: i64 = 200_000;
+/// Each asks every shard, and may hold a batch from each.
+const MAX_WATCHES: i64 = 256;
 
 #[derive(Clone)]
 pub struct Service {
@@ -42,6 +45,20 @@ impl Service {
 #[tonic::async_trait]
 impl Gateway for Service {
     type TransactStream = ReceiverStream<Result<Response, Status>>;
+    type WatchStream = ReceiverStream<Result<api::Commits, Status>>;
+
+    async fn watch(&self, request: tonic::Request<WatchRequest>) -> Result<tonic::Response<Self::WatchStream>, Status> {
+        if self.metrics.watches.get() >= MAX_WATCHES {
+            return Err(Status::resource_exhausted(format!("the gateway has {MAX_WATCHES} watches open")));
+        }
+        let (service, (outbox, messages)) = (self.on_behalf_of(&request)?, mpsc::channel(1));
+        service.metrics.watches.inc();
+        tokio::spawn(async move {
+            watch(&service.db, request.into_inner(), outbox).await;
+            service.metrics.watches.dec();
+        });
+        Ok(tonic::Response::new(ReceiverStream::new(messages)))
+    }
 
     async fn transact(
         &self,

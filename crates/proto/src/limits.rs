@@ -27,6 +27,8 @@ pub const MAX_LEASE_MS: u32 = 600_000;
 
 /// Keys and values are split into messages of about this size. One row may take a message past it.
 pub const CHUNK_BYTES: usize = 1 << 20;
+/// What each row costs a shard beyond its bytes. It bounds the rows, and so the work, of one message.
+pub const ROW_BYTES: usize = 1_024;
 
 /// The largest frame on any connection.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;

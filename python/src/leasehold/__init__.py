@@ -8,8 +8,9 @@
 """
 
 from leasehold import aio
-from leasehold._blocking import Client, Transaction
+from leasehold._blocking import Client, Transaction, Watch
 from leasehold._values import ABSENT, ANY, Data, Expect, Outcome
+from leasehold._watch import Committed
 from leasehold.errors import (
     AlreadyCommitted,
     AlreadyResumed,
@@ -39,6 +40,7 @@ __all__ = [
     "AlreadyResumed",
     "Client",
     "CommitUnknown",
+    "Committed",
     "Conflict",
     "Data",
     "Deadlock",
@@ -59,5 +61,6 @@ __all__ = [
     "Transaction",
     "Unavailable",
     "Unexpected",
+    "Watch",
     "aio",
 ]

@@ -19,6 +19,7 @@ from leasehold import _process, aio, errors
 from leasehold._retry import Retries
 from leasehold._transaction import Transaction as _Inner
 from leasehold._values import Data, Outcome, scan_of
+from leasehold._watch import Committed
 from leasehold.v1 import gateway_pb2 as pb
 
 T = TypeVar("T")
@@ -181,6 +182,43 @@ class Transaction:
         return self._inner.lease_lost
 
 
+class Watch:
+    """Iterates over commits, whole and in timestamp order, and moves to another gateway if one fails.
+
+    After a transient error it can be used again, and misses nothing. It is for one thread at a time.
+    """
+
+    def __init__(self, inner: aio.Watch) -> None:
+        self._inner = inner
+
+    @property
+    def cursor(self) -> str:
+        """Goes on after all that has been returned. It also moves while nothing commits."""
+        return self._inner.cursor
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Committed:
+        while not self._inner._ready:
+            _finish(self._inner._fill())
+        return self._inner._pop()
+
+    def next_batch(self) -> list[Committed]:
+        """The commits that are at hand, or none after about half a second without one."""
+        _finish(self._inner._fill())
+        return self._inner._pop_all()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        _clean_up(self._inner.close())
+
+
 class Client:
     """A connection to one or more gateways, which threads may share. It connects at its first call.
 
@@ -246,6 +284,22 @@ class Client:
     ) -> list[bytes]:
         """The keys of a range, as in `scan`, that are locked. For a seat map, ask this first and scan afterwards."""
         return _finish(self._inner.held(start, end, prefix=prefix, limit=limit))
+
+    def watch(
+        self,
+        start: Data = b"",
+        end: Data | None = None,
+        *,
+        prefix: Data | None = None,
+        since: str | int | None = None,
+        part: int = 0,
+        parts: int = 1,
+    ) -> Watch:
+        """The commits to a range, as in `scan`: from now, or `since` a cursor or a transaction's `start_ts`.
+
+        Consumers that each take one `part` of `parts` share the transactions, and order holds only within a share.
+        """
+        return Watch(_finish(self._inner.watch(start, end, prefix=prefix, since=since, part=part, parts=parts)))
 
     def put(self, key: Data, value: Data) -> None:
         """Writes one row in a transaction of its own."""

@@ -18,6 +18,8 @@ from leasehold.v1 import gateway_pb2 as pb
 
 _Transact: TypeAlias = "grpc.aio.StreamStreamMultiCallable[pb.Request, pb.Response]"
 _Call: TypeAlias = "grpc.aio.StreamStreamCall[pb.Request, pb.Response]"
+_Watch: TypeAlias = "grpc.aio.UnaryStreamMultiCallable[pb.WatchRequest, pb.Commits]"
+WatchCall: TypeAlias = "grpc.aio.UnaryStreamCall[pb.WatchRequest, pb.Commits]"
 
 _OPTIONS: list[tuple[str, int | str]] = [
     # A gateway that comes back is used again within a second, not gRPC's two minutes, even at a new IP address.
@@ -64,6 +66,11 @@ class Channel:
             method, pb.Request.SerializeToString, pb.Response.FromString
         )
         return transact(requests)
+
+    def watch(self, request: pb.WatchRequest) -> WatchCall:
+        method = "/leasehold.v1.Gateway/Watch"
+        watch: _Watch = self._connect().unary_stream(method, pb.WatchRequest.SerializeToString, pb.Commits.FromString)
+        return watch(request)
 
     async def get_outcome(self, request: pb.GetOutcomeRequest, seconds: float) -> pb.Outcome:
         method = "/leasehold.v1.Gateway/GetOutcome"

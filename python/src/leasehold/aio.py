@@ -13,8 +13,9 @@ from leasehold._gateways import Gateways
 from leasehold._retry import Retries
 from leasehold._transaction import Transaction
 from leasehold._values import Data, Outcome, scan_of
+from leasehold._watch import Watch, request_of
 
-__all__ = ["Client", "Transaction"]
+__all__ = ["Client", "Transaction", "Watch"]
 
 T = TypeVar("T")
 
@@ -82,6 +83,24 @@ class Client:
         """The keys of a range, as in `scan`, that are locked. For a seat map, ask this first and scan afterwards."""
         async with self.transaction() as txn:
             return await txn._held(scan_of(start, end, prefix, limit))
+
+    async def watch(
+        self,
+        start: Data = b"",
+        end: Data | None = None,
+        *,
+        prefix: Data | None = None,
+        since: str | int | None = None,
+        part: int = 0,
+        parts: int = 1,
+    ) -> Watch:
+        """The commits to a range, as in `scan`: from now, or `since` a cursor or a transaction's `start_ts`.
+
+        Consumers that each take one `part` of `parts` share the transactions, and order holds only within a share.
+        """
+        watch = Watch(self._gateways, request_of(scan_of(start, end, prefix, None), since, part, parts))
+        await watch._fill()
+        return watch
 
     async def put(self, key: Data, value: Data) -> None:
         """Writes one row in a transaction of its own."""

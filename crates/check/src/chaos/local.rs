@@ -4,9 +4,9 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use leasehold_local::{Cluster, Options, Proxy};
@@ -17,6 +17,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::client_faults::Fleet;
+use super::feed::Followers;
 use super::node_faults::{Nemesis, NodeFault};
 use super::operator::Operator;
 use super::stage::{Stage, node_name};
@@ -108,7 +109,18 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
     };
     let operator = Operator { binary: std::env::current_exe()?, endpoints: cluster.endpoints() };
     let (spare, done) = (data.join("spare"), AtomicBool::new(false));
-    std::thread::scope(|scope| {
+    let followers = Followers {
+        stage: &stage,
+        operator: &operator,
+        db: fleet.auditor.db(),
+        recorder: Recorder::create(&load::file_of(&history, "feed"), 0)?,
+        seed,
+        dir: data.clone(),
+        end: OnceLock::new(),
+    };
+    let commits = std::thread::scope(|scope| {
+        let consumer = scope.spawn(|| runtime.block_on(followers.consume()).inspect_err(|_| stage.abort()));
+        let backup = scope.spawn(|| followers.back_up().inspect_err(|_| stage.abort()));
         let disk = scope.spawn(|| record_disk_stalls(&stage, &data, nodes, &done));
         let rng = load::rng(seed, "nodes");
         let nemesis = Nemesis {
@@ -121,9 +133,13 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
             change: None,
         };
         let result = harm(&fleet, nemesis).and_then(|()| finish(&fleet, &runtime, watcher));
+        let end = result.and_then(|()| Ok(runtime.block_on(fleet.auditor.db().timestamp())?));
+        let result = end.map(|end| _ = followers.end.set((end, Instant::now()))).inspect_err(|_| stage.abort());
         done.store(true, Ordering::Relaxed);
-        result.and(disk.join().expect("the disk's watcher does not panic"))
+        let [disk, backup] = [disk, backup].map(|thread| thread.join().expect("no thread panics"));
+        result.and(disk).and(backup).and(consumer.join().expect("no thread panics"))
     })?;
+    runtime.block_on(followers.restore(commits))?;
     if let Some(problems) = operator.wait_until_healthy(HEALING)? {
         stage.incident(format!("the cluster is not healthy {} s after the audit: {problems}", HEALING.as_secs()));
     }

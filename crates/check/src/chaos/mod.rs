@@ -9,6 +9,7 @@
 mod audit;
 mod client_faults;
 pub mod disks;
+mod feed;
 mod handles;
 mod load;
 mod local;

@@ -38,9 +38,13 @@ impl Operator {
         }
     }
 
-    fn output(&self, args: &[&str]) -> Result<Output> {
+    pub fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(&self.binary);
         command.args(args).args(["--endpoints", &self.endpoints.join(",")]).stdin(Stdio::null());
-        command.output().with_context(|| format!("cannot run {}", self.binary.display()))
+        command
+    }
+
+    fn output(&self, args: &[&str]) -> Result<Output> {
+        self.command(args).output().with_context(|| format!("cannot run {}", self.binary.display()))
     }
 }

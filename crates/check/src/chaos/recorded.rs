@@ -382,7 +382,7 @@ fn lossy(bytes: &[u8]) -> String {
 }
 
 /// Padding makes a value big without making the history big.
-fn spell(value: &impl AsRef<[u8]>) -> String {
+pub fn spell(value: &impl AsRef<[u8]>) -> String {
     let text = String::from_utf8_lossy(value.as_ref());
     match text.trim_end_matches(' ') {
         word if word.len() == text.len() => word.to_owned(),

@@ -59,6 +59,11 @@ impl Counters {
         self.0.keys().copied()
     }
 
+    pub fn may_have_held(&self, history: &History, key: Key, value: Value, ts: Ts, by: Moment) -> bool {
+        let (least, most, _) = self.0[&key].range(history, ts, by);
+        value.is_some_and(|value| (least..=most).contains(&i128::from(value as i64)))
+    }
+
     /// What is wrong with having read this value of a counter at `at`, if anything.
     pub fn misread(
         &self,

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::model::{
-    Call, Delta, Detach, History, Key, Line, Moment, NEVER, Reply, Request, Resume, Told, Txn, TxnId, Value, Write,
+    Call, Delta, Detach, Fed, Feed, History, Key, Line, Moment, NEVER, Reply, Request, Resume, Told, Txn, TxnId, Value,
+    Write,
 };
 use crate::history::{self, Event, Fault, FaultKind, Micros, Outcome, VERSION};
 
@@ -205,8 +206,34 @@ impl Loader {
                     None => self.early.push((txn, told)),
                 }
             }
+            Event::Watch { consumer: name, from, to, after } => {
+                ensure!(self.feed(&name).is_err(), "consumer {name:?} starts twice");
+                self.history.feeds.push(Feed { name, line, from, to, after, commits: Vec::new(), through: None });
+            }
+            Event::Fed { t, consumer, commit_ts, writes } => {
+                let fed = Fed { at: at(t)?, ts: commit_ts, writes: self.number_rows(writes) };
+                self.feed(&consumer)?.commits.push(fed);
+            }
+            Event::FedThrough { consumer, through } => {
+                let feed = self.feed(&consumer)?;
+                feed.through = feed.through.max(Some((through, line)));
+            }
+            Event::Restored { t, at: ts, from, to, rows } => {
+                self.history.restores += 1;
+                let name = format!("restore {}", self.history.restores);
+                // As a snapshot that began before anything else, it may have any timestamp.
+                self.begin(name.clone(), name.clone(), Txn { start_now: true, began: at(0)?, ..Txn::default() })?;
+                self.call(&name, at(t)?, Request::Scan { from: from.into(), to: to.into(), limit: None })?;
+                let rows = self.number_rows(rows.into_iter().map(|(key, value)| (key, Some(value))));
+                self.reply(&name, at(t)?, Reply::Rows { ts, rows })?;
+            }
         }
         Ok(())
+    }
+
+    fn feed(&mut self, name: &str) -> Result<&mut Feed> {
+        let feed = self.history.feeds.iter_mut().find(|feed| feed.name == name);
+        feed.ok_or_else(|| anyhow!("consumer {name:?} has no earlier \"watch\" line"))
     }
 
     fn begin(&mut self, name: String, client: String, txn: Txn) -> Result<()> {

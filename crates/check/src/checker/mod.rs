@@ -5,6 +5,7 @@
 
 mod conditions;
 mod counters;
+mod feed;
 mod handoff;
 mod holders;
 mod load;
@@ -34,6 +35,7 @@ pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
     let counters = counters::Counters::new(&history);
     reads::check(&history, &versions, &counters, &mut findings);
     counters::check(&history, &counters, &mut findings);
+    feed::check(&history, &counters, &mut findings);
     writes::check(&history, &versions, &mut findings);
     holders::check(&history, &versions, &conditions, &mut findings);
     owners::check(&history, &conditions, &mut findings);

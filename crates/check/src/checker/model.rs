@@ -39,7 +39,27 @@ pub struct History {
     pub keys: Vec<Box<str>>,
     pub clients: Vec<Box<str>>,
     pub txns: Vec<Txn>,
+    pub feeds: Vec<Feed>,
+    /// Each is also among the transactions, as a snapshot.
+    pub restores: u64,
     pub notes: Vec<String>,
+}
+
+/// What one consumer got.
+pub struct Feed {
+    pub name: String,
+    pub line: Line,
+    pub from: String,
+    pub to: String,
+    pub after: Ts,
+    pub commits: Vec<Fed>,
+    pub through: Option<(Ts, Line)>,
+}
+
+pub struct Fed {
+    pub at: Moment,
+    pub ts: Ts,
+    pub writes: Box<[(Key, Value)]>,
 }
 
 impl History {

@@ -25,6 +25,7 @@ pub enum Kind {
     LostSnapshot,
     WrongAnswer,
     WrongCount,
+    WrongFeed,
     Oversold,
     LostUpdate,
     TwoHolders,
@@ -67,6 +68,10 @@ pub struct Judged {
     pub counts: u64,
     /// Reservations that were committed.
     pub takes: u64,
+    /// Commits that a consumer got from the feed.
+    pub fed: u64,
+    /// Restored backups whose rows were compared with the committed state.
+    pub restores: u64,
     /// One if the history says when the faults stopped.
     pub recoveries: u64,
 }
@@ -143,7 +148,7 @@ impl Findings {
             committed: history.txns.iter().filter(|txn| txn.acknowledged().is_some()).count(),
             unknown: history.txns.iter().filter(|txn| txn.is_unsettled()).count(),
             faults: history.faults.len(),
-            judged: self.judged,
+            judged: Judged { restores: history.restores, ..self.judged },
             worst_handoff_after_lease_ms: self.worst_handoff / 1000,
             notes,
             examples: examples.collect(),
@@ -194,6 +199,8 @@ impl fmt::Display for Report {
             ("One resumer", judged.resumes, "transactions resumed".to_owned()),
             ("Counters", judged.counts, format!("sums read, and {} takes committed", judged.takes)),
             ("Abort", judged.aborts, "holds ended on purpose".to_owned()),
+            ("Feed", judged.fed, "commits consumed".to_owned()),
+            ("Restore", judged.restores, "to a moment of the run".to_owned()),
             ("Recovery", judged.recoveries, "after the last fault".to_owned()),
         ] {
             writeln!(f, "  {promise:<15}{count:>10}  {}", if count == 0 { "NOT JUDGED" } else { &what })?;

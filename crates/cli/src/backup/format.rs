@@ -2,25 +2,23 @@
 //!
 //! Invariant: a reader that reaches the end without an error has seen exactly the rows that were written.
 //!
-//! After the magic and the version come blocks: a length, a body, and a checksum. Each checksum is
-//! seeded with the one before, so a block that is changed, dropped or moved breaks the chain. The
-//! last block says that it is the last, so a file cut between two blocks is refused too.
+//! It is made of [blocks](super::blocks). The last says that it is the last, so a file cut between two is refused too.
 
-use anyhow::{Context, Result, bail, ensure};
-use leasehold_proto::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
+use super::blocks::Blocks;
+use anyhow::Result;
+use leasehold_proto::limits::CHUNK_BYTES;
 use leasehold_proto::{Key, Value};
 use serde::{Deserialize, Serialize};
-use std::io::{ErrorKind, Read, Write};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use std::io::{Read, Write};
 
-const MAGIC: [u8; 16] = *b"leasehold-backup";
-const VERSION: u32 = 1;
-/// A block is restored as one transaction.
+const MAGIC: &[u8; 16] = b"leasehold-backup";
 const BLOCK_ROWS: usize = 2_000;
 
+type Row<'a> = (&'a [u8], &'a [u8]);
+
 #[derive(Serialize, Deserialize)]
-enum Block {
-    Rows(Vec<(Key, Value)>),
+enum Block<B> {
+    Rows(Vec<(B, B)>),
     End(Summary),
 }
 
@@ -34,20 +32,16 @@ pub struct Summary {
 }
 
 pub struct Writer<W> {
-    file: W,
-    checksum: u64,
+    blocks: Blocks<W>,
     block: Vec<(Key, Value)>,
     block_bytes: usize,
     pub summary: Summary,
 }
 
 impl<W: Write> Writer<W> {
-    pub fn new(mut file: W, timestamp: u64) -> Result<Self> {
-        file.write_all(&MAGIC)?;
-        file.write_all(&VERSION.to_le_bytes())?;
+    pub fn new(file: W, timestamp: u64) -> Result<Self> {
         Ok(Writer {
-            file,
-            checksum: 0,
+            blocks: Blocks::create(file, MAGIC)?,
             block: vec![],
             block_bytes: 0,
             summary: Summary { timestamp, rows: 0, bytes: 0 },
@@ -67,60 +61,39 @@ impl<W: Write> Writer<W> {
 
     pub fn finish(mut self) -> Result<Summary> {
         self.flush_rows()?;
-        self.write(&Block::End(self.summary))?;
-        self.file.flush()?;
+        self.blocks.write(&Block::<Key>::End(self.summary))?;
+        self.blocks.file.flush()?;
         Ok(self.summary)
     }
 
     fn flush_rows(&mut self) -> Result<()> {
         self.block_bytes = 0;
         let rows = std::mem::take(&mut self.block);
-        if rows.is_empty() { Ok(()) } else { self.write(&Block::Rows(rows)) }
-    }
-
-    fn write(&mut self, block: &Block) -> Result<()> {
-        let body = postcard::to_stdvec(block)?;
-        self.checksum = xxh3_64_with_seed(&body, self.checksum);
-        self.file.write_all(&(body.len() as u32).to_le_bytes())?;
-        self.file.write_all(&body)?;
-        Ok(self.file.write_all(&self.checksum.to_le_bytes())?)
+        if rows.is_empty() { Ok(()) } else { self.blocks.write(&Block::Rows(rows)) }
     }
 }
 
 pub struct Reader<R> {
-    file: R,
-    checksum: u64,
-    offset: u64,
+    blocks: Blocks<R>,
+    body: Vec<u8>,
     /// Known once the last block has been read.
     summary: Option<Summary>,
 }
 
 impl<R: Read> Reader<R> {
     pub fn new(file: R) -> Result<Self> {
-        let mut reader = Reader { file, checksum: 0, offset: 0, summary: None };
-        ensure!(reader.array()? == MAGIC, "it is not a Leasehold backup");
-        let version = u32::from_le_bytes(reader.array()?);
-        ensure!(version == VERSION, "its format is version {version}, and this program reads version {VERSION}");
-        Ok(reader)
+        Ok(Reader { blocks: Blocks::open(file, MAGIC)?, body: Vec::new(), summary: None })
     }
 
     /// The next block's rows, or `None` after the last.
-    pub fn next_rows(&mut self) -> Result<Option<Vec<(Key, Value)>>> {
+    pub fn next_rows(&mut self) -> Result<Option<Vec<Row<'_>>>> {
         if self.summary.is_some() {
             return Ok(None);
         }
-        let start = self.offset;
-        let damaged = || format!("it is damaged in the block at byte {start}");
-        let length = u32::from_le_bytes(self.array()?) as usize;
-        ensure!(length <= MAX_FRAME_BYTES, damaged());
-        let mut body = vec![0; length];
-        self.fill(&mut body)?;
-        self.checksum = xxh3_64_with_seed(&body, self.checksum);
-        ensure!(u64::from_le_bytes(self.array()?) == self.checksum, damaged());
-        match postcard::from_bytes(&body).with_context(damaged)? {
+        match self.blocks.read(&mut self.body)? {
             Block::Rows(rows) => Ok(Some(rows)),
             Block::End(summary) => {
-                ensure!(self.file.read(&mut [0])? == 0, "it is damaged: there are bytes after its end");
+                self.blocks.expect_end()?;
                 self.summary = Some(summary);
                 Ok(None)
             }
@@ -131,26 +104,10 @@ impl<R: Read> Reader<R> {
     pub fn verify(mut self, mut progress: impl FnMut(u64)) -> Result<Summary> {
         loop {
             self.next_rows()?;
-            progress(self.offset);
+            progress(self.blocks.position.offset);
             if let Some(summary) = self.summary {
                 return Ok(summary);
             }
-        }
-    }
-
-    fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
-        let mut bytes = [0; N];
-        self.fill(&mut bytes)?;
-        Ok(bytes)
-    }
-
-    fn fill(&mut self, buffer: &mut [u8]) -> Result<()> {
-        self.offset += buffer.len() as u64;
-        match self.file.read_exact(buffer) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                bail!("it is incomplete or damaged: it ends early")
-            }
-            result => Ok(result?),
         }
     }
 }
@@ -166,7 +123,7 @@ mod tests {
         for key in ["a", "b", "c"] {
             writer.push(key.into(), "value".into()).unwrap();
             writer.flush_rows().unwrap();
-            ends.push(writer.file.len());
+            ends.push(writer.blocks.file.len());
         }
         writer.finish().unwrap();
         (file, ends)

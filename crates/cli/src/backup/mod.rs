@@ -1,6 +1,11 @@
 //! `leasehold backup` and `restore`.
 
+mod blocks;
+mod clock;
+mod folder;
+mod follow;
 mod format;
+mod load;
 pub mod restore;
 pub mod save;
 

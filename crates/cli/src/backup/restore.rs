@@ -1,35 +1,43 @@
 //! `leasehold restore`.
 //!
-//! Invariant: nothing is written until every byte of the file has been checked.
+//! Invariant: nothing is written until every byte of the backup has been checked.
 //!
-//! Rows go in through ordinary transactions, so the shard count does not matter, and writing a block
-//! twice is harmless. The oracle first skips past the backup's timestamp, which applications may have kept.
+//! The oracle first skips past the backup's timestamp, which applications may have kept.
 
+use super::clock::{Readings, Until};
+use super::folder::{BASE, Manifest, Record};
 use super::format::{Reader, Summary};
+use super::load::Loader;
 use super::{Progress, report};
 use crate::data::Common;
 use crate::file::FileArg;
 use crate::interrupt::Interrupts;
 use crate::output;
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::{TryStreamExt, stream};
-use leasehold::{Client, Error, Key, Value};
-use leasehold_proto::{META, Request, Response, Timestamp};
+use leasehold::Client;
+use leasehold_proto::{Key, META, Request, Response, Timestamp, Value};
+use serde_json::json;
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufReader, Seek};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
 
-const BLOCKS_AT_ONCE: usize = 8;
-/// How long the cluster may refuse a block before the restore gives up.
-const PATIENCE: Duration = Duration::from_secs(60);
+/// Sorting and encoding the batches is most of the work.
+const THREADS: usize = 8;
+/// Changes are gathered up to this size, so that a row which changes often is written once.
+const GATHERED_BYTES: usize = 256 << 20;
 
 /// Load a backup into an empty cluster of any shard count
 #[derive(clap::Args)]
 pub struct Args {
-    /// The backup, or - for standard input
+    /// A backup's file, the folder of `backup --follow`, or - for standard input
+    #[arg(value_name = "FILE|DIR")]
     file: FileArg,
-    /// Only check the file. This needs no cluster
+    /// For a folder: stop at this timestamp, or at a time such as 2027-01-06T14:03:00Z. One with no offset is local [default: its end]
+    #[arg(long, value_name = "TIME")]
+    until: Option<Until>,
+    /// Only check the backup. This needs no cluster
     #[arg(long)]
     check: bool,
     /// Load it although the cluster has rows. Those with the same keys are replaced, and the rest stay
@@ -39,64 +47,141 @@ pub struct Args {
     common: Common,
 }
 
-pub fn run(Args { file: path, check, overwrite, common }: Args) -> Result<ExitCode> {
-    let mut file = path.open()?;
-    // It is read twice, which a pipe cannot be.
-    if !check && !matches!(file.stream_position(), Ok(0)) {
-        let mut copy = tempfile::tempfile()?;
-        std::io::copy(&mut file, &mut copy).with_context(|| format!("cannot copy {path} to the folder in TMPDIR"))?;
-        copy.rewind()?;
-        file = copy;
-    }
-    let mut progress = Progress::start();
-    let summary = Reader::new(BufReader::new(&file))
-        .and_then(|reader| reader.verify(|bytes| progress.note(|| format!("{} MB checked", bytes / 1_000_000))))
-        .with_context(|| format!("{path} is refused, and nothing was written"))?;
+/// A backup that has been checked.
+struct Source {
+    base: File,
+    summary: Summary,
+    changes: Option<Changes>,
+}
+
+/// The commits of a folder that are to be restored.
+struct Changes {
+    folder: PathBuf,
+    manifest: Manifest,
+    until: Timestamp,
+    time: Option<jiff::Timestamp>,
+}
+
+pub fn run(Args { file: path, until, check, overwrite, common }: Args) -> Result<ExitCode> {
+    let source = match &path {
+        FileArg::Path(folder) if folder.is_dir() => Source::of_folder(folder, until),
+        _ if until.is_some() => bail!("--until needs the folder of `backup --follow`, and {path} is none"),
+        _ => {
+            let file = if check { path.open()? } else { rereadable(&path)? };
+            verify(&file).map(|summary| Source { base: file, summary, changes: None })
+        }
+    };
+    let source = source.with_context(|| format!("{path} is refused, and nothing was written"))?;
     if !check {
-        file.rewind()?;
-        common.target.with_client(Client::builder().name("leasehold restore"), async |db| {
+        common.target.with_threads(THREADS, Client::builder().name("leasehold restore"), async |db| {
             let empty = overwrite || db.snapshot().await?.scan(.., 1).await?.is_empty();
             ensure!(empty, "the cluster has rows already: restore into a new one, or give --overwrite");
-            let skip = Request::SkipPast(Timestamp(summary.timestamp));
-            let skipped = db.call_leader(META, skip).await?.response;
+            let last = source
+                .changes
+                .as_ref()
+                .map_or(Timestamp(source.summary.timestamp), |it| it.manifest.cursor.complete_through());
+            let skipped = db.call_leader(META, Request::SkipPast(last)).await?.response;
             ensure!(skipped == Response::Done, "the cluster cannot go on from the backup's timestamp: {skipped:?}");
-            load(db, file, summary).await.context("the restore is incomplete: run it again with --overwrite")
+            let mut interrupts = Interrupts::catch()?;
+            let loaded = tokio::select! {
+                loaded = source.load(db) => loaded,
+                _ = interrupts.next() => Err(anyhow::anyhow!("interrupted")),
+            };
+            loaded.context("the restore is incomplete: run it again with --overwrite")
         })?;
     }
-    output::line(report(if check { "The backup is whole:" } else { "Restored" }, summary, common.json))?;
+    let verb = if check { "The backup is whole:" } else { "Restored" };
+    match source.changes {
+        None => output::line(report(verb, source.summary, common.json))?,
+        Some(Changes { until, time, .. }) if common.json => {
+            let time = time.map(|time| time.to_string());
+            output::json(&json!({ "timestamp": until, "time": time, "base": source.summary }))?
+        }
+        Some(Changes { until, time, .. }) => {
+            let base = report(verb, source.summary, false);
+            let time = time.map(|time| format!(", about {time:.0}")).unwrap_or_default();
+            output::line(format!("{base} Then the commits up to timestamp {until}{time}."))?
+        }
+    }
     Ok(ExitCode::SUCCESS)
 }
 
-async fn load(db: &Client, file: File, summary: Summary) -> Result<()> {
-    let (mut reader, mut interrupts) = (Reader::new(BufReader::new(file))?, Interrupts::catch()?);
-    let blocks = stream::iter(std::iter::from_fn(|| reader.next_rows().transpose()));
-    let mut written = blocks.map_ok(|rows| write(db, rows)).try_buffer_unordered(BLOCKS_AT_ONCE);
-    let (mut done, mut progress) = (0, Progress::start());
-    loop {
-        tokio::select! {
-            rows = written.try_next() => match rows? {
-                Some(rows) => done += rows as u64,
-                None => break,
-            },
-            _ = interrupts.next() => bail!("interrupted"),
-        }
-        progress.note(|| format!("{done} of {} rows", summary.rows));
+/// A backup is read twice, which a pipe cannot be.
+fn rereadable(path: &FileArg) -> Result<File> {
+    let mut file = path.open()?;
+    if matches!(file.stream_position(), Ok(0)) {
+        return Ok(file);
     }
-    ensure!(done == summary.rows, "the file changed while it was being read");
-    Ok(())
+    let mut copy = tempfile::tempfile()?;
+    std::io::copy(&mut file, &mut copy).with_context(|| format!("cannot copy {path} to the folder in TMPDIR"))?;
+    copy.rewind()?;
+    Ok(copy)
 }
 
-async fn write(db: &Client, rows: Vec<(Key, Value)>) -> Result<usize> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        let mut txn = db.begin().await?;
-        rows.iter().for_each(|(key, value)| txn.put(key, value));
-        let Err(error) = txn.commit().await else { return Ok(rows.len()) };
-        if let Error::Unknown { token } = error {
-            // Left undecided, it could land after the restore has ended.
-            db.settle(token).await?;
+fn verify(file: &File) -> Result<Summary> {
+    let mut progress = Progress::start();
+    Reader::new(BufReader::new(file))?.verify(|bytes| progress.note(|| format!("{} MB checked", bytes / 1_000_000)))
+}
+
+impl Source {
+    fn of_folder(folder: &Path, until: Option<Until>) -> Result<Source> {
+        let manifest = Manifest::read(folder)?.context("it has no manifest, so it is not from `backup --follow`")?;
+        let summary = manifest.base.context("its first copy of the rows is not whole yet")?;
+        let base = File::open(folder.join(BASE)).context(BASE)?;
+        ensure!(verify(&base).context(BASE)? == summary, "{BASE}: it is not the file that the manifest describes");
+        let (mut readings, mut progress) = (Readings::default(), Progress::start());
+        for records in manifest.changes(folder)? {
+            readings.0.extend(records?.iter().filter_map(Record::reading));
+            progress.note(|| "checking the changes".into());
         }
-        ensure!((error.is_transient() || !error.is_retry_safe()) && Instant::now() < deadline, error);
-        tokio::time::sleep(Duration::from_millis(200)).await;
+        let (first, last) = (Timestamp(summary.timestamp), manifest.cursor.complete_through());
+        let until = until.map_or(Ok(last), |until| readings.timestamp(until))?;
+        ensure!((first..=last).contains(&until), "it covers the timestamps from {first} to {last}, and not {until}");
+        let changes = Changes { folder: folder.to_owned(), manifest, until, time: readings.time_of(until) };
+        Ok(Source { base, summary, changes: Some(changes) })
+    }
+
+    async fn load(&self, db: &Client) -> Result<()> {
+        (&self.base).rewind()?;
+        let mut reader = Reader::new(BufReader::new(&self.base))?;
+        let (mut loader, mut done, mut progress) = (Loader::new(db), 0, Progress::start());
+        while let Some(rows) = reader.next_rows()? {
+            done += rows.len() as u64;
+            loader.write(rows.into_iter().map(|(key, value)| (key, Some(value)))).await?;
+            progress.note(|| format!("{done} of {} rows", self.summary.rows));
+        }
+        loader.finish().await?;
+        ensure!(done == self.summary.rows, "the file changed while it was being read");
+        match &self.changes {
+            Some(changes) => changes.load(db).await,
+            None => Ok(()),
+        }
+    }
+}
+
+impl Changes {
+    async fn load(&self, db: &Client) -> Result<()> {
+        let write = async |rows: HashMap<Key, Option<Value>>| {
+            let mut loader = Loader::new(db);
+            loader.write(rows.iter().map(|(key, value)| (&key[..], value.as_deref()))).await?;
+            loader.finish().await
+        };
+        let (mut rows, mut bytes, mut progress) = (HashMap::new(), 0, Progress::start());
+        'changes: for records in self.manifest.changes(&self.folder)? {
+            for record in records? {
+                bytes += record.bytes();
+                match record {
+                    Record::Commit(at) if at > self.until => break 'changes,
+                    Record::Commit(at) => progress.note(|| format!("at timestamp {at} of {}", self.until)),
+                    Record::Write(key, value) => drop(rows.insert(key, value)),
+                    Record::Clock(_) => {}
+                }
+            }
+            if bytes >= GATHERED_BYTES {
+                bytes = 0;
+                write(std::mem::take(&mut rows)).await?;
+            }
+        }
+        write(rows).await
     }
 }

@@ -5,14 +5,14 @@
 //! Every shard is read at one timestamp, whose history a snapshot keeps for as long as it takes.
 
 use super::format::{Summary, Writer};
-use super::{Progress, report};
+use super::{Progress, follow, report};
 use crate::data::Common;
 use crate::file::FileArg;
 use crate::interrupt::Interrupts;
 use crate::output;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use leasehold::{Client, Error, Key, Timestamp, Value};
+use leasehold::{Client, Error, Key, Snapshot, Timestamp, Value};
 use leasehold_proto::{GroupId, Request, Response, Scan};
 use std::fs::File;
 use std::io::{BufWriter, IsTerminal, Write, stdout};
@@ -20,23 +20,30 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-const SHARDS_AT_ONCE: usize = 12;
+/// Each has a page on its way.
+const SHARDS_AT_ONCE: usize = 256;
 /// Few, since a shard serves nothing else while it reads a page. It also ends one at about a megabyte.
 const PAGE_ROWS: u32 = 250;
 /// How long a shard may refuse before the backup gives up.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Write one consistent snapshot of a serving cluster to a file
+/// Write one consistent snapshot of a serving cluster to a file, or keep a folder current
 #[derive(clap::Args)]
 pub struct Args {
     /// A file that does not exist yet, or - for standard output
+    #[arg(value_name = "FILE|DIR")]
     file: FileArg,
+    /// Copy the rows to a folder, and then add every commit until stopped. Run it again to go on
+    #[arg(long)]
+    follow: bool,
     #[command(flatten)]
     common: Common,
 }
 
-pub fn run(Args { file, common }: Args) -> Result<ExitCode> {
+pub fn run(Args { file, follow, common }: Args) -> Result<ExitCode> {
     match &file {
+        FileArg::Standard if follow => bail!("--follow needs a folder"),
+        FileArg::Path(_) if follow => {}
         FileArg::Path(path) => ensure!(!path.exists(), "{file} exists already, and a backup replaces nothing"),
         FileArg::Standard => ensure!(!stdout().is_terminal(), "a backup is not text: send it to a pipe or a file"),
     }
@@ -44,12 +51,17 @@ pub fn run(Args { file, common }: Args) -> Result<ExitCode> {
         let mut interrupts = Interrupts::catch()?;
         let saving = async {
             match &file {
+                FileArg::Path(path) if follow => {
+                    let Err(error) = follow::run(db, path, common.json).await;
+                    return Err(error.context(format!("cannot back up to {file}")));
+                }
                 FileArg::Path(path) => {
                     let summary = save(db, path).await.with_context(|| format!("cannot back up to {file}"))?;
                     output::line(report("Saved", summary, common.json))?
                 }
                 FileArg::Standard => {
-                    let summary = write(db, stdout()).await.context("cannot back up to standard output")?;
+                    let summary =
+                        write(db, db.snapshot().await?, stdout()).await.context("cannot back up to standard output")?;
                     eprintln!("{}", report("Saved", summary, common.json))
                 }
             }
@@ -65,17 +77,15 @@ pub fn run(Args { file, common }: Args) -> Result<ExitCode> {
 async fn save(db: &Client, path: &Path) -> Result<Summary> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let partial = tempfile::Builder::new().prefix("leasehold-partial-").tempfile_in(folder)?;
-    let summary = write(db, partial.as_file()).await?;
+    let summary = write(db, db.snapshot().await?, partial.as_file()).await?;
     partial.as_file().sync_all()?;
     partial.persist_noclobber(path)?;
     File::open(folder)?.sync_all()?;
     Ok(summary)
 }
 
-async fn write(db: &Client, out: impl Write) -> Result<Summary> {
-    let snapshot = db.snapshot().await?;
+pub async fn write(db: &Client, snapshot: Snapshot, out: impl Write) -> Result<Summary> {
     let at = snapshot.timestamp();
-
     let pages_of = |shard| {
         Box::pin(stream::try_unfold(Some(Key::new()), move |start| async move {
             let Some(start) = start else { return anyhow::Ok(None) };

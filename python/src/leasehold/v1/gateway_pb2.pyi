@@ -243,3 +243,41 @@ class Outcome(_message.Message):
     state: Outcome.State
     timestamp: int
     def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., timestamp: _Optional[int] = ...) -> None: ...
+
+class WatchRequest(_message.Message):
+    __slots__ = ("start", "end", "cursor", "after", "part", "parts")
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    PART_FIELD_NUMBER: _ClassVar[int]
+    PARTS_FIELD_NUMBER: _ClassVar[int]
+    start: bytes
+    end: bytes
+    cursor: str
+    after: int
+    part: int
+    parts: int
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ...) -> None: ...
+
+class Commits(_message.Message):
+    __slots__ = ("commits", "cursor", "ended")
+    COMMITS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    ENDED_FIELD_NUMBER: _ClassVar[int]
+    commits: _containers.RepeatedCompositeFieldContainer[Commit]
+    cursor: str
+    ended: Error
+    def __init__(self, commits: _Optional[_Iterable[_Union[Commit, _Mapping]]] = ..., cursor: _Optional[str] = ..., ended: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+
+class Commit(_message.Message):
+    __slots__ = ("commit_ts", "cursor", "writes", "more")
+    COMMIT_TS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    WRITES_FIELD_NUMBER: _ClassVar[int]
+    MORE_FIELD_NUMBER: _ClassVar[int]
+    commit_ts: int
+    cursor: str
+    writes: _containers.RepeatedCompositeFieldContainer[Row]
+    more: bool
+    def __init__(self, commit_ts: _Optional[int] = ..., cursor: _Optional[str] = ..., writes: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ...) -> None: ...

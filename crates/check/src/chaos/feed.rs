@@ -1,0 +1,165 @@
+//! What follows the commits during a run: a consumer and a continuous backup, both stopped and started again at random.
+//!
+//! A fault may leave either further behind than the history reaches. The consumer then starts anew under another name,
+//! and the backup is restored from what it has.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use leasehold::{Client, Cursor, Error, Range, Since, Timestamp};
+use leasehold_local::{Cluster, Options, Process};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
+
+use super::load;
+use super::operator::Operator;
+use super::recorded::spell;
+use super::stage::Stage;
+use super::workload::prefix;
+use crate::history::{Event, Recorder, now};
+
+/// How long each gets to reach the end.
+const PATIENCE: Duration = Duration::from_secs(30);
+const TICK: Duration = Duration::from_millis(100);
+
+pub struct Followers<'a> {
+    pub stage: &'a Stage,
+    pub operator: &'a Operator,
+    pub db: &'a Client,
+    pub recorder: Recorder,
+    pub seed: u64,
+    /// For the backup, its log and the restored cluster.
+    pub dir: PathBuf,
+    /// The timestamp to reach, once the last commit is over.
+    pub end: OnceLock<(Timestamp, Instant)>,
+}
+
+impl Followers<'_> {
+    fn is_done(&self, who: &str, reached: impl FnOnce() -> Timestamp) -> bool {
+        let Some(&(end, since)) = self.end.get() else { return self.stage.is_aborted() };
+        let late = since.elapsed() > PATIENCE;
+        if late {
+            self.stage.incident(format!("the {who} has not caught up {} s after the audit", PATIENCE.as_secs()));
+        }
+        late || reached() >= end
+    }
+
+    /// Returns the timestamps of the commits.
+    pub async fn consume(&self) -> Result<Vec<Timestamp>> {
+        let (mut rng, mut seen, mut consumers) = (load::rng(self.seed, "consumer"), Vec::new(), 0);
+        let (from, to) = self.range();
+        let mut saved: Option<Cursor> = None;
+        while !self.is_done("consumer", || saved.map_or(Timestamp(0), |saved| saved.complete_through())) {
+            let stop = Instant::now() + Duration::from_millis(rng.random_range(100..3_000));
+            let session = async {
+                let mut watch = self.db.watch(Range::prefix(&from), saved.map_or(Since::Now, Since::from)).await?;
+                consumers += u32::from(saved.is_none());
+                let consumer = format!("consumer{consumers}");
+                if saved.replace(watch.cursor()).is_none() {
+                    let (consumer, from, to) = (consumer.clone(), from.clone(), to.clone());
+                    self.recorder.record(&Event::Watch {
+                        consumer,
+                        from,
+                        to,
+                        after: watch.cursor().complete_through().0,
+                    })?;
+                }
+                while Instant::now() < stop {
+                    let Ok(committed) = timeout(5 * TICK, watch.next()).await else {
+                        saved = Some(watch.cursor());
+                        continue;
+                    };
+                    let committed = committed?;
+                    let writes = committed
+                        .writes
+                        .into_iter()
+                        .map(|(key, value)| (spell(&key), value.as_ref().map(spell)))
+                        .collect();
+                    let (consumer, commit_ts) = (consumer.clone(), committed.commit_ts.0);
+                    self.recorder.record(&Event::Fed { t: now(), consumer, commit_ts, writes })?;
+                    seen.push(committed.commit_ts);
+                    saved = Some(committed.cursor);
+                }
+                anyhow::Ok(())
+            };
+            let result = timeout(PATIENCE, session).await.unwrap_or(Ok(()));
+            if let Some(saved) = saved {
+                let consumer = format!("consumer{consumers}");
+                self.recorder.record(&Event::FedThrough { consumer, through: saved.complete_through().0 })?;
+            }
+            match result.map_err(anyhow::Error::downcast::<Error>) {
+                Ok(()) => {}
+                Err(Ok(Error::TooOld)) => {
+                    self.stage.say("the consumer is behind the history, and starts anew");
+                    saved = None;
+                }
+                Err(Ok(error)) if error.is_transient() => sleep(TICK).await,
+                Err(Ok(error)) => return Err(error).context("the consumer"),
+                Err(Err(error)) => return Err(error),
+            }
+        }
+        Ok(seen)
+    }
+
+    pub fn back_up(&self) -> Result<()> {
+        let (mut rng, log) = (load::rng(self.seed, "backup"), self.dir.join("backup.log"));
+        let reached = || self.covered().map_or(Timestamp(0), |(_, last)| last);
+        loop {
+            let mut command = self.operator.command(&["backup", "--follow", &self.folder()]);
+            let file = File::options().create(true).append(true).open(&log)?;
+            command.stdout(file.try_clone()?).stderr(file);
+            let mut process = Process::spawn(command)?;
+            let kill_at = Instant::now() + Duration::from_millis(rng.random_range(300..6_000));
+            while Instant::now() < kill_at && process.exit_status().is_none() {
+                std::thread::sleep(TICK);
+                if self.is_done("backup", reached) {
+                    return Ok(());
+                }
+            }
+            if process.exit_status().is_some() && std::fs::read_to_string(&log)?.contains("further behind") {
+                self.stage.say("the backup is behind the history, and stops");
+                return Ok(());
+            }
+            process.kill();
+        }
+    }
+
+    /// Restores to one of the commits, or to just before it, and records the rows.
+    pub async fn restore(&self, mut commits: Vec<Timestamp>) -> Result<()> {
+        let mut rng = load::rng(self.seed, "restore");
+        let (first, last) = self.covered().context("the backup is not whole")?;
+        commits.retain(|&at| first < at && at <= last);
+        let at = commits.choose(&mut rng).map_or(last.0, |at| at.0 - rng.random_range(0..2));
+        self.stage.say(&format!("restoring to timestamp {at}"));
+        let cluster =
+            Cluster::start(Options { nodes: 1, replicas: 1, shards: 5, ..Options::new(self.dir.join("restored")) })?;
+        let operator = Operator { binary: self.operator.binary.clone(), endpoints: cluster.endpoints() };
+        let output = operator.command(&["restore", &self.folder(), "--until", &at.to_string()]).output()?;
+        ensure!(output.status.success(), "the restore failed: {}", String::from_utf8_lossy(&output.stderr));
+        let (from, to) = self.range();
+        let rows = Client::connect(cluster.endpoints()).await?.snapshot().await?.scan(.., usize::MAX).await?;
+        let rows = rows.into_iter().map(|(key, value)| (spell(&key), spell(&value))).collect();
+        self.recorder.record(&Event::Restored { t: now(), at, from, to, rows })
+    }
+
+    fn covered(&self) -> Result<(Timestamp, Timestamp)> {
+        let output = self.operator.command(&["restore", "--check", "--json", &self.folder()]).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let report: Value = serde_json::from_slice(&output.stdout)?;
+        let timestamp = |of: &Value| of["timestamp"].as_u64().map(Timestamp).context("no timestamp");
+        Ok((timestamp(&report["base"])?, timestamp(&report)?))
+    }
+
+    fn folder(&self) -> String {
+        self.dir.join("backup").display().to_string()
+    }
+
+    fn range(&self) -> (String, String) {
+        (prefix(self.seed), format!("{}~", prefix(self.seed)))
+    }
+}

@@ -1,0 +1,96 @@
+//! `leasehold watch`.
+//!
+//! Invariant: the cursor on a line goes on right after that line.
+
+use crate::data::Common;
+use crate::output;
+use crate::spelling::{self, spell};
+use anyhow::{Context, Result};
+use leasehold::{Client, Committed, Cursor, Key, Range, Since, Timestamp};
+use serde_json::json;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const BETWEEN_PROGRESS: Duration = Duration::from_secs(1);
+
+/// Print each transaction that commits, whole and in timestamp order
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only the writes to keys that start with this
+    #[arg(value_parser = spelling::parse)]
+    prefix: Option<Key>,
+    /// Go on after the line that had this cursor, or after a timestamp [default: now]
+    #[arg(long, value_name = "CURSOR", value_parser = since)]
+    from: Option<Since>,
+    /// Take one share of the transactions, such as 2/8. Order holds only within a share
+    #[arg(long, value_name = "I/N", default_value = "1/1", value_parser = part)]
+    part: (usize, usize),
+    /// Also print the cursor at the start, and after each second without a commit, so that a saved one stays fresh
+    #[arg(long)]
+    progress: bool,
+    #[command(flatten)]
+    common: Common,
+}
+
+fn since(text: &str) -> Result<Since> {
+    let text = text.trim();
+    let after = || text.parse().ok().map(|at| Timestamp(at).into());
+    text.parse::<Cursor>().ok().map(Since::from).or_else(after).context("expected a line's cursor, or a timestamp")
+}
+
+/// The index from zero, and the number of parts.
+fn part(text: &str) -> Result<(usize, usize)> {
+    let parse =
+        |(one, all): (&str, &str)| Some((one.trim().parse::<usize>().ok()?.checked_sub(1)?, all.trim().parse().ok()?));
+    text.split_once('/').and_then(parse).filter(|(index, of)| index < of).context("expected I/N, with I from 1 to N")
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let result = args.common.target.with_client(Client::builder(), async |db| print(db, &args).await);
+    match result {
+        Err(error) if args.common.json && !output::is_unread(&error) => {
+            // Not among the commits, where a consumer might take it for one.
+            eprintln!("{}", output::failure(&error));
+            Ok(ExitCode::FAILURE)
+        }
+        result => result,
+    }
+}
+
+async fn print(db: &Client, args: &Args) -> Result<ExitCode> {
+    let (range, (index, of)) = (Range::prefix(args.prefix.clone().unwrap_or_default()), args.part);
+    let mut watch = db.watch_part(range, args.from.unwrap_or(Since::Now), index, of).await?;
+    let (mut text, mut due) = (Vec::new(), Instant::now());
+    loop {
+        if args.progress && Instant::now() >= due {
+            let cursor = watch.cursor();
+            match args.common.json {
+                true => output::json(&json!({ "cursor": cursor }))?,
+                false => output::line(format!("cursor {cursor}"))?,
+            }
+            due = Instant::now() + BETWEEN_PROGRESS;
+        }
+        for committed in watch.next_batch().await? {
+            describe(&mut text, committed, args.common.json)?;
+            due = Instant::now() + BETWEEN_PROGRESS;
+        }
+        io::stdout().write_all(&std::mem::take(&mut text))?;
+    }
+}
+
+fn describe(out: &mut Vec<u8>, Committed { commit_ts, cursor, writes }: Committed, json: bool) -> io::Result<()> {
+    let writes = writes.into_iter().map(|(key, value)| (spell(key), value.map(spell)));
+    if json {
+        let writes: Vec<_> = writes.map(|(key, value)| json!({ "key": key, "value": value })).collect();
+        return writeln!(out, "{}", json!({ "commit_ts": commit_ts, "cursor": cursor, "writes": writes }));
+    }
+    writeln!(out, "commit {commit_ts}, cursor {cursor}")?;
+    for (key, value) in writes {
+        match value {
+            Some(value) => writeln!(out, "  put {key}\t{value}")?,
+            None => writeln!(out, "  delete {key}")?,
+        }
+    }
+    Ok(())
+}
