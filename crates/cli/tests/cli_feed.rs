@@ -5,6 +5,7 @@ mod cli_support;
 use cli_support::{BINARY, Site, Talk, eventually};
 use leasehold_local::{Cluster, Options};
 use serde_json::{Value, json};
+use std::process::Stdio;
 use std::time::Duration;
 
 /// Commits the lines as one transaction, and returns its timestamp.
@@ -123,7 +124,11 @@ fn whoever_is_behind_the_history_is_told_so() {
     let old = commit(&site, "put a 1").to_string();
     follow(&site).process.kill();
     let recent = commit(&site, "put a 2").to_string();
-    let is_served = || watch(&site, &["--from", &recent]).process.wait(Duration::from_millis(500)).is_none();
+    let is_served = || {
+        let mut command = site.command(&["watch", "--from", &recent]);
+        command.stderr(Stdio::null());
+        Talk::start(command).process.wait(Duration::from_millis(500)).is_none()
+    };
     eventually(is_served, |served| !served);
     assert!(site.refused(&["watch", "--from", &old, "--json"]).contains("too_old"));
     assert!(site.refused(&["backup", "--follow", "kept"]).contains("new folder"));

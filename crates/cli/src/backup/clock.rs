@@ -15,6 +15,8 @@ use std::str::FromStr;
 
 /// The doubt that is accepted, in microseconds. It covers an election of the oracle.
 const MAX_DOUBT: u64 = 2_000_000;
+/// A smaller difference is put down to an answer that arrived late, which makes its count too low.
+const MAX_LATENESS: u64 = 50_000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reading {
@@ -109,7 +111,7 @@ impl Readings {
             doubt <= MAX_DOUBT,
             "the follower was away at {moment}, and the cluster's clock jumped or stood still meanwhile: give a timestamp from {early} to {late}"
         );
-        Ok(early)
+        Ok(if late.tick() - early.tick() <= MAX_LATENESS { late } else { early })
     }
 }
 
