@@ -5,12 +5,15 @@
 use crate::data::Common;
 use crate::output;
 use crate::spelling::{self, spell};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use leasehold::{Client, Committed, Cursor, Key, Range, Since, Timestamp};
 use serde_json::json;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
+use tokio::io::Interest;
+use tokio::net::unix::pipe;
 
 const BETWEEN_PROGRESS: Duration = Duration::from_secs(1);
 
@@ -47,7 +50,12 @@ fn part(text: &str) -> Result<(usize, usize)> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let result = args.common.target.with_client(Client::builder(), async |db| print(db, &args).await);
+    let result = args.common.target.with_client(Client::builder(), async |db| {
+        tokio::select! {
+            result = print(db, &args) => result,
+            Ok(()) = reader_has_left() => Ok(ExitCode::SUCCESS),
+        }
+    });
     match result {
         Err(error) if args.common.json && !output::is_unread(&error) => {
             // Not among the commits, where a consumer might take it for one.
@@ -58,8 +66,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
 }
 
+/// Or `watch | head` would last until the next commit.
+async fn reader_has_left() -> io::Result<()> {
+    // Unlike the checked call, this leaves standard output blocking.
+    let pipe = pipe::Sender::from_owned_fd_unchecked(io::stdout().as_fd().try_clone_to_owned()?)?;
+    pipe.ready(Interest::ERROR).await.map(drop)
+}
+
 async fn print(db: &Client, args: &Args) -> Result<ExitCode> {
     let (range, (index, of)) = (Range::prefix(args.prefix.clone().unwrap_or_default()), args.part);
+    ensure!(of <= db.map().shards.len(), "--part: there can be at most one part for each shard");
     let mut watch = db.watch_part(range, args.from.unwrap_or(Since::Now), index, of).await?;
     let (mut text, mut due) = (Vec::new(), Instant::now());
     loop {

@@ -3,7 +3,7 @@
 mod cli_support;
 
 use cli_support::{BINARY, Site, Talk, eventually};
-use leasehold_local::{Cluster, Options};
+use leasehold_local::{Cluster, Options, Process};
 use serde_json::{Value, json};
 use std::process::Stdio;
 use std::time::Duration;
@@ -55,6 +55,11 @@ fn watch_prints_whole_commits_and_goes_on_from_any_line() {
     let after = |from: &Value| watch(&site, &["seat/", "--from", from.as_str().unwrap()]).answer();
     assert_eq!([after(&start["cursor"]), after(&before.to_string().into())], [one.clone(), one.clone()]);
     assert_eq!(after(&one["cursor"]), two);
+    let mut unread = site.command(&["watch", "quiet/"]);
+    unread.stdout(Stdio::piped());
+    let mut unread = Process::spawn(unread).unwrap();
+    unread.child.stdout.take();
+    assert!(unread.wait(Duration::from_secs(30)).is_some());
     assert!(site.refused(&["watch", "--from", "yesterday"]).contains("cursor"));
     assert!(site.refused(&["watch", "--part", "0/2"]).contains("from 1"));
     assert!(

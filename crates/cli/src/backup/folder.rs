@@ -95,6 +95,7 @@ pub struct Folder {
 
 impl Folder {
     pub fn lock(path: &Path) -> Result<Folder> {
+        ensure!(!path.is_file(), "it is a file, and --follow needs a folder");
         fs::create_dir_all(path)?;
         let handle = File::open(path)?;
         handle.try_lock().context("another backup is writing to it")?;
