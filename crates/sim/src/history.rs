@@ -30,8 +30,9 @@ pub struct History {
     pub asked: FxHashMap<(TxnId, GroupId), BTreeMap<Key, Vec<Micros>>>,
     /// When a commit request first reached a node.
     pub commit_arrived: FxHashMap<TxnId, Micros>,
-    /// When each request to resume reached a node, in order.
+    /// When each request to resume, or to detach, reached a node, in order.
     pub resumes_arrived: FxHashMap<TxnId, Vec<Micros>>,
+    pub detaches_arrived: FxHashMap<TxnId, Vec<Micros>>,
     pub aborts_arrived: FxHashSet<TxnId>,
     pub inspections: Vec<Inspection>,
     pub listings: Vec<Listing>,
@@ -154,6 +155,7 @@ impl History {
                 return;
             }
             Request::Resume(resume) => return self.resumes_arrived.entry(resume.txn).or_default().push(now),
+            Request::Detach(detach) => return self.detaches_arrived.entry(detach.txn.id).or_default().push(now),
             Request::Abort { txn } => return self.aborts_arrived.extend([*txn]),
             _ => return,
         };

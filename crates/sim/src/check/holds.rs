@@ -5,7 +5,7 @@ use super::leases::CLOCK_ERROR;
 use super::{Findings, HANDOFF, Promise, lease, name};
 use crate::history::{Detach, History, TxnRecord};
 use crate::time::{At, MS, Micros, SECOND};
-use crate::trouble::Timeline;
+use crate::trouble::{Timeline, Trouble};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::{AbortReason, GroupId, TxnId, Verdict};
 
@@ -25,10 +25,17 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
             hold.has_one_resumer(detach, answered, findings);
             hold.is_kept(detach, findings);
             hold.is_freed(detach, answered, findings);
+        } else if let Some(detach) = &txn.detach {
+            hold.is_freed_unanswered(detach, findings);
         }
         hold.ends_as_asked(findings);
         hold.is_listed(findings);
     }
+}
+
+/// Of two leases, each a start and a length, the one that ends later, unless it began when the other had to be over.
+fn extended(last: (Micros, Micros), (from, time): (Micros, Micros)) -> (Micros, Micros) {
+    if from <= last.0 + last.1 + HANDOFF && from + time > last.0 + last.1 { (from, time) } else { last }
 }
 
 impl Hold<'_> {
@@ -89,13 +96,8 @@ impl Hold<'_> {
     /// A resumer that won and never heard so has had one lease. One that heard is judged as any owner is.
     fn is_freed(&self, detach: &Detach, answered: Micros, findings: &mut Findings) {
         let lapses = self.resumes(detach.asked, Micros::MAX).map(|arrived| (arrived, lease(self.txn)));
-        let mut last = (answered, detach.ttl);
-        for (from, time) in lapses {
-            if from <= last.0 + last.1 + HANDOFF && from + time > last.0 + last.1 {
-                last = (from, time);
-            }
-        }
-        let ((from, time), due) = (last, last.0 + last.1 + HANDOFF);
+        let (from, time) = lapses.fold((answered, detach.ttl), extended);
+        let due = from + time + HANDOFF;
         let promised = |shard| promised(self.timeline, [self.primary, shard], from, time);
         if !detach.resumers.is_empty() || !promised(self.primary) {
             return;
@@ -114,6 +116,26 @@ impl Hold<'_> {
             || seen.any(|lock| lock.holder == self.id && held(&lock.key))
         {
             findings.broken(Promise::Freed, format!("{} was detached, and had not gone by {}", self.id, At(due)));
+        }
+    }
+
+    /// A holder that falls silent while it detaches has its lease, or the time that it asked for.
+    fn is_freed_unanswered(&self, detach: &Detach, findings: &mut Findings) {
+        let (Some(granted), Some((_, decided))) = (self.txn.first_grant(), self.history.verdict(self.txn)) else {
+            return;
+        };
+        let silences = self.timeline.spells(Trouble::Silent(self.txn.app));
+        for silence in silences.iter().filter(|it| (granted.max(detach.asked)..decided).contains(&it.from)) {
+            let arrivals = self.history.detaches_arrived.get(&self.id).into_iter().flatten();
+            let (from, time) = arrivals.map(|&at| (at, detach.ttl)).fold((silence.from, lease(self.txn)), extended);
+            let due = from + time + HANDOFF;
+            if due <= silence.until && promised(self.timeline, [self.primary; 2], from, time) {
+                findings.tally.count("judged: unanswered detaches");
+                if decided > due {
+                    let evidence = format!("{} fell silent as it detached, and had no verdict by {}", self.id, At(due));
+                    findings.broken(Promise::Freed, evidence);
+                }
+            }
         }
     }
 
