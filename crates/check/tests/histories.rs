@@ -249,6 +249,12 @@ fn an_update_is_lost() {
     overtaken().put("bob", "x").commit_is("bob", "unknown").passes();
     overtaken().put("bob", "x").commit_is("bob", "unknown").get("cy", 12, "x", "bob").shows(&[Kind::LostUpdate]);
     sold().put("bob", "x").commit("bob", 10).shows(&[Kind::LostUpdate]);
+    let moved_after_reading = |key| {
+        let story = Story::new().get("bob", 5, key, "").put("ann", "x").commit("ann", 10).put("bob", "x");
+        story.step("bob", json!({"type": "get", "keys": []})).rows("bob", 10, &[]).commit("bob", 11)
+    };
+    moved_after_reading("y").passes();
+    moved_after_reading("x").shows(&[Kind::StaleSnapshot]);
 }
 
 #[test]

@@ -61,6 +61,8 @@ pub struct Recorded<'a> {
     name: String,
     view: View,
     needs_token: bool,
+    /// The start timestamp as the history last showed it.
+    shown: Option<Timestamp>,
 }
 
 impl Session {
@@ -100,7 +102,13 @@ impl Session {
             Start::Limited => TxnOptions::default().max_hold(lease),
         };
         let txn = self.db.begin_with(options.lease(lease)).await.ok();
-        Ok(txn.map(|txn| Recorded { session: self, name, view: View::Txn(Box::new(txn)), needs_token: false }))
+        Ok(txn.map(|txn| Recorded {
+            session: self,
+            name,
+            view: View::Txn(Box::new(txn)),
+            needs_token: false,
+            shown: None,
+        }))
     }
 
     pub async fn resume(&self, of: String, handle: HoldHandle) -> Result<Option<Recorded<'_>>> {
@@ -110,7 +118,13 @@ impl Session {
             Ok(txn) => {
                 self.recorder.record(&Event::Resumed { t: now(), txn: name.clone() })?;
                 // An earlier owner may have deleted a row.
-                Ok(Some(Recorded { session: self, name, view: View::Txn(Box::new(txn)), needs_token: true }))
+                Ok(Some(Recorded {
+                    session: self,
+                    name,
+                    view: View::Txn(Box::new(txn)),
+                    needs_token: true,
+                    shown: Some(Timestamp::NONE),
+                }))
             }
             Err(error) => {
                 let detail = error.to_string();
@@ -143,6 +157,7 @@ impl Session {
             name,
             view: View::Snapshot(view),
             needs_token: false,
+            shown: None,
         }))
     }
 
@@ -298,6 +313,11 @@ impl Recorded<'_> {
     pub async fn commit(mut self, with_token: bool, cancel: Option<Duration>) -> Result<(Outcome, Option<Token>)> {
         // A delete whose outcome stays unknown could explain any later absence of its row, and a delta any sum.
         let mut token = if with_token || self.needs_token { self.txn()?.token().await.ok() } else { None };
+        // A take, or a lock call that failed, may have moved it.
+        if self.txn()?.start_ts().zip(self.shown).is_some_and(|(start_ts, shown)| start_ts != shown) {
+            self.record(|t, txn| Event::Get { t, txn, keys: Vec::new() })?;
+            self.reply(Ok(Vec::new()))?;
+        }
         self.record(|t, txn| Event::Commit { t, txn, token: token.map(|token| token.to_string()) })?;
         let Self { session, name, view: View::Txn(txn), .. } = self else { anyhow::bail!("a snapshot cannot commit") };
         let outcome = match timeout(cancel.unwrap_or(Duration::MAX), txn.commit()).await {
@@ -346,6 +366,7 @@ impl Recorded<'_> {
                     View::Snapshot(snapshot) => snapshot.timestamp(),
                 };
                 self.record(|t, txn| Event::Rows { t, txn, start_ts: start_ts.0, rows: rows.clone() })?;
+                self.shown = Some(start_ts);
                 return Ok(Some(rows));
             }
             Err(error) => error,
