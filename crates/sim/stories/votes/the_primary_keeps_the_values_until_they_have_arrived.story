@@ -6,6 +6,7 @@ ann: stop at BeforeResolve
 cut account from order
 ann: commit
 kill ann
+5 times: cat: put order/8 a page; cat: commit
 advance 2s
 kill order
 restart order
@@ -13,6 +14,7 @@ advance 2s
 ---
 ann: holds order/7=free account.ann=free
 ann: stops
+cat: committed [5 times]
 
 # Nobody needs to want the row.
 heal account
