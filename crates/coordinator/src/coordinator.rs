@@ -8,7 +8,7 @@ use crate::contention::Contention;
 use crate::heartbeats::Heartbeats;
 use crate::ops::{Progress, Running};
 use crate::router::{Owner, Router, Target};
-use crate::txn::Transaction;
+use crate::txn::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
 use leasehold_proto::*;
@@ -45,6 +45,9 @@ pub struct Coordinator {
     /// The last time given. The coordinator's own time follows it forward, and never back.
     given: Micros,
     pin_at: Option<Micros>,
+    /// The old snapshots of transactions that it has detached, with their names, and until when it pins them. Their
+    /// primaries take that over only at their next report.
+    handed_on: Vec<(Timestamp, String, Micros)>,
     /// Why no node will talk to this coordinator.
     shut_out: Option<Error>,
 }
@@ -69,6 +72,7 @@ impl Coordinator {
             timers: BTreeSet::new(),
             given: now,
             pin_at: None,
+            handed_on: Vec::new(),
             shut_out: None,
         }
     }
@@ -243,6 +247,10 @@ impl Coordinator {
         let entry = self.entries.remove(&handle)?;
         self.world.locked_bytes -= entry.txn.locked_bytes;
         self.world.read_set_bytes -= entry.txn.reads.bytes;
+        let (txn, until) = (&entry.txn, self.world.now() + PIN_MS * MS);
+        if txn.phase == Phase::Detached && txn.is_old(&self.world, until) {
+            self.handed_on.push((txn.start_ts, txn.options.name.clone(), until));
+        }
         Some(entry)
     }
 
@@ -409,9 +417,13 @@ impl Coordinator {
     /// Keeps the old snapshots readable.
     fn pin_history(&mut self) {
         let (now, period) = (self.world.now(), self.pin_period());
-        self.pin_at = (!self.entries.is_empty()).then_some(now + period);
-        let old = self.entries.values().map(|entry| &entry.txn).filter(|txn| !txn.frozen && txn.is_old(&self.world));
-        let pins = Pins::of(old.map(|txn| (txn.start_ts, self.world.config.id, &*txn.options.name)));
+        self.handed_on.retain(|&(.., until)| now < until);
+        self.pin_at = (!self.entries.is_empty() || !self.handed_on.is_empty()).then_some(now + period);
+        let old =
+            self.entries.values().map(|entry| &entry.txn).filter(|txn| !txn.frozen && txn.is_old(&self.world, now));
+        let handed_on = self.handed_on.iter().map(|(at, name, _)| (*at, name));
+        let held = old.map(|txn| (txn.start_ts, &txn.options.name)).chain(handed_on);
+        let pins = Pins::of(held.map(|(at, name)| (at, self.world.config.id, &**name)));
         if !pins.snapshots.is_empty() {
             self.world.router.open(
                 Owner::Until(now + period),

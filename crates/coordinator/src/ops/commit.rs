@@ -244,7 +244,7 @@ impl Committing {
                 shards.iter().max_by_key(|&(_, writes)| world.contention.rank(writes.iter().map(|write| &write.key)));
             let &(primary, _) = best.expect("a commit without an identity has writes");
             // A repeat of a one-shot commit is told by its verdict, which an old snapshot does not keep.
-            self.one_shot = !txn.is_old(world)
+            self.one_shot = !txn.is_old(world, world.now())
                 && matches!(&shards[..], [(_, writes)] if chunk::first(writes).len() == writes.len());
             if self.one_shot {
                 txn.identify(world, primary);

@@ -183,10 +183,9 @@ impl Transaction {
         self.writes.get(key).or_else(|| self.held.get(key))
     }
 
-    /// Whether its snapshot has used up a quarter of the history window.
-    pub fn is_old(&self, world: &World) -> bool {
-        self.start_ts != Timestamp::NONE
-            && world.now() - self.started_at >= (world.router.map.history_ms / 4).saturating_mul(MS)
+    /// Whether its snapshot has used up a quarter of the history window by `at`.
+    pub fn is_old(&self, world: &World, at: Micros) -> bool {
+        self.start_ts != Timestamp::NONE && at - self.started_at >= (world.router.map.history_ms / 4).saturating_mul(MS)
     }
 
     pub fn set_start_ts(&mut self, world: &World, at: Timestamp) {
