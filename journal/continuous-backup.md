@@ -16,3 +16,11 @@ The follower and the gateway keep the call while they do other things.
 
 Beside `bench sale-night --rate 5000`, on three local nodes of a busy machine, a commit was in the synced folder a median of 0.28 s
 after its acknowledgement, and at worst 1.3 s (45 probes, one run). The follower used 26 MiB.
+
+A restore into `leasehold up` (3 nodes, 12 shards, one disk), check included, on 32 cores that other work kept busy. MB/s, as the
+median and range of three runs:
+
+| Rows | 46b102b | Side by side |
+|---|---|---|
+| A million of 1,000 bytes | 186 (159–192) | 207 (192–255) |
+| Four million of 100 bytes | 70 (62–76) | 114 (79–119) |
