@@ -31,6 +31,13 @@ always ends the question.
 
 Consumers poll, and nodes keep nothing for them. That costs a pause of 40 ms, and two round trips for each batch.
 
+## What it costs
+
+Not known yet. On a machine with a load average of 50, at 10,000 a second, the nodes' processor time for each transaction was 279-312 µs
+before the change log, 327-958 with it, and 235-578 with a consumer too: three runs each, and the noise is far larger than any difference. In the one
+run that the machine left alone, whose checkouts had a p99 of 43 ms, `crates/client/examples/feed_delay.rs` saw its commits after a median of 36 ms and a
+p99 of 106. In the other two the checkouts themselves stalled, and that p99 was 0.8 and 2 s. The target of 250 ms at 30,000 a second needs a quiet machine.
+
 ## What went wrong
 
 `Since::Now` first took a timestamp and nothing more. A transaction that was already open then committed *after* `watch` had returned, and *below* that

@@ -30,7 +30,7 @@ An ordinary node's processor time had not grown noticeably even before. It is it
 | In the 9 s after a node dies, with its repair | 61,219 | 146,655 | 54,011 | 55,079 |
 | Requests to the oracle in 200 ms, while every node asks all the time | | 100,000 | | 6,700 |
 
-At 64 nodes the oracle has 6,400 either way.
+At 64 nodes the oracle has 6,400 either way. The test also passes with 1,500 nodes and 1,024 shards, which is all that the limit of 1,500 rests on.
 
 ## The choices
 

@@ -63,14 +63,16 @@ fn add(dialler: &Dialler, address: &str) -> Result<String> {
     let status = (dialler.open(address, PATIENCE).and_then(|mut session| node_status(&mut session)))
         .with_context(|| format!("{address} does not answer: start `leasehold node` there first"))?;
     let map = Survey::take(dialler)?.map;
-    if status.cluster == map.cluster && map.node(status.node).is_some_and(|node| !node.draining) {
-        return Ok(format!("{address} is in the cluster already."));
-    }
+    let is_member = status.cluster == map.cluster && map.node(status.node).is_some_and(|node| !node.draining);
     ensure!(
         [0, map.cluster].contains(&status.cluster),
         "{address} has been in another cluster: start it on an empty folder"
     );
     tell_meta(dialler, Command::AddNode { address: status.address, zone: status.zone })?;
+    // Only now, since the map that was read may not show a drain yet.
+    if is_member {
+        return Ok(format!("{address} is in the cluster already."));
+    }
     Ok(format!("Added {address}. Replicas move to it in the background: see `leasehold status`."))
 }
 
