@@ -137,8 +137,13 @@ impl Consensus {
                 new.voters.retain(|&id| id != from);
                 new.learners.retain(|&id| id != from);
             }
-            // The old replica is deleted once the map drops it, so those who stay must never count on it again.
-            (None, Some(done)) if live().all(informed) && self.members.durable_index(&io.wal) == old.index => {
+            // The old replica is deleted once the map drops it, so those who stay must never count on it again, as
+            // a voter or as the helper through which the leader reaches its majority.
+            (None, Some(done))
+                if live().all(informed)
+                    && self.members.durable_index(&io.wal) == old.index
+                    && self.has_majority(|follower| io.transport.delay_of(io.now, follower.id).is_finite()) =>
+            {
                 return io.unrouted.push((self.group, META, Work::Moved(done)));
             }
             (None, _) => return,

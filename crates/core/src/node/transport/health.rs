@@ -57,6 +57,11 @@ pub struct Delay(u32);
 impl Delay {
     pub const MAX: Delay = Delay(u32::MAX);
 
+    /// The link to its node is not down.
+    pub fn is_finite(self) -> bool {
+        self < Delay::MAX
+    }
+
     /// Enough to take a group away from this node.
     pub fn is_far_above(self, other: Delay) -> bool {
         u64::from(self.0) > 2 * u64::from(other.0) + MARGIN
