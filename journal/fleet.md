@@ -131,7 +131,7 @@ mostly the queue in that machine's tunnel. Which machines are slow changes withi
 
 ## At full size
 
-The figures are in [the performance page](../docs/performance.md#separate-machines). The runs at 6 and 20 shards are of `7436524`, and the
+The figures are in [earlier-figures.md](earlier-figures.md#separate-machines). The runs at 6 and 20 shards are of `7436524`, and the
 five-minute runs of `f4a8f27`. The faults, and the other runs at 60 shards, also have the fix of `66f7e70`. Machines were scarce, and came
 in batches. With only 25 for the coordinators, each carried 71,000 packets a second, and 60,000 arrivals gave 24 / 59 and 45,000 gave
 21 / 46.
@@ -164,7 +164,7 @@ This run has not been repeated with that.
 ## Twenty shards again
 
 After the change of disk format, handing back, thread priorities, tripwires, thread pools and refusals by coordinators: `f074357` against
-`81059a0`, each on its own folders of the same machines. [The figures](../docs/performance.md#twenty-shards) are over twice the earlier
+`81059a0`, each on its own folders of the same machines. [The figures](earlier-figures.md#twenty-shards) are over twice the earlier
 ones for both builds, so they say nothing against `7436524`. The order was new, old, old, new. A coordinators' machine that I sampled lost 15% of
 its time to its host. I did not repeat the pair at 40,000 a second, where the new build's p99 was the worse.
 

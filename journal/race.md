@@ -1,11 +1,11 @@
 # The race against PostgreSQL
 
-Every run of each series is below, but for the later sale nights, which [shifts.md](shifts.md) and the manual have. The question was whether Leasehold does twice what the best peer does on the same
+Every run of each series is below, but for the later sale nights, which [shifts.md](shifts.md) and [earlier-figures.md](earlier-figures.md) have. The question was whether Leasehold does twice what the best peer does on the same
 cores and disk, and where the sale night's capacity lies.
 
 ## Method
 
-- An otherwise empty virtual machine with 32 AMD EPYC cores and one disk, a fresh one for each of the three series.
+- An otherwise empty virtual machine with 32 AMD EPYC cores and one disk, a fresh one for each series.
   Its host has other tenants, so compare figures within a series.
 - Leasehold: a release build, 3 nodes and 12 shards unless stated, real fsync, a new cluster and a new seed each run,
   and the audit after each. A run is `scripts/measure WORKLOAD FLAGS`, which wraps `leasehold bench`.
@@ -95,7 +95,7 @@ Ratios are of medians.
 ## 3. The sale night (278ac39)
 
 One run each, as defined: default accounts, cuts and the hot sale on. No refusal, lost lease or violation in any. About
-1% was apart, and the slowest handoff after a cut took 5.00-5.06 s. [The plot](../docs/latency.svg) has these runs, the
+1% was apart, and the slowest handoff after a cut took 5.00-5.06 s. [The plot](latency.svg) has these runs, the
 median run at 10,000 from the race, and the 20 s runs of the first series.
 
 | Nodes | Rate | Seconds | p50 / p99 ms | Payment / seat map p99 | Within limits | Hot seats/s | Sale to "no" p99 | CPU µs |
@@ -246,3 +246,59 @@ They time every lookup and start with reading ahead on. Three alternating runs o
 | | e7c4b6f | 16,173, 17,298, 16,115 | 22.3, 21.0, 23.8 | 286, 269, 289 |
 
 The medians are 3% and 6% lower, and inside the older build's range. So a cost of a few percent is neither shown nor ruled out.
+
+## 8. With reactors and votes (633ff0a against 46b102b)
+
+The same method, with 5 s after 2 s of warm-up (`hot-row`: 4 s). Each round ran 46b102b, PostgreSQL and the new build. The host took 0.8, 0.2 and 0.2 s from the
+first two, and 0.4, 0.6 and 1.4 s from the new build. Every check passed, with no refusal or lost lease.
+
+| Workload | System (clients) | Commits/s | p50 ms | p99 ms | CPU µs |
+|---|---|---|---|---|---|
+| `checkout` | PostgreSQL (128) | 13,552, 14,189, 14,221 | 8.5, 8.1, 8.1 | 16.7, 15.9, 16.0 | 714, 687, 680 |
+| | 46b102b (256) | 31,868, 29,313, 28,604 | 7.4, 8.0, 8.2 | 13.2, 14.8, 15.4 | 270, 288, 297 |
+| | 633ff0a (256) | 29,023, 34,314, 33,533 | 8.3, 6.9, 7.1 | 13.2, 11.3, 12.6 | 248, 210, 213 |
+| | 633ff0a (512) | 51,062, 45,125, 48,444 | 9.4, 10.7, 9.7 | 15.8, 17.2, 18.2 | 146, 163, 148 |
+| `payment` | PostgreSQL (48) | 11,896, 14,995, 13,416 | 3.5, 2.7, 3.0 | 16.8, 14.1, 16.0 | 697, 536, 617 |
+| | 46b102b (64) | 15,445, 16,479, 14,270 | 3.5, 3.3, 3.8 | 27.8, 23.0, 29.8 | 289, 267, 312 |
+| | 633ff0a (64) | 14,763, 16,383, 17,387 | 3.8, 3.4, 3.3 | 24.4, 22.4, 16.6 | 447, 389, 370 |
+| `payment --lock-receipt` | 633ff0a (64) | 21,868, 20,003, 21,450 | 2.7, 3.0, 2.8 | 6.9, 7.6, 7.0 | 302, 327, 310 |
+| | 633ff0a (48) | 17,483, 14,847, 16,889 | 2.6, 3.1, 2.7 | 5.3, 6.6, 5.6 | 367, 436, 382 |
+| `hot-row` | PostgreSQL, advisory (256) | 570, 727, 750 | 440, 352, 343 | 511, 367, 398 | 1,543, 1,376, 1,250 |
+| | 46b102b (256) | 1,667, 1,514, 1,448 | 155, 168, 175 | 168, 184, 199 | 1,797, 1,884, 1,895 |
+| | 633ff0a (256) | 1,153, 1,024, 1,110 | 220, 251, 227 | 240, 270, 260 | 1,013, 1,306, 1,045 |
+
+`on-sale`'s last answer took 814, 906 and 820 ms on PostgreSQL with a pool of 100, and 152, 179 and 166 on Leasehold.
+
+The aims were 4 times PostgreSQL for `checkout`, 1.3 for `payment`, 2 with its receipt locked and 3 for `hot-row`. **All four are missed**: 3.4 with a p99 1 ms worse
+(2.4 with a better one), 1.2, 1.6 and 1.5. The hot row has 0.73 of 46b102b's rate, and a payment takes a third more CPU. 46b102b did not run with 512 clients, so how much
+of the 3.4 is the client count is not known.
+
+### Sale nights at 30,000 (c7e4036 against 46b102b)
+
+Another machine, with the builds in turn. Bytes are the disk's own count from the 5th to the 55th second, for each arrival. No lease was lost and every audit passed.
+
+| Build | Host took, s | Checkout p50, ms | p99 | p99.9 | Payment p99 | Seat map p99 | Refused | CPU µs | KB |
+|---|---|---|---|---|---|---|---|---|---|
+| 46b102b | 449 | 22.7 | 167 | 221 | 182 | 90 | 0 | 334 | 10.8 |
+| c7e4036 | 183 | 11.8 | 29.4 | 38 | 32 | 11 | 0 | 417 | 10.5 |
+| 46b102b | 71 | 11.4 | 70.7 | 111 | 84 | 35 | 0 | 348 | 11.3 |
+| c7e4036 | 15 | 6.5 | 31.1 | 106 | 32 | 7 | 0 | 468 | 11.9 |
+| 46b102b | 26 | 9.2 | 34.6 | 76 | 36 | 14 | 645 | 362 | 10.8 |
+| c7e4036 | 3 | 5.8 | 25.0 | 43 | 28 | 8 | 0 | 473 | 12.2 |
+
+The host grew calmer throughout and 46b102b went first in each pair, so the new build always had the better machine. With 183 s taken it still beat the old one with 26.
+
+The aims of 15 ms, 150 µs and 6.5 KB are **all missed**. CPU is a third higher than before, and bytes are no lower. They come at 9.1-9.5 KB for 45 s, and then in a burst, in every run.
+I take that for all stores reaching their first compaction of 32 runs together, but did not confirm it. The 7.5 KB of [disk-path.md](disk-path.md) came from runs of 20 s.
+
+```text
+MB/s in each 5 s, third pair
+46b102b: 335 272 334 306 291 281 367 357 356 336
+c7e4036: 268 298 307 280 279 296 279 270 443 940
+Each second's p99, c7e4036, second and third run
+11 13 13 12 12 12 13 11 11 12 12 11 14 17 16 14 13 13 41 128 106 107 43 18 13 11 14 16 12 12
+14 13 13 14 12 15 30 28 25 23 23 18 12 30 25 20 31 26 20 18 16 17 25 34 35 37 33 29 29 27
+
+10 10 11 29 25 21 18 14 13 15 13 16 13 13 12 11 23 21 19 18 23 32 25 20 17 17 18 17 13 18
+19 17 20 32 30 37 31 34 49 44 35 28 22 26 21 32 34 27 18 26 21 21 25 22 26 30 27 25 24 26
+```
