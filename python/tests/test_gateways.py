@@ -199,8 +199,11 @@ def test_only_a_certificate_from_the_authority_gets_in(spawn: Spawn, tmp_path: P
             assert commits.next_batch() == []
         with pytest.raises(leasehold.Forbidden):
             next(db.watch())
-    with leasehold.Client(gateway.address, tls=ours / "monitor") as db, pytest.raises(leasehold.Forbidden):
-        db.get("seat")
+    with leasehold.Client(gateway.address, tls=ours / "monitor") as db:
+        # Now and then the refusal crosses the request.
+        for _ in range(300):
+            with pytest.raises(leasehold.Forbidden):
+                db.get("seat")
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])

@@ -103,6 +103,27 @@ class Channel:
                 return errors.Unavailable(f"{where}: {cause}", transient=False)
         return errors.Unavailable(f"{where}: {details}")
 
+    async def refusal(self, seconds: float) -> grpc.aio.AioRpcError | None:
+        """Why the gateway turns streams away, if it does.
+
+        When a refusal crosses a write, gRPC reports an internal error instead. So this stream writes nothing.
+        """
+
+        async def nothing() -> AsyncIterator[pb.Request]:
+            yield await asyncio.Future[pb.Request]()
+
+        call = self.transact(nothing())
+        try:
+            async with asyncio.timeout(seconds):
+                await call.read()
+        except grpc.aio.AioRpcError as error:
+            return error
+        except TimeoutError:
+            pass
+        finally:
+            call.cancel()
+        return None
+
     async def close_when_idle(self) -> None:
         """Waits for the calls that are open. No more may be started."""
         ends = [*(stream.reader for stream in self._streams), *(call.code() for call in self._questions)]
@@ -193,7 +214,9 @@ class Stream:
                 else:
                     self._inbox.put_nowait(response)
         except grpc.aio.AioRpcError as error:
-            reason = await self._channel.explain(error, 0 if answered else _DIAGNOSIS_SECONDS)
+            hidden = error.code() is grpc.StatusCode.INTERNAL and not answered
+            status = await self._channel.refusal(_DIAGNOSIS_SECONDS) if hidden else None
+            reason = await self._channel.explain(status or error, 0 if answered else _DIAGNOSIS_SECONDS)
         except asyncio.CancelledError:
             # Not raised again: its traceback would keep the call, and so gRPC, alive.
             call.cancel()
