@@ -7,7 +7,7 @@ use crate::time::{MS, Micros, SECOND};
 use crate::trouble::{Spell, Trouble};
 use leasehold_proto::NodeId;
 use leasehold_proto::wire::{self, Lane};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// What a slow disk adds to a sync, and a slow network to all that a node sends.
 const DELAY: Micros = 30 * MS;
@@ -31,6 +31,8 @@ pub enum Sickness {
 pub(super) struct Sick {
     nodes: Vec<(NodeId, Sickness)>,
     jammed_until: FxHashMap<(Host, Host, Lane), Micros>,
+    /// By sender, receiver and reactor.
+    lost_work: FxHashSet<(Host, Host, u8)>,
 }
 
 impl Sick {
@@ -65,6 +67,7 @@ impl World {
             Sickness::SlowNetwork => *self.net.delays.entry(Host::Node(node)).or_default() -= DELAY,
             Sickness::LosesPacketsOver(_) => {
                 self.sick.jammed_until.retain(|(from, to, _), _| ![*from, *to].contains(&Host::Node(node)));
+                self.sick.lost_work.retain(|(from, to, _)| ![*from, *to].contains(&Host::Node(node)));
             }
             Sickness::SlowProcessor | Sickness::SlowDisk => {}
         }
@@ -79,18 +82,18 @@ impl World {
         };
         let Some((bytes, node)) = self.sick.nodes.iter().filter_map(limit).min() else { return false };
         let (now, connection) = (self.now, (packet.from, packet.to, packet.lane));
-        if self.sick.jammed_until.get(&connection).is_some_and(|&until| now < until) {
-            return true;
+        if self.sick.jammed_until.get(&connection).is_none_or(|&until| now >= until) {
+            let mut frame = Vec::new();
+            wire::encode(message, &mut frame);
+            if frame.len() <= bytes {
+                return false;
+            }
+            self.sick.jammed_until.insert(connection, now + JAM);
         }
-        let mut frame = Vec::new();
-        wire::encode(message, &mut frame);
-        // Nothing has failed before a link's first loss, so the time for a failover counts from then.
-        if frame.len() > bytes
-            && self.sick.jammed_until.insert(connection, now + JAM).is_none()
-            && packet.lane == Lane::Work
-        {
+        // Nothing has failed before a reactor's link first loses work, so the time for a failover counts from then.
+        if packet.lane == Lane::Work && self.sick.lost_work.insert((packet.from, packet.to, message.reactor)) {
             self.timeline.add(Trouble::Node(node), Spell { from: now, until: now });
         }
-        frame.len() > bytes
+        true
     }
 }
