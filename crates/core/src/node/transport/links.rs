@@ -104,9 +104,10 @@ impl Links {
         self.links.get(&peer).is_some_and(|link| answered(link) && !link.is_overdue(now, 2 * TICK))
     }
 
-    /// The node through which the peer has lately sent a message, unless the link has been seen to work since.
+    /// The node through which the peer has lately gone round the link, unless the link has been seen to work since.
     pub fn way_back(&self, now: u64, peer: NodeId) -> Option<NodeId> {
-        let (helper, at) = self.links.get(&peer)?.helper?;
+        let link = self.links.get(&peer)?;
+        let (helper, at) = link.helper.filter(|&(_, at)| link.echoed.work <= at)?;
         (now < at + LINK_TIMEOUT || now < at + WAY_BACK && !self.is_sure(now, peer)).then_some(helper)
     }
 

@@ -36,6 +36,9 @@ pub struct PeerMessage {
 pub(super) struct Envelope {
     pub from: NodeId,
     pub to: NodeId,
+    /// The sender doubts the link, and is not just answering the way it was asked. Only then does the receiver answer this
+    /// way too, or two nodes that keep talking would relay each other's messages for ever.
+    pub doubted: bool,
     pub stamps: Stamps,
 }
 

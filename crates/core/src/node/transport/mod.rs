@@ -36,7 +36,7 @@ pub(super) struct Delivery {
     pub from: NodeId,
     /// `None` if it is from this node.
     stamps: Option<Stamps>,
-    /// Who relayed it.
+    /// Who relayed it, if its sender doubted the link.
     helper: Option<NodeId>,
     pub parts: Vec<Part>,
 }
@@ -123,12 +123,18 @@ impl Transport {
     }
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Detour {
+    to: NodeId,
+    doubted: bool,
+}
+
 /// The messages and links of one reactor's number.
 struct Channel {
     reactor: u8,
     links: Links,
-    /// By the next node and the lane, and by the last node if that is another.
-    outbox: BTreeMap<(NodeId, Lane, Option<NodeId>), Vec<Part>>,
+    /// By the next node and the lane, and by what goes on the envelope if it is for another.
+    outbox: BTreeMap<(NodeId, Lane, Option<Detour>), Vec<Part>>,
     /// What this node passes on as a helper.
     passing: Vec<(Lane, Envelope, Vec<Part>)>,
 }
@@ -142,7 +148,7 @@ impl Channel {
             let helpers = helpers.filter(|&helper| doubted && helper != to && Some(helper) != back).chain(back);
             // Even one whose own link is down: that may carry messages in this direction.
             for helper in helpers {
-                self.outbox.entry((helper, lane, Some(to))).or_default().push(part.clone());
+                self.outbox.entry((helper, lane, Some(Detour { to, doubted }))).or_default().push(part.clone());
             }
         }
         self.outbox.entry((to, lane, None)).or_default().push(part);
@@ -154,7 +160,8 @@ impl Channel {
         self.links.received(now, from, lane, stamps, parts.iter().any(Part::wants_echo));
         let Some(envelope) = relay else { return Some(Delivery { from, stamps: Some(stamps), helper: None, parts }) };
         if envelope.to == to && envelope.from != to && map.node(envelope.from).is_some() {
-            return Some(Delivery { from: envelope.from, stamps: Some(envelope.stamps), helper: Some(from), parts });
+            let helper = envelope.doubted.then_some(from);
+            return Some(Delivery { from: envelope.from, stamps: Some(envelope.stamps), helper, parts });
         }
         if envelope.from == from && map.node(envelope.to).is_some() {
             self.passing.push((lane, envelope, parts));
@@ -179,7 +186,8 @@ impl Channel {
             messages.push((lane, PeerMessage { cluster, from, to, reactor, epoch, stamps, issued, relay, parts }));
         };
         while let Some(((next, lane, last), mut parts)) = self.outbox.pop_first() {
-            let relay = last.map(|to| Envelope { from, to, stamps: self.links.stamps(now, to) });
+            let relay =
+                last.map(|Detour { to, doubted }| Envelope { from, to, doubted, stamps: self.links.stamps(now, to) });
             while let Some(rest) = split(&mut parts) {
                 emit(&mut self.links, next, lane, relay, std::mem::replace(&mut parts, rest));
             }
@@ -204,3 +212,6 @@ fn split(parts: &mut Vec<Part>) -> Option<Vec<Part>> {
 pub(super) fn encoded_size(value: &impl serde::Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("counting cannot fail")
 }
+
+#[cfg(test)]
+mod tests;
