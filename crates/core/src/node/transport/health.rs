@@ -42,6 +42,7 @@ pub struct Health {
     longest_hold_up: u64,
     quickest_sync: Option<u64>,
     quickest_round_trip: Option<u64>,
+    has_distant_peer: bool,
     hold_ups: Recent,
     /// Of the windows that had any. An idle disk has got no better.
     syncs: Recent,
@@ -98,9 +99,11 @@ impl Health {
 
     pub(super) fn round_trip(&mut self, took: u64) {
         lower(&mut self.quickest_round_trip, took);
+        self.has_distant_peer |= took > MARGIN;
     }
 
-    /// Returns whether to ping other peers, because those that it talks to are all far away.
+    /// Returns whether to ping other peers, because those that it talks to are all far away, or one is very far. A quick
+    /// answer must not end the pings, or the follower of a distant leader would look as distant in every other window.
     pub(super) fn tick(&mut self, now: u64) -> bool {
         if now < self.window_ends_at {
             return false;
@@ -113,7 +116,7 @@ impl Health {
         let own = self.hold_ups.median() + self.syncs.median();
         let with = |network: Option<u64>| Delay((own + network.unwrap_or(0)).try_into().unwrap_or(u32::MAX));
         (self.delay, self.advertised) = (with(measured().min()), with(measured().next()));
-        (NEARBY..u64::MAX).contains(&self.round_trips.0[0])
+        std::mem::take(&mut self.has_distant_peer) || (NEARBY..u64::MAX).contains(&self.round_trips.0[0])
     }
 }
 
