@@ -19,8 +19,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 const PERIOD_MS: u64 = 100;
-/// Waits that are probed again in a period: one for each holder that is in the way, and no more than this.
-const REPEATS: usize = 64;
+/// Most waits that last are behind a payment, and each repeat is several messages between leaders.
+const REPEAT_MS: u64 = 500;
+/// Waits that are probed again each time: one for each holder that is in the way, and no more than this.
+const REPEATS: usize = 256;
 /// Keys looked at in a period. Past it probes are dropped, like lost ones. It also keeps a message within a frame.
 const MAX_WORK: usize = 200_000;
 const PROBES_IN_MESSAGE: usize = 2_000;
@@ -68,6 +70,7 @@ pub struct Detector {
     passed: FxHashSet<(GroupId, u64, TxnId)>,
     work: usize,
     next_period: LeaseTime,
+    next_repeat: LeaseTime,
     outgoing: BTreeMap<GroupId, Vec<Probe>>,
 }
 
@@ -120,6 +123,10 @@ impl Leader {
         (self.deadlocks.next_period, self.deadlocks.work) = (now + PERIOD_MS, 0);
         self.deadlocks.passed.clear();
         self.deadlocks.waits.retain(|txn, _| self.state.table.get(*txn).is_some());
+        if now < self.deadlocks.next_repeat {
+            return;
+        }
+        self.deadlocks.next_repeat = now + REPEAT_MS;
         let mut stalest = FxHashMap::default();
         for waiter in self.queues.waiters().filter(|it| now >= it.changed + PERIOD_MS && self.may_be_in_cycle(it)) {
             let this = (waiter.changed, waiter.request.txn.id);
