@@ -14,6 +14,10 @@ use std::collections::VecDeque;
 /// The most that one transaction has on its way, so that a large one does not crowd out the others.
 const WINDOW_BYTES: usize = 8 * CHUNK_BYTES;
 
+/// Among more nodes than this, two leaders have little to say to each other. An answer from one to the other then costs
+/// a packet and two acknowledgements of its own, which slows every round by more than the hop that it saves.
+const FEW_NODES: usize = 16;
+
 type Chunk = (GroupId, Vec<Mutation>);
 
 #[derive(Default)]
@@ -108,7 +112,7 @@ impl Prewrites {
         let bytes: usize = self.waiting.iter().map(|(_, writes)| chunk::weight(writes)).sum();
         let is_ready = |(shard, _): &Chunk| *shard != id.primary && !txn.is_releasing(*shard);
         // Far less than a chunk, so each shard has only one.
-        if bytes > CHUNK_BYTES / 8 || !self.waiting.iter().all(is_ready) {
+        if world.router.map.nodes.len() > FEW_NODES || bytes > CHUNK_BYTES / 8 || !self.waiting.iter().all(is_ready) {
             return Vec::new();
         }
         for (shard, writes) in &self.waiting {
