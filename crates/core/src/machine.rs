@@ -121,12 +121,14 @@ pub enum Undecided {
     NoRecord,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Route {
     /// To the node believed to lead the group.
     Leader,
-    /// To every replica, and to the sender's own followers. Each passes it to the group's leader.
+    /// To every replica, each of which passes it to the group's leader.
     AllReplicas,
+    /// The same, and through the sender's other replicas without waiting for a link to be found down.
+    EveryWay,
 }
 
 #[derive(Clone, Debug, PartialEq)]

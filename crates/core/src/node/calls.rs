@@ -128,7 +128,7 @@ impl Node {
                 map.nodes.iter().map(|node| node.id).filter(|id| *id != own && !map.meta.contains(id)).collect();
             let other = others.get((own as usize + request.turn) % others.len().max(1));
             let helpers: Vec<_> = map.meta.iter().chain(other).copied().collect();
-            return self.io.send_to_replicas(Helpers::Nodes(&helpers), META, work(None));
+            return self.io.send_to_replicas(Helpers::Nodes(&helpers), META, work(None), true);
         };
         // The leader's own node needs no witness: confirming takes it one round trip, with the faster follower.
         let followers = || self.io.map.meta.iter().copied().filter(|&id| id != leader && leader != own);

@@ -83,10 +83,11 @@ impl Io {
         self.send_with(Helpers::Replicas(group), to, part, false);
     }
 
-    /// To each replica of `group`, which passes it to its leader. It is relayed without waiting for a link to fail.
-    pub fn send_to_replicas(&mut self, helpers: Helpers, group: GroupId, work: Work) {
+    /// To each replica of `group`, which passes it to its leader. `urgent` work is relayed without waiting for a link
+    /// to fail, which makes up to four times the messages.
+    pub fn send_to_replicas(&mut self, helpers: Helpers, group: GroupId, work: Work, urgent: bool) {
         for to in self.map.replicas(group).to_vec() {
-            self.send_with(helpers, to, Part::ForLeader { group, hops: 1, work: work.clone() }, true);
+            self.send_with(helpers, to, Part::ForLeader { group, hops: 1, work: work.clone() }, urgent);
         }
     }
 

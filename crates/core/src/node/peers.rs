@@ -119,7 +119,7 @@ impl Node {
             if self.leader_of(group).is_some() {
                 self.for_leader(sender, group, MAX_HOPS, work);
             } else {
-                self.io.send_to_replicas(Helpers::Nodes(&[]), group, work);
+                self.io.send_to_replicas(Helpers::Nodes(&[]), group, work, false);
             }
         }
         while !self.io.local.is_empty() {

@@ -30,9 +30,7 @@ impl Pushes {
         let push = self.0.entry(writer.primary).or_insert(Push { txns: BTreeMap::new(), at, route });
         push.txns.insert(writer.id, holder.deserves_demotion(now));
         push.at = push.at.max(at);
-        if route == Route::AllReplicas {
-            push.route = route;
-        }
+        push.route = push.route.max(route);
     }
 }
 

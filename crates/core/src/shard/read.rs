@@ -179,7 +179,7 @@ impl Leader {
             for &writer in &blocked.writers {
                 self.pushes.add(&self.state.table, writer, blocked.at, blocked.route, now);
             }
-            (blocked.ask_at, blocked.route) = (now + ASK_AGAIN_MS, Route::AllReplicas);
+            (blocked.ask_at, blocked.route) = (now + ASK_AGAIN_MS, Route::EveryWay);
         }
     }
 }

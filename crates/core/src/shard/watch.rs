@@ -73,9 +73,9 @@ impl Watches {
 
     pub fn tell(&mut self, shard: GroupId, route: Route, txn: TxnId, verdict: Verdict) {
         let (widest, verdicts) = self.verdicts.entry(shard).or_insert((route, Vec::new()));
-        if route == Route::AllReplicas {
-            *widest = route;
-        }
+        // Nobody else will bring this verdict, and the lease has used up most of the time for it.
+        let is_expiry = matches!(verdict, Verdict::RolledBack { reason: AbortReason::Expired, .. });
+        *widest = (*widest).max(if is_expiry && route > Route::Leader { Route::EveryWay } else { route });
         verdicts.push((txn, verdict));
     }
 
@@ -154,7 +154,7 @@ impl Leader {
     }
 
     pub fn watch_again(&mut self, primary: GroupId) {
-        self.ask(self.watches.asks(|watch| watch.primary == primary), Route::AllReplicas);
+        self.ask(self.watches.asks(|watch| watch.primary == primary), Route::EveryWay);
     }
 
     fn ask(&mut self, asks: Asks, route: Route) {

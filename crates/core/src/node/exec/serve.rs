@@ -277,9 +277,12 @@ impl Executor {
                 Output::Group(to, Route::Leader, message) => {
                     io.unrouted.push((group, to, Work::Message(sender, message)))
                 }
-                Output::Group(to, Route::AllReplicas, message) => {
-                    io.send_to_replicas(Helpers::Replicas(group), to, Work::Message(sender, message))
-                }
+                Output::Group(to, route @ (Route::AllReplicas | Route::EveryWay), message) => io.send_to_replicas(
+                    Helpers::Replicas(group),
+                    to,
+                    Work::Message(sender, message),
+                    route == Route::EveryWay,
+                ),
                 Output::Ended { txn, name, lease_ms, reason } => {
                     io.outputs.events.push(Event::Ended { group, txn, name, lease_ms, reason });
                 }

@@ -204,7 +204,7 @@ impl Leader {
         self.next_floor_push = now + PUSH_EVERY_MS;
         let (table, at) = (&self.state.table, self.max_read_ts);
         for writer in counter.in_doubt(at).take(PUSHED_AT_ONCE).filter_map(|txn| table.get(txn)) {
-            self.pushes.add(table, writer.txn, at, Route::AllReplicas, now);
+            self.pushes.add(table, writer.txn, at, Route::EveryWay, now);
         }
     }
 
