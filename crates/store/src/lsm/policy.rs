@@ -8,6 +8,7 @@
 
 use super::run::Run;
 use leasehold_proto::Timestamp;
+use std::ops::RangeInclusive;
 
 /// Past this many runs in one part, compaction goes before flushing, which holds writes back.
 pub const MAX_RUNS: usize = 96;
@@ -18,12 +19,13 @@ pub const SEEK_BYTES: u64 = 1 << 10;
 const WIDTH: u64 = 8;
 const SCANNED_WIDTH: u64 = 4;
 
-/// For runs of about a full memtable, which hold nearly all new bytes, and whose filters are in memory.
-const FLUSHED_WIDTH: u64 = 32;
+/// For runs of about a full memtable, which hold nearly all new bytes, and whose filters are in memory. Each store draws
+/// its own, or evenly loaded ones would all compact at the same moment.
+pub const FLUSHED_WIDTHS: RangeInclusive<u64> = 16..=48;
 
 /// How many of the newest runs to compact, given their sizes, newest first.
-pub fn by_size(sizes: &[u64], table_bytes: u64) -> Option<usize> {
-    let width = |size| if (table_bytes / 16..table_bytes).contains(&size) { FLUSHED_WIDTH } else { WIDTH };
+pub fn by_size(sizes: &[u64], table_bytes: u64, flushed_width: u64) -> Option<usize> {
+    let width = |size| if (table_bytes / 16..table_bytes).contains(&size) { flushed_width } else { WIDTH };
     full_tiers(sizes, width).last().or((sizes.len() > MAX_RUNS).then_some(MAX_RUNS / 2))
 }
 
@@ -76,8 +78,10 @@ mod tests {
     #[test]
     fn runs_and_rewrites_stay_logarithmic() {
         for flush_bytes in [10_000, 1 << 20, 3 << 20, 13 << 20] {
-            let (most, rewrites) = grow(flush_bytes, |sizes| by_size(sizes, 32 << 20));
-            assert!(most < MAX_RUNS * 3 / 4 && rewrites < 4.0, "{flush_bytes}: {most} runs, {rewrites} rewrites");
+            for width in [*FLUSHED_WIDTHS.start(), 32, *FLUSHED_WIDTHS.end()] {
+                let (most, rewrites) = grow(flush_bytes, |sizes| by_size(sizes, 32 << 20, width));
+                assert!(most < MAX_RUNS * 3 / 4 && rewrites < 4.0, "{flush_bytes}: {most} runs, {rewrites} rewrites");
+            }
         }
     }
 

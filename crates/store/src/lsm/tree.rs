@@ -46,6 +46,7 @@ pub struct Tree {
     version: Version,
     /// For each part, the bytes of compaction that scans have earned.
     pub earned: [u64; 3],
+    flushed_width: u64,
     /// In each part, a later compaction works on newer runs than an earlier one, and ends first.
     compactions: [Vec<Compaction>; 3],
     /// The tables in the durable manifest.
@@ -63,7 +64,18 @@ impl Tree {
     /// An empty tree. [`Tree::load`] or [`Tree::create`] must come next.
     pub fn new(site: Site) -> Tree {
         let (version, earned, compactions, named, retired) = Default::default();
-        Tree { site, last_number: 0, checkpoint: None, version, earned, compactions, named, retired, ingesting: None }
+        Tree {
+            site,
+            last_number: 0,
+            checkpoint: None,
+            version,
+            earned,
+            flushed_width: rand::random_range(policy::FLUSHED_WIDTHS),
+            compactions,
+            named,
+            retired,
+            ingesting: None,
+        }
     }
 
     /// Reads the folder, and returns its checkpoint.
@@ -173,8 +185,8 @@ impl Tree {
             let runs = &self.version.runs[index];
             let taken = self.compactions[index].last().map_or(0, |compaction| compaction.below + compaction.inputs + 1);
             let sizes: Vec<u64> = runs[..runs.len() - taken].iter().map(Run::bytes).collect();
-            if let Some(count) =
-                policy::by_size(&sizes, self.site.table_bytes).or(policy::for_scans(&sizes, self.earned[index]))
+            if let Some(count) = policy::by_size(&sizes, self.site.table_bytes, self.flushed_width)
+                .or(policy::for_scans(&sizes, self.earned[index]))
             {
                 self.earned[index] = self.earned[index].saturating_sub(sizes[..count].iter().sum());
                 self.start_compaction(index, count)?;
