@@ -83,6 +83,23 @@ Each entry costs about a dozen wake-ups, so I tried making fewer. On disk, with 
 Neither is kept. The first saves a seventh of the CPU and costs payments as much. The second saves 30% for 3 ms of median, and does nothing for capacity,
 since a busy reactor's rounds are longer than that anyway.
 
+## Polling, after all
+
+Without polling `hot-row` fell from 1,450-1,670 commits a second to 1,020-1,150. A handoff is a chain of about seven wake-ups. Two runs of 2 s each, on 14 cores
+of a quiet machine, with every reactor polling while most of its waits were short:
+
+| Commits a second; CPU µs | No polling | 200 µs | 500 µs |
+|---|---|---|---|
+| `hot-row` | 1,385 and 1,403; 820 | 1,788 and 1,773; 1,400 | 1,754 and 1,745; 1,970 |
+| `payment`, 300,000 accounts | 14,200 and 13,500; 450 | 15,900 and 14,800; 450 | |
+| `checkout`, 200,000 accounts | 38,000 and 40,000; 180 | 41,600 and 39,900; 180 | |
+
+The sale night has fifteen reactors on one machine and already spends too much, so only a node that works less than three quarters of a core polls. That keeps the
+hot row's gain and gives up the payments' tenth.
+
+In the same runs, prewrites answered to the coordinator again gave 39,200 and 39,600 checkouts and 13,700 and 12,900 payments. Carrying no values either gave 41,000 and
+42,900 checkouts, so votes cost the plain checkout about 7%.
+
 ## Wrong guesses
 
 - **That removing the spinning would remove its cost.** On these machines waking a sleeping thread costs 20-40 µs, and a write to a socket

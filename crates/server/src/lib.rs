@@ -17,6 +17,7 @@ mod mailbox;
 mod mailed_calls;
 mod metrics;
 mod peers;
+mod polling;
 mod reactor;
 pub mod security;
 mod shared;

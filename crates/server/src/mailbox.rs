@@ -103,13 +103,14 @@ impl Mailbox {
         }
     }
 
-    /// Waits for a socket, a wake-up or the timeout.
-    pub fn wait(&self, poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<()> {
+    /// Waits for a socket, a wake-up or the timeout. Returns whether one of the first two came.
+    pub fn wait(&self, poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<bool> {
         self.asleep.store(!timeout.is_zero(), SeqCst);
         let result = poll.poll(events, Some(if self.woken.load(SeqCst) { Duration::ZERO } else { timeout }));
         self.asleep.store(false, SeqCst);
-        self.woken.store(false, SeqCst);
-        result.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })
+        let woken = self.woken.swap(false, SeqCst);
+        result.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })?;
+        Ok(woken || !events.is_empty())
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {

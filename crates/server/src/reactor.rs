@@ -12,6 +12,7 @@ use crate::mailbox::{Letter, Mailbox};
 use crate::mailed_calls::MailedCalls;
 use crate::metrics::Report;
 use crate::peers::{self, Peers};
+use crate::polling::Polling;
 use crate::shared::{MAILBOX, Shared};
 use anyhow::Result;
 use leasehold_core::node::{Node, Outputs};
@@ -84,15 +85,24 @@ impl Reactor {
     pub fn run(mut self) -> Result<()> {
         let (shared, mut events) = (self.shared.clone(), Events::with_capacity(1024));
         let (clock, mailbox) = (shared.clock, &shared.mailboxes[self.number]);
+        let mut polling = Polling::new(shared.work.clone(), self.number);
         let (mut due, mut next_sweep, mut accepting) = (0u64, 0, true);
         let mut hold_ups = HoldUps::new(clock.now());
         loop {
             let rested_from = clock.now();
             let busy = accepting || self.callers.has_work() || !self.mailed.is_empty();
             let idle = if busy { 0 } else { due.min(next_sweep).saturating_sub(rested_from) };
-            mailbox.wait(&mut self.poll, &mut events, Duration::from_micros(idle))?;
+            let (poll_until, mut found) = (rested_from + polling.micros().min(idle), false);
+            while !found && poll_until > rested_from && clock.now() < poll_until {
+                std::thread::yield_now();
+                found = mailbox.wait(&mut self.poll, &mut events, Duration::ZERO)?;
+            }
+            if !found {
+                mailbox.wait(&mut self.poll, &mut events, Duration::from_micros(idle - (poll_until - rested_from)))?;
+            }
 
             let now = clock.now();
+            polling.after_wait(now, now - rested_from, self.busy_micros);
             hold_ups.after_wait(rested_from, idle, now).into_iter().for_each(|micros| self.intake.node.held_up(micros));
             for event in &events {
                 match event.token() {

@@ -3,6 +3,7 @@
 use crate::callers::Room;
 use crate::clock::Clock;
 use crate::mailbox::Mailbox;
+use crate::polling::Work;
 use crate::stopwatch::Histograms;
 use anyhow::{Result, bail};
 use leasehold_net::{Routes, Tls};
@@ -35,6 +36,7 @@ pub struct Shared {
     pub stop: Arc<AtomicBool>,
     /// Each reactor that still leads a group that another node could take.
     pub leading: Vec<AtomicBool>,
+    pub work: Work,
     synced: AtomicU64,
     failure: OnceLock<String>,
 }
@@ -50,6 +52,7 @@ impl Shared {
             histograms: Histograms::default(),
             stop: Arc::default(),
             leading: polls.iter().map(|_| true.into()).collect(),
+            work: polls.iter().map(|_| 0.into()).collect(),
             synced: 0.into(),
             failure: OnceLock::new(),
             settings,
