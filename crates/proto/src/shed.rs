@@ -4,7 +4,7 @@
 //!
 //! A first lock asks several nodes at once. If each chose for itself, most transactions would be granted by one and
 //! refused by another, and the nodes would spend their time on locks that are rolled back. A coordinator draws the same
-//! lots, so each refusal tells it which others it need not send.
+//! priorities, so each refusal tells it which others it need not send.
 
 use crate::TxnId;
 
@@ -51,8 +51,8 @@ impl Shed {
         f64::from(self.0) / f64::from(Shed::ALL.0)
     }
 
-    pub fn refuses(self, lot: Priority) -> bool {
-        lot.0 < self.0
+    pub fn refuses(self, priority: Priority) -> bool {
+        priority.0 < self.0
     }
 }
 
@@ -63,8 +63,8 @@ mod tests {
     #[test]
     fn each_coordinator_loses_the_share_and_a_larger_one_includes_it() {
         for coordinator in [0, 7, u64::MAX] {
-            let lot = |number| Priority::of(TxnId { coordinator, number });
-            let refused = |shed: Shed| Vec::from_iter((0..2_500).filter(|&number| shed.refuses(lot(number))));
+            let priority = |number| Priority::of(TxnId { coordinator, number });
+            let refused = |shed: Shed| Vec::from_iter((0..2_500).filter(|&number| shed.refuses(priority(number))));
             assert_eq!([Shed::NONE, Shed::ALL].map(|shed| refused(shed).len()), [0, 2_500]);
             let (fewer, more) = (refused(Shed::of(0.4)), refused(Shed::of(0.8)));
             assert!(fewer.len().abs_diff(1_000) < 10 && more.len().abs_diff(2_000) < 10);

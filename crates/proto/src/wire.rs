@@ -133,7 +133,7 @@ pub enum Lane {
     /// Snapshots between nodes, and clients' echoes.
     Bulk,
     /// Carries nothing between nodes, but is the first to close when one is killed.
-    Tripwire,
+    Liveness,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -12,6 +12,7 @@ mod hold_ups;
 pub mod http;
 mod intake;
 mod link;
+mod liveness;
 pub mod logging;
 mod mailbox;
 mod mailed_calls;
@@ -22,7 +23,6 @@ mod reactor;
 pub mod security;
 mod shared;
 mod stopwatch;
-mod tripwire;
 
 /// Builds can talk if their wire formats are the same, whatever their versions.
 pub fn version() -> &'static str {

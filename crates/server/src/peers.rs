@@ -12,7 +12,7 @@
 
 use crate::frames::Limit;
 use crate::link::{Link, hello};
-use crate::tripwire::Tripwire;
+use crate::liveness::Liveness;
 use leasehold_core::node::{Node, PeerMessage};
 use leasehold_net::{Routes, Tls, rustls};
 use leasehold_proto::NodeId;
@@ -46,7 +46,7 @@ enum State {
     Down { until: u64 },
     Resolving { answer: Receiver<io::Result<Vec<SocketAddr>>>, hello: Hello, waiting: Vec<PeerMessage> },
     Open { link: Box<Link>, target: SocketAddr, greeted: bool, dialled_at: u64 },
-    Set(Tripwire),
+    Set(Liveness),
 }
 
 struct Peer {
@@ -132,7 +132,7 @@ impl Peers {
             .collect()
     }
 
-    /// Keeps the connections to fellows open, sets the tripwires, and drops the connections that have brought no hello.
+    /// Keeps the connections to fellows open, keeps their liveness connections, and drops the connections that have brought no hello.
     pub fn sweep(&mut self, node: &Node, now: u64) {
         if self.own.is_some_and(|own| node.identity() != Some(own)) {
             // Their hellos gave a number that this node no longer has.
@@ -147,7 +147,7 @@ impl Peers {
             if node.reactor() > 0 {
                 continue;
             }
-            let Some(at) = self.reach(node, now, id, Lane::Tripwire) else { continue };
+            let Some(at) = self.reach(node, now, id, Lane::Liveness) else { continue };
             match self.peers[at].keep_set() {
                 Ok(()) => self.mark_dirty(at),
                 Err(error) => self.peers[at].fail(now, &error),
@@ -254,8 +254,8 @@ impl Peer {
 
     fn keep_set(&mut self) -> io::Result<()> {
         match &mut self.state {
-            State::Open { link, greeted: true, .. } => self.state = State::Set(Tripwire::set(link.socket())?),
-            State::Set(tripwire) => return tripwire.is_intact().then_some(()).ok_or(ErrorKind::UnexpectedEof.into()),
+            State::Open { link, greeted: true, .. } => self.state = State::Set(Liveness::set(link.socket())?),
+            State::Set(liveness) => return liveness.is_intact().then_some(()).ok_or(ErrorKind::UnexpectedEof.into()),
             _ => {}
         }
         Ok(())

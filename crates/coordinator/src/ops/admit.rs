@@ -34,14 +34,14 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         | Op::Raw { .. } => None,
     };
     let Some(shed) = shed else { return Ok(()) };
-    let lot = match op {
+    let priority = match op {
         Op::Get(_) | Op::Scan { .. } | Op::Page { .. } => world.router.next_priority(),
         _ => Priority::of(*txn.admitted_as.insert(world.next_txn(&txn.options))),
     };
-    if !shed.refuses(lot) {
+    if !shed.refuses(priority) {
         return Ok(());
     }
-    // The next try draws another lot.
+    // The next try draws another priority.
     (txn.admitted_as, _) = (None, world.router.next_id());
     if let Op::Commit { .. } = op {
         txn.phase = Phase::Ending;

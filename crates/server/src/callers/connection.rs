@@ -29,7 +29,7 @@ pub enum Class {
     ClientPulse,
     Peer,
     /// After what the peer sent before it died.
-    Tripwire,
+    Liveness,
     Client,
     Stranger,
 }

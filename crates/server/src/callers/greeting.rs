@@ -56,7 +56,7 @@ impl Greeter<'_> {
             self.0.room().seat_peer(id);
             let class = match theirs.lane {
                 Lane::Pulse => Class::PeerPulse,
-                Lane::Tripwire => Class::Tripwire,
+                Lane::Liveness => Class::Liveness,
                 Lane::Work | Lane::Bulk => Class::Peer,
             };
             return Ok((Kind::Peer(peer), class));

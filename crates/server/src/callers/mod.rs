@@ -372,7 +372,7 @@ impl Callers {
         }
         if connection.kind == Kind::Client {
             self.tell_all(|| Letter::ClientClosed(id));
-        } else if let (Kind::Peer(peer), Class::PeerPulse | Class::Tripwire) = (connection.kind, connection.class) {
+        } else if let (Kind::Peer(peer), Class::PeerPulse | Class::Liveness) = (connection.kind, connection.class) {
             let replaced = |other: &Connection| (other.kind, other.class) == (connection.kind, connection.class);
             if !self.connections.values().any(replaced) {
                 self.tell_all(|| Letter::PeerClosed(peer));

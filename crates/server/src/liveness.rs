@@ -1,7 +1,7 @@
 //! A connection that closes as soon as this process dies, so that its followers need not wait for a timeout.
 //!
 //! Any other closes late. Linux has a dying process's last thread free its memory, which takes about 150 ms for each
-//! GiB, and only then let go of the table of descriptors that the threads share. A tripwire's only descriptor is in
+//! GiB, and only then let go of the table of descriptors that the threads share. A liveness connection's only descriptor is in
 //! the private table of a sleeping thread, which is seldom the last.
 #![allow(unsafe_code)]
 
@@ -16,30 +16,30 @@ const STACK_BYTES: usize = 128 << 10;
 /// How often TCP asks whether the other end is still there.
 const PROBE: Duration = Duration::from_secs(10);
 
-pub struct Tripwire {
+pub struct Liveness {
     /// Says when the thread has a descriptor of its own, and ends with the thread. Dropped first.
     thread: Receiver<()>,
     /// The descriptor in the shared table, until then.
     shared: Option<Socket>,
 }
 
-impl Tripwire {
+impl Liveness {
     /// The caller must close `socket`.
-    pub fn set(socket: &impl AsFd) -> io::Result<Tripwire> {
+    pub fn set(socket: &impl AsFd) -> io::Result<Liveness> {
         let shared = SockRef::from(socket).try_clone()?;
         shared.set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE).with_interval(PROBE))?;
         // Or one lost probe would pass for this node's death.
         shared.set_tcp_user_timeout(None)?;
         shared.set_nonblocking(false)?;
         let (number, (tell, thread)) = (shared.as_raw_fd(), channel());
-        std::thread::Builder::new().name("tripwire".to_owned()).stack_size(STACK_BYTES).spawn(move || {
+        std::thread::Builder::new().name("liveness".to_owned()).stack_size(STACK_BYTES).spawn(move || {
             // SAFETY: this thread uses no other descriptor.
             if unsafe { keep_only(number) } && tell.send(()).is_ok() {
-                // SAFETY: the tripwire still exists, so `number` was open when it was copied. Nothing else owns the copy.
+                // SAFETY: the connection still exists, so `number` was open when it was copied. Nothing else owns the copy.
                 let _ = io::copy(&mut unsafe { Socket::from_raw_fd(number) }, &mut io::sink());
             }
         })?;
-        Ok(Tripwire { thread, shared: Some(shared) })
+        Ok(Liveness { thread, shared: Some(shared) })
     }
 
     /// Must be called now and then. Where the system gives a thread no table of its own, the connection stays an
@@ -88,8 +88,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let connect = || (TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0);
         let ((near, mut far), (other_near, mut other_far)) = (connect(), connect());
-        let mut tripwire = Tripwire::set(&near).unwrap();
-        eventually(|| tripwire.is_intact() && tripwire.shared.is_none());
+        let mut liveness = Liveness::set(&near).unwrap();
+        eventually(|| liveness.is_intact() && liveness.shared.is_none());
 
         drop((near, other_near));
         other_far.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
@@ -98,6 +98,6 @@ mod tests {
         assert_eq!(far.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::WouldBlock);
 
         drop(far);
-        eventually(|| !tripwire.is_intact());
+        eventually(|| !liveness.is_intact());
     }
 }
