@@ -1,7 +1,6 @@
 # Every link has the same delay, and every replica a node to itself. The limits leave room for one read ceiling's
-# entry, which is four messages. First the detours of the cluster's start end, and her connections are made.
+# entry, which is four messages. First her connections are made.
 instant disks
-advance 4s
 ann: lock seat/A0 account.ann order.0
 ann: scan
 ann: rollback
