@@ -377,3 +377,42 @@ No lock was late. The timeline has the stall but not the reset, so the check all
 The check is unchanged. A leader that has yet to serve now gets the patience that a candidate gets, 150 ms, and a store's delay counts against a candidate as the log's does.
 Probing idle stores, as idle logs are probed, was the other way. The real store shows a write at once unless it has a backlog, so a probe would have tested nothing there.
 The story `p4_a_new_leader_whose_store_has_stalled_gives_way_soon` keeps the case.
+
+## After the node, the lock table and the commit were rebuilt
+
+| Commit | Small | Stormy | Echoing | Slow | Sick | Counting | Customer | From | Failed |
+|---|---|---|---|---|---|---|---|---|---|
+| 633ff0a | 6,000 | 3,000 | 3,000 | 3,000 | 3,000 | 3,000 | 3 | 71000000 | 0 |
+| 2ef6ad3 | 10,000 | 5,000 | 5,000 | 3,000 | 6,000 | 6,000 | | 71200000 | Sick 71203188, 71203516 |
+| a4b8d0d | 10,000 | | 5,000 | | 8,000 | 6,000 | | 71300000 | Sick 71302474 |
+| 35defce | 8,000 | 6,000 | | 3,000 | 8,000 | 5,000 | | 71400000 | 0 |
+| 3270831 | | | | | | | 1 | 71500000 | 0 |
+| 7cc93ff | 7,000 | 8,000 | 3,000 | 1,000 | 6,000 | 2,000 | 2 | 71600000, 71700000, 71800000 | 0 |
+
+That is 142,000 seeds and 6 of the customer's shape, with no wrong answer.
+
+| Seed | Showed as | Cause | Fix |
+|---|---|---|---|
+| 71203516 | A resumer was told that its snapshot is too old | A record seldom has its transaction's start timestamp, so only the coordinator pins that. It stopped at the detach, and the primary reports every 2.5 s. Another shard collected the snapshot in between. | The coordinator keeps the pin for 6 s (2097fae). Reporting at the detach would still have raced with the next pin. |
+| 71302474 | No leader for 0.36 s, 2.5 s after the last fault | The leader reached both followers only through the replica that was moving out. The map then dropped that helper. | A move ends only while the leader reaches a majority directly (35defce). So a move now waits out such a cut. |
+| 71203188 | No leader 0.77 s after a link began to lose large packets | The check's date. That loss was on another reactor's connection. The shard was idle, lost its first packet 0.22 s later, and had a new leader 0.55 s after that. | The failure is dated for each reactor, after a second reading (3270831). The limit is still 0.7 s. More moments count as failures, so 600 sick seeds judge 1% fewer inspections. |
+
+The first two are kept as stories and planted bugs. The third was not replayed under the new date.
+
+**Planted bugs.** Of 113 on 633ff0a, stories caught 105 and seeds 6, each within the first 60. Two got past the stories and 300 seeds of two shapes, and stories now catch both.
+
+| Got past | Why |
+|---|---|
+| `values_miss_the_checkpoint` | Its story's restart replayed the commit from the log. It now forces a checkpoint after the commit. |
+| `relapse_is_forgotten` | With two followers the choice of transferee hides it. A second story has only one. |
+
+The three that were added since are caught too, and so are nine of relays, watches and probes that were run again on 7cc93ff.
+
+**A second reading of the tests that changed.** No limit in the simulator's checks or the history checker had moved. These had become laxer:
+
+| Test | What it let through | Now |
+|---|---|---|
+| P4 in the simulator | It skipped every transaction that ever asked to detach, unless that succeeded | A silence before the request is judged as any other. One during it gets the longer of the lease and `ttl`, which about one seed in 1,000 tests. |
+| A write after a cancelled commit | Any error with the right retry flag | The kind is checked again |
+| Admission, and the client's throttle | Both now wait for a backlog to grow, on purpose. Their tests were given more time, and none bounded it for a growing one. | A node refuses within 0.41 s of waits passing 30 ms, and a client before its oldest call is 1.3 s old |
+| `round_trips` | It waited 4 s for relayed copies to stop | It does not, since relaying ends when a link works |
