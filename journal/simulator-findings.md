@@ -399,6 +399,9 @@ That is 142,000 seeds and 6 of the customer's shape, with no wrong answer.
 
 The first two are kept as stories and planted bugs. The third was not replayed under the new date.
 
+**`leasehold chaos`** made 54 runs of 60 s with new seeds, three at a time on release builds and a busy machine: 36 on 35defce, 14 on f4d6468 and 4 on 068f1fb.
+They had 1,247,419 transactions, 2,723 faults and no violation. The latest handoff came 0.48 s after its lease.
+
 **Planted bugs.** Of 113 on 633ff0a, stories caught 105 and seeds 6, each within the first 60. Two got past the stories and 300 seeds of two shapes, and stories now catch both.
 
 | Got past | Why |
