@@ -302,3 +302,34 @@ Each second's p99, c7e4036, second and third run
 10 10 11 29 25 21 18 14 13 15 13 16 13 13 12 11 23 21 19 18 23 32 25 20 17 17 18 17 13 18
 19 17 20 32 30 37 31 34 49 44 35 28 22 26 21 32 34 27 18 26 21 21 25 22 26 30 27 25 24 26
 ```
+
+## 9. Looking for the capacity (7cc93ff)
+
+Another machine, in this order. Each miss lowered the rate by 10,000, so 60,000 ran once. No lease was lost and every audit passed. "x" is a p99 that is a refusal.
+
+| Rate | Host took, s | Commits/s | Checkout p50, ms | p99 | Payment p99 | Refused | CPU µs | KB | Slowest handoff, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 60,000 | 99 | 43,399 | 125 | x | x | 822,606 | 287 | 11.7 | 5.32 |
+| 50,000 | 32 | 41,665 | 82 | x | x | 331,559 | 288 | 14.3 | 5.14 |
+| 40,000 | 137 | 37,302 | 32 | 234 | 249 | 7,365 | 327 | 15.6 | 5.03 |
+| 40,000 | 54 | 37,413 | 23 | 91 | 99 | 0 | 346 | 14.9 | 5.04 |
+| 32,000, `--counter add` | 20 | 29,747 | 9.7 | 371 | 353 | 16,986 | 456 | 14.9 | 5.03 |
+
+**The aim of 60,000 is missed by half.** The 18 ms at that rate in [reactors.md](reactors.md) were 6 s on tmpfs. Here refusals began in the tenth second, before the burst of writes,
+with 11 cores idle and 4 more waiting for the disk. So all processors together are not the limit. I did not separate the disk's latency from a saturated thread.
+
+```text
+MB/s in each 5 s
+60,000: 697 565 529 521 848 1049 834 870 652 459
+50,000: 533 591 1085 1164 837 606 507 554 515 741
+40,000: 342 336 694 922 957 645 461 556 612 691
+40,000: 508 395 735 915 931 561 485 458 502 461
+Each second's p99 with the counter
+21 22 21 21 21 21 35 71 x x x 52 37 26 23 20 22 27 35 90 81 50 25 16 19 26 52 54 46 43
+34 28 22 86 x x 63 22 28 28 54 106 96 43 27 30 32 36 74 107 83 49 57 147 361 171 153 146 x x
+```
+
+The counter's spikes come every 6-8 s, also before the burst, and the plain runs have none like them. Their cause is not known, and no plain run at 32,000 stands beside this one.
+
+`handoff --case cut-holder` freed the rows in 5.00 s. `--case dead-holder` took at worst 5.22 s with `--fault kill`, and 5.50 with each of `pause`, `isolate` and `deafen`. That is one run
+each, all five at once on clusters of their own, and the host took 0.5 s.
