@@ -100,8 +100,25 @@ hot row's gain and gives up the payments' tenth.
 In the same runs, prewrites answered to the coordinator again gave 39,200 and 39,600 checkouts and 13,700 and 12,900 payments. Carrying no values either gave 41,000 and
 42,900 checkouts, so votes cost the plain checkout about 7%.
 
+## What limits it at 60,000
+
+The series above had a million accounts and lasted seconds. The sale night as defined has twelve million at this rate, and [does not hold](race.md). One profile of 3 s of
+it, on disk, about 5 s into a run that was already refusing work, on a machine with other work on a fifth of its cores. Samples are divided by the 60,000 that arrived, of which a sixth or more were refused:
+
+| Threads | Busy, each | µs for each arrival | Of which |
+|---|---|---|---|
+| 12 shard reactors | Up to 68% | About 120 | 108 in user space, 3 in `pread`, 3 in `send` |
+| 6 for flushes and compaction | 43-49% | 46 | Half in the kernel |
+| 3 front reactors | About 40% | 21 | 9 in the kernel |
+| 3 WAL writers | | 6 | |
+
+No thread was saturated, and the machine was 10% in iowait. At this load the wake-ups no longer matter: user space is flat and mostly waits for memory (`memmove` 16 µs,
+`memcmp` 9, the lock table's four largest functions 15). So the likely limit is the time that reactors and syncs wait for the one disk, which three nodes
+are compacting on at once. I did not separate reads from syncs. The next things to try are an off-CPU profile, keeping values out of compaction, and eight reactors.
+
 ## Wrong guesses
 
+- **That short runs on few accounts show capacity.** I chose the front reactor by them, and they said that 60,000 would hold.
 - **That removing the spinning would remove its cost.** On these machines waking a sleeping thread costs 20-40 µs, and a write to a socket
   usually wakes one. A reactor with spare time runs more and smaller rounds, so CPU for each transaction *rises* with the number of reactors: 231 µs
   with two and 410 with four at the same load. The same code needs 145 when it is saturated. The goal of 150 µs at 30,000 and that of a 15 ms p99
