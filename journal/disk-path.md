@@ -128,3 +128,13 @@ turn. That is a sixth of a full shard, at a load of 37-88, with other work on th
 
 The example reads on one thread with no reading ahead, so any slow spell of the disk became a queue, and the checkout's p99 says nothing about either store. Reads are level and ours uses less processor time.
 RocksDB loads three to four times faster, probably because it moves tables of ascending keys without rewriting them. I saw no reason to switch. **Whether its tail is shorter on a quiet machine at full size is still open.**
+
+## Whole sale nights
+
+Runs of 60 s at 30,000 a second wrote 10.5-12.2 KB for each transaction, not 7.5, and ended in a burst of 700-940 MB/s ([race.md](race.md)). Each store now draws how many runs it compacts at once.
+That removed the burst, but left the bytes at 11 KB and did not shorten the p99. MB/s in each 5 s, in two runs of cfd3e1a:
+
+```text
+435 383 336 263 315 453 297 273 277 278
+256 370 362 351 326 322 276 306 325 401
+```

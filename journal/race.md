@@ -333,3 +333,13 @@ The counter's spikes come every 6-8 s, also before the burst, and the plain runs
 
 `handoff --case cut-holder` freed the rows in 5.00 s. `--case dead-holder` took at worst 5.22 s with `--fault kill`, and 5.50 with each of `pause`, `isolate` and `deafen`. That is one run
 each, all five at once on clusters of their own, and the host took 0.5 s.
+
+## 10. With staggered compactions and polling (cfd3e1a)
+
+Another machine. `hot-row` on 14 cores, 4 s after 1 s, in turn: 46b102b did 1,672, 1,887 and 1,654 a second (p99 170, 153, 167 ms), and cfd3e1a 1,682, 1,742 and 1,623 (170, 166, 178).
+So polling closes that gap. Then two sale nights at 30,000, with no refusal, lost lease or violation:
+
+| Host took, s | Checkout p50, ms | p99 | Payment p99 | Seat map p99 | CPU µs | KB |
+|---|---|---|---|---|---|---|
+| 6 | 6.3 | 26.4 | 29 | 8 | 491 | 11.1 |
+| 113 | 14.3 | **83.5** | 71 | 12 | 411 | 11.0 |
