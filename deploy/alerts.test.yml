@@ -27,6 +27,8 @@ tests:
       - { series: 'leasehold_disk_size_bytes{instance="db2"}', values: 100x40 }
       - { series: 'leasehold_certificate_expiry_timestamp_seconds{instance="db1"}', values: 86400x40 }
       - { series: 'leasehold_certificate_expiry_timestamp_seconds{instance="db2"}', values: 9000000x40 }
+      - { series: 'leasehold_oldest_hold_age_seconds{instance="db1",group="1"}', values: 9000x40 }
+      - { series: 'leasehold_oldest_hold_age_seconds{instance="db2",group="2"}', values: 900x40 }
     promql_expr_test:
       - expr: count by (alertname, instance, group) (ALERTS{alertstate="firing"})
         eval_time: 35m
@@ -41,3 +43,47 @@ tests:
           - { labels: '{alertname="LeaseholdDiskFilling",instance="db1"}', value: 1 }
           - { labels: '{alertname="LeaseholdDiskAlmostFull",instance="db1"}', value: 1 }
           - { labels: '{alertname="LeaseholdCertificateExpiring",instance="db1"}', value: 1 }
+          - { labels: '{alertname="LeaseholdOldHold",group="1"}', value: 1 }
+
+  # The only replica of group 1 dies after 5 minutes, and the last node after 15. Baskets are abandoned until then.
+  - interval: 1m
+    input_series:
+      - { series: 'leasehold_leader{instance="db1",group="1"}', values: 1x5 stale }
+      - { series: 'leasehold_leader{instance="db2",group="2"}', values: 1x15 stale }
+      - { series: 'leasehold_lapses_total{instance="db2",group="2"}', values: 0+60x15 stale }
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdGroupWithoutLeader",group="1"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdAllNodesDown"}', value: 1 }
+          - { labels: '{alertname="LeaseholdGroupWithoutLeader"}', value: 2 }
+
+  - interval: 1m
+    input_series:
+      - { series: 'leasehold_consumer_lag_seconds{name="backup-stopped"}', values: 600x40 }
+      - { series: 'leasehold_consumer_keep_seconds{name="backup-stopped"}', values: 86400x40 }
+      - { series: 'leasehold_consumer_lost{name="backup-stopped"}', values: 0x40 }
+      - { series: 'leasehold_consumer_lag_seconds{name="backup-well"}', values: 1x40 }
+      - { series: 'leasehold_consumer_keep_seconds{name="backup-well"}', values: 86400x40 }
+      - { series: 'leasehold_consumer_lost{name="backup-well"}', values: 0x40 }
+      - { series: 'leasehold_consumer_lag_seconds{name="outbox"}', values: 80000x40 }
+      - { series: 'leasehold_consumer_keep_seconds{name="outbox"}', values: 86400x40 }
+      - { series: 'leasehold_consumer_lost{name="outbox"}', values: 0x40 }
+      - { series: 'leasehold_consumer_lag_seconds{name="lost"}', values: 1x40 }
+      - { series: 'leasehold_consumer_keep_seconds{name="lost"}', values: 86400x40 }
+      - { series: 'leasehold_consumer_lost{name="lost"}', values: 1x40 }
+      - { series: 'leasehold_consumer_lag_seconds{name="well"}', values: 600x40 }
+      - { series: 'leasehold_consumer_keep_seconds{name="well"}', values: 86400x40 }
+      - { series: 'leasehold_consumer_lost{name="well"}', values: 0x40 }
+    promql_expr_test:
+      - expr: count by (alertname, name) (ALERTS{alertstate="firing",name!=""})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdBackupStopped",name="backup-stopped"}', value: 1 }
+          - { labels: '{alertname="LeaseholdConsumerBehind",name="outbox"}', value: 1 }
+          - { labels: '{alertname="LeaseholdConsumerLosingHistory",name="outbox"}', value: 1 }
+          - { labels: '{alertname="LeaseholdConsumerLosingHistory",name="lost"}', value: 1 }

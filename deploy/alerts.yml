@@ -9,8 +9,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Run leasehold status."
 
+      - alert: LeaseholdAllNodesDown
+        expr: absent(leasehold_leader)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No node of the cluster answers. Run leasehold status."
+
+      # A group whose replicas are all down has no series, and so is known only from the past.
       - alert: LeaseholdGroupWithoutLeader
-        expr: max by (group) (leasehold_leader) == 0
+        expr: max by (group) (last_over_time(leasehold_leader[1d])) * 0 unless on (group) leasehold_leader == 1
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -70,3 +78,29 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days. Renew it."
+
+      - alert: LeaseholdOldHold
+        expr: max by (group) (leasehold_oldest_hold_age_seconds) > 2 * 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "A transaction has held rows of shard {{ $labels.group }} for hours. See leasehold locks, and leasehold abort."
+
+      - alert: LeaseholdBackupStopped
+        expr: max by (name) (leasehold_consumer_lag_seconds{name=~"backup-.*"}) > 300
+        labels: { severity: warning }
+        annotations:
+          summary: "The continuous backup {{ $labels.name }} has stopped, or is minutes behind. If it is retired, run leasehold drop-consumer."
+
+      - alert: LeaseholdConsumerBehind
+        expr: max by (name) (leasehold_consumer_lag_seconds{name!~"backup-.*"}) > 900
+        labels: { severity: warning }
+        annotations:
+          summary: "The feed's consumer {{ $labels.name }} is away or far behind, and the cluster keeps its history. Run leasehold status."
+
+      - alert: LeaseholdConsumerLosingHistory
+        expr: |
+          max by (name) (leasehold_consumer_lost == 1
+            or leasehold_consumer_lag_seconds > 900 and leasehold_consumer_lag_seconds > 0.75 * leasehold_consumer_keep_seconds)
+        labels: { severity: critical }
+        annotations:
+          summary: "The history that {{ $labels.name }} needs is gone, or soon will be. Run leasehold status."

@@ -59,3 +59,14 @@ in `ClientConfig::builder()`.
 
 Graviola does not run on older processors, where the client says to install a provider. The `leasehold` program installs ring, so nodes
 run anywhere. The tests' clients use Graviola against those nodes.
+
+## Checking new files
+
+Each file used to be parsed by itself, so a well-formed certificate of another authority was taken up and cut every link. Now new
+files must accept their own certificate, and old and new must accept each other's, since the peers may still have the old.
+
+That alone would lock out a client that dials seldom: it reads its folder only then, and may find the last round of a change of
+authority with none of those before. So a client skips the second check once a node has refused it.
+
+rustls takes many revocation lists, but consults only the first with the issuer's name, and every authority of ours has the same
+name. Passing all of them would have changed nothing. The list that includes the others is used, and without one the file is refused.

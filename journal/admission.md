@@ -1,5 +1,7 @@
 # When a node refuses new transactions
 
+The node now has [another controller](overload.md).
+
 An overloaded node must turn new transactions away, so that it can finish and renew the ones that it has. But a refusal
 counts as slower than any answer, so a node that is only busy must refuse none. The node's own bounds (unsynced log,
 unflushed rows) do not see a loop that is short of processor time: that backlog sits in the sockets.

@@ -29,7 +29,8 @@ The first plan had every shard stream its parts, for the consumer to join. A par
 part that never came would stop the feed for good. Asking the written shards for named transactions instead makes them fetch the verdict, and an answer
 always ends the question.
 
-Consumers poll, and nodes keep nothing for them. That costs a pause of 40 ms, and two round trips for each batch.
+A batch costs two round trips. At first consumers polled, and nodes kept nothing for them: [kept-history.md](kept-history.md) and
+[slices.md](slices.md) say what replaced that.
 
 ## What it costs
 

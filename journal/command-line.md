@@ -51,3 +51,15 @@ reads `10M` as ten months, which `--history` accepted.
 
 `restore` checks every byte before it writes any, so it needs the backup twice. Loading a pipe as it comes would give that
 up, so a pipe is copied to a temporary file first.
+
+## A pipe's lines come in batches
+
+The shell asked its reading thread for each line, which put both threads to sleep once a line. It now takes all the whole lines
+that have arrived. For 100,000 `put`s in one transaction, from a file, the process slept about 200,000 times in 8952d13, and
+about 220 times now. On a busy machine of 32 cores three alternating runs took 6.6-7.3 s and 0.38-0.43 s. It was not timed on a quiet one.
+
+## A mistyped `begin`
+
+A script that starts with `BEGIN;`, as somebody used to SQL writes it, had that line refused and then committed its writes one by one. Refusing all writes after any unreadable
+line would be safest, but a program that drives the shell may send a bad line and go on, which works in every release. Accepting a `;` would cover one spelling only, and change what `put a 1;` writes.
+So an unreadable line counts as a failed `begin` if its first word is within one edit of `begin`, `start` or `resume`. A worse typing error still gets past that.

@@ -56,3 +56,22 @@ Each cell has the median and the range of six runs. A cycle's time is the slowes
 The first build is older than the others in more than its detector, but the ratios are of each build to itself. Four of the last row's
 twelve ratios were under 0.9, all on the VM that lost more time to its host. The ratios' noise is larger than the last step's gain, which is clear only in
 the time on one shard. What is left is the seven failed calls for each reversal.
+
+## Cycles that were missed
+
+A call that held keys on a higher shard than the one it waited at was left out of every search, since it gives those keys back by
+itself. But with three shards it also holds keys on a lower one, and keeps them. The mistake was to judge the waiter instead of the
+edge. A search now carries the shard on which it met the next transaction, and stops only if that lock is one that will be given back.
+That also removed a kind of request: the coordinator no longer asks again when what it holds changes.
+
+Reading the detector for other ways to miss a cycle gave three more. Each has a unit test.
+
+| Gap | Now |
+|---|---|
+| A call of over 1,000 keys takes them in several requests. It can hold `a` and wait for `z`, while `z` is kept for an earlier call that needs `a`. Neither holds anything older, so the search found no victim and did nothing. | The waiter for whom the key is kept goes to the back of the line. Nobody fails. |
+| A search followed 256 of a counter's sharers. | A search always looks for its own origin among them, and one that starts at such a counter follows all. Following all in every search would cost each taker behind the locker a message for each sharer. |
+| A search ended after 1,000 hops. | It ends after 100,000. |
+
+The simulator's first check drew an edge from a call to the holder of any of its keys. That was dropped on paper: a call that waits at a low
+shard has not yet asked the high one, so such a cycle is real but cannot be seen until the call gets there. The check instead
+closes the set of all who asked for the same rows, and wants one of them not to be waiting.

@@ -3,8 +3,8 @@
 At 30,000 transactions a second 46b102b wrote 11 KB for each, 4.8 of WAL and 6.7 of tables, and the disk gave way before anything else. In a profile of
 `sale-night --rate 12000` the WAL's thread had 12% of the nodes' samples, flushes and compactions 13%, and reads about 6%.
 
-**No latency here was measured on a quiet machine.** The development machine had a load of 35-120 on 32 cores, and the separate one lost 30-55% of its time to its host
-in the one session that I had. Bytes, counts and the restart repeat well, processor time within about a third, and tails not at all.
+Figures come from two machines: one of 32 cores with a load of 35-120, and a separate one that lost 30-55% of its time to its host. **No latency was measured on a quiet machine.**
+Bytes, counts and the restart repeat well, processor time within about a third, and tails not at all.
 
 ## How often a value is written
 

@@ -4,9 +4,12 @@ Every earlier test was written with sight of the code. This one was written from
 alone, with a recorder and a checker in Python that share nothing with `leasehold check`. They are not in
 this repository.
 
-**On 95aa859 it found no violation.** On earlier commits it found one wrong answer in the shell, which is
-fixed, and one sentence of the manual that promised too much. [A second check](#the-second-check-on-8383166) and
-[a third](#the-third-check-on-147d8e0) follow below.
+It has been made five times. **[The fifth check](#the-fifth-check) is the latest. It found no wrong answer. A few handoffs were late, on starved nodes
+and behind a throttled leader.**
+
+The first, on 95aa859, found no violation. On earlier commits it found one wrong answer in the shell, which is
+fixed, and one sentence of the manual that promised too much. [A second check](#the-second-check-on-8383166),
+[a third](#the-third-check-on-147d8e0) and [a fourth](#the-fourth-check-on-e2c553b) follow it below.
 
 ## Method
 
@@ -239,3 +242,175 @@ Fourteen doctored records each raised the alarm meant for them, on a record of 1
 - P4 and P5 without a majority, with a refused rival, or while a holder with few links met a node's fault: 202 handoffs and 492 holds.
 - Power loss, slow disks, lost marks, damaged files, wrong clocks, `accept-risk`, `run` and the count of heartbeat messages.
 - Links that lose only some packets or delay them, TLS under cuts, and kernels before 6.15.
+
+## The fourth check, on e2c553b
+
+**It found no lost commit, wrong read or zombie. On e2c553b two handoffs were late on starved nodes, and one pair of commits was
+out of order.** Findings 1 to 5 were left open for [the fifth check](#the-fifth-check): e2c553b had only six runs, too few to clear what earlier commits showed. The recorder
+and checker are new, and were again written without sight of the code.
+
+### What the method gained
+
+- One transaction mixes locks, `lock_if`, `skip_locked`, reads, blind writes and counters, from shells and from Python through three
+  gateways. Some detach. Resumers then race, write more, give back, detach again or die, while a webhook repeats until it has an answer.
+- Six consumers of the feed (named, in parts, from saved cursors) and `backup --follow` are killed, paused, or kept away for longer
+  than the history window of 20 or 45 s.
+- Each node has its own network namespace and `/dev/shm`, so a restart, a boot and a move differ. Besides the earlier faults, a node's
+  link loses 6% of its packets, loses the large ones, or is throttled to 2 to 15 Mbit/s with a queue of 300 ms.
+- `bench sale-night` runs behind them at 400 a second. In the *starved* runs it offers 3,000 to 10,000 a second to three nodes that
+  share one or two cores with other work, at a load average of up to 83.
+
+Runs last 100 to 200 s. Most have their data on tmpfs. 34 doctored records each raised the alarm meant for them, on d68b7ff and on e2c553b.
+
+| Commit | Runs | Transactions | Faults of nodes | Late handoffs: throttled, starved | Other alarms |
+|---|---|---|---|---|---|
+| Five from d68b7ff to 3bf8e23 | 27 | 697,828 | 565 | 10, 22 | Findings 3 and 7 |
+| 885cbeb | 46 | 1,267,829 | 996 | 84, 18 | Findings 3 to 7 |
+| **e2c553b**, release build | 6 | 190,697 | 138 | 0, 2 | Finding 4 |
+
+### The promises, on e2c553b
+
+The seeds were 9001 to 9006. One run had five nodes, one a real disk, and one was starved. Clients met 1,317 faults.
+
+| Promise | Count | Result |
+|---|---|---|
+| P1 | 85,633 acknowledged commits | Held |
+| P2 | 69 commits without an answer, of which 19 committed; 3,808 refused; 5,775 outcomes asked for | Held |
+| P3 | 124,814 transactions, 841,493 rows | Held |
+| No lost update; locks and reservations exclude | 304,035 rows; 284,240 holds | Held |
+| P4 | 3,237 handoffs, 1,783 across a node's fault; 680 from a silent resumer, and 1,202 after a `ttl`, `max_hold` or `abort` | 2 late, the worse 2.95 s after the lease. At most 1.02 s in the runs that were not starved |
+| P5 | 483 holds longer than their lease, 69 through one node | Held |
+| P6 | 701 zombies; 125 commits past `max_hold` | None committed |
+| A hold survives its resumers, and commits once | 10,623 holds; 3,379 resumers that did not commit; 6,876 repeats told `committed` | Held |
+| What `detach` accepts can commit | 7,600 committed as detached | None met a conflict or a shortage |
+| Counters add up and are not oversold | 29,271 versions; 947 takes with a known answer | Held |
+| `lock_if` and `skip_locked` | 29,235 answers; 11,564 refusals; 317 picks with a known answer | Held |
+| A cycle fails one call; single calls never deadlock | 332; 12,017 | Held |
+| Commit order through one process; 50 ms apart | 64,016; 85,652 | Held; 1 pair shared a timestamp |
+| The feed is whole, in order and without a gap | 367,072 deliveries; 21 absences longer than the window | Held |
+| `restore` of a followed folder: whole, `--until`, `--before` | 18 restores; 28 times placed, and 8 refused | Held |
+| An empty, old or moved-back disk proves nothing | 11, with the only good copy down | Nothing was served |
+| Restarts within a boot end no lease | 7 leases and 6 holds outlived a restart of all | Held |
+
+### Findings
+
+1. **A leader with a throttled link breaks P4** (3a673ff to 885cbeb), also under light load. Handoffs came up to 8.76 s after the lease.
+   In the case that was traced the verdict was logged on time, and the throttled node went on leading for 5.1 s. The manual lists it as a
+   known defect. The 8 throttles on e2c553b made none late.
+2. **Handoffs are late on starved nodes,** by up to 8.17 s after the lease. In one traced case the rows were free in time and the rival's own
+   call took 2 s. In another the nodes stalled and leaders kept changing, which P4 excludes. In a third a `take` was still refused over 4 s
+   after the lease. Most were not traced, nor were the two on e2c553b, whose run logged stalls of up to 6.4 s.
+3. **Twice a starved cluster did not recover within 90 s. Why is not known** (ed6c6d2 on one core, 885cbeb on two). Both followed some seconds without
+   a majority under overload. Nodes then logged repeated stalls, of up to 22 and 18 s, and shards stayed without leaders. Both served again
+   after the load had ended and the nodes were restarted, and had lost nothing. Four attempts to repeat the first failed, so there is no profile.
+4. **A commit 76 to 141 ms after another's acknowledgement did not get a higher timestamp,** three times on 885cbeb and once on e2c553b. Three got the same
+   one, and one a lower. All fell in a fault of a node, and in two the meta leader was just being replaced, so the primary may not have reached the oracle.
+   But the manual says that a commit goes ahead after 0.2 s without an answer, and these took 2 to 116 ms. A caller cannot tell from the time that the order was lost.
+5. **`restore --until` misplaced a time by just over the 2 s that the manual allows** (885cbeb, once). The time was a second after an outage, with the follower
+   away. The manual says that such a time is refused. The timestamp chosen covers 12 transactions that began over 2 s later.
+6. **Two live clients lost a transaction in starved runs** (885cbeb). A commit went unanswered for 13 s while nodes stalled and elected, and was settled as rolled
+   back. A resumer on a 2 s lease, whose `resume` took 3.3 s while a link was throttled, lost that lease. Neither record shows whether P5's condition held.
+7. **Two false alarms.** A counter went from 2 to 0 and back, and a refresh rightly moved past that: the checker now allows a row to return to a value.
+   And a cycle needed no victim, since a boot of all nodes had ended one member's reservation.
+
+### Not judged in the fourth check
+
+- On e2c553b, 869 handoffs, 51 lost leases and 52 cycles that met a lost majority or ceaseless faults, or whose holder had few links, and 2 handoffs with a refused rival.
+- Whether coordinators went through followers under overload. No metric shows it, so only cuts are known to have sent them that way.
+- The Rust client except inside the shell, the gateway and the benchmark; TLS; upgrades; adding or removing nodes; `accept-risk`; damaged files; power loss and wrong clocks.
+
+## The fifth check
+
+**It found no lost commit, wrong read or zombie, and no lease lost while a majority ran. P4 is still broken now and then, by starved nodes and by a throttled leader.**
+On 6eb14f4 one handoff of 8,800 was late, and one seed of `chaos` reported another. [On later commits](#the-last-commits) more were, by up to 4.13 s after the lease. The recorder and checker are new, and were again written without sight of the code.
+They reproduced the fourth check's findings 1 to 4 before those were worked on.
+
+### Method of the fifth check
+
+- Shells, and Python through gateways, mix locks, `lock_if`, `skip_locked`, reads, scans, blind writes, deletes and counters on 370 shared rows.
+  A tenth of the commits go through a detach and racing resumers. Some 30 clients hold a row for up to 2 s before they commit, to test the order of commits.
+- On rows of their own, holders and gateways are paused, killed or cut off in either direction, holds lapse, and others are aborted or pass `max_hold`.
+- Each node has its own network namespace and `/dev/shm`. One, two or all are killed or paused, and one or all are booted. One is cut off, comes back with an old or
+  empty disk, loses 6% of its packets, or is throttled to 2 to 15 Mbit/s with a queue of 300 ms. Some faults aim at the meta leader.
+- Four consumers of the feed and `backup --follow` run throughout. All but one are killed and paused, the follower often during an outage.
+- `bench sale-night` runs behind them, at up to 3,000 a second on 6eb14f4. In *starved* runs it offers 6,000 or 10,000 a second to three nodes that share one or two
+  cores with up to 16 busy loops. A busy reactor then runs for as little as 4% of the time.
+- Each reactor's `schedstat` is read every 50 ms. Starvation excuses no late handoff. An injected loss of the majority does, until every group has a leader again, and so does a rival
+  that is refused as overloaded, which happened three times on 07df348 and once on 5e5a786.
+
+Runs last 40 to 200 s, at a load average of 30 to 130 on 32 cores. Most have their data on tmpfs. 37 doctored records each raised the alarm meant for them, on
+07df348 and on 6eb14f4.
+
+| Commit | Runs | Transactions | Faults of nodes | Late handoffs: throttled, starved | Commits out of order | No recovery in 90 s |
+|---|---|---|---|---|---|---|
+| 07df348 and ce44203, before the fixes | 11 | 325,266 | 156 | 15, 9 | 11 | 1 |
+| Four from faedc56 to b3649de | 18 | 435,633 | 200 | 0, 6 | 0 | 0 |
+| **6eb14f4** | 16 | 481,565 | 224 | 0, 1 | 0 | 0 |
+| **5e5a786** | 12 | 453,562 | 174 | 4, 1 | 0 | 0 |
+| **e4e8e42**, the release's code | 5 | 175,754 | 54 | 0, 0 | 0 | 0 |
+
+### The promises, on 6eb14f4
+
+The seeds were 5101 to 5105, 5111 to 5115, 5121 to 5124, 5131 and 5132. Four runs were starved, three had five nodes, and two a real disk.
+
+| Promise | Count | Result |
+|---|---|---|
+| P1 | 318,841 acknowledged commits, read again after a boot of all nodes | Held |
+| P2 | 200 commits without an answer, of which 55 committed; 13,375 refused; 8,781 outcomes asked for | Held |
+| P3 | 411,113 transactions, 3,115,427 rows | Held |
+| No lost update; locks and reservations exclude | 812,588 rows; 760,077 holds | Held |
+| P4, not starved | 7,489 handoffs, 2,261 of them under a throttle | At most 0.74 s after the lease |
+| P4, starved | 1,311 handoffs | **1 late,** 2.74 s after the lease |
+| P4 for rows that nobody waits for | 226 first tries without waiting, 2 s after the lease | All free |
+| P5 | 1,215 holds longer than their lease, 228 with links cut; every other live transaction | Held |
+| P6 | 6,112 zombies; 1,711 commits after `abort` or `max_hold` | None committed |
+| A hold survives its resumers, and commits once | 22,425 holds, 16,037 committed as detached; 20,187 repeats told `committed` | Held |
+| Counters add up and are not oversold | 84,152 versions | Held |
+| `lock_if` and `skip_locked` | 48,672 answers; 32,868 refusals | Held |
+| A cycle fails a call; single calls never deadlock; waiters are served in order | 1,448; 68,839; 105 | Held |
+| Commit order, through one process and 50 ms apart | 318,841 | Held, also where an outage of the oracle would have excused it |
+| The feed is whole, in order and without a gap | 956,688 deliveries | Held |
+| `restore`: whole, `--until`, `--before` | 48 restores; 1,648 times placed, and 272 refused | Held |
+| Two of three serve; an old or empty disk proves nothing | 9; 5 | Held |
+| Replicas recover by themselves | 224 faults | Within 4.5 s, or 13.6 s if starved |
+| `chaos --secs 60`, seeds 510001 to 510008 | 151,459 transactions, 410 faults | **1 violation:** finding 3 |
+| Scripts that replay earlier defects | 51, once each | **2 failed:** findings 4 and 5 |
+
+### Findings of the fifth check
+
+1. **Two of the fourth check's defects no longer show, and the throttled leader's is rarer.** Before the fixes a leader throttled to 4 Mbit/s kept its shards for 13.6 s, and handoffs came up to 11 s
+   after the lease. Commits were out of order while the meta leader was paused or cut off. And after a boot of all nodes, starved shards held elections for 90 s.
+   The misplaced `--until` and the two lost transactions were never reproduced, so this check says little about their fixes.
+2. **Handoffs on starved nodes are late less often, but still can be.** On 81f098d five came up to 4.19 s after the lease, while two equally starved nodes took shards
+   from each other. On b3649de and on 6eb14f4 one was late, each time with a link throttled too. In the last case a leader that found itself slow handed its shards to the throttled node,
+   which gave them away again within a second. The primary's shard so changed leader twice, the first time 0.3 s before the hold lapsed.
+3. **`chaos` found a row still locked 46 ms after P4's limit** (seed 510004, not settled). The verdict was logged on time, 2.16 s earlier. A node heard nothing for 2.8 s just
+   as the lock was asked for. If the request went through that node, it arrived late and took a new lock, which the manual allows. The times fit that, but the history does not show the route.
+   The first tries in the table were added to look for the other cause, a shard that asks too late about a row that nobody wants. They found none.
+4. **A hot row was slower than its script demands,** on ce44203 and on 6eb14f4, at a load average near 90: 500 and 322 commits a second while a line stood, where 600 are asked.
+   To tell load from a regression, 07df348 and 6eb14f4 were run side by side at a load average of 48. The first fell to 0, and the second made 753.
+5. **The script for the connection limit broke before its verdict.** One of the shells with which it fills the nodes had exited before the script wrote to it. It passed on ce44203.
+6. **A false alarm** (a development build). A paused gateway's holder committed, and its rival waited. The shell that had started the recorder had ended, so the kernel sent SIGHUP and SIGCONT
+   to all its processes, which woke the gateway. Twelve other paused clients of two runs died in that instant. The recorder now has a session of its own.
+
+### The last commits
+
+5e5a786 changed elections after congestion. It had seeds 5201 to 5204, 5211 to 5214 and 5221 to 5224, of which the last four were starved. Every promise but P4 held, over
+302,719 acknowledged commits, 2,708,604 rows read, 765 long holds, 4,277 zombies and 1,199 placed times. Eight seeds of `chaos` from 520001 had no violation in 240,329 transactions,
+and all 51 scripts passed. Of 5,162 handoffs 3 were late, and of 922 first tries 2 found the row locked:
+
+- **Four fell in one throttle, to 2 Mbit/s, on nodes that were not starved** (seed 5202). The node gave up its eight shards one by one, 1.1 to 3.6 s after the throttle began, and one of them
+  then had no leader for 2.6 s. The latest handoff came 4.13 s after the lease. That was 1 of 53 throttles on 6eb14f4 and 5e5a786, too few to say whether the two differ.
+- **One came 3.64 s after the lease on starved nodes,** one of which had been killed (seed 5221). It was not traced.
+
+e4e8e42 changed only how often a large cluster retries the oracle, so **those late handoffs are open.** It had time for five runs, seeds 5301 to 5305. Two had 60 shards, one of them with faults of
+the meta leader, and one was starved. They raised no alarm over 118,146 acknowledged commits, 1,016,271 rows read, 1,795 handoffs, 307 first tries, 253 long holds and 1,490 zombies.
+The latest handoff came 0.95 s after the lease. Four seeds of `chaos` from 530001 had no violation in 130,787 transactions. Of the 51 scripts one failed: the hot row of finding 4 made 562
+commits a second, at a load average of 25 to 46. On 5e5a786 it had made 730.
+
+### Not judged in the fifth check
+
+- On 6eb14f4, 1,295 handoffs, 724 long holds and 734 lost leases that met a lost majority, or a fault of a node that a holder with few links needed. So nothing here shows that leases outlive a short restart of all nodes.
+- Whether a refusal by `take`, or a row that `skip_locked` passed over, was justified on the shared rows.
+- A throttled link that the majority needs, and links that delay or reorder packets without a queue.
+- The Rust client except inside the shell, the gateway and the benchmark; TLS; upgrades; power loss and wrong clocks. Only `chaos` and the scripts covered damaged files, changing nodes and `accept-risk`.

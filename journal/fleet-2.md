@@ -5,6 +5,9 @@ of packets, and processors differ by up to a factor of two. Each storage machine
 cluster. Times are the checkout's store time in ms. Where over 1% is refused there is no p99. *Steal* is the share of 10 s that the host took from the median machine and
 from the worst. No sale night below failed its audit, and none outside the power cuts of all machines lost a lease or had a late handoff.
 
+The *skeleton* is a separate small program, not kept in this repository, that sends a sale night's packets and does its syncs with no store behind them. It has no hot sale, no skew and no
+cuts, so it shows the least that a protocol of that shape could cost on the same machines.
+
 The three machines that I meant for the meta group got a shard instead, and the meta group shared three storage machines. In the large runs its leader's machine
 was often among the worst for steal. That was the same for every build, but the skeleton's oracle had a machine to itself.
 

@@ -114,6 +114,33 @@ The three kills cost 6,591 open transactions their leases, as [P5](../docs/promi
 A later run without the merge, on a busier machine, was worse: a p99 of 27.9 ms, and 18 of 1,200 seconds above 50 ms.
 [state-engine.md](state-engine.md#against-rocksdb-on-a-full-shard) has it beside the same run on RocksDB.
 
+## Three violations during a copy
+
+`scripts/full-shard --kills 0 --memory-mib 4096 --secs 120 --copy-at 60` on 9821f4f ended with three violations, whose texts the script
+did not yet print. The first guess was a wrong answer: that the audit had settled a killed coordinator's commit after its verdict was
+collected, and found an order, seats and a balance too many. That was wrong, and the store was not at fault.
+
+A run with 5 GB gave the texts: a coordinator that was cut off kept its locks for 13 s, and then committed. The benchmark cuts a
+coordinator off at proxies, one for each node that there was when it started. The copy adds a node. The coordinator reached that one
+directly, and any replica passes heartbeats on. So it was alive, and rightly kept its locks.
+
+On one node with 20,000 accounts, `add-node` during a night gave exactly three violations, with or without a drain: one for each of two cuts,
+and one for their commits. The 33 GB run also had two such cuts after its `add-node`. It was not repeated.
+
+| Option | Verdict |
+|---|---|
+| Excuse a cut after a node has joined | It would hide a late handoff during a rebuild. |
+| Give a running client new routes | A feature of the library that only the benchmark would use. |
+| After the cut, ask the coordinator which nodes it knows, and kill it if one has no proxy | Built. The same 7 s apply, and its successor has a proxy for each node. |
+
+The report lists that cut as a kill. The workloads other than `sale-night` stop with an error instead, as does its storm.
+
+| Afterwards, on a busy machine | Violations |
+|---|---|
+| The small night with a drain: the first cut became a kill, and the next freed its locks in 5,019 ms | 0 |
+| `scripts/full-shard --gb 5 --kills 0 --secs 120 --copy-at 30` | 0 |
+| For the first guess: a history of 5 s, 190 s at 3,000 a second, 7 kills and 12 other cuts, 2,375 unanswered commits settled by the audit | 0 |
+
 ## Levelling off
 
 `examples/checkouts --replicas 4 --rate 10000 --updates-only --history-secs 20 --memory-mb 256 --secs 420`

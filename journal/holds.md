@@ -1,5 +1,7 @@
 # Holds that outlive their process, and that others can see and end
 
+A resumer has since become [a transaction of its own](paid-holds.md).
+
 ## The problem
 
 A payment's confirmation reaches any app server, and a transaction lived in one process. Forgotten holds were renewed

@@ -41,3 +41,16 @@ peers restarted, so the stale reading was all that was left of the clock. A cut 
 
 A replica whose round trips all take longer than that gets no reading. If it then leads, it expires every lease, which is
 the safe side, and such a network is not one that P5 covers.
+
+## Restarts within one boot
+
+The clock lived only in processes. Two replicas that restarted while the third paused for 1.5 s ended a 60 s lease, and a restart of all three in 1.1 s ended every hold.
+
+| Option | Verdict |
+|---|---|
+| Wait for the third replica's reading | It does nothing for a restart of all, and would stop a shard that has a majority. |
+| Log the wall clock | A clock that is set back would revive a zombie. |
+| Keep the clock's offset from the machine's boot clock beside the marker | Chosen. It is written only when the clock is set, and a restarted replica is then just one that was cut off. |
+
+The setting is checksummed with the boot's identity and the process's time namespace, either of which moves the boot clock. The simulator's clocks now
+belong to machines, not processes, and it checks that no lease ends before its length while no machine of its shard has booted.

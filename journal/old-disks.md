@@ -50,3 +50,38 @@ Rejoining in a higher term deposes the leader, so a rebooted node costs each of 
 Resetting the leader's record of that follower would avoid it, but an acknowledgement from before the reboot
 could still be on its way. Instead the deposed leader stands again at once, and its followers grant it the
 pre-vote. In the simulator's traces the group serves again after about 10 ms.
+
+## A folder that was left behind
+
+The marker is exact only for its own machine. A folder was copied to a second machine, the node committed there, and was then started
+on the first again, whose marker still vouched for the old folder. It elected the replica that had been away, and the commit was gone.
+
+| Option | Verdict |
+|---|---|
+| Every start waits for both peers | Exact, but two killed replicas of which one returns would no longer serve. |
+| A start with a marker first asks one peer | A second kind of recovery, and a round trip at every restart. The peer may itself be left behind, and two such would vouch for each other for good. |
+| Peers record each start, and ignore messages from an earlier one | Chosen. Nobody waits, and a superseded disk is found whenever it meets a peer that knows. |
+
+It is exact because a start without a marker already waits for every other voter, which now records it first. Four things on paper shaped the rest:
+
+- One count is not enough. The old folder could be restarted until its count passed the new one's. Starts without proof are counted apart, and no other start makes up for one.
+- A count that is told before it is durable makes a good disk look old after a crash. Peers hear the previous one until the write has synced.
+- A replica that joins later, or one that never hears the mover, must know too. Sending only a digest would drop messages between two healthy replicas at every restart of the third.
+  So every message has the whole table, about 12 bytes for each member.
+- The witness of a timestamp is asked by a node that is no peer, and cannot fence it. It answers only once a peer has accepted its start.
+
+The simulator found a fifth (seed 310). A replica was moved off a node and back, and counted its starts from one again. An old disk came up that remembered a higher count, and
+so declared a good replica bad. A bad or new replica's counts now leap with the map's epoch.
+
+Starts with a marker are counted as well. That proves nothing, but it shows up a copy that was taken from a stopped node, even if no marker is left.
+
+## One bad disk and one unproven
+
+A bad replica used to wait only for a second *bad* one. An empty disk beside an old image then served an old row, and reported itself healthy. Now both wait. The price is that
+a power cut which also destroys one disk needs `accept-risk`. I looked for a proof that would spare that, such as a third replica that had led all the while. There is none: the
+other two may have elected a leader, committed, and both forgotten it.
+
+The simulator's operator accepts the risk at the end of a run, if two disks really were in doubt, and nothing may be lost by it. 1,500 `stormy` seeds had 371 folders that moved back and 247 pairs of bad disks, and none failed.
+
+That operator found a real loss (`stormy` seed 83130322). After `accept-risk` a replica went on as soon as all the voters of an old membership had answered, a moment before the one
+replica that had the commits. It now gives every replica in the map half a second.

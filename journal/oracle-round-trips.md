@@ -37,6 +37,29 @@ So the witness is kept for real networks, on the count of hops alone.
 
 ## What it costs
 
-One witness is asked, not two, to save packets. A dead one costs a retry after 40 ms; requests then go
-through all the replicas for a second, and the next witness is tried. Halving the round trip would have
+One witness is asked, not two, to save packets. A dead one costs a retry, which goes
+through all the replicas, and the next witness is tried. Halving the round trip would have
 doubled the leader's requests, so above 16 nodes each keeps one request in flight instead of two.
+
+## The retries were a storm
+
+A rehearsal on 264 machines of one core, with 60 shards, had a seat map's p50 of 44 ms. That is one round trip and one timestamp, and takes 9 ms with four shards. All three meta
+machines were 81-96% busy, and the followers had nearly as many packets as the leader, although a witness has half its requests.
+
+A request that took 40 ms was repeated, and then *all* of that node's requests went to every replica for a second, with urgent relays. Sixty nodes each keep one request in
+flight, so the oracle's round trip is long whenever its machine is small. Some passed 40 ms, their detours made it longer, and it never recovered. Four shards
+cannot show that, so the small fleets had not.
+
+Now only the repeat takes every way, and a request gets three of the usual round trips, from 40 to 150 ms. A link that is really cut is found by the transport within 150 ms, which then relays.
+
+60 shards on 18 machines of 4 cores, with ten nodes each, and three meta machines of one core. 15,000 a second for 15 s, in this order:
+
+| | Checkout p50 / p99, ms | Seat map's p50 |
+|---|---|---|
+| Before | 58 / 111 | 34 |
+| Now | 36 / 81 | 17 |
+| Before | 84 / 239 | 50 |
+| Now | 41 / 93 | 20 |
+
+The two changes were not timed apart. The askers' closed loop still fills a one-core oracle, whose leader then looks slow and moves: up to seven times in those runs. Pacing the
+askers would need its capacity, and fewer of them would cost a second round trip. Neither was tried.

@@ -8,7 +8,7 @@ most of `Replica`. Without any helper, one thread carried a sale night of about 
 
 Unless it says otherwise, a figure is **one run** of 6 s on a 32-core virtual machine that ran nothing else, with three nodes, 12 shards, a
 million accounts, no cuts and the data on tmpfs. CPU is all three nodes', for each transaction. Each series had a machine of its own,
-so compare only within one. I had few turns on such a machine, and chose many variants over repeats.
+so compare only within one.
 
 ## What was built
 
@@ -140,3 +140,48 @@ of 1 s at 70% load costs no refusal.
 
 I did not fold the read-ahead's refusals into the controller. They are a deadline at the head of a queue, and in the 0.4 s that the controller needs, a rebooted
 node can queue seconds of disk reads.
+
+## Second round: sockets, cores and pages on a whole sale night
+
+Three nodes and the driver on one 32-core EPYC virtual machine and its disk, at 60,000 a second on 12 million accounts, with values in their own files. The accounts
+were loaded once for six runs. Each run restarted the nodes, warmed up for 9 s and measured 16, with no cuts and no audit, so these are shorter than the workload's
+minute. Later runs on one load are slower, and the rows are in the order run. None refused anything. CPU is all three nodes', for each transaction.
+
+| First machine: p50 / p99 ms; CPU µs | First load | Second load, on a busier host |
+|---|---|---|
+| 1 | **Front and 4: 15.5 / 31**; 251 | 8: 19.9 / 41; 236 |
+| 2 | 4: 18.4 / 39; 234 | 4: 23.5 / 45; 216 |
+| 3 | 8: 19.2 / 43; 261 | **Front and 4: 18.4 / 42**; 246 |
+| 4 | 4, small pages: 25.5 / 53; 241 | 4, small pages: 25.8 / 58; 228 |
+| 5 | 4, on any core: 22.5 / 61; 235 | 4, on any core: 20.6 / 52; 227 |
+| 6 | 4, under a profiler: 21.8 / 51; 238 | 4, never giving memory back: 19.3 / 33; 229 |
+
+| Second machine | First load | Second load, on a busier host |
+|---|---|---|
+| 1 | 4: 20.7 / 45; 231 | **Front and 4: 24.4 / 41**; 225 |
+| 2 | 4, entries not paced: 20.0 / 40; 236 | 16: 28.9 / 65; 249 |
+| 3 | 4, clients read once a millisecond: 23.5 / 45; 230 | 4, entries at most 0.8 ms apart: 27.5 / 47; 221 |
+| 4 | **Front and 4: 14.9 / 32**; 262 | 8: 30.9 / 63; 241 |
+| 5 | 4, syncs not spaced, a busy host: 44 / 112; 234 | 4: 35.0 / 68; 225 |
+
+**The front reactor stays.** I removed it first (462ef0b), expecting its short-run gain to vanish, and had to bring it back. It had the best median on each of the four loads, and the best p99 on three, for up to
+13% more CPU. Without it the four reactors are 94% busy, a round takes 0.5 ms, a Raft commit 4 ms, and a reactor gets 450 timestamps a second. With it those are 79%,
+0.25 ms, 2.4 ms and 1,200. The driver also spends a tenth less. More reactors do not do the same. Part of the gain may come from the oracle having a reactor without shards; I did not try that
+alone. Its calls now travel as `Mail::Call`, which the simulator runs, and no longer by a letter of their own.
+
+**How many.** A power of two under half the cores. On machines of 4 cores with three nodes each, two reactors were no better than one ([the runs](overload.md#the-latch)), so the second
+comes at 5 cores. A local cluster gives each node its share of the cores, which keeps the numbers that were measured for 14 and 32. I did not measure a node that has a large machine to itself.
+
+**Huge pages** took about a fifth off the median, and at most 5% off the CPU. Freed memory was first given back within 30 s, which splits pages. The one run that never gave any back had the best p99 without a front, so
+it is now ten minutes. The largest node's peak was 1.0-1.1 GiB either way. An idle node takes 57 MiB in place of 18.
+
+**Staying off the disk's interrupts** gave a p99 of 39-51 ms against 52 and 61, which the order of the runs could explain. It is kept for an earlier prototype's 30 ms against 330-365 with stores on tmpfs, and costs one core in 32.
+
+**Polling stays.** `hot-row` on 14 cores did 1,344 and 1,362 commits a second with it, and 1,126 twice without.
+
+**Real-time priority** follows `RLIMIT_RTPRIO`, since a scheduling policy in the unit reaches either the first reactor alone or every thread. I could not raise that limit where I measured, so this path has not been run. Under
+`chrt`, 8952d13 had refused nothing in five runs on shared machines.
+
+**The CPU target of 200 µs is missed**, at 225-262 with the front. In a profile without it, reactors are 81% of the nodes' time: 58 in user space and 23 in the kernel, of which 8 wake other threads. Flushes are 11 and
+the WAL 3. User space is flat: table lookups 6, `memmove` 6, `memcmp` 3, and the lock table's cache misses about 8. Reading clients on a timer, which gained 12% in a prototype, gained nothing here, perhaps since pacing already
+makes entries as large. That prototype also gained 2.5% from fat LTO, and 11% from a profile-guided build, which `scripts/build-pgo` now makes. [night-tail.md](night-tail.md#the-closed-loops-and-the-compiler) times both.

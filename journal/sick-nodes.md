@@ -1,5 +1,7 @@
 # Working around a sick node
 
+[placement.md](placement.md) has since replaced the back-offs for a node that is slow again and again.
+
 ## The problem
 
 A node that ran half the time, or lay 30 ms farther away, answered its heartbeats and kept its groups. One whose link lost only large
@@ -92,4 +94,4 @@ Those ten were five groups that left a node which the machine had held up for 1.
 ## Not handled
 
 A link that loses a few packets has quick round trips between its stalls, so it does not show. Nor does a processor that is shared in slices of under about 15 ms.
-A node whose commits take over 150 ms keeps its groups unless it stalls. A slow node that is a client's only way to the cluster is still that.
+A node whose commits take over 150 ms keeps its groups unless it stalls, or [its link is congested](congested-links.md). A slow node that is a client's only way to the cluster is still that.

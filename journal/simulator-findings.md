@@ -419,3 +419,59 @@ The three that were added since are caught too, and so are nine of relays, watch
 | A write after a cancelled commit | Any error with the right retry flag | The kind is checked again |
 | Admission, and the client's throttle | Both now wait for a backlog to grow, on purpose. Their tests were given more time, and none bounded it for a growing one. | A node refuses within 0.41 s of waits passing 30 ms, and a client before its oldest call is 1.3 s old |
 | `round_trips` | It waited 4 s for relayed copies to stop | It does not, since relaying ends when a link works |
+
+## Before 0.3.0
+
+Each of these has a story that failed before its fix, a planted bug, and its seed among the fixed ones.
+
+| Seed | Showed as | Cause | Fix |
+|---|---|---|---|
+| 90002514, small, on 07df348 | A hold of 1 s kept a row for 3.2 s | A heartbeat named it at its other shard 40 ms after the prepare. Answers were capped by the `ttl`, and names were not, so the question was put off for a lease | [One rule](asking-a-primary.md#one-rule-for-every-word-that-a-guest-lives) for both |
+| 90002375, small, on 07df348 | A lock with a wait of 0.5 s failed as unavailable after 10 s | Its `Queued` was lost between a follower and the leader. Every check said, truly, that the leader had the call. So it never timed out, and kept its row on another shard from those who wanted it. One-way cuts were the first guess, and had no part in it | The answer to a check lists the calls that stand in line. One that has not heard so is sent again, and keeps its place |
+| 91016882, echoing, on ce44203 | No leader for 4 s with one replica down | A move was called off when the old replica was out and the newcomer dead. The group dropped the newcomer first, which left two voters, and one of those crashed. The newcomer came back, but no longer counted | The old replica becomes a voter first. If it is silent too, the move still ends, so that another can begin |
+| 91004806 on deab635 and 91020055 on ce44203, sick | No leader for 0.3 to 0.5 s, seconds after a link began to lose large packets | The leader reached its followers through the replica that was moving out. Its own link worked for a moment, as such links do, so the move ended and took the helper away | The link must have worked for 1 s |
+
+For the lost `Queued`, the leader could have repeated that reply at each check. That is a reply for every waiter twice a second, where the list adds a few bytes to one. Letting the coordinator time out without
+having heard would not have given its other rows back, and would have called a slow shard a lock timeout.
+
+**Three tests were made strict again.**
+
+| Test | What it let through | Now |
+|---|---|---|
+| No cycle of waits lasts | Since 885cbeb, any cycle whose coordinators had a cut link | The exemption is gone. No seed has needed it since a lost `Queued` is repeated. The seed that led to it was not recorded, so that may or may not have been the cause |
+| An upgrade that stops at any sync or write | Since b5822a9, every failure of the WAL's recycler | A second test fails each of the recycler's calls in turn. Before b5822a9 chance decided which of them were hit |
+| `paid_holds_and_history` | It was ignored, for taking a minute | It replaces each disk twice, around one pause of 10 s where it had three. Those pauses had hidden that it did not wait for a rebuilt node, only for `status` not to say "recovering" |
+
+### The last seeds
+
+| Code | New seeds | Failed |
+|---|---|---|
+| Each landing from deab635 to 0b25360, all shapes | 142,800 | 12: three in the table above, eight of the check of stray locks, and one slow failover from a congested leader |
+| **6eb14f4** | **100,000**: 40,000 small, 15,000 each stormy and sick, 10,000 each echoing, counting and slow | **6**, all for a failover that took over 0.7 s. None had a wrong answer, a lost commit or a lock held past its lease plus 2 s |
+| 5fdfa4f, after the fixes of 95d1109 | 15,000 | 1, for a stray lock |
+
+| Seed | Cause | Now |
+|---|---|---|
+| 93008413, 93027513, 93027670, 93038958 and 93098346, sick | A [congested leader](congested-links.md) resigned 0.74 to 0.82 s after its link was throttled | **Open.** 95d1109 makes these rarer, but leaves at least the second, third and fourth |
+| 93056725, counting | A leader's resignation passed its last entry, which made a follower loyal again for 0.3 s | Fixed in 95d1109. A story shows 354 ms without a leader before the fix, and under 200 after |
+| 95021460, echoing | A first lock was cancelled, at a snapshot below the safe point. Its rollback passed it, was told "too old" and left no verdict, so the lock was granted and kept for its lease | **Open.** P4 held. A primary could remember such a rollback, as other shards do in `withdrawn.rs` |
+
+**The check of stray locks was narrowed in three ways.** It wants a key that a call has given up to be free within 0.5 s unless a message may have been lost, which is no promise.
+
+| Seeds | What had happened | The check now |
+|---|---|---|
+| 91059069, 91061401, 91079962, 91119434, 91124603 | The hold's resumer took the same key and detached again | Skips that key |
+| 91076922, 91110321 | The verdict, which nothing acknowledges, met a change of leader that no fault had caused | Allows 1.5 s from the new term's first entry |
+| 91131501 | The verdict went into a connection that a loss of power had ended seconds before | Takes that for a lost message |
+
+**Planted bugs.** Of 166, 43 were run on 73a9ad3 and 123 on 6eb14f4, those with 300 seeds of two shapes in place of 3,000. Stories caught 152 and seeds 11. The other three, and two that got past an earlier run on 2160b6a, are now caught:
+
+| Got past | Why | Caught by |
+|---|---|---|
+| `record_moves_a_pinned_snapshot` | 300 seeds are too few | Counting seed 689 |
+| `vote_without_a_timestamp` | A commit now waits 2 s for the oracle, which outlasted its story's outage | That story, with a longer outage |
+| `commit_under_a_vote` | A commit is now above every timestamp that its coordinator has heard of, so a floor matters only while the oracle is away | A new story |
+| `removal_is_not_durable` | The shard now recovers without the replica that was dropped too soon | Its story, which now shows that the replica is still there |
+| `call_off_leaves_two_voters` | The old replica now comes back, unless it is dead | A new story in which it is |
+
+Two more no longer compiled, which `run --check` cannot see. They were mended, and are among the 166.

@@ -58,3 +58,26 @@ The faster rules were removed all the same (8d84b2a). Each lets a later buyer bu
 waiting for, and that is what first come, first served forbids. No rule can do without: while her neighbour's holder may yet
 decline, the head may yet succeed, and a lock cannot be lent to somebody else and taken back. They also search the line at
 each release, where the chosen rule looks at one waiter. The price of the order is about a tenth of the hot seats a second, and this tail.
+
+## A burst that never drained
+
+A row that could do 1,200 payments a second got 10,000 a second for 5 s. It then did 3 to 350 a second for a minute. Each of the 45,000 waiters cost something all the time:
+
+| Cost | Why it was there | Now |
+|---|---|---|
+| It repeated its request every second | The grant may have been lost | The router asks the leader which calls it lacks, in one message for all. The leader forgets other calls after a few seconds, but not one in line |
+| It locked its account again twice a second, which is a log write | Word that the account was wanted may have been lost, as at an election | The search for cycles passes that word on. It is repeated once for each line, not for each waiter |
+| Its account's shard watched it | It had been there for a lease | Heartbeats name it |
+| The shard went through all waiters twice a second | To choose searches to repeat | It goes through the lines |
+
+Giving the account back after half a second would also have ended the second. But then each handoff of the hot row needs another durable round to take it again, which halves the row's rate.
+
+The line was also longer than anybody's wait: 33,000 of those waiters stood for 30 s and then timed out. Now a newcomer is refused at once if the line's pace says that it cannot reach the head in time.
+The pace is the best of four samples of at least 16 handoffs and half a second, so a stall refuses nobody. Waiters that one sale would turn away do not count, which leaves the hot sale as it was.
+
+## `skip_locked` without a tag
+
+It asked for only as many keys as it still lacked, so that it never took a key and gave it back. Over 100,000 sold keys that was 25,000 rounds and 34 s, against 0.8 s within one tag, where the shard counts for itself.
+
+Taking more and giving the rest back would make other buyers skip free seats. Instead, once it has passed over two, it asks all shards which of the next are free, four times as many as so far, and takes nothing. It then tries those as before.
+The answer lists all that are free. With only the first few, a crowd would all go for the same seats, and the losers would pay for another look.

@@ -20,10 +20,11 @@ def start_checkout(db: leasehold.Client, seat: str, buyer: str) -> str:
 
 
 def payment_confirmed(db: leasehold.Client, handle: str) -> str:
+    """After an error, answer with a failure, so that the provider sends the webhook again. The hold is still there."""
     try:
         with db.resume(handle):
             return "bought"  # Leaving the block commits.
-    except leasehold.AlreadyResumed:
+    except leasehold.AlreadyCommitted:
         return "handled by another request"
     except leasehold.RolledBack:
         return "too late, so refund the card"

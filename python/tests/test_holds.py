@@ -1,11 +1,13 @@
 """Holds that are handed on, shown and ended."""
 
 import asyncio
+import contextlib
 import subprocess
 import time
 
 import pytest
 from conftest import BINARY, Cluster, Gateway, Spawn
+from proxy import Proxy
 
 import leasehold
 
@@ -28,7 +30,7 @@ def test_a_hold_outlives_its_gateway_and_its_resumer_keeps_it(
         with pytest.raises(leasehold.LockTimeout) as timeout:
             db.transaction().lock([key + "other", key + "seat"], wait=3)
         (lock,) = cluster.locks(key + "seat")
-        assert not rival.value.transient
+        assert rival.value.transient
         assert not resumed.lease_lost
         assert timeout.value.keys == [f"{key}seat".encode()]
         assert (timeout.value.holder, timeout.value.holder_name) == (lock["holder"], "ann")
@@ -38,6 +40,81 @@ def test_a_hold_outlives_its_gateway_and_its_resumer_keeps_it(
         db.resume(handle)
     with pytest.raises(leasehold.Invalid):
         db.resume(handle[:-1])
+
+
+def paid_hold(db: leasehold.Client, key: str) -> str:
+    with db.transaction(lease=2) as txn:
+        txn.put(key, "ann")
+        return txn.detach(60)
+
+
+def test_only_a_commit_or_a_rollback_ends_a_hold(cluster: Cluster, db: leasehold.Client, key: str) -> None:
+    async def cancelled() -> None:
+        async with leasehold.aio.Client(cluster.gateway) as other, asyncio.timeout(0.5), await other.resume(handle):
+            await asyncio.sleep(60)
+
+    handle = paid_hold(db, key)
+    with pytest.raises(KeyError), db.resume(handle) as txn:
+        txn.put(key, "half done")
+        raise KeyError
+    with pytest.raises(TimeoutError):
+        asyncio.run(cancelled())
+    with pytest.raises(leasehold.Invalid):
+        db.resume(handle[:-32] + "0" * 32)
+    db.resume(handle).commit()
+    assert db.get(key) == b"ann"
+    with pytest.raises(leasehold.Invalid):
+        db.resume(handle[:-32] + "0" * 32)
+
+    handle = paid_hold(db, key)
+    db.resume(handle).rollback()
+    with pytest.raises(leasehold.RolledBack):
+        db.resume(handle)
+
+
+@pytest.mark.parametrize("rolls_back", [False, True])
+def test_a_resumer_whose_gateway_dies_goes_on_through_another(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, rolls_back: bool
+) -> None:
+    handle, gateways = paid_hold(db, key), [Gateway(spawn, cluster.endpoints) for _ in range(2)]
+    with leasehold.Client([gateway.address for gateway in gateways]) as webhook:
+        txn = webhook.resume(handle)
+        used = webhook._inner._gateways.current().endpoint.address
+        next(gateway for gateway in gateways if gateway.address == used).process.kill()
+        if rolls_back:
+            txn.rollback()
+            assert db.held(prefix=key) == []
+        else:
+            with pytest.raises(leasehold.Unavailable):
+                txn.commit()
+            webhook.resume(handle).commit()
+    assert db.get(key) == (None if rolls_back else b"ann")
+
+
+@pytest.mark.parametrize("lost", ["requests", "replies"])
+def test_a_second_detach_whose_answer_is_lost_leaves_one_handle_that_works(
+    cluster: Cluster, db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch, lost: str
+) -> None:
+    monkeypatch.setattr("leasehold._gateways._shuffle", lambda _: None)
+    handle = paid_hold(db, key)
+    with Proxy(cluster.gateway) as proxy, leasehold.Client([proxy.address, cluster.gateway], timeout=2) as webhook:
+        with contextlib.suppress(leasehold.Unavailable), webhook.resume(handle) as txn:
+            txn.put(key, "checked")
+            getattr(proxy, lost).clear()
+            handle = txn.detach(60)
+        db.resume(handle).commit()
+    assert db.get(key) == (b"ann" if lost == "requests" else b"checked")
+
+
+def test_a_detach_waits_for_a_lock_no_longer_than_the_client_says(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    with db.transaction() as payout, leasehold.Client(cluster.gateway, lock_wait=0.1) as shop:
+        payout.lock([key])
+        began = time.monotonic()
+        with pytest.raises(leasehold.LockTimeout):
+            paid_hold(shop, key)
+        assert time.monotonic() - began < 20
 
 
 def test_a_hold_that_nobody_resumes_is_handed_on(cluster: Cluster, key: str) -> None:

@@ -27,6 +27,17 @@ def test_reads_see_a_snapshot_and_their_own_writes(db: leasehold.Client, key: st
     assert [db.get(key + one) for one in "abc"] == [b"new", None, b""]
 
 
+def test_keys_larger_than_a_grpc_message(db: leasehold.Client, key: str) -> None:
+    keys = [f"{key}/{number:04000}" for number in range(4500)]
+    db.put(keys[-1], "last")
+    expected = [None] * 4499 + [b"last"]
+    with db.transaction() as txn:
+        assert txn.batch_get(keys) == expected
+        assert txn.lock(keys) == expected
+        with db.transaction() as rival:
+            assert rival.skip_locked([*keys, key], 2) == [(key.encode(), None)]
+
+
 def test_rows_and_writes_larger_than_a_grpc_message(db: leasehold.Client, key: str) -> None:
     rows = [(f"{key}big/{index:02}".encode(), bytes([index]) * 2**20) for index in range(20)]
     rows += [(f"{key}small/{index:04}".encode(), b"\xff") for index in range(3000)]

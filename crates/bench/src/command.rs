@@ -19,7 +19,6 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 
 /// Threads of a leader or a worker, which are busy only while they load and audit.
 const MAX_THREADS: usize = 8;
@@ -103,6 +102,23 @@ struct Common {
     /// End on one line of JSON
     #[arg(long)]
     json: bool,
+}
+
+impl Args {
+    pub fn starts_its_own_cluster(&self) -> bool {
+        let common = match &self.command {
+            Command::SaleNight(with) => &with.common,
+            Command::Payment(with) => &with.common,
+            Command::Checkout(with) | Command::OnSale(with) => &with.common,
+            Command::HotRow(with) => &with.common,
+            Command::Heartbeats(with) => &with.common,
+            Command::Storm(with) => &with.common,
+            Command::Zombie(with) => &with.common,
+            Command::Handoff(with) => &with.common,
+            Command::Worker { .. } | Command::Coordinator => return false,
+        };
+        common.endpoints.is_empty()
+    }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -219,35 +235,35 @@ fn lead(
 ) -> Result<ExitCode> {
     let local;
     let runtime = runtime()?;
-    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
-    let mut signals = runtime.block_on(async { kinds.map(signal).into_iter().collect::<Result<Vec<_>, _>>() })?;
+    let mut interrupts = runtime.block_on(async { leasehold_local::Interrupts::catch() })?;
     local = common.endpoints.is_empty().then(|| Local::start(&common, shape)).transpose()?;
     let cluster = local.as_ref().map(|local| local.cluster.clone());
     let endpoints = cluster.as_ref().map_or_else(|| common.endpoints.concat(), |cluster| cluster.lock().endpoints());
     let seed = common.seed.unwrap_or_else(|| rand::random::<u32>().into());
 
-    let interrupted = futures_util::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv())));
     let measure = async {
-        let leader = Leader::start(endpoints, cluster, &common.workers.concat(), seed, common.variant).await?;
+        let workers = common.workers.concat();
+        let leader = Leader::start(endpoints, cluster, &workers, seed, common.variant, common.outside_faults).await?;
         leader.set("workload", name);
-        workload(&leader).await?;
-        anyhow::Ok(leader)
+        let ending = workload(&leader).await;
+        let (report, violations) = leader.conclude();
+        ending.map(|()| (report, violations))
     };
     let ending = runtime.block_on(async {
         tokio::select! {
             biased;
-            _ = interrupted => None,
-            leader = measure => Some(leader),
+            _ = interrupts.next() => None,
+            ending = measure => Some(ending),
         }
     });
-    let Some(leader) = ending else {
+    let Some(ending) = ending else {
         eprintln!("interrupted");
         return Ok(ExitCode::from(INTERRUPTED));
     };
     local.iter().try_for_each(Local::check_alive)?;
-    let (report, violations) = leader?.conclude(common.outside_faults);
+    let (report, violations) = ending?;
     if common.json {
-        println!("{}", serde_json::to_string(&report)?);
+        println!("{}", leasehold_flags::json::to_string(&report)?);
     } else {
         print!("{}", report.to_text());
     }

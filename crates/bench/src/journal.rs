@@ -43,6 +43,8 @@ struct TokenFields {
     primary: GroupId,
     start_ts: Timestamp,
     opened: bool,
+    #[serde(skip)]
+    hold: Option<TxnId>,
 }
 
 pub struct Journal {

@@ -7,11 +7,12 @@ use crate::books::{Books, Side};
 use crate::clock::{Clock, Micros};
 use crate::rows::{Run, Seats, Table};
 use leasehold::testing::Step;
+use leasehold_proto::ClusterMap;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// Changes whenever these messages do.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 /// From the leader to a worker.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,7 +36,7 @@ pub enum Task {
         life: u32,
         order: Order,
     },
-    /// [`Answer::Moment`] at which the cut began.
+    /// [`Answer::Moment`] at which the cut began, or [`Answer::KilledInstead`].
     Cut {
         life: u32,
         cut: Cut,
@@ -150,6 +151,8 @@ pub enum Order {
     },
     /// Acts on the clock of the client library.
     Clock(Drift),
+    /// [`Answer::Nodes`] that its cluster map has.
+    Nodes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -241,6 +244,13 @@ pub enum Answer {
     Moment(Micros),
     Findings(Findings),
     Outcomes(Outcomes),
+    Nodes(Vec<String>),
+    /// It knew a node that is newer than its proxies, so it could not be cut off from all.
+    KilledInstead(Micros),
+}
+
+pub fn addresses(map: &ClusterMap) -> Vec<String> {
+    map.nodes.iter().map(|node| node.address.clone()).collect()
 }
 
 impl Answer {
@@ -277,8 +287,12 @@ pub struct Complaints {
 impl Complaints {
     const KEPT: usize = 20;
 
+    pub fn one(complaint: impl ToString) -> Complaints {
+        Complaints { count: 1, first: vec![complaint.to_string()] }
+    }
+
     pub fn note(&mut self, complaint: impl ToString) {
-        self.add(Complaints { count: 1, first: vec![complaint.to_string()] });
+        self.add(Complaints::one(complaint));
     }
 
     pub fn add(&mut self, other: Complaints) {

@@ -20,7 +20,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let report = checker::check(&args.history)?;
     if args.json {
-        println!("{}", serde_json::to_string(&report)?);
+        println!("{}", leasehold_flags::json::to_string(&report)?);
     } else {
         println!("{report}");
     }

@@ -12,6 +12,7 @@ use std::sync::Mutex;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
+use leasehold_flags::json;
 use serde::{Deserialize, Serialize};
 
 /// The version of the format that this crate reads and writes.
@@ -125,6 +126,7 @@ pub enum Event {
     Rows {
         t: Micros,
         txn: String,
+        #[serde(with = "json::timestamp")]
         start_ts: u64,
         rows: Vec<(String, Option<String>)>,
     },
@@ -147,6 +149,7 @@ pub enum Event {
     Add {
         txn: String,
         key: String,
+        #[serde(deserialize_with = "json::integer")]
         amount: i64,
     },
     /// A request to reserve part of a counter.
@@ -154,6 +157,7 @@ pub enum Event {
         t: Micros,
         txn: String,
         key: String,
+        #[serde(deserialize_with = "json::integer")]
         amount: u64,
     },
     /// The take has succeeded. Otherwise it is answered as `failed`.
@@ -172,13 +176,16 @@ pub enum Event {
     Rollback {
         t: Micros,
         txn: String,
+        /// It is dropped or given back, which does not end a hold that it has resumed.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        keeps_hold: bool,
     },
     /// What any client was told of the transaction's end.
     Outcome {
         t: Micros,
         txn: String,
         outcome: Outcome,
-        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[serde(default, skip_serializing_if = "Option::is_none", with = "json::optional_timestamp")]
         commit_ts: Option<u64>,
         #[serde(default, skip_serializing_if = "String::is_empty")]
         detail: String,
@@ -188,23 +195,27 @@ pub enum Event {
         consumer: String,
         from: String,
         to: String,
+        #[serde(with = "json::timestamp")]
         after: u64,
     },
     /// The next transaction that it got.
     Fed {
         t: Micros,
         consumer: String,
+        #[serde(with = "json::timestamp")]
         commit_ts: u64,
         writes: Vec<(String, Option<String>)>,
     },
     /// It was told that it has had every commit up to this timestamp.
     FedThrough {
         consumer: String,
+        #[serde(with = "json::timestamp")]
         through: u64,
     },
     /// All the rows in `from..to` of a backup that was restored to the timestamp `at`.
     Restored {
         t: Micros,
+        #[serde(with = "json::timestamp")]
         at: u64,
         from: String,
         to: String,
@@ -325,7 +336,7 @@ impl Recorder {
 
     /// Hands the line to the operating system, so that it outlives this process.
     pub fn record(&self, event: &Event) -> anyhow::Result<()> {
-        let mut line = serde_json::to_vec(event)?;
+        let mut line = json::to_string(event)?.into_bytes();
         line.push(b'\n');
         self.0.lock().expect("no writer panics").write_all(&line).context("cannot write the history")
     }

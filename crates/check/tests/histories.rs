@@ -378,6 +378,20 @@ fn a_detached_transaction_has_one_resumer_who_commits_all_of_it() {
 }
 
 #[test]
+fn a_resumer_that_fails_leaves_the_hold_as_it_was_detached() {
+    let resumed = || held().detach("ann", 30_000).resume("bob", "ann").put("bob", "y");
+    let dropped = || resumed().step("bob", json!({"type": "rollback", "keeps_hold": true})).at(20_000);
+    let bought = || dropped().resume("cat", "ann").commit("cat", 10);
+    bought().get("dee", 11, "x", "ann").passes();
+    bought().get("dee", 11, "y", "bob").shows(&[Kind::TwoOutcomes]);
+    bought().resume("dee", "ann").shows(&[Kind::TwoHolders]);
+    dropped().try_resume("cat", "ann").failed("cat", "lapsed").shows(&[Kind::LostLiveLock]);
+    dropped().lock("cat", 2, "x", "").shows(&[Kind::LostLiveLock]);
+    dropped().resume("cat", "ann").commit_is("cat", "rolled_back").shows(&[Kind::LostLiveLock]);
+    resumed().rollback("bob").try_resume("cat", "ann").failed("cat", "lapsed").passes();
+}
+
+#[test]
 fn a_detached_hold_lasts_for_its_time_and_no_longer() {
     let detached = || held().detach("ann", 30_000);
     detached().at(20_000).try_resume("bob", "ann").failed("bob", "lapsed").shows(&[Kind::LostLiveLock]);
@@ -481,4 +495,13 @@ fn a_restored_backup_is_the_state_at_its_timestamp() {
     restored(10, json!([["x", "ann"], ["y", "ann"]])).passes();
     restored(9, json!([["x", "ann"], ["y", "ann"]])).shows(&[Kind::TornSnapshot]);
     restored(10, json!([])).shows(&[Kind::LostCommit]);
+}
+
+#[test]
+fn timestamps_are_written_as_strings_and_read_as_either() {
+    let line = |at: Value| json!({"type": "outcome", "t": 1, "txn": "ann", "outcome": "committed", "commit_ts": at});
+    let read = |at| serde_json::from_value::<leasehold_check::history::Event>(line(at)).unwrap();
+    let large = (1u64 << 53) + 1;
+    assert_eq!(read(json!(large)), read(json!(large.to_string())));
+    assert_eq!(json!(read(json!(large))), line(json!(large.to_string())));
 }

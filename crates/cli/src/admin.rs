@@ -1,7 +1,8 @@
-//! The commands that change a cluster's nodes. Each is harmless when repeated.
+//! The commands that change a cluster's nodes and consumers. Each is harmless when repeated.
 
 use crate::inspect::survey::{Survey, node_status};
 use crate::output::{self, count};
+use crate::spelling::spell;
 use crate::target::{Dialler, Target};
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_flags as flags;
@@ -26,6 +27,13 @@ pub enum Admin {
     },
     /// Make the cluster forget a drained node
     RemoveNode(NodeArgs),
+    /// Forget a consumer of the change feed, and let the history go that is kept for it
+    DropConsumer {
+        /// As `leasehold status` shows it
+        name: String,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Let a node serve from a disk that it cannot prove current. Acknowledged commits may be lost
     AcceptRisk {
         #[command(flatten)]
@@ -53,6 +61,7 @@ pub fn run(command: Admin) -> Result<ExitCode> {
         Admin::AddNode(args) => add(&args.target.dialler()?, &args.node),
         Admin::DrainNode { args, no_wait } => drain(&args.target.dialler()?, &args.node, no_wait),
         Admin::RemoveNode(args) => remove(&args.target.dialler()?, &args.node),
+        Admin::DropConsumer { name, target } => drop_consumer(&target.dialler()?, name),
         Admin::AcceptRisk { args, shard, yes } => accept_risk(&args.target.dialler()?, &args.node, shard, yes),
     };
     output::line(done?)?;
@@ -96,6 +105,19 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
 fn remove(dialler: &Dialler, address: &str) -> Result<String> {
     tell_meta(dialler, Command::RemoveNode { node: find(dialler, address)? })?;
     Ok(format!("Removed {address}. Stop it, and delete its folder."))
+}
+
+fn drop_consumer(dialler: &Dialler, name: String) -> Result<String> {
+    let survey = Survey::take(dialler)?;
+    let (_, meta) = survey.leader(META).context("the meta group has no leader: see `leasehold status`")?;
+    // `status` escapes what is not printable.
+    let known = meta.activity.consumers.iter().find(|it| it.name == name || spell(&it.name) == name);
+    let known = known.with_context(|| format!("the cluster has no consumer {name:?}: see `leasehold status`"))?;
+    tell_meta(dialler, Command::DropConsumer { name: known.name.clone() })?;
+    Ok(format!(
+        "Dropped {}. If it still runs and is behind the history window, it fails as too old.",
+        spell(&known.name)
+    ))
 }
 
 fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, yes: bool) -> Result<String> {

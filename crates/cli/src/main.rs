@@ -8,7 +8,6 @@ mod data;
 mod demo;
 mod file;
 mod inspect;
-mod interrupt;
 mod output;
 mod shell;
 mod target;
@@ -20,6 +19,13 @@ use std::process::ExitCode;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// The heap is on huge pages. Each arena then takes at least one, so they are few. Giving memory back splits them, so
+/// that waits until it has been free for minutes, however large it is.
+#[allow(unsafe_code)]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static ALLOCATOR_OPTIONS: &[u8; 82] =
+    b"thp:always,metadata_thp:auto,narenas:8,oversize_threshold:0,dirty_decay_ms:600000\0";
 
 /// A sharded, replicated, transactional key-value store whose row locks are leases
 #[derive(Parser)]
@@ -55,9 +61,28 @@ enum Command {
     Admin(admin::Admin),
 }
 
+impl Command {
+    fn starts_its_own_cluster(&self) -> bool {
+        match self {
+            Command::Demo(_) => true,
+            Command::Bench(args) => args.starts_its_own_cluster(),
+            Command::Chaos(args) => args.starts_its_own_cluster(),
+            _ => false,
+        }
+    }
+}
+
 fn main() -> ExitCode {
     leasehold_server::security::choose_cryptography();
-    let result = match Cli::parse().command {
+    let command = Cli::parse().command;
+    if command.starts_its_own_cluster() {
+        // Such a cluster has no TLS, and neither must the clients and processes that are started for it.
+        #[allow(unsafe_code, reason = "no thread has been started that could read the environment")]
+        unsafe {
+            std::env::remove_var(leasehold_net::TLS_VARIABLE)
+        };
+    }
+    let result = match command {
         Command::Up(args) => leasehold_local::command::run(args),
         Command::Node(args) => leasehold_server::command::node::run(args),
         Command::Init(args) => leasehold_server::command::init::run(args),

@@ -9,7 +9,11 @@ pub fn line(text: impl std::fmt::Display) -> io::Result<()> {
 }
 
 pub fn json(report: &impl Serialize) -> io::Result<()> {
-    line(serde_json::to_string(report)?)
+    line(json_text(report))
+}
+
+pub fn json_text(report: &impl Serialize) -> String {
+    leasehold_flags::json::to_string(report).expect("a report is plain data")
 }
 
 /// Whoever read the output has had enough, as after `| head`.

@@ -1,5 +1,6 @@
 //! The flags that say which cluster a command talks to.
 
+use crate::output;
 use anyhow::{Context, Result};
 use leasehold::{Client, ClientBuilder, Error};
 use leasehold_flags::{self as flags, List};
@@ -7,6 +8,7 @@ use leasehold_net::{Routes, Session, TLS_VARIABLE, Tls};
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
+use tokio::runtime::Runtime;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Target {
@@ -14,9 +16,9 @@ pub struct Target {
     #[arg(long, env = "LEASEHOLD_ENDPOINTS", default_value = "127.0.0.1:7400")]
     #[arg(value_name = "HOST:PORT", value_parser = flags::list(flags::address))]
     endpoints: Vec<List<String>>,
-    /// Folder with a certificate from `leasehold certs`
-    #[arg(long, env = TLS_VARIABLE, value_name = "DIR")]
-    pub tls: Option<PathBuf>,
+    /// Folder with a certificate from `leasehold certs`, or '' for a cluster without TLS
+    #[arg(long, env = TLS_VARIABLE, value_name = "DIR", value_parser = flags::optional_path())]
+    tls: Option<PathBuf>,
 }
 
 impl Target {
@@ -31,9 +33,8 @@ impl Target {
         builder: ClientBuilder,
         work: impl AsyncFnOnce(&Client) -> Result<T>,
     ) -> Result<T> {
-        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?.block_on(async {
-            let builder = self.tls.iter().fold(builder, ClientBuilder::tls);
-            let db = match builder.connect(self.endpoints.concat()).await {
+        runtime(threads)?.block_on(async {
+            let db = match self.connect(builder).await {
                 unreachable @ Err(Error::Unavailable(_)) => unreachable.context(
                     "cannot reach a cluster (start one with `leasehold up --dir DIR`, or check --endpoints)",
                 )?,
@@ -45,9 +46,38 @@ impl Target {
         })
     }
 
+    /// For a service: waits for as long as the nodes are down.
+    pub async fn connect_when_up(&self, builder: ClientBuilder) -> leasehold::Result<Client> {
+        patiently(async || self.connect(builder.clone()).await).await
+    }
+
+    async fn connect(&self, builder: ClientBuilder) -> leasehold::Result<Client> {
+        self.tls.iter().fold(builder, ClientBuilder::tls).connect(self.endpoints.concat()).await
+    }
+
     pub fn dialler(&self) -> Result<Dialler> {
-        let tls = self.tls.as_ref().map(Tls::load).transpose()?;
+        let tls = self.tls.as_ref().filter(|dir| !dir.as_os_str().is_empty()).map(Tls::load).transpose()?;
         Ok(Dialler { endpoints: self.endpoints.concat(), tls, routes: Routes::from_env()? })
+    }
+}
+
+pub fn runtime(threads: usize) -> io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
+}
+
+/// Repeats a call until it succeeds or fails for good, and says once what it waits for.
+pub async fn patiently<T>(mut call: impl AsyncFnMut() -> leasehold::Result<T>) -> leasehold::Result<T> {
+    let mut has_said = false;
+    loop {
+        match call().await {
+            Err(error) if error.is_transient() => {
+                if !std::mem::replace(&mut has_said, true) {
+                    eprintln!("Waiting for the cluster: {}", output::message(&error.into()));
+                }
+                tokio::time::sleep(Duration::from_millis(500)).await;
+            }
+            outcome => return outcome,
+        }
     }
 }
 

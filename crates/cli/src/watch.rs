@@ -5,8 +5,10 @@
 use crate::data::Common;
 use crate::output;
 use crate::spelling::{self, spell};
+use crate::target::{patiently, runtime};
 use anyhow::{Context, Result, ensure};
-use leasehold::{Client, Committed, Cursor, Key, Range, Since, Timestamp};
+use leasehold::{Client, Committed, Cursor, Key, Range, Since, Timestamp, WatchOptions};
+use leasehold_flags as flags;
 use serde_json::json;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -14,8 +16,12 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
+use tokio::time::timeout;
 
 const BETWEEN_PROGRESS: Duration = Duration::from_secs(1);
+
+/// After this long without an answer it says what it waits for.
+const STALLED: Duration = Duration::from_secs(5);
 
 /// Print each transaction that commits, whole and in timestamp order
 #[derive(clap::Args)]
@@ -23,9 +29,15 @@ pub struct Args {
     /// Only the writes to keys that start with this
     #[arg(value_parser = spelling::parse)]
     prefix: Option<Key>,
-    /// Go on after the line that had this cursor, or after a timestamp [default: now]
+    /// Go on after the line that had this cursor, or after a timestamp [default: where --name left off, or now]
     #[arg(long, value_name = "CURSOR", value_parser = since)]
     from: Option<Since>,
+    /// Have the cluster remember how far this consumer has come, and keep its history while it is away
+    #[arg(long)]
+    name: Option<String>,
+    /// How far it may fall behind before its history is given up
+    #[arg(long, default_value = "1day", value_name = "TIME")]
+    keep: flags::Time,
     /// Take one share of the transactions, such as 2/8. Order holds only within a share
     #[arg(long, value_name = "I/N", default_value = "1/1", value_parser = part)]
     part: (usize, usize),
@@ -37,7 +49,7 @@ pub struct Args {
 }
 
 fn since(text: &str) -> Result<Since> {
-    let text = text.trim();
+    let text = leasehold_flags::json::unquoted(text);
     let after = || text.parse().ok().map(|at| Timestamp(at).into());
     text.parse::<Cursor>().ok().map(Since::from).or_else(after).context("expected a line's cursor, or a timestamp")
 }
@@ -50,9 +62,9 @@ fn part(text: &str) -> Result<(usize, usize)> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let result = args.common.target.with_client(Client::builder(), async |db| {
+    let result = runtime(2)?.block_on(async {
         tokio::select! {
-            result = print(db, &args) => result,
+            result = print(&args) => result,
             Ok(()) = reader_has_left() => Ok(ExitCode::SUCCESS),
         }
     });
@@ -73,11 +85,14 @@ async fn reader_has_left() -> io::Result<()> {
     pipe.ready(Interest::ERROR).await.map(drop)
 }
 
-async fn print(db: &Client, args: &Args) -> Result<ExitCode> {
+async fn print(args: &Args) -> Result<ExitCode> {
+    let db = args.common.target.connect_when_up(Client::builder()).await?;
     let (range, (index, of)) = (Range::prefix(args.prefix.clone().unwrap_or_default()), args.part);
     ensure!(of <= db.map().shards.len(), "--part: there can be at most one part for each shard");
-    let mut watch = db.watch_part(range, args.from.unwrap_or(Since::Now), index, of).await?;
-    let (mut text, mut due) = (Vec::new(), Instant::now());
+    let options = WatchOptions::default().part(index, of).keep(*args.keep);
+    let options = args.from.into_iter().fold(args.name.iter().fold(options, WatchOptions::name), WatchOptions::since);
+    let mut watch = patiently(async || db.watch_with(range.clone(), options.clone()).await).await?;
+    let (mut text, mut due, mut is_stalled) = (Vec::new(), Instant::now(), false);
     loop {
         if args.progress && Instant::now() >= due {
             let cursor = watch.cursor();
@@ -87,7 +102,14 @@ async fn print(db: &Client, args: &Args) -> Result<ExitCode> {
             }
             due = Instant::now() + BETWEEN_PROGRESS;
         }
-        for committed in watch.next_batch().await? {
+        let Ok(batch) = timeout(STALLED, watch.next_batch()).await else {
+            if let Some(stall) = watch.stall().filter(|_| !std::mem::replace(&mut is_stalled, true)) {
+                _ = writeln!(io::stderr(), "Waiting for the cluster: {stall}");
+            }
+            continue;
+        };
+        is_stalled = false;
+        for committed in batch? {
             describe(&mut text, committed, args.common.json)?;
             due = Instant::now() + BETWEEN_PROGRESS;
         }

@@ -45,18 +45,17 @@ fn number(report: &Value, field: &str) -> f64 {
     report[field].as_f64().unwrap_or_else(|| panic!("{field} is not a number in {report}"))
 }
 
-/// Gives the worker's address.
-fn start_worker() -> (Process, String) {
-    let mut command = bench("worker --listen 127.0.0.1:0");
+/// Gives the address at which it listens.
+fn start_listener(mut command: Command) -> (Process, String) {
     command.stdout(Stdio::piped());
-    let mut worker = Process::spawn(command).unwrap();
-    let line = BufReader::new(worker.child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    (worker, line.rsplit(' ').next().unwrap().to_owned())
+    let mut process = Process::spawn(command).unwrap();
+    let line = BufReader::new(process.child.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    (process, line.rsplit(' ').next().unwrap().trim_end_matches('.').to_owned())
 }
 
 #[test]
 fn a_sale_night_on_two_workers_outlives_a_killed_coordinator_and_a_killed_node() {
-    let workers = [start_worker(), start_worker()];
+    let workers = [(); 2].map(|()| start_listener(bench("worker --listen 127.0.0.1:0")));
     let report = run_locally(&format!(
         "sale-night --rate 100 --secs 6 --warm-up 0 --coordinators 4 --hot-buyers 30 --shards 4 \
          --kill-node-at 1 --node-down 1 --workers {},{}",
@@ -64,6 +63,7 @@ fn a_sale_night_on_two_workers_outlives_a_killed_coordinator_and_a_killed_node()
     ));
     assert!(number(&report, "committed_per_sec") > 0.0 && number(&report, "server_cpu_us_per_txn") > 0.0);
     assert!(number(&report, "rows_audited") > 120_000.0);
+    assert!(number(&report, "worst_machine_p99_ms") >= number(&report, "median_machine_p99_ms"));
     assert_eq!(report["cuts"][0]["cut"], "killed");
     assert_eq!(report["series"].as_array().unwrap().len(), 6);
     for (mut worker, _) in workers {
@@ -88,7 +88,7 @@ fn the_comparisons_share_a_cluster_and_the_audit_notices_a_strangers_write() {
     }
     assert!(number(&report(&mut small("on-sale")), "seats_sold") > 0.0);
 
-    let mut run = small("hot-row --secs 5").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut run = small("hot-row --secs 5 --json").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let put = ["put", "bench/account/00000007", "12345678", "--endpoints", &endpoints];
     while run.try_wait().unwrap().is_none() {
         assert!(Command::new(BINARY).args(put).output().unwrap().status.success());
@@ -97,6 +97,37 @@ fn the_comparisons_share_a_cluster_and_the_audit_notices_a_strangers_write() {
     let output = run.wait_with_output().unwrap();
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("violation: balances of Accounts numbered 7 "));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["first_violations"].as_str().unwrap().contains("balances of Accounts numbered 7 "));
+}
+
+/// Its proxies are fixed when it starts, so cutting them would leave it the new node.
+#[test]
+fn a_coordinator_that_knows_a_newer_node_than_its_proxies_is_killed_instead_of_cut_off() {
+    let (_turn, folder) = (alone(), tempfile::tempdir().unwrap());
+    let options =
+        Options { binary: Some(BINARY.into()), nodes: 1, replicas: 1, shards: 1, ..Options::new(folder.path()) };
+    let cluster = Cluster::start(options).unwrap();
+    let old = cluster.endpoints().remove(0);
+    let mut node = Command::new(BINARY);
+    node.args(["node", "--listen", "127.0.0.1:0", "--dir"]).arg(folder.path().join("new"));
+    let (_node, new) = start_listener(node);
+
+    let mut night = bench(&format!(
+        "sale-night --rate 40 --secs 11 --warm-up 0 --coordinators 4 --hot-buyers 0 --no-cuts --cut-tenth-at 10 \
+         --json --endpoints {old}"
+    ));
+    let mut run = night.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(progress.any(|line| line.contains("5 of 11 s")));
+    for command in [["add-node", &new], ["drain-node", &old]] {
+        assert!(Command::new(BINARY).args(command).args(["--endpoints", &old]).output().unwrap().status.success());
+    }
+    let said = Vec::from_iter(progress).join("\n");
+    let output = run.wait_with_output().unwrap();
+    assert!(output.status.success(), "{said}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["cuts"][0]["cut"], "killed");
 }
 
 #[test]

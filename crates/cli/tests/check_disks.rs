@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use leasehold::{Client, Range};
 use leasehold_check::chaos::disks;
+use leasehold_check::chaos::machines::{Machine, take_markers};
 use leasehold_check::chaos::operator::Operator;
 use leasehold_local::{Cluster, Flow, Options, Process};
 use rand::SeedableRng;
@@ -149,6 +150,53 @@ fn an_old_disk_waits_rather_than_lose_a_commit() {
 #[test]
 fn an_empty_disk_waits_rather_than_lose_a_commit() {
     b_and_c_wait_for_a(false);
+}
+
+#[test]
+fn a_folder_that_was_left_on_another_machine_waits_rather_than_lose_a_commit() {
+    let mut shop = Shop::open();
+    shop.cluster.kill(B);
+    let first = Machine::leave(&shop.folder(B), &shop.dir.path().join("first")).unwrap();
+    shop.cluster.restart(B).unwrap();
+    shop.assert_heals();
+    shop.cluster.kill(C);
+    shop.sell(3);
+    [A, B].into_iter().for_each(|node| shop.cluster.kill(node));
+    first.come_back().unwrap();
+    [B, C].into_iter().for_each(|node| shop.cluster.restart(node).unwrap());
+    assert!(!shop.audit(Duration::from_secs(2)), "B and C answered without A");
+    shop.cluster.restart(A).unwrap();
+    shop.assert_b_is_rebuilt();
+}
+
+#[test]
+fn an_empty_disk_and_an_unproven_one_wait_for_an_operator() {
+    let mut shop = Shop::open();
+    shop.assert_heals();
+    [A, B].into_iter().for_each(|node| shop.cluster.kill(node));
+    take_markers(&shop.folder(A)).unwrap();
+    disks::empty(&shop.folder(B)).unwrap();
+    [A, B].into_iter().for_each(|node| shop.cluster.restart(node).unwrap());
+    assert!(!shop.audit(Duration::from_secs(2)), "it answered with two disks in doubt");
+    let status = shop.operator.status().unwrap();
+    assert!(status["healthy"] == false && status["problems"].to_string().contains("waits for an operator"), "{status}");
+    assert!(shop.operator.run(&["accept-risk", &shop.cluster.node(A).address, "--yes"]).unwrap());
+    shop.assert_b_is_rebuilt();
+}
+
+#[test]
+fn a_lease_outlives_the_death_of_all_nodes() {
+    let mut shop = Shop::open();
+    let Shop { cluster, runtime, .. } = &mut shop;
+    runtime.block_on(async {
+        let db = Client::builder().lease(PATIENCE).timeout(PATIENCE).connect(cluster.endpoints()).await.unwrap();
+        let mut txn = db.begin().await.unwrap();
+        txn.lock(["seat"]).await.unwrap();
+        (A..=C).for_each(|node| cluster.kill(node));
+        (A..=C).for_each(|node| cluster.restart(node).unwrap());
+        txn.put("seat", "sold");
+        txn.commit().await.unwrap();
+    });
 }
 
 #[test]

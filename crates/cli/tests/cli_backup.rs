@@ -2,7 +2,7 @@
 
 mod cli_support;
 
-use cli_support::{Site, run};
+use cli_support::{Site, run, timestamp};
 use std::fmt::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -48,7 +48,7 @@ fn a_backup_under_load_is_one_snapshot_and_fits_another_shard_count() {
 fn a_restored_clusters_timestamps_go_on_above_the_backups() {
     let source = Site::start(1, 1);
     std::thread::sleep(std::time::Duration::from_secs(2));
-    let saved_at = |site: &Site| site.report(&["backup", "saved"])["timestamp"].as_u64().unwrap();
+    let saved_at = |site: &Site| timestamp(&site.report(&["backup", "saved"])["timestamp"]);
     let (before, target) = (saved_at(&source), Site::start(1, 1));
     target.ok(&["restore", source.folder.path().join("saved").to_str().unwrap()]);
     assert!(saved_at(&target) > before);

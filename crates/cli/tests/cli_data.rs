@@ -102,6 +102,19 @@ fn a_script_never_commits_part_of_a_transaction() {
 }
 
 #[test]
+fn the_writes_after_a_mistyped_begin_do_not_commit_one_by_one() {
+    let site = Site::start(1, 1);
+    for begin in ["BEGIN;", "begin transaction", "begin # prices", "start transaction", "begni", "resum x"] {
+        let ran = site.script(format!("{begin}\nput a 1\nadd b 1\ncommit\n"));
+        assert!(ran.lines().iter().all(|answer| answer["ok"] == false), "{ran:?}");
+    }
+    assert_eq!(site.ok(&["scan"]), "");
+
+    assert_eq!(site.script("ptu a 1\nput b 2\n").lines()[1]["ok"], true);
+    assert_eq!(site.script("resume x\n").err, "", "nothing was open, so nothing was rolled back");
+}
+
+#[test]
 fn begin_fixes_what_the_transaction_reads() {
     let site = Site::start(1, 4);
     site.ok(&["put", "k", "old"]);
@@ -167,7 +180,7 @@ fn an_interrupted_commit_is_unknown_and_not_a_refusal() {
 fn shells_share_a_counter_and_an_operator_sees_what_each_has_reserved() {
     let site = Site::start(1, 2);
     let [mut ann, mut bob] = [(); 2].map(|()| Talk::start(site.command(&["shell", "--json"])));
-    assert!(ann.ask("add left 5")["commit_ts"].is_number());
+    assert!(ann.ask("add left 5")["commit_ts"].is_string());
     for (shell, line) in [(&mut ann, "take left 3"), (&mut bob, "take left 2")] {
         assert_eq!([&shell.ask("begin")["ok"], &shell.ask(line)["ok"]], [true; 2]);
     }

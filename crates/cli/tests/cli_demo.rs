@@ -10,6 +10,8 @@ use std::time::Duration;
 fn demo(temporary: &Path) -> Command {
     let mut command = Command::new(BINARY);
     command.arg("demo").env("TMPDIR", temporary).current_dir(temporary);
+    // An operator's shell has it set for another cluster.
+    command.env("LEASEHOLD_TLS", "no-such-folder");
     command
 }
 

@@ -2,7 +2,7 @@
 
 mod cli_support;
 
-use cli_support::{BINARY, Site, Talk, eventually};
+use cli_support::{BINARY, Site, Talk, eventually, timestamp};
 use leasehold_local::{Cluster, Options, Process};
 use serde_json::{Value, json};
 use std::process::Stdio;
@@ -12,7 +12,7 @@ use std::time::Duration;
 fn commit(site: &Site, lines: &str) -> u64 {
     let ran = site.script(format!("begin\n{lines}\ncommit\n"));
     assert_eq!(ran.code, 0, "{ran:?}");
-    ran.lines().pop().unwrap()["commit_ts"].as_u64().unwrap()
+    timestamp(&ran.lines().pop().unwrap()["commit_ts"])
 }
 
 fn watch(site: &Site, args: &[&str]) -> Talk {
@@ -26,7 +26,7 @@ fn follow(site: &Site) -> Talk {
 }
 
 fn wait_until_kept(site: &Site, at: u64) {
-    eventually(|| site.report(&["restore", "kept", "--check"]), |report| report["timestamp"].as_u64() >= Some(at));
+    eventually(|| site.report(&["restore", "kept", "--check"]), |report| timestamp(&report["timestamp"]) >= at);
 }
 
 /// The rows of a new cluster into which the folder was restored.
@@ -48,7 +48,7 @@ fn watch_prints_whole_commits_and_goes_on_from_any_line() {
 
     let mut lines = std::iter::repeat_with(|| live.answer()).filter(|line| line.get("writes").is_some());
     let (one, two) = (lines.next().unwrap(), lines.next().unwrap());
-    assert_eq!((&one["commit_ts"], &two["commit_ts"]), (&first.into(), &second.into()));
+    assert_eq!([&one, &two].map(|line| timestamp(&line["commit_ts"])), [first, second]);
     assert_eq!(one["writes"], json!([{"key": "seat/1", "value": ""}, {"key": "seat/2", "value": "\\xff"}]));
     assert_eq!(two["writes"], json!([{"key": "seat/0", "value": null}, {"key": "seat/n", "value": "5"}]));
 
@@ -121,21 +121,30 @@ fn a_folder_with_damage_or_a_gap_is_refused() {
 }
 
 #[test]
-fn whoever_is_behind_the_history_is_told_so() {
+fn a_follower_that_is_away_keeps_its_history_until_its_limit() {
     let folder = tempfile::tempdir().unwrap();
     let (binary, history) = (Some(BINARY.into()), Some(Duration::from_secs(3)));
     let options = Options { binary, history, nodes: 1, shards: 2, ..Options::new(folder.path().join("cluster")) };
     let site = Site { cluster: Cluster::start(options).unwrap(), folder };
     let old = commit(&site, "put a 1").to_string();
+    let mut brief = Talk::start(site.command(&["backup", "--follow", "brief", "--keep", "1s"]));
+    brief.line();
+    brief.process.kill();
     follow(&site).process.kill();
-    let recent = commit(&site, "put a 2").to_string();
+    let recent = commit(&site, "put a 2");
     let is_served = || {
-        let mut command = site.command(&["watch", "--from", &recent]);
+        let mut command = site.command(&["watch", "--from", &old]);
         command.stderr(Stdio::null());
         Talk::start(command).process.wait(Duration::from_millis(500)).is_none()
     };
+    // Three history windows, so that only its name can have kept the commit.
+    std::thread::sleep(Duration::from_secs(9));
+    let _follower = follow(&site);
+    wait_until_kept(&site, recent);
+    assert_eq!(restored(&site, &[]), "a\t2\n");
+
     eventually(is_served, |served| !served);
     assert!(site.refused(&["watch", "--from", &old, "--json"]).contains("too_old"));
-    assert!(site.refused(&["backup", "--follow", "kept"]).contains("new folder"));
-    assert_eq!(restored(&site, &[]), "a\t1\n");
+    assert!(site.refused(&["backup", "--follow", "brief"]).contains("new folder"));
+    site.ok(&["restore", "brief", "--check"]);
 }

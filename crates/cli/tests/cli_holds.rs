@@ -23,13 +23,17 @@ fn a_detached_hold_outlives_its_shell_and_has_one_resumer() {
         (&json!("seat"), &lock["holder"], &json!("ann"))
     );
     assert!(lock["detached"] == true && lock["age_ms"].as_u64().unwrap() >= 3_000, "{lock}");
-    assert_eq!(bob.ok(&["held b z"])["keys"], json!(["b", "c", "seat"]));
+    assert_eq!(bob.ok(&["held b z"])["keys"], json!(["b", "c", "order", "seat"]));
 
     let guessed = format!("{}{}", &resume[..resume.len() - 32], "0".repeat(32));
     for line in [&guessed, "resume", "resume $handle"] {
         let ran = site.script(format!("{line}\nput seat thief\ncommit\n"));
         assert!(ran.lines().iter().all(|answer| answer["ok"] == false), "{ran:?}");
     }
+    assert_eq!(site.shell(&[]).ask(&guessed)["kind"], "invalid");
+    // Neither a script that stops short nor one with a bad line loses the hold.
+    site.script(format!("{resume}\nput seat thief\n"));
+    site.script(format!("{resume}\nput\ncommit\n"));
     let mut rivals = [(); 4].map(|()| site.shell(&[]));
     rivals.iter_mut().for_each(|rival| rival.send(&resume));
     let answers = rivals.each_mut().map(|rival| rival.answer());

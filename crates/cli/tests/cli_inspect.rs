@@ -76,3 +76,23 @@ fn the_page_sees_a_queue_and_then_the_handoff() {
     let handoff = eventually(state, |state| state["handoffs"] != json!([]))["handoffs"][0].take();
     assert_eq!([&handoff["key"], &handoff["from"]["name"], &handoff["to"]["name"]], ["seat", "ann", "bob"]);
 }
+
+#[test]
+fn the_page_finds_the_oldest_holds_behind_any_number_of_others() {
+    let site = Site::start(1, 1);
+    let mut dashboard = Talk::start(site.command(&["dashboard", "--listen", "127.0.0.1:0"]));
+    let address = dashboard.line().split('/').nth(2).unwrap().to_owned();
+    let oldest = || {
+        let page: Value = serde_json::from_str(&fetch(&address, "/state.json")).unwrap();
+        Vec::from_iter(page["state"]["oldest"].as_array().into_iter().flatten().map(|lock| lock["name"].clone()))
+    };
+    site.ok(&["put", "zone", "5"]);
+    let many = (0..200).fold("lock".to_owned(), |line, seat| format!("{line} seat/{seat}"));
+    let _holders = [("ann", "lock wing"), ("bob", "take zone 1"), ("cy", &many)].map(|(name, line)| {
+        let mut shell = site.shell(&["--name", name]);
+        shell.ok(&["begin", line]);
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        shell
+    });
+    eventually(oldest, |names| names == &["ann", "bob", "cy"]);
+}

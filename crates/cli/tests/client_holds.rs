@@ -21,6 +21,36 @@ async fn the_webhook_example_sells_the_seat_once() {
 }
 
 #[tokio::test]
+async fn a_paid_hold_outlives_its_resumers_and_nobody_gets_in_the_way_of_its_commit() {
+    let store = Store::small().await;
+    let mut ann = store.db.begin_with(TxnOptions::default().lease(Duration::from_secs(2))).await.unwrap();
+    ann.lock(["seat"]).await.unwrap();
+    ["seat", "last-seen"].iter().for_each(|key| ann.put(key, "ann"));
+    ann.add("merchant", 50);
+    let handle = ann.detach(MINUTE).await.unwrap();
+    for key in ["last-seen", "merchant"] {
+        assert!(matches!(store.db.begin().await.unwrap().lock([key]).no_wait().await, Err(Error::Locked { .. })));
+    }
+
+    let resume = async || loop {
+        match store.db.resume(handle).await {
+            Err(error) if error.is_transient() => tokio::time::sleep(Duration::from_millis(50)).await,
+            resumed => return resumed.unwrap(),
+        }
+    };
+    drop(resume().await);
+    let mut paused = resume().await;
+    paused.put("seat", "paused");
+    paused.freeze();
+    let next = resume().await;
+    paused.thaw();
+    assert!(matches!(paused.commit().await, Err(Error::Unavailable(_))), "the card must not be refunded");
+    next.commit().await.unwrap();
+    let rows = store.db.snapshot().await.unwrap().batch_get(["seat", "last-seen", "merchant"]).await.unwrap();
+    assert_eq!(rows, ["ann", "ann", "50"].map(|value| Some(value.into())));
+}
+
+#[tokio::test]
 async fn a_large_transaction_is_handed_on_twice_with_its_reads_and_its_old_owners_can_do_nothing() {
     let store = Store::small().await;
     let rows: Vec<_> = (0..6u8).map(|row| (format!("row/{row}"), vec![row; 900 << 10])).collect();
@@ -33,7 +63,8 @@ async fn a_large_transaction_is_handed_on_twice_with_its_reads_and_its_old_owner
 
     let mut second = store.db.resume(old).await.unwrap();
     second.lock(["seat"]).await.unwrap();
-    let new = second.detach(MINUTE).await.unwrap();
+    let new = second.next_handle().unwrap();
+    assert_eq!(second.detach(MINUTE).await, Ok(new));
     assert_eq!((first.commit().await, second.rollback().await), (Err(Error::Detached), Err(Error::Detached)));
     assert_eq!(store.db.resume(old).await.err(), Some(Error::AlreadyResumed));
 

@@ -144,6 +144,43 @@ async fn skip_locked_takes_the_first_free_keys_across_shards() {
 }
 
 #[tokio::test]
+async fn skip_locked_passes_thousands_of_sold_keys_in_a_few_rounds() {
+    let store = Store::small().await;
+    let seats: Vec<String> = (0..6_000).map(|n| format!("seat/{n}")).collect();
+    let free = [4_000, 5_990, 5_991, 5_999];
+    let mut txn = store.db.begin().await.unwrap();
+    (0..seats.len()).filter(|n| !free.contains(n)).for_each(|n| txn.put(&seats[n], "sold"));
+    txn.commit().await.unwrap();
+    let (mut txn, before) = (store.db.begin().await.unwrap(), store.db.stats().messages);
+    let taken = txn.skip_locked(seats.iter().map(|seat| (seat, Absent)), 3).await.unwrap();
+    assert_eq!(taken, [4_000, 5_990, 5_991].map(|n| (seats[n].clone().into(), None)));
+    assert!(store.db.stats().messages - before < 300);
+    store.until(3, 0).await;
+}
+
+#[tokio::test]
+async fn a_call_that_would_not_reach_the_head_of_its_line_is_told_at_once() {
+    let store = Store::small().await;
+    let mut line = tokio::task::JoinSet::new();
+    for _ in 0..2_000 {
+        let db = store.db.clone();
+        line.spawn(async move {
+            let mut txn = db.begin().await.unwrap();
+            txn.lock(["merchant"]).wait(Duration::from_secs(600)).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(25)).await;
+        });
+    }
+    for _ in 0..64 {
+        line.join_next().await.unwrap().unwrap();
+    }
+    // Those who are left need 48 s at least.
+    let mut txn = store.db.begin().await.unwrap();
+    let call = async { txn.lock(["merchant"]).wait(Duration::from_secs(30)).await };
+    let error = tokio::time::timeout(Duration::from_secs(20), call).await.unwrap().unwrap_err();
+    assert!(matches!(error, Error::LockTimeout { holder: Some(_), .. }), "{error}");
+}
+
+#[tokio::test]
 async fn a_commit_waits_for_keys_that_it_never_locked() {
     let store = Store::small().await;
     let [near, far, own] = [("near", 0), ("far", 2), ("own", 0)].map(|(name, shard)| store.key(name, shard));

@@ -3,7 +3,7 @@
 mod client_support;
 
 use client_support::{SHARDS, Store, some};
-use leasehold::{Committed, Cursor, Error, Key, Range, Since, Timestamp, Value, Watch};
+use leasehold::{Committed, Cursor, Error, Key, Range, Since, Timestamp, Value, Watch, WatchMemory, WatchOptions};
 use leasehold_local::Options;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -103,4 +103,58 @@ async fn a_start_that_cannot_be_honoured_is_refused() {
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     assert_eq!(first_batch(old.into()).await, Err(Error::TooOld));
+}
+
+/// Reads its prefix's `count` commits, whose values count up, and rests after every seventh.
+async fn consume(mut watch: Watch, prefix: String, count: usize, rest: Duration) {
+    for number in 0..count {
+        let writes = next(&mut watch).await.writes;
+        let expected = |(key, value): &(Key, Option<Value>)| {
+            key.starts_with(prefix.as_bytes()) && value.as_ref().unwrap().starts_with(&number.to_be_bytes())
+        };
+        assert!(writes.len() == 2 && writes.iter().all(expected), "{prefix} at {number}");
+        tokio::time::sleep(if number % 7 == 6 { rest } else { Duration::ZERO }).await;
+    }
+}
+
+#[tokio::test]
+async fn watches_that_share_a_reader_and_little_memory_each_get_their_own_commits_once() {
+    const COMMITS: usize = 30;
+    let store = Store::small().await;
+    let (since, memory) = (store.db.timestamp().await.unwrap(), WatchMemory::new(400 << 10));
+    let prefix = |range: usize| if range.is_multiple_of(2) { format!("s/{{{range}}}/") } else { format!("o/{range}/") };
+    let mut consumers = tokio::task::JoinSet::new();
+    for number in 0..COMMITS {
+        // Newcomers catch up and join, and those that rest are let go.
+        let options = WatchOptions::default().since(since).page([2_000, 50_000][number % 2]);
+        let options = if number % 3 == 0 { options } else { options.memory(memory.clone()) };
+        let watch = store.db.watch_with(Range::prefix(prefix(number % 5)), options).await.unwrap();
+        consumers.spawn(consume(watch, prefix(number % 5), COMMITS, Duration::from_millis(50 * (number as u64 % 4))));
+        let mut txn = store.db.begin().await.unwrap();
+        let value = [&number.to_be_bytes()[..], &vec![0; if number == 20 { 300_000 } else { 3_000 }]].concat();
+        (0..10).for_each(|row| txn.put(format!("{}{row}", prefix(row / 2)), &value));
+        txn.commit().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    consumers.join_all().await;
+    assert!(!memory.is_scarce());
+}
+
+#[tokio::test]
+async fn many_idle_watches_make_no_more_calls_than_one() {
+    let store = Store::small().await;
+    let mut watches = Vec::new();
+    for number in 0..100 {
+        watches.push(store.db.watch(Range::prefix(format!("{number}/")), Since::Now).await.unwrap());
+    }
+    let mut calls_for_a_turn_of_each = async || {
+        let before = store.db.stats().messages;
+        futures_util::future::try_join_all(watches.iter_mut().map(Watch::next_batch)).await.unwrap();
+        store.db.stats().messages - before
+    };
+    let mut least = u64::MAX;
+    for _ in 0..6 {
+        least = least.min(calls_for_a_turn_of_each().await + calls_for_a_turn_of_each().await);
+    }
+    assert!(least <= 5 * u64::from(SHARDS), "{least} calls");
 }

@@ -124,6 +124,26 @@ fn metrics_and_the_log_show_a_commit_and_an_expiry() {
     assert!(get("/other").starts_with("HTTP/1.1 404"));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn metrics_show_a_holds_age_and_count_an_abandoned_one_as_no_expiry() {
+    let (dir, address) = (tempfile::tempdir().unwrap(), free_address());
+    let node_args = vec!["--metrics".to_owned(), address.clone()];
+    let cluster = Cluster::start(Options { node_args, shards: 1, ..options(dir.path(), 1) }).unwrap();
+    let metric = |name: &str| -> u64 {
+        let (page, start) = (http_get(&address, "/metrics"), format!("leasehold_{name}{{group=\"0\"}} "));
+        page.lines().find_map(|line| line.strip_prefix(&start)).unwrap().parse().unwrap()
+    };
+    let db = Client::connect(cluster.endpoints()).await.unwrap();
+    let (mut forgotten, mut basket) = (db.begin().await.unwrap(), db.begin().await.unwrap());
+    forgotten.lock(["seat/1"]).await.unwrap();
+    basket.lock(["seat/2"]).await.unwrap();
+    basket.detach(Duration::from_secs(2)).await.unwrap();
+    eventually("both show", || metric("lapses_total") == 1 && metric("oldest_hold_age_seconds") >= 2);
+    assert_eq!(metric("expiries_total"), 0);
+    forgotten.rollback().await.unwrap();
+    eventually("no hold is left", || metric("oldest_hold_age_seconds") == 0);
+}
+
 #[test]
 fn status_and_a_metric_name_the_oldest_snapshot() {
     let (dir, address) = (tempfile::tempdir().unwrap(), free_address());

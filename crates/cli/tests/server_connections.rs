@@ -215,3 +215,26 @@ fn status_tells_a_node_that_refuses_from_one_that_is_down() {
     let version = String::from_utf8(run(&["--version"]).stdout).unwrap();
     assert!(version.contains(&format!("wire format {}, disk format", wire::VERSION)), "{version}");
 }
+
+/// The established connections that were dialled to this port on loopback.
+fn connections_to(address: &str) -> usize {
+    let port: u16 = address.rsplit(':').next().unwrap().parse().unwrap();
+    let far_end = format!("0100007F:{port:04X}");
+    let is_one = |line: &&str| line.split_whitespace().skip(2).take(2).eq([&far_end, "01"]);
+    std::fs::read_to_string("/proc/net/tcp").unwrap().lines().filter(is_one).count()
+}
+
+#[test]
+fn two_nodes_share_a_connection_for_each_lane_also_after_a_restart() {
+    let (dir, places) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| free_address()));
+    let start = |at: usize| node(dir.path(), &places[at], &["--cores", "1"]);
+    let mut nodes = [0, 1, 2].map(start);
+    assert!(run(&["init", "--nodes", &places.join(","), "--shards", "3"]).status.success());
+    for restarted in [0, 2, 1] {
+        assert!(writes(&places.join(",")));
+        // Each node has a liveness connection from both others, and work and pulse from those before it.
+        eventually("they share", || places.each_ref().map(|place| connections_to(place)) == [2, 4, 6]);
+        nodes[restarted].0.kill().and_then(|()| nodes[restarted].0.wait()).unwrap();
+        nodes[restarted] = start(restarted);
+    }
+}

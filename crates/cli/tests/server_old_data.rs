@@ -2,14 +2,19 @@
 
 mod server_support;
 
-use leasehold::{Client, Range};
+use leasehold::{Client, Cursor, Error, Range};
 use leasehold_local::{Process, free_ports};
+use leasehold_proto::wire::{Hello, Lane};
+use serde_json::{Value, json};
 use server_support::*;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::Write;
+use std::net::TcpListener;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use tempfile::TempDir;
 
 fn row(prefix: &str, n: usize, width: usize) -> (String, String) {
     (format!("{prefix}/{n:03}"), format!("{prefix}-{n:0width$}"))
@@ -21,12 +26,25 @@ fn committed_rows() -> BTreeMap<String, String> {
     in_tables.chain((0..10).map(|n| row("log", n, 3))).chain([("seat".into(), "free".into())]).collect()
 }
 
-/// Each node comes with its folder and the address that it advertised. It opens them twice, with a commit in between.
-async fn check(archive: &str, cluster: &str, nodes: &[(&str, &str)], mut expected: BTreeMap<String, String>) {
+fn unpack(archive: &str) -> TempDir {
     let (dir, archive) =
         (tempfile::tempdir().unwrap(), format!("{}/tests/old_data/{archive}", env!("CARGO_MANIFEST_DIR")));
     let unpacked = Command::new("tar").args(["--no-same-owner", "-xzf", &archive, "-C"]).arg(dir.path()).status();
     assert!(unpacked.unwrap().success());
+    dir
+}
+
+async fn all_rows(db: &Client) -> BTreeMap<String, String> {
+    let rows = db.snapshot().await.unwrap().scan(Range::prefix(""), 1_000).await.unwrap();
+    rows.iter().map(|(key, value)| (text(key), text(value))).collect()
+}
+
+fn text(bytes: &[u8]) -> String {
+    String::from_utf8(bytes.to_vec()).unwrap()
+}
+
+/// Each node comes with its folder and the address that it advertised. It opens them twice, with a commit in between.
+async fn check(dir: &TempDir, cluster: &str, nodes: &[(&str, &str)], mut expected: BTreeMap<String, String>) {
     for node in 1..=nodes.len() {
         // The marker of an earlier run would show this folder to be an old copy.
         let _ =
@@ -38,9 +56,7 @@ async fn check(archive: &str, cluster: &str, nodes: &[(&str, &str)], mut expecte
     for buyer in ["ann", "bob"] {
         let (_nodes, db) = start(dir.path(), nodes, &log).await;
         eventually("the transaction in the checkpoint has expired", || has_logged("name=\"left open\""));
-        let rows = db.snapshot().await.unwrap().scan(Range::prefix(""), 1_000).await.unwrap();
-        let text = |bytes: &[u8]| String::from_utf8(bytes.to_vec()).unwrap();
-        assert_eq!(BTreeMap::from_iter(rows.iter().map(|(key, value)| (text(key), text(value)))), expected);
+        assert_eq!(all_rows(&db).await, expected);
 
         let mut txn = db.begin().await.unwrap();
         txn.lock(["seat", "{C}/committed", "{B}/committed", "{C}/undecided", "{B}/undecided"]).await.unwrap();
@@ -49,7 +65,7 @@ async fn check(archive: &str, cluster: &str, nodes: &[(&str, &str)], mut expecte
         expected.insert("seat".into(), buyer.into());
     }
     assert!(!has_logged("damaged"));
-    assert!(nodes.iter().all(|(folder, _)| dir.path().join(folder).join("leasehold-format-3").exists()));
+    assert!(nodes.iter().all(|(folder, _)| dir.path().join(folder).join("leasehold-format-4").exists()));
 }
 
 async fn start(dir: &Path, nodes: &[(&str, &str)], log: &Path) -> (Vec<Process>, Client) {
@@ -70,7 +86,7 @@ async fn start(dir: &Path, nodes: &[(&str, &str)], log: &Path) -> (Vec<Process>,
 
 #[tokio::test]
 async fn a_folder_from_the_first_release_has_all_its_rows_and_its_open_transaction() {
-    check("0.1.0.tar.gz", "5241b8b6f858c4d8", &[("node", "old.invalid:7400")], committed_rows()).await;
+    check(&unpack("0.1.0.tar.gz"), "5241b8b6f858c4d8", &[("node", "old.invalid:7400")], committed_rows()).await;
 }
 
 /// One prewrite is in a log, and its verdict in the other node's tables. Another is in a checkpoint, and has no verdict.
@@ -79,5 +95,73 @@ async fn folders_of_format_2_finish_the_commits_that_they_were_in() {
     let mut rows = committed_rows();
     rows.extend((0..110).map(|n| row("{C}", n, if n < 100 { 1_000 } else { 3 })));
     rows.extend([("{C}/committed".into(), "paid-1".into()), ("{B}/committed".into(), "paid-2".into())]);
-    check("format-2.tar.gz", "34df9fa7d483846c", &[("a", "a.invalid:7400"), ("b", "b.invalid:7400")], rows).await;
+    check(&unpack("format-2.tar.gz"), "34df9fa7d483846c", &[("a", "a.invalid:7400"), ("b", "b.invalid:7400")], rows)
+        .await;
+}
+
+const THREE_NODES: [(&str, &str); 3] = [("a", "a.invalid:7400"), ("b", "b.invalid:7400"), ("c", "c.invalid:7400")];
+
+/// Of 20 tickets one is sold. Two open transactions have reserved 11, and two detached holds 5. One of each kind is in a
+/// checkpoint, and the other only in the log. That build kept no lease clock through a stop of all nodes, so all four end.
+#[tokio::test]
+async fn folders_of_format_3_keep_their_feed_and_give_back_what_was_held() {
+    let (dir, mut rows) = (unpack("format-3.tar.gz"), committed_rows());
+    rows.extend([("tickets".into(), "19".into()), ("balance".into(), "11".into())]);
+    check(&dir, "a4cb5812d0954515", &THREE_NODES, rows.clone()).await;
+    rows.insert("seat".into(), "bob".into());
+    let (_nodes, db) = start(dir.path(), &THREE_NODES, &dir.path().join("nodes.log")).await;
+    let saved = |name: &str| fs::read_to_string(dir.path().join(name)).unwrap();
+
+    let lines: Vec<Value> = saved("watch.jsonl").lines().map(|line| line.parse().unwrap()).collect();
+    let commits: Vec<_> = lines.iter().filter(|line| line.get("writes").is_some()).collect();
+    assert_eq!(commits.len(), 417);
+    for (line, skipped) in [(&lines[0], 0), (commits[399], 400)] {
+        let cursor: Cursor = line["cursor"].as_str().unwrap().parse().unwrap();
+        let mut watch = db.watch(Range::prefix(""), cursor).await.unwrap();
+        for old in &commits[skipped..] {
+            let new = watch.next().await.unwrap();
+            let writes =
+                new.writes.iter().map(|(key, value)| json!({ "key": text(key), "value": value.as_deref().map(text) }));
+            assert_eq!((&json!(new.commit_ts.0), &writes.collect()), (&old["commit_ts"], &old["writes"]));
+        }
+    }
+
+    for name in ["checkpointed", "logged"] {
+        let handle = saved(&format!("{name}.handle")).trim().parse().unwrap();
+        let error = db.resume(handle).await.err().unwrap();
+        assert!(error.to_string().contains("lease"), "{error}");
+    }
+    let mut rival = db.begin().await.unwrap();
+    rival.lock(["{B}/checkpointed", "{C}/checkpointed", "{B}/logged", "{C}/logged"]).await.unwrap();
+    until(async || rival.take("tickets", 19).await.ok()).await;
+    assert!(matches!(rival.take("tickets", 1).await, Err(Error::Insufficient { .. })));
+    rival.commit().await.unwrap();
+    rows.insert("tickets".into(), "0".into());
+    assert_eq!(all_rows(&db).await, rows);
+}
+
+fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| contents(&entry.unwrap().path())).collect(),
+        Err(_) => [(path.into(), fs::read(path).unwrap())].into(),
+    }
+}
+
+#[test]
+fn a_folder_is_not_upgraded_while_a_peer_runs_the_old_build() {
+    let (dir, old_peer) = (unpack("format-3.tar.gz"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (folder, log) = (dir.path().join("a"), dir.path().join("a.log"));
+    let before = contents(&folder);
+    let mut command = Command::new(BINARY);
+    command.args(["node", "--listen", &free_address(), "--advertise", "a.invalid:7400", "--dir"]).arg(&folder);
+    let routes = format!("b.invalid:7400={},c.invalid:7400={}", free_address(), old_peer.local_addr().unwrap());
+    command.env("LEASEHOLD_ROUTES", routes).stderr(File::create(&log).unwrap());
+    let _node = Process::spawn(command).unwrap();
+    let (mut socket, _) = old_peer.accept().unwrap();
+    socket.write_all(&frame(&Hello { version: 4, ..Hello::new(0, Some(3), Lane::Work) })).unwrap();
+
+    let said = || fs::read_to_string(&log).unwrap();
+    eventually("it says what to do", || said().contains("stop every node"));
+    assert!(said().contains("c.invalid:7400") && said().contains("version 4"), "{}", said());
+    assert!(contents(&folder) == before);
 }

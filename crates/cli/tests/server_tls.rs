@@ -33,10 +33,10 @@ fn a_cluster_admits_each_certificate_only_in_its_role() {
     assert_eq!(run(&[&["get", "seat"][..], &flags].concat()).stdout.trim_ascii_end(), value.as_bytes());
 
     assert!(Session::open(address, None, PATIENCE).err().unwrap().to_string().contains("it uses TLS"));
-    let distrusted = || Session::open(address, Some(&load(&foreign, "node")), PATIENCE).err().unwrap().to_string();
+    let distrusted = || Session::open(address, Some(&load(&foreign, "client")), PATIENCE).err().unwrap().to_string();
     assert!(distrusted().contains("not from the authority"));
     // This caller trusts the cluster, so only the node can be the one that refuses.
-    std::fs::copy(client.join("ca.pem"), foreign.join("node/ca.pem")).unwrap();
+    std::fs::copy(client.join("ca.pem"), foreign.join("client/ca.pem")).unwrap();
     assert!(distrusted().contains("does not trust the authority"), "{}", distrusted());
 
     let command = |name| {
@@ -143,6 +143,95 @@ fn the_authority_is_replaced_in_three_rounds() {
         admitted()
     });
     assert_eq!(rounds, [[true, true], [true, true], [false, true]]);
+}
+
+#[test]
+fn new_files_are_checked_whole_and_against_each_other_and_the_old() {
+    let dir = tempfile::tempdir().unwrap();
+    let (ours, other) = (issue(dir.path().join("ours")), issue(dir.path().join("other")));
+    let read = |certs: &Path, file: &str| std::fs::read_to_string(certs.join(file)).unwrap();
+    server_support::issue(&ours, &["--role", "gateway", "--name", "edge", "--host", "edge.invalid,192.0.2.1"]);
+    server_support::issue(&other, &["--revoke", "client"]);
+    server_support::issue(&ours, &["--revoke", "monitor"]);
+    let list = read(&ours, "revoked.pem");
+    let refuses = |holder: &str, files: &[(&str, String)], why: &str| {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |name, text: &str| std::fs::write(folder.path().join(name), text).unwrap();
+        _ = ["ca.pem", "cert.pem", "key.pem"].map(|name| write(name, &read(&ours.join(holder), name)));
+        let tls = Tls::load(folder.path()).unwrap();
+        files.iter().for_each(|(name, text)| write(name, text));
+        let error = tls.reload().unwrap_err().to_string();
+        assert!(error.contains(why), "{holder}: {error}");
+    };
+    let of = |folder: PathBuf| ["cert.pem", "key.pem", "ca.pem"].map(|name| (name, read(&folder, name)));
+    for holder in ["node", "gateway", "client"] {
+        let (own, foreign) = (of(ours.join(holder)), of(other.join(holder)));
+        refuses(holder, &foreign[..2], "cert.pem is not from the authority");
+        refuses(holder, &foreign[2..], "cert.pem is not from the authority");
+        refuses(holder, &foreign, "three rounds");
+        refuses(holder, &[("cert.pem", own[0].1.clone() + &foreign[0].1)], "second certificate");
+        refuses(holder, &[("key.pem", own[1].1.clone() + &foreign[1].1)], "more than one key");
+        refuses(holder, &[("ca.pem", foreign[2].1[..100].to_owned() + &own[2].1)], "cut short");
+        refuses(holder, &[("revoked.pem", read(&other, "revoked.pem"))], "revoked.pem is not from");
+        refuses(holder, &[("revoked.pem", list.clone() + &read(&other, "revoked.pem"))], "none of its lists");
+        refuses(holder, &[("revoked.pem", list.clone() + &own[0].1)], "something other");
+    }
+    refuses("monitor", &[("revoked.pem", list)], "revoked.pem revokes");
+    refuses("edge", &of(ours.join("gateway")), "lacks --host");
+    refuses("gateway", &of(ours.join("client")), "lacks --host");
+}
+
+#[test]
+fn every_list_in_the_file_of_revoked_certificates_counts() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    let (address, mut reload) = reloadable(dir.path(), &certs);
+    let [first, second] = ["client", "gateway"].map(|name| {
+        server_support::issue(&certs, &["--revoke", name]);
+        std::fs::read_to_string(certs.join("revoked.pem")).unwrap()
+    });
+    let admits = |name| Session::open(&address, Some(&load(&certs, name)), PATIENCE).is_ok();
+    let appended =
+        [format!("{first}{second}"), format!("{second}{first}"), format!("{}\u{feff}{second}", first.trim())];
+    for (text, admitted) in appended.iter().flat_map(|both| [(&first, true), (both, false)]) {
+        std::fs::write(certs.join("node/revoked.pem"), text).unwrap();
+        reload();
+        assert_eq!(["client", "gateway", "operator"].map(admits), [false, admitted, true]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_has_missed_the_rounds_changes_its_authority_once_it_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let (old, new) = (issue(dir.path().join("old")), issue(dir.path().join("new")));
+    let start = |certs: &Path| {
+        Cluster::start(Options { certs: Some(certs.into()), ..options(&dir.path().join("data"), 1) }).unwrap()
+    };
+    let cluster = start(&old);
+    let db = leasehold::Client::builder().tls(old.join("client")).connect(cluster.endpoints()).await.unwrap();
+    for file in ["ca.pem", "cert.pem", "key.pem"] {
+        std::fs::copy(new.join("client").join(file), old.join("client").join(file)).unwrap();
+    }
+    db.timestamp().await.expect("it keeps the files that work");
+    drop(cluster);
+    let _cluster = start(&new);
+    db.timestamp().await.unwrap();
+}
+
+#[test]
+fn a_node_without_tls_is_named_as_the_cause() {
+    let dir = tempfile::tempdir().unwrap();
+    let (certs, cluster) =
+        (issue(dir.path().join("certs")), Cluster::start(options(&dir.path().join("data"), 1)).unwrap());
+    let run = |args: &[&str]| {
+        let mut command = std::process::Command::new(BINARY);
+        command.args(args).args(["--endpoints", &cluster.node(0).address]).env("LEASEHOLD_TLS", certs.join("operator"));
+        command.output().unwrap()
+    };
+    for command in [&["put", "k", "v"][..], &["status"]] {
+        assert!(String::from_utf8(run(command).stderr).unwrap().contains("does not use TLS"));
+        assert!(run(&[command, &["--tls", ""]].concat()).status.success());
+    }
 }
 
 fn https_get(address: &str, config: std::sync::Arc<rustls::ClientConfig>, path: &str) -> String {

@@ -15,10 +15,11 @@ pub async fn start_checkout(db: &Client, seat: &str, buyer: &str) -> Result<Hold
     txn.detach(Duration::from_secs(300)).await
 }
 
+/// After an error, answer with a failure, so that the provider sends the webhook again. The hold is still there.
 pub async fn payment_confirmed(db: &Client, reference: &str) -> Result<&'static str, Error> {
     match async { db.resume(reference.parse()?).await?.commit().await }.await {
         Ok(_) => Ok("bought"),
-        Err(Error::AlreadyResumed | Error::Committed { .. }) => Ok("handled by another request"),
+        Err(Error::Committed { .. }) => Ok("handled by another request"),
         Err(Error::RolledBack(_)) => Ok("too late, so refund the card"),
         Err(error) => Err(error),
     }

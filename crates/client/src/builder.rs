@@ -77,7 +77,7 @@ impl ClientBuilder {
         self
     }
 
-    /// Uses mutual TLS, with a folder that `leasehold certs` wrote. This wins over `LEASEHOLD_TLS`.
+    /// Uses mutual TLS, with a folder that `leasehold certs` wrote. This wins over `LEASEHOLD_TLS`, and an empty path means none.
     pub fn tls(self, dir: impl Into<PathBuf>) -> Self {
         ClientBuilder { tls: Some(dir.into()), ..self }
     }

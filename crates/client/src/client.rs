@@ -3,6 +3,7 @@
 use crate::driver::{Driver, LINGER};
 use crate::pool::Pool;
 use crate::session::{Session, ask};
+use crate::watch::Hubs;
 use crate::{ClientBuilder, HoldHandle, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions};
 use leasehold_coordinator::{Handle, Op, Options};
 use leasehold_proto::{ClusterMap, GroupId, META, Permissions, Reply, Request};
@@ -21,6 +22,7 @@ pub struct Client {
 
 struct Shared {
     pool: Pool,
+    hubs: Hubs,
     settings: ClientBuilder,
 }
 
@@ -43,7 +45,10 @@ impl Client {
     }
 
     pub(crate) fn new(pool: Pool, settings: ClientBuilder) -> Client {
-        Client { permissions: pool.drivers[0].dialer.permissions(), shared: Arc::new(Shared { pool, settings }) }
+        Client {
+            permissions: pool.drivers[0].dialer.permissions(),
+            shared: Arc::new(Shared { pool, hubs: Hubs::default(), settings }),
+        }
     }
 
     /// A clone that may do only this, for a gateway's application. This client's own certificate must have no limits.
@@ -54,6 +59,15 @@ impl Client {
 
     pub(crate) fn pool(&self) -> &Pool {
         &self.shared.pool
+    }
+
+    pub(crate) fn hubs(&self) -> &Hubs {
+        &self.shared.hubs
+    }
+
+    /// With the permissions of the client's own certificate.
+    pub(crate) fn unconfined(&self) -> Client {
+        Client { shared: self.shared.clone(), permissions: self.pool().drivers[0].dialer.permissions() }
     }
 
     pub(crate) fn driver(&self, handle: Handle) -> &Arc<Driver> {
@@ -73,8 +87,9 @@ impl Client {
         Transaction::begin(self, options).await
     }
 
-    /// Takes over a transaction that was detached, in any process. Of several that try, one succeeds and the others get
-    /// [`Error::AlreadyResumed`](crate::Error::AlreadyResumed), or the verdict as an error once there is one.
+    /// Takes over a transaction that was detached, in any process. Unless the result commits, rolls back or detaches, the
+    /// hold is given back, and the handle works again. Meanwhile others get the transient
+    /// [`Error::AlreadyResumed`](crate::Error::AlreadyResumed), and once there is a verdict they get that as an error.
     pub async fn resume(&self, handle: HoldHandle) -> Result<Transaction> {
         self.resume_with(handle, TxnOptions::default()).await
     }

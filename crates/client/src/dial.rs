@@ -9,7 +9,7 @@ use crate::causes::dial_error;
 use crate::socket::Socket;
 use crate::{ClientBuilder, Error, Result};
 use leasehold_net::{Routes, TLS_VARIABLE, Tls, explain, most_telling};
-use leasehold_proto::wire::{self, Hello, Lane, Purpose, STALL};
+use leasehold_proto::wire::{self, Hello, Lane, Purpose, Refusal, STALL};
 use leasehold_proto::{Call, GroupId, Notice, Permissions, Request, Response};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -43,8 +43,12 @@ impl Dialer {
     pub fn new(settings: &ClientBuilder) -> Result<Dialer> {
         let mut routes = Routes::from_env().map_err(|error| Error::Invalid(error.to_string()))?;
         settings.routes.iter().for_each(|(advertised, actual)| routes.insert(advertised, actual));
-        let dir = settings.tls.clone().or(std::env::var_os(TLS_VARIABLE).filter(|dir| !dir.is_empty()).map(Into::into));
-        let tls = dir.map(Tls::load).transpose().map_err(|error| Error::Invalid(error.to_string()))?;
+        let dir = settings.tls.clone().or(std::env::var_os(TLS_VARIABLE).map(Into::into));
+        let tls = dir
+            .filter(|dir| !dir.as_os_str().is_empty())
+            .map(Tls::load)
+            .transpose()
+            .map_err(|error| Error::Invalid(error.to_string()))?;
         Ok(Dialer { routes, tls, purpose: settings.purpose, last_answered: Mutex::default() })
     }
 
@@ -58,7 +62,16 @@ impl Dialer {
             tracing::warn!(%error, "keeping the old TLS files");
         }
         let name = self.routes.resolve(address);
-        self.race(name, lookup_host(name), Hello { purpose: self.purpose, ..hello }).await
+        let race = || self.race(name, lookup_host(name), Hello { purpose: self.purpose, ..hello.clone() });
+        match (race().await, &self.tls) {
+            (Err(error), Some(tls))
+                if matches!(Refusal::of(&error), Some(Refusal::Certificate(_)))
+                    && tls.reload_after_refusal() == Ok(true) =>
+            {
+                race().await
+            }
+            (outcome, _) => outcome,
+        }
     }
 
     async fn race(
@@ -198,7 +211,6 @@ impl Frames {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use leasehold_proto::wire::Refusal;
     use tokio::net::TcpListener;
 
     /// Answers every connection with a hello that carries `refusal`.

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// How long a closing client goes on delivering rollbacks and verdicts. Leases make up for the rest.
@@ -43,6 +43,7 @@ pub(crate) struct Driver {
     /// [`State::stopped`] has grown.
     pub stops: Notify,
     rearm: Notify,
+    feed_news: watch::Sender<()>,
 }
 
 pub(crate) struct State {
@@ -85,7 +86,12 @@ impl Clock {
 }
 
 impl Driver {
-    pub fn start(config: Config, map: Arc<ClusterMap>, dialer: Arc<Dialer>) -> Arc<Driver> {
+    pub fn start(
+        config: Config,
+        map: Arc<ClusterMap>,
+        dialer: Arc<Dialer>,
+        feed_news: watch::Sender<()>,
+    ) -> Arc<Driver> {
         let clock = Clock { origin: BootInstant::now(), shift: 0, frozen: None };
         let state = State {
             coordinator: Coordinator::new(config, map, clock.now()),
@@ -106,6 +112,7 @@ impl Driver {
             runtime: tokio::runtime::Handle::current(),
             stops: Notify::new(),
             rearm: Notify::new(),
+            feed_news,
         });
         driver.runtime.spawn(driver.clone().serve_inbox());
         driver.runtime.spawn(driver.clone().keep_time());
@@ -177,6 +184,7 @@ impl Driver {
                     let result = result.map_err(|error| state.causes.explain(error));
                     wakeups.callers.extend(state.callers.remove(&handle).map(|caller| (caller, result)));
                 }
+                Output::FeedNews => self.feed_news.send_replace(()),
                 Output::Stopped { handle, step } => {
                     state.stopped.insert(handle, step);
                     self.stops.notify_waiters();

@@ -40,6 +40,6 @@ pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, Timestamp, Va
 pub use run::Attempt;
 pub use snapshot::{Page, Pages, Range, Snapshot};
 pub use transaction::{Locking, Transaction, TxnOptions};
-pub use watch::{Since, Watch};
+pub use watch::{Consumer, Since, Stall, Watch, WatchMemory, WatchOptions};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

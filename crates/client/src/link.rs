@@ -52,7 +52,7 @@ impl Link {
             async move {
                 let served = serve(&driver, id, &address, cluster, &outbox).await;
                 let full = served.as_ref().is_err_and(|error| Refusal::of(error) == Some(&Refusal::Full));
-                if full && id.1 != Lane::Bulk && driver.update(|state, _| share_another(state, id)) {
+                if full && driver.update(|state, _| share_another(state, id)) {
                     tokio::time::sleep(SHARING).await;
                     return driver.update(|state, _| drop(state.links.remove(&id)));
                 }
@@ -62,10 +62,7 @@ impl Link {
                         Err(error) => causes.dial_failed(id.0, dial_error(&address, &error)),
                     });
                     state.links.retain(|_, link| !Arc::ptr_eq(&link.outbox, &outbox));
-                    // That lane carries only echoes, which are expected to get stuck.
-                    if id.1 != Lane::Bulk {
-                        state.coordinator.disconnected(now, id.0);
-                    }
+                    state.coordinator.disconnected(now, id.0, id.1);
                 });
             }
         });
@@ -95,8 +92,7 @@ impl Drop for Link {
 /// Has the link send on one that the node has already accepted, if there is any. A client would otherwise lose a node that
 /// it is connected to, as soon as it needs another lane or reactor there.
 fn share_another(state: &mut State, id: LinkId) -> bool {
-    let usable =
-        |(other, link): &(&LinkId, &Link)| other.0 == id.0 && other.1 != Lane::Bulk && link.outbox.lock().connected;
+    let usable = |(other, link): &(&LinkId, &Link)| other.0 == id.0 && link.outbox.lock().connected;
     let Some(shared) = state.links.iter().find(usable).map(|(_, link)| link.outbox.clone()) else { return false };
     let Some(link) = state.links.get_mut(&id) else { return false };
     let own = std::mem::replace(&mut link.outbox, shared);

@@ -7,12 +7,13 @@
 
 use crate::dial::Dialer;
 use crate::driver::Driver;
-use leasehold_coordinator::{Config, Handle};
+use leasehold_coordinator::{Config, Handle, LastCommit};
 use leasehold_proto::ClusterMap;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 const MOST_COORDINATORS: usize = 16;
@@ -25,18 +26,40 @@ const INDEX_SHIFT: u32 = 56;
 
 pub(crate) struct Pool {
     pub drivers: Vec<Arc<Driver>>,
+    /// Changes when a shard says that the change feed has something new.
+    pub feed_news: tokio::sync::watch::Sender<()>,
     /// How many of the first take new transactions.
     in_use: AtomicUsize,
     begun: AtomicU64,
     sampled_at: Mutex<Instant>,
 }
 
+/// One for all of a process's clients of a cluster, such as a gateway's workers.
+fn last_commit(cluster: u64) -> Arc<LastCommit> {
+    static CLUSTERS: Mutex<BTreeMap<u64, Weak<LastCommit>>> = Mutex::new(BTreeMap::new());
+    let mut clusters = CLUSTERS.lock();
+    clusters.retain(|_, shared| shared.strong_count() > 0);
+    let shared = clusters.get(&cluster).and_then(Weak::upgrade).unwrap_or_default();
+    clusters.insert(cluster, Arc::downgrade(&shared));
+    shared
+}
+
 impl Pool {
     pub fn start(config: Config, map: ClusterMap, dialer: Arc<Dialer>) -> Pool {
         let (map, threads) = (Arc::new(map), tokio::runtime::Handle::current().metrics().num_workers());
-        let start = |_| Driver::start(Config { id: rand::random(), ..config }, map.clone(), dialer.clone());
+        let config = Config { last_commit: last_commit(map.cluster), ..config };
+        let feed_news = tokio::sync::watch::Sender::new(());
+        let start = |_| {
+            Driver::start(
+                Config { id: rand::random(), ..config.clone() },
+                map.clone(),
+                dialer.clone(),
+                feed_news.clone(),
+            )
+        };
         Pool {
             drivers: (0..(threads / 2).clamp(1, MOST_COORDINATORS)).map(start).collect(),
+            feed_news,
             in_use: AtomicUsize::new(1),
             begun: AtomicU64::new(0),
             sampled_at: Mutex::new(Instant::now()),

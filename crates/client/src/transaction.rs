@@ -6,7 +6,7 @@ use crate::{
     Client, ClientBuilder, Error, Expect, HoldHandle, Key, Lease, Page, Range, Result, Timestamp, Token, Value,
 };
 use leasehold_coordinator::{Op, Options};
-use leasehold_proto::Txn;
+use leasehold_proto::{Nonce, Txn};
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::time::Duration;
@@ -22,6 +22,7 @@ pub struct TxnOptions {
     lock_wait: Option<Duration>,
     max_hold: Option<Duration>,
     address: Option<SocketAddr>,
+    nonce: Option<Nonce>,
     pinned: bool,
     start_now: bool,
 }
@@ -48,6 +49,12 @@ impl TxnOptions {
         TxnOptions { address: Some(address), ..self }
     }
 
+    /// For a resume that is made for somebody else, who draws `random`. A resume with the same `random` is a repeat and no
+    /// rival: it takes the place of the attempts up to its own.
+    pub fn resume_nonce(self, random: u64, attempt: u32) -> Self {
+        TxnOptions { nonce: Some(Nonce { random, attempt }), ..self }
+    }
+
     /// The start timestamp never moves, so locking a row that changed after it is a conflict.
     pub fn pinned(self) -> Self {
         TxnOptions { pinned: true, ..self }
@@ -64,6 +71,7 @@ impl TxnOptions {
             name: self.name.as_ref().unwrap_or(&settings.name).clone(),
             max_hold_ms: self.max_hold.or(settings.max_hold).map(|max_hold| micros(max_hold) / 1_000),
             address: self.address,
+            nonce: self.nonce,
             pinned: self.pinned,
             ..Options::default()
         }
@@ -71,12 +79,14 @@ impl TxnOptions {
 }
 
 /// Reads see the committed state at [`Transaction::start_ts`], and the transaction's own writes.
-/// Dropping it rolls it back.
+/// Dropping it rolls it back, or gives back the hold that it has resumed.
 pub struct Transaction {
     pub(crate) session: Session,
     lock_wait: Duration,
     /// Why the latest call failed, if it did.
     pub(crate) failure: Option<Error>,
+    /// The handle that it has resumed, and the secret of the next.
+    resumed: Option<(HoldHandle, u128)>,
 }
 
 impl Transaction {
@@ -86,12 +96,13 @@ impl Transaction {
             session.run(Op::StartTs).await?;
         }
         let lock_wait = options.lock_wait.unwrap_or(client.settings().lock_wait);
-        Ok(Transaction { session, lock_wait, failure: None })
+        Ok(Transaction { session, lock_wait, failure: None, resumed: None })
     }
 
     pub(crate) async fn resume(client: &Client, handle: HoldHandle, options: TxnOptions) -> Result<Transaction> {
         let mut txn = Transaction::begin(client, TxnOptions { start_now: false, ..options }).await?;
         txn.session.run(Op::Resume(handle)).await?;
+        txn.resumed = Some((handle, rand::random()));
         Ok(txn)
     }
 
@@ -223,17 +234,35 @@ impl Transaction {
     /// Keeps the locks and the buffered writes for `ttl`, at most 10 min, with no process to renew them. The handle is
     /// for [`Client::resume`]. From then on every call here fails with [`Error::Detached`], and dropping this does nothing.
     ///
-    /// After [`Error::Invalid`] the transaction is as it was. After any other error it may have been rolled back.
+    /// It first locks the rows that are written and not yet held, and fails as a commit would. What it accepts can commit.
+    /// After a refused `ttl` or a wait for a lock the transaction is as it was. After any other error it may have been rolled back.
     pub async fn detach(&mut self, ttl: Duration) -> Result<HoldHandle> {
         self.token().await?;
-        let result = ask!(self.session, Op::Detach { ttl: micros(ttl), secret: rand::random() }, Detached);
+        let secret = self.resumed.map_or_else(rand::random, |(_, secret)| secret);
+        let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait) };
+        let result = ask!(self.session, op, Detached);
+        let result = self.session.client.name_holder(result).await;
         self.note(result)
+    }
+
+    /// For a resumed transaction: the handle that [`Transaction::detach`] will give. If the answer to that is lost, either
+    /// this handle works or the old one does.
+    pub fn next_handle(&self) -> Option<HoldHandle> {
+        self.resumed.map(|(handle, secret)| handle.with_secret(secret))
     }
 
     /// Waits for the verdict. If [`Transaction::commit_in_place`] has sent its request, this may fail with
     /// [`Error::Committed`] or [`Error::Unknown`]. After any other error the transaction never commits.
+    ///
+    /// This also ends a hold that it has resumed. After an error that hold may only have been given back.
     pub async fn rollback(mut self) -> Result<()> {
         self.session.run(Op::Rollback).await.map(drop)
+    }
+
+    /// Does what dropping it does, and waits. A hold that it has resumed is then as it was detached, and its handle works
+    /// again. Any other transaction is rolled back.
+    pub async fn give_back(mut self) -> Result<()> {
+        self.session.run(Op::GiveBack).await.map(drop)
     }
 
     /// A name under which any client can ask for the outcome. Costs a round trip unless a key is locked.
@@ -249,7 +278,8 @@ impl Transaction {
 
     /// The identity that operators see, and its primary shard. Final once a lock call has succeeded.
     pub fn identity(&self) -> Option<Txn> {
-        self.session.status()?.identity
+        let status = self.session.status()?;
+        status.identity.map(|txn| Txn { id: status.hold.unwrap_or(txn.id), ..txn })
     }
 
     /// A lock call or the commit has waited for, been blocked by or skipped another holder.

@@ -1,6 +1,6 @@
 //! What goes into a [`crate::Coordinator`], and what comes out.
 
-use crate::{Error, HoldHandle, Token};
+use crate::{Error, HoldHandle, LastCommit, Token};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use std::sync::Arc;
@@ -21,11 +21,13 @@ pub struct Config {
     pub timeout: Micros,
     /// Acts on a heartbeat's word that a lease is lost. Without it the commit is sent, for the shard to refuse.
     pub check_lease: bool,
+    /// Shared by coordinators of one cluster whose commits are to be in order.
+    pub last_commit: Arc<LastCommit>,
 }
 
 impl Config {
     pub fn new(id: u64) -> Config {
-        Config { id, timeout: 10_000 * MS, check_lease: true }
+        Config { id, timeout: 10_000 * MS, check_lease: true, last_commit: Arc::default() }
     }
 }
 
@@ -46,6 +48,8 @@ pub struct Options {
     pub max_hold_ms: Option<u64>,
     /// Of the application, if it is not this process. Shown to operators.
     pub address: Option<std::net::SocketAddr>,
+    /// For a resume that is made for somebody else, who may repeat it through another coordinator.
+    pub nonce: Option<Nonce>,
     /// Those of the certificate that it runs for, if they are limited.
     pub permissions: Option<Arc<Permissions>>,
 }
@@ -59,6 +63,7 @@ impl Default for Options {
             start_ts: Timestamp::NONE,
             max_hold_ms: None,
             address: None,
+            nonce: None,
             permissions: None,
         }
     }
@@ -119,10 +124,14 @@ pub enum Op {
     /// commits. `wait` is for written keys that others hold.
     Commit { wait: Micros },
     /// [`Answer::Done`] once the verdict is durable. After an error that is safe to retry it never commits either.
+    /// A resumer's ends its hold too, and after an error may only have given that back.
     Rollback,
+    /// Like [`Op::Rollback`], but a resumer leaves its hold as it was detached.
+    GiveBack,
     /// Leaves a transaction that has a record to its primary for `ttl`: [`Answer::Detached`]. `secret` must be random.
-    Detach { ttl: Micros, secret: u128 },
-    /// As its first operation, makes this the detached transaction: [`Answer::Done`].
+    /// `wait` is for written keys that others hold.
+    Detach { ttl: Micros, secret: u128, wait: Micros },
+    /// As its first operation, makes this the hold's resumer: [`Answer::Done`].
     Resume(HoldHandle),
     /// Asks about any transaction: [`Answer::Outcome`].
     Outcome(Token),
@@ -165,6 +174,8 @@ pub enum Output {
     Done { handle: Handle, result: Result<Answer, Error> },
     /// The transaction reached the step given to [`crate::Coordinator::stop_at`], and is frozen.
     Stopped { handle: Handle, step: Step },
+    /// A [`crate::Feed`] that found nothing should ask again.
+    FeedNews,
 }
 
 /// What a coordinator knows of one transaction.
@@ -173,6 +184,8 @@ pub struct Status {
     /// The current identity and its primary, once chosen. They are final after a lock call or
     /// [`Op::Token`] has succeeded.
     pub identity: Option<Txn>,
+    /// The hold that it has resumed.
+    pub hold: Option<TxnId>,
     /// All that the transaction has read is the state at this timestamp.
     pub start_ts: Timestamp,
     pub lease: Lease,

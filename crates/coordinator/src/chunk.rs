@@ -15,7 +15,7 @@ impl Weigh for Key {
 
 impl Weigh for (Key, Expect) {
     fn bytes(&self) -> usize {
-        self.0.len() + if let Expect::Equals(value) = &self.1 { value.len() } else { 0 }
+        self.0.len() + self.1.bytes()
     }
 }
 

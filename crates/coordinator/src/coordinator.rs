@@ -23,6 +23,9 @@ const EPOCH: Micros = 3_600_000 * MS;
 /// to be read, so the operation gets this much longer.
 const STALL: Micros = 500 * MS;
 
+/// By then the first answer has told how old it is. Those that begin together share the message.
+const PIN_CHOSEN: Micros = 50 * MS;
+
 struct Entry {
     txn: Transaction,
     running: Option<Running>,
@@ -203,7 +206,10 @@ impl Coordinator {
             return self.world.router.outputs.push_back(Output::Done { handle, result: Err(Error::clone(error)) });
         }
         entry.deferred = Some(op);
-        self.pin_at = self.pin_at.or(Some(self.world.now() + self.pin_period()));
+        // A timestamp of the application's choosing may be about to leave the window.
+        let is_chosen = std::mem::take(&mut entry.txn.options.start_ts) != Timestamp::NONE;
+        let due = self.world.now() + if is_chosen { PIN_CHOSEN } else { self.pin_period() };
+        self.pin_at = Some(self.pin_at.map_or(due, |at| at.min(due)));
         self.advance(handle);
     }
 
@@ -234,7 +240,7 @@ impl Coordinator {
         self.stop_running(now, handle);
         let Some(entry) = self.entries.get_mut(&handle) else { return drop(self.abandoned.remove(&handle)) };
         if entry.txn.commit_sent() && entry.txn.verdict().is_none() && !entry.txn.unknown {
-            (entry.ended, entry.deferred) = (true, Some(Op::Rollback));
+            (entry.ended, entry.deferred) = (true, Some(Op::GiveBack));
             return self.thaw(now, handle);
         }
         entry.txn.abort(&mut self.world);
@@ -258,6 +264,7 @@ impl Coordinator {
         let txn = &self.entries.get(&handle)?.txn;
         Some(Status {
             identity: txn.identity.as_ref().map(|identity| identity.txn),
+            hold: txn.turn().map(|turn| turn.hold),
             start_ts: txn.start_ts,
             lease: txn.lease(&self.world, self.own_time(now)),
             lease_ms: txn.options.lease_ms,
@@ -274,10 +281,12 @@ impl Coordinator {
             Notice::Leader { group, term, leader } if world.router.has_group(group) => {
                 world.router.hint(from, group, term, leader);
             }
+            Notice::Committed => world.router.outputs.push_back(Output::FeedNews),
             Notice::Wanted { group, txn } => {
                 let Some(handle) = world.heartbeats.find(txn) else { return };
-                if let Some(running) = self.entries.get_mut(&handle).and_then(|entry| entry.running.as_mut()) {
-                    running.wanted(world, group);
+                if let Some(acquire) = self.entries.get_mut(&handle).and_then(|entry| entry.running.as_mut()?.acquire())
+                {
+                    acquire.wanted(world, group);
                     self.advance(handle);
                 }
             }
@@ -293,6 +302,13 @@ impl Coordinator {
 
     fn reply(&mut self, from: NodeId, reply: Reply) {
         let world = &mut self.world;
+        let committed = |verdict: &Verdict| if let Verdict::Committed(at) = *verdict { Some(at) } else { None };
+        let latest = match &reply.response {
+            Response::Decided(verdict) => committed(verdict),
+            Response::Renewed { ended } => ended.iter().filter_map(|(_, verdict)| committed(verdict)).max(),
+            _ => None,
+        };
+        latest.into_iter().for_each(|at| world.config.last_commit.raise(at, reply.issued));
         if let Some((handle, repeated)) = world.router.reply(from, &reply) {
             let Some(entry) = self.entries.get_mut(&handle) else { return };
             if let (true, Some(running)) = (entry.txn.observe(&reply, repeated), &mut entry.running) {
@@ -322,9 +338,9 @@ impl Coordinator {
     }
 
     /// The connection broke, or could not be made.
-    pub fn disconnected(&mut self, now: Micros, node: NodeId) {
+    pub fn disconnected(&mut self, now: Micros, node: NodeId, lane: wire::Lane) {
         self.set_time(now);
-        self.world.router.suspect(node);
+        self.world.router.disconnected(node, lane);
     }
 
     /// While there is a cause, operations fail with it instead of waiting. Their first calls still leave, and so find out
@@ -374,7 +390,7 @@ impl Coordinator {
         match result {
             Some(_) if entry.ended => drop(self.forget(handle)),
             Some(result) => {
-                let result = result.map_err(|error| entry.txn.commit_error().unwrap_or(error));
+                let result = result.map_err(|error| entry.txn.commit_error().unwrap_or(entry.txn.of_hold(error)));
                 world.router.outputs.push_back(Output::Done { handle, result });
             }
             None => {}
@@ -419,10 +435,14 @@ impl Coordinator {
         let (now, period) = (self.world.now(), self.pin_period());
         self.handed_on.retain(|&(.., until)| now < until);
         self.pin_at = (!self.entries.is_empty() || !self.handed_on.is_empty()).then_some(now + period);
-        let old =
-            self.entries.values().map(|entry| &entry.txn).filter(|txn| !txn.frozen && txn.is_old(&self.world, now));
+        let (world, live) = (&self.world, self.entries.values_mut().filter(|entry| !entry.txn.frozen));
+        let old = live.flat_map(|entry| {
+            let (txn, next) = (&entry.txn, entry.running.as_mut().and_then(|it| it.acquire()?.next_start_ts()));
+            let next = next.filter(|&at| world.router.age_of(at) >= world.pin_age());
+            txn.is_old(world, now).then_some(txn.start_ts).into_iter().chain(next).map(|at| (at, &txn.options.name))
+        });
         let handed_on = self.handed_on.iter().map(|(at, name, _)| (*at, name));
-        let held = old.map(|txn| (txn.start_ts, &txn.options.name)).chain(handed_on);
+        let held = old.chain(handed_on);
         let pins = Pins::of(held.map(|(at, name)| (at, self.world.config.id, &**name)));
         if !pins.snapshots.is_empty() {
             self.world.router.open(

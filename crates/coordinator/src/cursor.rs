@@ -1,7 +1,7 @@
 //! A place in the change feed.
 
 use crate::Error;
-use leasehold_proto::{Timestamp, TxnId};
+use leasehold_proto::{FeedPlace, Timestamp, TxnId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
 use std::str::FromStr;
@@ -10,32 +10,37 @@ use std::str::FromStr;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Cursor {
     pub(crate) cluster: u64,
-    pub(crate) at: Timestamp,
-    /// Commits with one timestamp come in the order of their ids. `None` is past them all.
-    pub(crate) txn: Option<TxnId>,
+    pub(crate) place: FeedPlace,
 }
 
 impl Cursor {
     /// Past every commit that a snapshot at `at` shows.
     #[doc(hidden)]
     pub fn after(cluster: u64, at: Timestamp) -> Cursor {
-        Cursor { cluster, at, txn: None }
+        Cursor { cluster, place: FeedPlace::after(at) }
     }
 
     /// Every commit up to this timestamp is behind the cursor.
     pub fn complete_through(self) -> Timestamp {
-        Timestamp(self.at.0.saturating_sub(self.txn.is_some().into()))
+        self.place.complete_through()
     }
 
-    pub(crate) fn is_past(self, at: Timestamp, txn: TxnId) -> bool {
-        (at, txn) <= (self.at, self.txn.unwrap_or(txn))
+    /// Orders the cursors of one cluster.
+    #[doc(hidden)]
+    pub fn place(self) -> FeedPlace {
+        self.place
+    }
+
+    pub(crate) fn place_in(self, cluster: u64) -> Result<FeedPlace, Error> {
+        let foreign = || Error::Invalid(format!("the cursor {self} is from another cluster"));
+        (self.cluster == cluster).then_some(self.place).ok_or_else(foreign)
     }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}.{}", self.cluster, self.at)?;
-        self.txn.map_or(Ok(()), |txn| write!(f, ".{:016x}.{}", txn.coordinator, txn.number))?;
+        write!(f, "{:016x}.{}", self.cluster, self.place.at)?;
+        self.place.txn.map_or(Ok(()), |txn| write!(f, ".{:016x}.{}", txn.coordinator, txn.number))?;
         // A cursor that has lost its end must not pass for another.
         f.write_str(".k")
     }
@@ -54,7 +59,7 @@ impl FromStr for Cursor {
                 }
                 _ => return None,
             };
-            Some(Cursor { cluster: hex(cluster)?, at: Timestamp(at.parse().ok()?), txn })
+            Some(Cursor { cluster: hex(cluster)?, place: FeedPlace { at: Timestamp(at.parse().ok()?), txn } })
         };
         parse().ok_or_else(|| Error::Invalid(format!("{text:?} is not a cursor")))
     }
@@ -79,7 +84,7 @@ mod tests {
     #[test]
     fn a_cursor_reads_back_and_no_beginning_of_one_does() {
         for txn in [None, Some(TxnId { coordinator: 0xc0ffee, number: 77 })] {
-            let cursor = Cursor { cluster: 5, at: Timestamp(1234), txn };
+            let cursor = Cursor { cluster: 5, place: FeedPlace { at: Timestamp(1234), txn } };
             let text = cursor.to_string();
             assert_eq!(format!("{text}\r\n").parse(), Ok(cursor));
             assert!((0..text.len()).all(|length| text[..length].parse::<Cursor>().is_err()));

@@ -46,8 +46,8 @@ pub enum Error {
     /// The transaction has been detached, and is no longer this owner's.
     #[error("the transaction has been detached, and only its handle can resume it")]
     Detached,
-    /// Another has resumed the transaction, and may yet commit it. Or the handle is not that of its latest detach.
-    #[error("the handle has been resumed already, or is not the transaction's")]
+    /// Another has resumed the hold, and may yet commit it or give it back. Try again later.
+    #[error("the hold has been resumed by another, which may yet commit it or give it back: try again later")]
     AlreadyResumed,
     /// The call came after the transaction's commit, which took effect.
     #[error("the transaction has already committed")]
@@ -76,11 +76,7 @@ impl Error {
         // A question about a token can be refused, and that says nothing of its transaction.
         let unanswered =
             matches!(self, Error::ForeignToken { .. } | Error::TooOld | Error::Forbidden(_) | Error::Incompatible(_));
-        !unanswered
-            && !matches!(
-                self,
-                Error::Unknown { .. } | Error::Committed { .. } | Error::Detached | Error::AlreadyResumed
-            )
+        !unanswered && !matches!(self, Error::Unknown { .. } | Error::Committed { .. } | Error::Detached)
     }
 
     /// Running the transaction again is safe, and may well succeed.
@@ -91,9 +87,17 @@ impl Error {
                 Error::Conflict { .. }
                     | Error::Deadlock
                     | Error::RolledBack(_)
+                    | Error::AlreadyResumed
                     | Error::Overloaded
                     | Error::Unavailable(_)
             )
+    }
+
+    /// What a resumer is told when it has ended and its hold may not have.
+    pub fn given_back() -> Error {
+        Error::Unavailable(
+            "this resume has ended without a commit, but the hold may still be there: resume it again".into(),
+        )
     }
 
     /// Who was in the way of a lock, if that is known.
@@ -147,6 +151,7 @@ fn explain(reason: AbortReason) -> &'static str {
         AbortReason::Conflict => "a row that it wrote had changed",
         AbortReason::Aborted => "an operator aborted it",
         AbortReason::MaxHold => "it was open for longer than its max_hold",
+        AbortReason::Detached => "it was detached again",
         AbortReason::Blocked => "a row that it wrote was locked",
     }
 }

@@ -7,7 +7,7 @@
 //! Each shard gets one message per interval, however many transactions it lists. The message echoes the
 //! shard's last reading, and a lease counts from no later than one interval after that.
 //!
-//! While calls flow to the leader, the heartbeat is piggybacked on one, which saves its packet and two bare
+//! While calls flow, to the leader or through a follower, the heartbeat is piggybacked on one, which saves its packet and two bare
 //! acknowledgements. If that is not answered in half an interval, it is repeated on the heartbeats' own lane, and stays
 //! there for a while. So work that is stuck costs a lease nothing.
 //!
@@ -18,8 +18,11 @@
 //!
 //! A transaction that is run for somebody else is renewed only up to that one's last sign of life. So its
 //! lease ends at the same time whether or not this coordinator outlives it.
+//!
+//! A transaction that has been open for most of a lease is *named* in the same way at its other shards, up to its last
+//! renewal. They then need not ask its primary whether it lives.
 
-use crate::router::{Reading, Router};
+use crate::router::{Reading, Router, Target};
 use crate::{Handle, MS, Micros};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::wire::Lane;
@@ -29,10 +32,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// Replies are matched to this many of the latest heartbeats.
 const REMEMBERED: usize = 8;
-
-/// A node refuses a frame that holds too many items, so a longer list takes several messages. It counts as
-/// renewed once all of them have been.
-const LISTED_IN_MESSAGE: usize = 50_000;
 
 /// How long heartbeats keep to their own lane, once one could not wait.
 const OWN_LANE: Micros = 10_000 * MS;
@@ -46,12 +45,16 @@ pub(crate) fn interval(lease_ms: u32) -> Micros {
 
 struct Member {
     handle: Handle,
+    lease_ms: u32,
     interval: Micros,
     /// Its lease counts from here at the earliest.
     since: Micros,
     /// Until then it is too young to list, so short transactions send nothing.
     listed_from: Micros,
     owner: Option<Owner>,
+    /// The other shards at which it is not being named yet.
+    unnamed_at: Vec<GroupId>,
+    named_from: Micros,
 }
 
 /// Somebody else, for whom a transaction is run.
@@ -75,6 +78,8 @@ struct Beat {
 #[derive(Default)]
 struct Shard {
     members: FxHashMap<TxnId, Member>,
+    /// Other shards' members that are named here. Some may have left.
+    guests: Vec<Txn>,
     due: Option<Micros>,
     /// As of its last heartbeat.
     interval: Micros,
@@ -89,27 +94,36 @@ struct Shard {
 }
 
 impl Shard {
-    /// The messages that list its members: none if all are too young.
-    fn list(&mut self, coordinator: u64, now: Micros, reading: Reading) -> Vec<Heartbeat> {
-        let mut listed = self.members.iter_mut().filter(|(_, member)| member.listed_from <= now).peekable();
+    /// The messages that list its members: none if all are too young. They count as renewed once all of them have been.
+    /// `guests` has the time from which each one's lease counts.
+    fn list(
+        &mut self,
+        coordinator: u64,
+        now: Micros,
+        reading: Reading,
+        guests: Vec<(TxnId, Micros)>,
+    ) -> Vec<Heartbeat> {
+        let members = self.members.iter_mut().filter(|(_, member)| member.listed_from <= now).map(|(&txn, member)| {
+            let alive_at = member.owner.as_mut().map(|owner| {
+                owner.told = owner.told.max(owner.alive_at);
+                owner.alive_at
+            });
+            (txn, alive_at)
+        });
+        let mut listed = members.chain(guests.into_iter().map(|(txn, from)| (txn, Some(from)))).peekable();
         let mut beats = Vec::new();
         while listed.peek().is_some() {
-            let (mut numbers, mut capped, mut resumed) =
-                (Vec::new(), BTreeMap::<LeaseTime, Vec<u64>>::new(), Vec::new());
-            for (&txn, member) in listed.by_ref().take(LISTED_IN_MESSAGE) {
-                let cap = member.owner.as_mut().map(|owner| {
-                    owner.told = owner.told.max(owner.alive_at);
-                    let clock = reading.clock.saturating_add(owner.alive_at / MS).saturating_sub(reading.heard_at / MS);
-                    clock.saturating_add(SIGN_MS - 1) / SIGN_MS * SIGN_MS
-                });
-                match cap {
-                    _ if txn.coordinator != coordinator => resumed.push((cap.unwrap_or(LeaseTime::MAX), txn)),
+            let (mut numbers, mut capped) = (Vec::new(), BTreeMap::<LeaseTime, Vec<u64>>::new());
+            for (txn, alive_at) in listed.by_ref().take(limits::MAX_ITEMS) {
+                let clock =
+                    alive_at.map(|at| reading.clock.saturating_add(at / MS).saturating_sub(reading.heard_at / MS));
+                match clock.map(|clock| clock.saturating_add(SIGN_MS - 1) / SIGN_MS * SIGN_MS) {
                     Some(cap) => capped.entry(cap).or_default().push(txn.number),
                     None => numbers.push(txn.number),
                 }
             }
             let capped = Vec::from_iter(capped);
-            beats.push(Heartbeat { coordinator, reading: reading.clock, numbers, capped, resumed });
+            beats.push(Heartbeat { coordinator, reading: reading.clock, numbers, capped });
         }
         beats
     }
@@ -133,8 +147,50 @@ impl Heartbeats {
         let shard = &mut self.shards[txn.primary as usize];
         let listed_from = now.max(since + interval / 2);
         let owner = alive_at.map(|alive_at| Owner { alive_at, told: since });
-        shard.members.insert(txn.id, Member { handle, interval, since, listed_from, owner });
+        // Its shards ask a second before the lease ends, and naming begins with the next heartbeat but one.
+        let named_from = since + (Micros::from(txn.lease_ms) * MS).saturating_sub(1_000 * MS + interval * 5 / 2);
+        let unnamed_at = Vec::new();
+        shard.members.insert(
+            txn.id,
+            Member { handle, lease_ms: txn.lease_ms, interval, since, listed_from, owner, named_from, unnamed_at },
+        );
         self.beat_by(txn.primary, now.max(since + interval));
+    }
+
+    /// The transaction may have something on that shard too.
+    pub fn visit(&mut self, txn: Txn, shard: GroupId) {
+        if let Some(member) = self.shards[txn.primary as usize].members.get_mut(&txn.id) {
+            member.unnamed_at.push(shard);
+        }
+    }
+
+    /// Has the shard's old members named at their other shards.
+    fn start_naming(&mut self, primary: GroupId, now: Micros) {
+        let members = self.shards[primary as usize].members.iter_mut().filter(|(_, member)| member.named_from <= now);
+        let guests = members.flat_map(|(&id, Member { unnamed_at, lease_ms, .. })| {
+            let txn = Txn { id, primary, lease_ms: *lease_ms };
+            std::mem::take(unnamed_at).into_iter().map(move |shard| (shard, txn))
+        });
+        for (shard, txn) in Vec::from_iter(guests) {
+            self.shards[shard as usize].guests.push(txn);
+            if self.shards[shard as usize].due.is_none() {
+                self.beat_by(shard, now + interval(txn.lease_ms));
+            }
+        }
+    }
+
+    /// The shard's guests whose leases are being renewed, each with the time from which that counts, and their interval.
+    fn live_guests(&mut self, group: GroupId, now: Micros) -> (Vec<(TxnId, Micros)>, Option<Micros>) {
+        let (mut guests, mut live) = (std::mem::take(&mut self.shards[group as usize].guests), Vec::new());
+        guests.retain(|&txn| {
+            let Some(from) = self.counts_from(txn) else { return false };
+            // A clock that is slow must not make much of a renewal that is long ago.
+            live.extend((now < from + interval(txn.lease_ms) * 5 / 2).then_some((txn.id, from)));
+            true
+        });
+        let interval = guests.iter().map(|txn| interval(txn.lease_ms)).min();
+        self.shards[group as usize].guests = guests;
+        (live, interval)
     }
 
     fn beat_by(&mut self, group: GroupId, due: Micros) {
@@ -208,9 +264,11 @@ impl Heartbeats {
     }
 
     fn beat(&mut self, router: &mut Router, group: GroupId) {
+        self.start_naming(group, router.now);
+        let (guests, interval) = self.live_guests(group, router.now);
         let (now, shard) = (router.now, &mut self.shards[group as usize]);
         shard.repeat_at = None;
-        let Some(interval) = shard.members.values().map(|member| member.interval).min() else {
+        let Some(interval) = shard.members.values().map(|member| member.interval).chain(interval).min() else {
             shard.unanswered.clear();
             shard.silent = false;
             shard.due = None;
@@ -218,15 +276,15 @@ impl Heartbeats {
         };
         (shard.due, shard.interval) = (Some(now + interval), interval);
         let reading = router.reading(group);
-        let beats = shard.list(self.coordinator, now, reading);
+        let beats = shard.list(self.coordinator, now, reading, guests);
         if beats.is_empty() {
             shard.unanswered.clear();
             shard.silent = false;
             return;
         }
 
-        let nodes = match router.path(group) {
-            Some((node, _)) if !shard.silent => vec![node],
+        let nodes = match router.heartbeat_way(group) {
+            Some(node) if !shard.silent => vec![node],
             _ => {
                 router.look_elsewhere(group);
                 router.map.replicas(group).to_vec()
@@ -275,7 +333,7 @@ impl Heartbeats {
                 shard.renewed = beat;
             }
         } else if !beat.to_all {
-            router.search(reply.group);
+            router.search(Target::Leader(reply.group));
         }
         if !stale || !latest {
             return;
@@ -289,5 +347,37 @@ impl Heartbeats {
             self.beat(router, reply.group);
             self.plan();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Output;
+    use std::sync::Arc;
+
+    #[test]
+    fn a_node_takes_the_heartbeats_of_any_number_of_transactions() {
+        let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 600_000).unwrap();
+        let (mut router, mut heartbeats) = (Router::new(Arc::new(map), 1, 1_000 * MS), Heartbeats::new(1, 1));
+        for number in 0..100_000 {
+            let id = TxnId { coordinator: 1, number: u64::MAX - number };
+            heartbeats.join(
+                router.now,
+                Handle(number),
+                Txn { id, primary: 0, lease_ms: 5_000 },
+                0,
+                Some(number * SIGN_MS * MS),
+            );
+        }
+        heartbeats.tick(&mut router);
+        let listed = router.outputs.iter().map(|output| {
+            let Output::Send { call, .. } = output else { panic!("{output:?}") };
+            let mut frame = Vec::new();
+            wire::encode(call, &mut frame);
+            let (call, _) = frames::decode::<Call>(&frame, frames::Size::CALL).unwrap().unwrap();
+            if let Request::Heartbeat(beat) = call.request { beat.listed().count() } else { 0 }
+        });
+        assert_eq!(listed.sum::<usize>(), 100_000);
     }
 }

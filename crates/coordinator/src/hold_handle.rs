@@ -14,10 +14,24 @@ pub struct HoldHandle {
     pub(crate) secret: u128,
 }
 
+impl HoldHandle {
+    /// The handle that the same hold has after a detach with this secret.
+    #[doc(hidden)]
+    pub fn with_secret(self, secret: u128) -> HoldHandle {
+        HoldHandle { secret, ..self }
+    }
+}
+
+/// A checksum comes first. A verdict keeps no secret, so a damaged handle would otherwise be told that its hold has committed.
 impl fmt::Display for HoldHandle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}-{}-{}-{:032x}", self.cluster, self.txn, self.primary, self.secret)
+        let text = format!("{:016x}-{}-{}-{:032x}", self.cluster, self.txn, self.primary, self.secret);
+        write!(f, "{}_{text}", checksum(&text))
     }
+}
+
+fn checksum(text: &str) -> String {
+    format!("{:08x}", xxhash_rust::xxh3::xxh3_64(text.as_bytes()) as u32)
 }
 
 /// Leaves the secret out, since this ends up in logs.
@@ -31,11 +45,14 @@ impl FromStr for HoldHandle {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<HoldHandle, Error> {
-        parse(text.trim()).ok_or_else(|| Error::Invalid("that is not a whole handle from `detach`".into()))
+        parse(text.trim())
+            .ok_or_else(|| Error::Invalid("that is not a whole and undamaged handle from `detach`".into()))
     }
 }
 
 fn parse(text: &str) -> Option<HoldHandle> {
+    // Release 0.2.0 wrote no checksum.
+    let text = text.split_once('_').map_or(Some(text), |(sum, text)| (sum == checksum(text)).then_some(text))?;
     let (cluster, rest) = text.split_once('-')?;
     let (rest, secret) = rest.rsplit_once('-').filter(|(_, secret)| secret.len() == 32)?;
     let (txn, primary) = rest.rsplit_once('-')?;
@@ -48,10 +65,12 @@ fn parse(text: &str) -> Option<HoldHandle> {
 }
 
 #[test]
-fn a_handle_parses_back_and_a_cut_one_does_not() {
+fn a_handle_parses_back_and_a_cut_or_changed_one_does_not() {
     let handle = HoldHandle { cluster: 9, txn: TxnId { coordinator: 0xab, number: 7 }, primary: 3, secret: 0xfeed };
     let text = handle.to_string();
     assert_eq!(format!("{text}\n").parse(), Ok(handle));
     assert!((0..text.len()).all(|cut| text[..cut].parse::<HoldHandle>().is_err()));
+    assert!(text.replace("feed", "feef").parse::<HoldHandle>().is_err());
+    assert_eq!("0000000000000009-00000000000000ab-7-3-0000000000000000000000000000feed".parse(), Ok(handle));
     assert!(!format!("{handle:?}").contains("feed"));
 }

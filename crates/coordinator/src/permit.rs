@@ -9,7 +9,7 @@ use leasehold_proto::{Forbidden, Permissions};
 pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden> {
     match op {
         // Each write was judged as it was buffered.
-        Op::StartTs | Op::Commit { wait: _ } | Op::Rollback => Ok(()),
+        Op::StartTs | Op::Commit { wait: _ } | Op::Rollback | Op::GiveBack => Ok(()),
         Op::Get(keys) => keys.iter().try_for_each(|key| permissions.read(key)),
         Op::Scan { start, end, limit: _ } | Op::Page { start, end, limit: _ } => {
             permissions.read_range(start, end.as_deref())
@@ -19,9 +19,9 @@ pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden>
         }
         Op::Take { key, amount: _, wait: _ } => permissions.write([key]),
         Op::Resume(handle) => permissions.act(handle.txn, []),
-        Op::Token | Op::Detach { ttl: _, secret: _ } => permissions.write([]),
-        Op::Outcome(token) if token.opened => permissions.observe(token.txn),
-        Op::Outcome(token) | Op::Settle(token) => permissions.act(token.txn, []),
+        Op::Token | Op::Detach { ttl: _, secret: _, wait: _ } => permissions.write([]),
+        Op::Outcome(token) if token.opened => token.txns().try_for_each(|txn| permissions.observe(txn)),
+        Op::Outcome(token) | Op::Settle(token) => token.txns().try_for_each(|txn| permissions.act(txn, [])),
         Op::Raw { request, group: _ } => permissions.check(request),
     }
 }

@@ -16,10 +16,21 @@ pub struct Token {
     /// The record was once durable. If not, the commit request may still be on its way, and only
     /// a rollback can settle the outcome.
     pub opened: bool,
+    /// The hold that the transaction has resumed. If it detaches that again, the outcome is the hold's.
+    pub hold: Option<TxnId>,
+}
+
+impl Token {
+    pub(crate) fn txns(&self) -> impl Iterator<Item = TxnId> {
+        self.hold.into_iter().chain([self.txn])
+    }
 }
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(hold) = self.hold {
+            write!(f, "{hold}_")?;
+        }
         if let Some(cluster) = self.cluster {
             write!(f, "{cluster:016x}-")?;
         }
@@ -36,6 +47,10 @@ impl FromStr for Token {
 }
 
 fn parse(text: &str) -> Option<Token> {
+    let (hold, text) = match text.split_once('_') {
+        Some((hold, text)) => (Some(TxnId::parse(hold)?), text),
+        None => (None, text),
+    };
     let fields: Vec<_> = text.split('-').collect();
     let (cluster, &[coordinator, number, primary, start_ts, kind @ ("r" | "s")]) = fields.split_last_chunk()? else {
         return None;
@@ -50,6 +65,7 @@ fn parse(text: &str) -> Option<Token> {
         primary: primary.parse().ok()?,
         start_ts: Timestamp(start_ts.parse().ok()?),
         opened: kind == "r",
+        hold,
     })
 }
 
@@ -59,9 +75,10 @@ mod tests {
 
     #[test]
     fn a_token_parses_back_and_a_cut_one_does_not() {
-        for (cluster, opened) in [(Some(9), true), (Some(u64::MAX), false), (None, true)] {
+        for (cluster, opened, resumes) in [(Some(9), true, true), (Some(u64::MAX), false, false), (None, true, false)] {
             let txn = TxnId { coordinator: 0xab, number: 7 };
-            let token = Token { cluster, txn, primary: 3, start_ts: Timestamp(1 << 50), opened };
+            let hold = resumes.then_some(TxnId { coordinator: 0xcd, number: 5 });
+            let token = Token { cluster, txn, primary: 3, start_ts: Timestamp(1 << 50), opened, hold };
             let text = token.to_string();
             assert_eq!(text.parse(), Ok(token));
             assert!((0..text.len()).all(|cut| text[..cut].parse::<Token>().is_err()));

@@ -3,8 +3,8 @@
 use crate::contention::Contention;
 use crate::heartbeats::Heartbeats;
 use crate::router::Router;
-use crate::{Config, Micros, Options};
-use leasehold_proto::{GroupId, TxnId};
+use crate::{Config, MS, Micros, Options};
+use leasehold_proto::{GroupId, Timestamp, TxnId};
 
 pub(crate) struct World {
     pub config: Config,
@@ -29,6 +29,17 @@ impl World {
 
     pub fn shard_of(&self, key: &[u8]) -> GroupId {
         self.router.map.shard_of(key)
+    }
+
+    /// A snapshot is pinned once it has used up a quarter of the history window.
+    pub fn pin_age(&self) -> Micros {
+        (self.router.map.history_ms / 4).saturating_mul(MS)
+    }
+
+    /// Above the client's last commit, and every timestamp of the oracle's that the coordinator has heard of.
+    pub fn commit_floor(&mut self) -> Timestamp {
+        let (last, issued) = self.config.last_commit.get();
+        Timestamp(last.max(self.router.hear_issued(issued)).0 + 1)
     }
 
     /// When an operation that has just made progress gives up.

@@ -25,10 +25,11 @@ fn commit(late: impl Fn(&Request) -> Option<Response>) -> Result<Answer, Error> 
                     continue;
                 }
                 Output::Done { result, .. } => return result,
-                Output::Stopped { .. } => unreachable!(),
+                Output::Stopped { .. } | Output::FeedNews => unreachable!(),
             };
             let response = match request {
                 Request::Probe => Some(Response::Leader { leader: Some(node), epoch: 1 }),
+                Request::Check { calls } => Some(Response::Missing { calls, in_line: Vec::new(), epoch: 1 }),
                 Request::Lock(Lock { open: Some(_), .. }) => {
                     let rows = vec![GrantedRow { index: 0, value: Found::Absent }];
                     Some(Response::Granted(Granted {
@@ -44,7 +45,10 @@ fn commit(late: impl Fn(&Request) -> Option<Response>) -> Result<Answer, Error> 
                 request => late(&request),
             };
             if let Some(response) = response {
-                let reply = Reply { id, group, term: 1, clock: 1 + now / 1000, issued: Issued::default(), response };
+                let is_local = matches!(response, Response::Leader { .. } | Response::Noted);
+                let ways = (!is_local).then(|| Ways::straight_to(node));
+                let reply =
+                    Reply { id, group, term: 1, clock: 1 + now / 1000, issued: Issued::default(), ways, response };
                 coordinator.receive(now, node, Notice::Reply(reply));
             }
         }

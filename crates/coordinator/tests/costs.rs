@@ -36,7 +36,7 @@ impl Rig {
                     self.unread.push((node, call));
                 }
                 Output::Done { result, .. } => self.done = Some(result),
-                Output::Stopped { .. } => unreachable!(),
+                Output::Stopped { .. } | Output::FeedNews => unreachable!(),
             }
         }
     }
@@ -57,6 +57,8 @@ impl Rig {
         for (node, Call { id, group, request, .. }) in calls {
             let response = match request {
                 Request::Probe => Response::Leader { leader: Some(leader), epoch: 1 },
+                Request::Reserve { .. } => Response::Reserved,
+                Request::Check { .. } => Response::Missing { calls: Vec::new(), in_line: Vec::new(), epoch: 1 },
                 Request::Heartbeat(_) if node == leader => Response::Renewed { ended: Vec::new() },
                 Request::Heartbeat(_) => Response::Noted,
                 Request::Lock(lock) => {
@@ -76,7 +78,10 @@ impl Rig {
                 }
                 _ => Response::Done,
             };
-            let reply = Reply { id, group, term: 1, clock: 1 + self.now / 1_000, issued: Issued::default(), response };
+            let is_local = matches!(response, Response::Leader { .. } | Response::Noted);
+            let ways = (!is_local).then(|| Ways::straight_to(leader));
+            let reply =
+                Reply { id, group, term: 1, clock: 1 + self.now / 1_000, issued: Issued::default(), ways, response };
             self.coordinator.receive(self.now, node, Notice::Reply(reply));
         }
         self.collect();
@@ -133,6 +138,7 @@ fn a_shard_that_wakes_finds_only_heartbeats_and_gets_one_more() {
     let mut rig = Rig::new();
     let txn = rig.begin();
     rig.lock(txn, 0..1).unwrap();
+    rig.answer();
     rig.wait(3 * SECOND + SECOND / 10);
     assert_eq!((rig.unread.len(), rig.unread_heartbeats().len()), (1 + 3 + 3, 1 + 3 + 3));
     rig.answer();
@@ -162,7 +168,7 @@ fn a_lease_for_somebody_else_follows_their_signs_of_life() {
 fn a_heartbeat_in_parts_counts_only_once_every_part_is_answered() {
     let mut rig = Rig::new();
     rig.value = Value::new();
-    let txns: Vec<_> = (0..60_000).map(|_| rig.begin()).collect();
+    let txns: Vec<_> = (0..MAX_ITEMS * 6 / 5).map(|_| rig.begin()).collect();
     txns.iter().for_each(|&txn| rig.lock(txn, 0..1).unwrap());
     let held = |rig: &Rig| {
         txns.iter().filter(|&&txn| rig.coordinator.status(rig.now, txn).unwrap().lease == Lease::Held).count()

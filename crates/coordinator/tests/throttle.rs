@@ -63,7 +63,7 @@ impl Rig {
                         tally.refused += u32::from(result == Err(Error::Overloaded));
                         self.coordinator.end(self.now, handle);
                     }
-                    Output::Stopped { .. } => unreachable!(),
+                    Output::Stopped { .. } | Output::FeedNews => unreachable!(),
                 }
             }
         }
@@ -78,6 +78,10 @@ impl Rig {
             room -= u32::from(matches!(request, Request::Lock(_)));
             let response = match request {
                 Request::Probe => Response::Leader { leader: Some(leader), epoch: 1 },
+                Request::Check { .. } if self.held => {
+                    Response::Missing { calls: Vec::new(), in_line: Vec::new(), epoch: 1 }
+                }
+                Request::Check { calls } => Response::Missing { calls, in_line: Vec::new(), epoch: 1 },
                 Request::Heartbeat(_) => Response::Renewed { ended: Vec::new() },
                 Request::Lock(lock) if self.shed.refuses(Priority::of(lock.txn.id)) => Response::Overloaded,
                 Request::Lock(_) if self.held => Response::Queued { start_ts },
@@ -95,7 +99,10 @@ impl Rig {
                 _ => Response::Done,
             };
             tally.refused_by_shard += u32::from(response == Response::Overloaded);
-            let reply = Reply { id, group, term: 1, clock: 1 + self.now / MS, issued: Issued::default(), response };
+            let is_local = matches!(response, Response::Leader { .. } | Response::Noted);
+            let ways = (!is_local).then(|| Ways::straight_to(leader));
+            let reply =
+                Reply { id, group, term: 1, clock: 1 + self.now / MS, issued: Issued::default(), ways, response };
             self.coordinator.receive(self.now, node, Notice::Reply(reply));
         }
     }

@@ -43,6 +43,8 @@ pub struct Context<'a> {
     pub map: &'a ClusterMap,
     /// The new transactions and reads to refuse: all of them, if the node is past one of its bounds.
     pub shed: Shed,
+    /// The size at which a read ends its answer.
+    pub page_bytes: usize,
     /// The oracle is known to have issued this.
     pub issued: Timestamp,
     /// An operator has accepted that entries from before this term may be lost. Usually zero.
@@ -52,47 +54,17 @@ pub struct Context<'a> {
 /// From one group's leader to another's. May be lost, repeated or late.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GroupMessage {
-    /// To a primary: send `from` these transactions' verdicts, now or once they have them.
-    Watch {
+    Question(crate::shard::Question),
+    Answer {
         from: GroupId,
-        txns: Vec<TxnId>,
-        route: Route,
-    },
-    /// Each with the values that its commit carried for the receiver.
-    Verdicts(Vec<(TxnId, Verdict, Vec<Mutation>)>),
-    /// To a primary: all that the transaction writes on shard `from` is durable, with this floor. `None` if it was refused.
-    Prewritten {
-        from: GroupId,
-        txn: TxnId,
-        min_commit: Option<Timestamp>,
-    },
-    /// From a primary that keeps carried values: which of these transactions have had their verdict here?
-    AskResolved {
-        from: GroupId,
-        txns: Vec<TxnId>,
-        route: Route,
-    },
-    Resolved {
-        from: GroupId,
-        txns: Vec<TxnId>,
-    },
-    /// To a primary, for a reader: send the verdicts, or promise that these will commit above `at`.
-    PushMinCommit {
-        from: GroupId,
-        /// Each with whether to demote its votes too.
-        txns: Vec<(TxnId, bool)>,
-        at: Timestamp,
-        route: Route,
-    },
-    CommitsAbove {
-        txns: Vec<(TxnId, Undecided)>,
-        at: Timestamp,
+        txns: Vec<(TxnId, crate::shard::Status)>,
     },
     /// To the meta group: the history that shard `from` needs, and the old transactions of other primaries that have locks there.
     Pins {
         from: GroupId,
         pins: Pins,
         unresolved: Vec<Txn>,
+        safe_point: Timestamp,
     },
     /// To the meta group: issue only timestamps above this from now on.
     AdvanceOracle(Timestamp),
@@ -112,15 +84,6 @@ pub enum GroupMessage {
     Probes(Vec<crate::shard::Probe>),
 }
 
-/// What a primary knows of a transaction that has no verdict.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Undecided {
-    Open,
-    /// Open, and its votes are plain locks.
-    Demoted,
-    NoRecord,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Route {
     /// To the node believed to lead the group.
@@ -135,6 +98,8 @@ pub enum Route {
 pub enum Output {
     /// The node adds the term and the lease clock.
     Reply(ReplyTo, Response),
+    /// This call will get no answer. A coordinator that still wants one finds that out, and repeats it.
+    Dropped(ReplyTo),
     Notice(Caller, Notice),
     Group(GroupId, Route, GroupMessage),
     /// For the operator's log: the primary has rolled back a transaction that did not ask for it.
@@ -162,6 +127,8 @@ pub struct Batch {
     pub oracle_ticket: Option<u64>,
     /// There is more to do, so flush again without waiting for input.
     pub more: bool,
+    /// Some of that, such as reading and expiry, need not wait while the next entry fills.
+    pub more_now: bool,
 }
 
 /// A machine's state at one moment. Its bytes are made a piece at a time, when asked for, and on any thread.
@@ -217,6 +184,11 @@ pub trait Machine: Send {
 
     /// Any request but `Map`, `Timestamp`, `Probe` and those for the node itself.
     fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result<(), StoreError>;
+
+    /// Whether it is a waiter's repeat, or the first to want a held row. No backlog may keep those out of line.
+    fn is_part_of_handoff(&self, _request: &Request) -> bool {
+        false
+    }
 
     /// A heartbeat that some replica received at `arrived` on its lease clock.
     fn heartbeat(&mut self, cx: &Context, from: ReplyTo, beat: Heartbeat, arrived: LeaseTime)

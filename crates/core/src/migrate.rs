@@ -6,9 +6,9 @@
 use crate::format;
 use crate::retention::Retention;
 use crate::rows::StoreError;
-use crate::shard::effect::{self, Change, Effect, Record, Target, Write};
-use crate::shard::state::State;
-use crate::shard::versions::Puts;
+use crate::shard::mvcc::versions::Puts;
+use crate::shard::table::effect::{self, Change, Effect, Record, Target, Write};
+use crate::shard::table::state::State;
 use leasehold_proto::*;
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -108,6 +108,12 @@ pub fn shard_checkpoint(mut state: State, mut body: &[u8]) -> Result<State, Stor
     }
     state.header.change_log.since = state.header.high;
     Ok(state)
+}
+
+/// In release 0.2.0 a resumer took the hold itself over. No client of this release can renew that, so it expires.
+pub fn resume(record: &mut Record, resumer: TxnId, address: Option<std::net::SocketAddr>) {
+    record.detached.get_or_insert_default().taken_by = Some(resumer);
+    record.address = address;
 }
 
 fn apply(state: &mut State, effect: EffectV1, puts: &mut Puts) {

@@ -1,5 +1,6 @@
 //! One parser for each kind of value that a command takes, so that what one command accepts, all do.
 
+pub mod json;
 pub mod spelling;
 
 use clap::builder::{PossibleValue, StringValueParser, TypedValueParser};
@@ -10,6 +11,11 @@ use std::str::FromStr;
 use std::time::Duration;
 
 pub use leasehold_net::parse_address as address;
+
+/// A path that may be empty, which means none. That way a flag can override a variable.
+pub fn optional_path() -> impl TypedValueParser<Value = std::path::PathBuf> {
+    clap::builder::OsStringValueParser::new().map(Into::into)
+}
 
 /// What one use of a list's flag gave. The flag may be repeated, so its field is a `Vec` of these.
 pub type List<T> = Vec<T>;

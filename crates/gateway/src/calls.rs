@@ -63,7 +63,7 @@ pub async fn execute(db: &Client, txn: &mut Transaction, call: Call, outbox: &Ou
         Call::StartTs(_) => Kind::StartTs(txn.take_start_ts().await?.0).into(),
         Call::Token(_) => Response { token: txn.token().await?.to_string(), ..Kind::Done(Empty {}).into() },
         Call::Commit(_) => Kind::Committed(Committed { timestamp: txn.commit_in_place().await?.0 }).into(),
-        Call::Rollback(_) => unreachable!("a rollback takes the transaction, so its owner runs it"),
+        Call::Rollback(_) | Call::GiveBack(_) => unreachable!("a rollback takes the transaction, so its owner runs it"),
     })
 }
 

@@ -4,7 +4,7 @@ use crate::api::gateway_server::SERVICE_NAME;
 use crate::metrics::Metrics;
 use crate::worker::{Shared, Worker};
 use anyhow::{Context, Result, ensure};
-use leasehold::Client;
+use leasehold::{Client, WatchMemory};
 use leasehold_flags::{self as flags, List};
 use leasehold_proto::wire::Purpose;
 use leasehold_server::{http, logging, security};
@@ -34,7 +34,8 @@ pub struct Args {
     /// Threads, each with its share of the connections [default: the cores, up to 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
-    /// Memory for writes that wait for their commits. Past it, transactions that write are refused
+    /// Memory for writes that wait for their commits. Past it, transactions that write are refused. Watches share
+    /// a quarter as much
     #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = flags::size(flags::MIB, 1..=1 << 24))]
     pub memory_mib: u64,
     /// How long open transactions may go on after SIGTERM
@@ -74,6 +75,7 @@ async fn serve(args: Args) -> Result<()> {
         tls: tls.clone(),
         metrics: metrics.clone(),
         write_room: Arc::new(Semaphore::new((args.memory_mib as usize) << 20)),
+        watch_memory: WatchMemory::new((args.memory_mib as usize) << 18),
         routes: Routes::new(health_service),
         stopping,
     };

@@ -7,6 +7,7 @@ mod calls;
 pub mod command;
 mod connection;
 mod link;
+mod long_lock;
 mod metrics;
 mod service;
 mod transact;

@@ -6,9 +6,9 @@ use crate::api::{self, GetOutcomeRequest, Request, Response, WatchRequest};
 use crate::connection::Caller;
 use crate::metrics::Metrics;
 use crate::transact::transact;
-use crate::watch::watch;
+use crate::watch::{acknowledge, watch};
 use leasehold::limits::MAX_FRAME_BYTES;
-use leasehold::{Client, Error, Outcome};
+use leasehold::{Client, Error, Outcome, WatchMemory};
 use leasehold_net::Role;
 use std::sync::Arc;
 use tokio::sync::{Semaphore, mpsc};
@@ -16,7 +16,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
 
 const MAX_OPEN: i64 = 200_000;
-/// Each asks every shard, and may hold a batch from each.
+/// Each has a few messages on their way, which no memory is set aside for.
 const MAX_WATCHES: i64 = 256;
 
 #[derive(Clone)]
@@ -25,6 +25,7 @@ pub struct Service {
     pub metrics: Arc<Metrics>,
     /// One permit for each byte of writes that the gateway may buffer.
     pub write_room: Arc<Semaphore>,
+    pub watch_memory: WatchMemory,
 }
 
 impl Service {
@@ -54,10 +55,19 @@ impl Gateway for Service {
         let (service, (outbox, messages)) = (self.on_behalf_of(&request)?, mpsc::channel(1));
         service.metrics.watches.inc();
         tokio::spawn(async move {
-            watch(&service.db, request.into_inner(), outbox).await;
+            watch(&service, request.into_inner(), outbox).await;
             service.metrics.watches.dec();
         });
         Ok(tonic::Response::new(ReceiverStream::new(messages)))
+    }
+
+    async fn acknowledge(
+        &self,
+        request: tonic::Request<api::AcknowledgeRequest>,
+    ) -> Result<tonic::Response<api::Acknowledged>, Status> {
+        let db = self.on_behalf_of(&request)?.db;
+        let error = acknowledge(&db, request.into_inner()).await.err().map(Into::into);
+        Ok(tonic::Response::new(api::Acknowledged { error }))
     }
 
     async fn transact(

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the application hears that a commit failed only if it can never happen.
 //!
-//! The transaction lives no longer than its stream: returning drops it, which rolls it back. If the
+//! The transaction lives no longer than its stream: returning drops it, which rolls it back or gives its hold back. If the
 //! application falls silent during the commit, nobody here knows which came first, so the answer is
 //! `unknown` and not `ended`.
 //!
@@ -16,6 +16,7 @@ use crate::backlog::{Backlog, Received};
 use crate::calls;
 use crate::connection::Caller;
 use crate::link::{Gone, Link, Outbox};
+use crate::long_lock::LongLock;
 use crate::service::Service;
 use leasehold::limits::{DEFAULT_LEASE_MS, MAX_WRITE_BYTES};
 use leasehold::{AbortReason, Client, Error, Transaction, TxnOptions};
@@ -47,9 +48,10 @@ async fn run(
     inbox: Streaming<Request>,
     outbox: &Outbox,
 ) -> Option<Response> {
-    let Service { db, metrics, write_room } = service;
+    let Service { db, metrics, write_room, .. } = service;
     let ended = |error: api::Error| Some(Kind::Ended(metrics.failure(error)).into());
     let mut asked = first.options.take().unwrap_or_default();
+    let resumes = matches!(first.call, Some(Call::Resume(_)));
     let mut txn = match open(db, caller, &mut asked, &mut first, outbox).await {
         Ok(txn) => txn,
         Err(error) => return ended(error.into()),
@@ -64,7 +66,7 @@ async fn run(
         }
         Gone::Silent => {
             metrics.expired(&asked.name, asked.lease_ms);
-            ended(Error::RolledBack(AbortReason::Expired).into())
+            ended(if resumes { Error::given_back() } else { Error::RolledBack(AbortReason::Expired) }.into())
         }
     };
 
@@ -73,6 +75,7 @@ async fn run(
         return gone(why);
     }
     let mut room = write_room.clone().try_acquire_many_owned(0).expect("it is never closed");
+    let mut long_lock = LongLock::new(write_room.clone());
     // The latest error, and the ping in front of it.
     let mut failed: Option<(api::Error, u64)> = None;
     loop {
@@ -88,7 +91,7 @@ async fn run(
             );
             return ended(api::Error { message, ..error });
         }
-        let call = match apply_writes(&mut txn, request, &mut room) {
+        let call = match apply_writes(&mut txn, request, &mut room).and_then(|call| long_lock.join(call)) {
             Ok(Some(call)) => call,
             Ok(None) => continue,
             Err(error) => return ended(error.into()),
@@ -99,6 +102,7 @@ async fn run(
         let started = Instant::now();
         match call {
             Call::Rollback(_) => return Some(answer(txn.rollback().await.map(|()| Kind::Done(Empty {}).into()))),
+            Call::GiveBack(_) => return Some(answer(txn.give_back().await.map(|()| Kind::Done(Empty {}).into()))),
             Call::Commit(_) => {
                 let Ok(result) = link.during(calls::execute(db, &mut txn, call, outbox)).await else {
                     let message = "the stream failed during the commit; ask for its outcome".into();
@@ -152,6 +156,8 @@ async fn open(
         .map(Duration::from_millis)
         .into_iter()
         .fold(options.address(caller.address), TxnOptions::max_hold);
+    let lock_wait = asked.lock_wait_ms.map(|ms| Duration::from_millis(ms.into()));
+    let options = lock_wait.into_iter().fold(options, TxnOptions::lock_wait);
     let Some(Call::Resume(handle)) = first.call.take_if(|call| matches!(call, Call::Resume(_))) else {
         let txn = db.begin_with(if asked.pinned { options.pinned() } else { options }).await?;
         asked.lease_ms = txn.lease_length().as_millis() as u32;
@@ -160,9 +166,12 @@ async fn open(
     if !first.writes.is_empty() {
         return Err(Error::Invalid("writes must follow a resume, in another message".into()));
     }
+    let options =
+        asked.resume_nonce.into_iter().fold(options, |it, nonce| it.resume_nonce(nonce, asked.resume_attempt));
     let mut txn = db.resume_with(handle.parse()?, options).await?;
     asked.lease_ms = txn.lease_length().as_millis() as u32;
-    let resumed = Kind::Resumed(api::Resumed { lease_ms: asked.lease_ms });
+    let next_handle = txn.next_handle().map(|handle| handle.to_string()).unwrap_or_default();
+    let resumed = Kind::Resumed(api::Resumed { lease_ms: asked.lease_ms, next_handle });
     _ = outbox.send(Ok(Response { token: txn.token().await?.to_string(), ..resumed.into() })).await;
     Ok(txn)
 }

@@ -1,23 +1,42 @@
 //! One application's stream of commits.
 //!
-//! Invariant: the next batch is fetched only once the last is on its way, so a slow reader holds one batch.
+//! Invariant: a watch holds one batch at most, which counts against the gateway's memory for watches.
+//!
+//! The batch of a reader that has stopped is dropped, and fetched again when it goes on. So it keeps no other waiting.
 
-use crate::api::{Commit, Commits, Row, WatchRequest, watch_request};
-use leasehold::limits::CHUNK_BYTES;
-use leasehold::{Client, Committed, Cursor, Error, Range, Since, Timestamp, Watch};
-use prost::Message;
+use crate::api::{AcknowledgeRequest, Commit, Commits, Row, Stall, WatchRequest, watch_request};
+use crate::service::Service;
+use leasehold::{Client, Committed, Cursor, Error, Range, Timestamp, Watch, WatchOptions};
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tonic::Status;
 
 /// The longest silence, by which an application tells a dead gateway.
 const BETWEEN_MESSAGES: Duration = Duration::from_millis(500);
+/// From then on a new cursor is worth a message. All idle watches get theirs at once, and so share a packet.
+const BETWEEN_CURSORS: Duration = Duration::from_millis(300);
+
+/// One row can take a message past this. An unread watch has about three on their way.
+const MESSAGE_BYTES: usize = 128 << 10;
+const PAGE_BYTES: usize = 256 << 10;
+
+/// How long a reader may keep its batch waiting while memory is scarce, and otherwise.
+const PATIENCE: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(5)];
 
 type Outbox = mpsc::Sender<Result<Commits, Status>>;
 
-pub async fn watch(db: &Client, request: WatchRequest, outbox: Outbox) {
-    let work = async { pass_on(open(db, request).await?, &outbox).await };
+/// A gateway that is not ready ends a stream that has been stalled for this long.
+const GIVE_UP: Duration = Duration::from_secs(5);
+
+pub async fn watch(service: &Service, request: WatchRequest, outbox: Outbox) {
+    let work = async {
+        let (range, options) = settings(request)?;
+        let options = options.page(PAGE_BYTES).memory(service.watch_memory.clone());
+        pass_on(service, service.db.watch_with(range, options).await?, &outbox).await
+    };
     tokio::select! {
         Err(error) = work => {
             _ = outbox.send(Ok(Commits { ended: Some(error.into()), ..Commits::default() })).await;
@@ -26,75 +45,102 @@ pub async fn watch(db: &Client, request: WatchRequest, outbox: Outbox) {
     }
 }
 
-async fn open(db: &Client, WatchRequest { start, end, from, part, parts }: WatchRequest) -> Result<Watch, Error> {
-    let since = match from {
-        None => Since::Now,
-        Some(watch_request::From::After(at)) => Timestamp(at).into(),
-        Some(watch_request::From::Cursor(text)) => {
-            text.parse::<Cursor>().map_err(|_| Error::Invalid("that is not a cursor".into()))?.into()
-        }
+pub async fn acknowledge(
+    db: &Client,
+    AcknowledgeRequest { watch, last_commit }: AcknowledgeRequest,
+) -> Result<(), Error> {
+    let watch = watch.filter(|watch| !watch.name.is_empty());
+    let Some(ref watch @ WatchRequest { from: Some(watch_request::From::Cursor(ref handled)), .. }) = watch else {
+        return Err(Error::Invalid("to acknowledge takes a name and a cursor".into()));
     };
-    db.watch_part(Range { start, end }, since, part as usize, parts.max(1) as usize).await
+    let (range, options) = settings(watch.clone())?;
+    let last_commit = cursor(if last_commit.is_empty() { handled } else { &last_commit })?;
+    db.acknowledge(range, options, last_commit, cursor(handled)?).await
 }
 
-async fn pass_on(mut watch: Watch, outbox: &Outbox) -> Result<(), Error> {
-    let mut message = Filling { outbox, commits: Vec::new(), bytes: 0, cursor: watch.cursor(), due: Instant::now() };
-    message.send().await;
+fn cursor(text: &str) -> Result<Cursor, Error> {
+    text.parse().map_err(|_| Error::Invalid("that is not a cursor".into()))
+}
+
+fn settings(
+    WatchRequest { start, end, from, part, parts, name, keep_ms }: WatchRequest,
+) -> Result<(Range, WatchOptions), Error> {
+    // What has been sent may never be read, so only the application can acknowledge.
+    let options = WatchOptions::default().part(part as usize, parts.max(1) as usize).manual_ack();
+    let options = if name.is_empty() { options } else { options.name(name) };
+    let options = if keep_ms == 0 { options } else { options.keep(Duration::from_millis(keep_ms)) };
+    let options = match from {
+        None => options,
+        Some(watch_request::From::After(at)) => options.since(Timestamp(at)),
+        Some(watch_request::From::Cursor(text)) => options.since(cursor(&text)?),
+    };
+    Ok((Range { start, end }, options))
+}
+
+async fn pass_on(service: &Service, mut watch: Watch, outbox: &Outbox) -> Result<(), Error> {
+    let mut unsent = Unsent { commits: VecDeque::new(), rows_sent: 0, cursor: watch.cursor() };
     loop {
-        for committed in message.during(watch.next_batch()).await? {
-            message.add(committed).await;
+        let blocked_at = Instant::now();
+        let slot = loop {
+            match timeout(PATIENCE[0], outbox.reserve()).await {
+                Ok(slot) => break slot,
+                Err(_) if service.watch_memory.is_scarce() || blocked_at.elapsed() >= PATIENCE[1] => {
+                    unsent.commits = VecDeque::new();
+                    watch.rewind(unsent.cursor);
+                    break outbox.reserve().await;
+                }
+                Err(_) => {}
+            }
+        };
+        let Ok(slot) = slot else { return Ok(()) };
+        let stall = watch.stall();
+        if let Some(stall) = stall.as_ref().filter(|it| it.waited >= GIVE_UP && !service.metrics.ready.load(Relaxed)) {
+            return Err(Error::Unavailable(format!("the gateway cannot reach the cluster: {stall}")));
         }
-        message.cursor = watch.cursor();
-        if !message.commits.is_empty() || Instant::now() >= message.due {
-            message.send().await;
+        let stall = stall.map(|it| Stall { waited_ms: it.waited.as_millis() as u64, why: it.to_string() });
+        let commits = unsent.next_message(watch.cursor());
+        slot.send(Ok(Commits { commits, cursor: unsent.cursor.to_string(), ended: None, stall }));
+
+        let sent_at = Instant::now();
+        while unsent.commits.is_empty() && sent_at.elapsed() < BETWEEN_CURSORS {
+            let Ok(batch) = timeout_at(sent_at + BETWEEN_MESSAGES, watch.next_batch()).await else { break };
+            unsent.commits = batch?.into();
         }
     }
 }
 
-/// Splits commits into messages that any gRPC library accepts by default.
-struct Filling<'a> {
-    outbox: &'a Outbox,
-    commits: Vec<Commit>,
-    bytes: usize,
-    /// After the last commit that is whole.
+/// Splits a batch into messages that any gRPC library accepts by default.
+struct Unsent {
+    commits: VecDeque<Committed>,
+    /// Of the next commit.
+    rows_sent: usize,
+    /// After the last commit that has been sent whole.
     cursor: Cursor,
-    due: Instant,
 }
 
-impl Filling<'_> {
-    /// Keeps sending while `work` runs.
-    async fn during<T>(&mut self, work: impl Future<Output = T>) -> T {
-        let mut work = std::pin::pin!(work);
-        loop {
-            match timeout_at(self.due, &mut work).await {
-                Ok(done) => return done,
-                Err(_) => self.send().await,
+impl Unsent {
+    /// `end` is the cursor after the whole batch.
+    fn next_message(&mut self, end: Cursor) -> Vec<Commit> {
+        let (mut message, mut bytes) = (Vec::new(), 0);
+        while let Some(next) = self.commits.front().filter(|_| bytes < MESSAGE_BYTES) {
+            let mut commit = Commit { commit_ts: next.commit_ts.0, ..Commit::default() };
+            let mut rows = next.writes[self.rows_sent..].iter().cloned().map(|(key, value)| Row { key, value });
+            while let Some(row) = (bytes < MESSAGE_BYTES).then(|| rows.next()).flatten() {
+                bytes += prost::encoding::message::encoded_len(1, &row);
+                commit.writes.push(row);
             }
-        }
-    }
-
-    async fn add(&mut self, Committed { commit_ts, cursor, writes }: Committed) {
-        let mut commit = Commit { commit_ts: commit_ts.0, cursor: cursor.to_string(), ..Commit::default() };
-        self.bytes += commit.encoded_len();
-        for (key, value) in writes {
-            if self.bytes >= CHUNK_BYTES {
-                let writes = std::mem::take(&mut commit.writes);
-                self.commits.push(Commit { commit_ts: commit_ts.0, cursor: String::new(), writes, more: true });
-                self.send().await;
+            self.rows_sent += commit.writes.len();
+            commit.more = self.rows_sent < next.writes.len();
+            if !commit.more {
+                (self.rows_sent, self.cursor, commit.cursor) = (0, next.cursor, next.cursor.to_string());
+                bytes += commit.cursor.len();
+                self.commits.pop_front();
             }
-            let row = Row { key, value };
-            self.bytes += prost::encoding::message::encoded_len(1, &row);
-            commit.writes.push(row);
+            message.push(commit);
         }
-        self.commits.push(commit);
-        self.cursor = cursor;
-    }
-
-    async fn send(&mut self) {
-        self.bytes = 0;
-        let message =
-            Commits { commits: std::mem::take(&mut self.commits), cursor: self.cursor.to_string(), ended: None };
-        _ = self.outbox.send(Ok(message)).await;
-        self.due = Instant::now() + BETWEEN_MESSAGES;
+        if self.commits.is_empty() {
+            self.cursor = end;
+        }
+        message
     }
 }

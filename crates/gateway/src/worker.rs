@@ -5,7 +5,7 @@ use crate::connection::Connection;
 use crate::metrics::Metrics;
 use crate::service::Service;
 use anyhow::Result;
-use leasehold::{Client, ClientBuilder};
+use leasehold::{Client, ClientBuilder, WatchMemory};
 use leasehold_net::Tls;
 use std::convert::Infallible;
 use std::io::ErrorKind;
@@ -44,6 +44,7 @@ pub struct Shared {
     pub tls: Option<Tls>,
     pub metrics: Arc<Metrics>,
     pub write_room: Arc<Semaphore>,
+    pub watch_memory: WatchMemory,
     /// The health service, to which each worker adds the rest.
     pub routes: Routes,
     /// Changes once, to tell applications to start their next transactions elsewhere.
@@ -63,8 +64,12 @@ impl Worker {
                 .register_encoded_file_descriptor_set(DESCRIPTORS)
                 .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
         };
-        let service =
-            Service { db: db.clone(), metrics: shared.metrics.clone(), write_room: shared.write_room.clone() };
+        let service = Service {
+            db: db.clone(),
+            metrics: shared.metrics.clone(),
+            write_room: shared.write_room.clone(),
+            watch_memory: shared.watch_memory.clone(),
+        };
         let routes = (shared.routes.clone())
             .add_service(service.into_server())
             .add_service(reflection().build_v1()?)

@@ -83,7 +83,11 @@ impl Cluster {
         let mut layout = Layout::read(&dir)?.map_or_else(|| Layout::new(&options), Ok)?;
         let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
         let tls = options.certs.as_ref().map(|certs| Tls::load(certs.join("operator"))).transpose()?;
-        let node_args = [options.node_args.clone(), tls_args(options.certs.as_deref(), "node")?].concat();
+        // The nodes share the machine. A later `--cores` overrides this one.
+        let cores = std::thread::available_parallelism()?.get().div_ceil(layout.addresses.len());
+        let node_args =
+            [vec![format!("--cores={cores}")], options.node_args.clone(), tls_args(options.certs.as_deref(), "node")?]
+                .concat();
         let mut cluster =
             Cluster { dir, binary, nodes: Vec::new(), gateway: None, shards: layout.shards, tls, _lock: lock };
         for address in &layout.addresses {

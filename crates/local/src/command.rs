@@ -1,10 +1,9 @@
 //! `leasehold up`.
 
 use crate::layout::Layout;
-use crate::{Cluster, Options, free_ports};
+use crate::{Cluster, Interrupts, Options, free_ports};
 use anyhow::{Result, ensure};
 use leasehold_flags as flags;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -56,14 +55,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         node_args: args.node_args,
         ..defaults
     })?;
-    let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGHUP])?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut interrupts = runtime.block_on(async { Interrupts::catch() })?;
     println!("Serving {} shards on {} nodes. Press Ctrl-C to stop.", cluster.shards(), cluster.node_count());
     println!("export LEASEHOLD_ENDPOINTS={}", cluster.endpoints().join(","));
     cluster.gateway().iter().for_each(|gateway| println!("export LEASEHOLD_GATEWAY={}", gateway.address));
 
     loop {
-        std::thread::sleep(Duration::from_millis(50));
-        if signals.pending().next().is_some() {
+        if runtime.block_on(async { tokio::time::timeout(Duration::from_millis(50), interrupts.next()).await }).is_ok()
+        {
             cluster.stop();
             return Ok(ExitCode::SUCCESS);
         }

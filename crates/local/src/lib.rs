@@ -5,12 +5,14 @@
 
 mod cluster;
 pub mod command;
+mod interrupt;
 mod layout;
 mod process;
 mod proxy;
 mod service;
 
 pub use cluster::{Cluster, Options};
+pub use interrupt::{Interrupt, Interrupts};
 pub use layout::free_ports;
 pub use process::{Process, Usage, usage};
 pub use proxy::{Flow, Links, Proxy};

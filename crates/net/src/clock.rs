@@ -19,6 +19,10 @@ impl BootInstant {
         BootInstant(clock_gettime(CLOCK).try_into().expect("the clock starts at zero"))
     }
 
+    pub fn since_boot(self) -> Duration {
+        self.0
+    }
+
     pub fn elapsed(self) -> Duration {
         BootInstant::now().0.saturating_sub(self.0)
     }

@@ -1,7 +1,8 @@
 //! What a certificate says about its holder.
 
-use crate::Access;
+use crate::{Access, Role};
 use rustls::pki_types::CertificateDer;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 use x509_cert::Certificate;
@@ -17,6 +18,8 @@ pub struct Credential {
     pub name: String,
     pub access: Access,
     pub expires: SystemTime,
+    /// The names and addresses under which it may accept connections.
+    hosts: Vec<String>,
     withdrawn: AtomicBool,
 }
 
@@ -25,20 +28,42 @@ impl Credential {
         let certificate = Certificate::from_der(certificate)?;
         let certificate = certificate.tbs_certificate();
         let names = certificate.get_extension::<SubjectAltName>()?.map_or_else(Vec::new, |(_, names)| names.0);
-        let (mut dns_names, mut uris) = (Vec::new(), Vec::new());
+        let (mut dns_names, mut uris, mut hosts) = (Vec::new(), Vec::new(), Vec::new());
         for name in &names {
             match name {
                 GeneralName::DnsName(name) => dns_names.push(name.as_str()),
                 GeneralName::UniformResourceIdentifier(uri) => uris.push(uri.as_str()),
+                GeneralName::IpAddress(address) => {
+                    hosts.extend(ip_address(address.as_bytes()).map(|it| it.to_string()))
+                }
                 _ => {}
             }
         }
+        hosts.extend(
+            dns_names.iter().map(|name| name.to_ascii_lowercase()).filter(|name| !name.ends_with(Role::DOMAIN)),
+        );
         Ok(Credential {
             name: certificate.subject().common_name()?.map(|name| name.value().into_owned()).unwrap_or_default(),
             access: Access::from_names(&dns_names, &uris)?,
             expires: certificate.validity().not_after.to_system_time(),
+            hosts,
             withdrawn: AtomicBool::new(false),
         })
+    }
+
+    /// Whether a running process can go on under it, and still be reached.
+    pub(crate) fn check_replaces(&self, old: &Credential) -> Result<(), String> {
+        if self.access != old.access {
+            return Err("the new certificate has another role or other limits, which needs a restart".into());
+        }
+        // Nodes are dialled under their role's name, and loopback is only the default for a gateway's.
+        let is_needed = |host: &&String| self.hosts.is_empty() || !["localhost", "127.0.0.1"].contains(&host.as_str());
+        match old.hosts.iter().filter(is_needed).find(|host| !self.hosts.contains(host)) {
+            Some(host) if self.access.role != Role::Node => {
+                Err(format!("the new certificate lacks --host {host}, and dropping one needs a restart"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether it has been revoked, or its authority dropped, since it was verified. Its connections must then close.
@@ -61,4 +86,8 @@ impl Credential {
         };
         Some(format!("certificate {:?} {when}", self.name))
     }
+}
+
+fn ip_address(bytes: &[u8]) -> Option<IpAddr> {
+    <[u8; 4]>::try_from(bytes).map(IpAddr::from).or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()
 }

@@ -1,5 +1,7 @@
 //! What operators ask of a node, and what it tells them.
 
+use crate::frames::Size;
+use crate::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
 use crate::{Activity, ClusterMap, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,8 @@ pub enum Command {
     Drain { node: NodeId },
     /// To [`crate::META`]: forgets a node. Refused while it has replicas.
     RemoveNode { node: NodeId },
+    /// To [`crate::META`]: forgets all parts of a consumer of the feed, and lets its history go.
+    DropConsumer { name: String },
 }
 
 /// The act that creates a cluster.
@@ -62,6 +66,19 @@ impl NodeStatus {
         self.overloaded |= other.overloaded;
         self.replicas.extend(other.replicas);
         self.replicas.sort_by_key(|replica| replica.group);
+    }
+
+    /// Keeps one hot row and one handoff of each replica, if all of them would be too much for a reply.
+    pub fn fit_in_reply(&mut self) {
+        if Size::of(self).bytes > MAX_FRAME_BYTES - CHUNK_BYTES {
+            for Activity { hottest, oldest, handoffs, .. } in
+                self.replicas.iter_mut().map(|replica| &mut replica.activity)
+            {
+                hottest.truncate(1);
+                oldest.clear();
+                handoffs.drain(..handoffs.len().saturating_sub(1));
+            }
+        }
     }
 }
 

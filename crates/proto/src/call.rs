@@ -10,7 +10,7 @@ pub struct Call {
     pub id: u64,
     pub group: GroupId,
     /// Asks a follower to pass the call to its leader, and the replies back, instead of answering
-    /// [`Response::NotLeader`]. For a client that cannot reach the leader.
+    /// [`Response::NotLeader`]. For a client that the leader has sent there, or that cannot reach it.
     pub relay: bool,
     /// The highest that the client has had in a reply.
     pub issued: Issued,
@@ -41,6 +41,18 @@ pub enum Request {
     Probe,
     /// To any node, whatever the group: [`Response::Echo`] with the same bytes, to show that large packets get through.
     Echo(Bytes),
+    /// To the leader, behind these calls and by their way: [`Response::Missing`]. The ids are in order.
+    Check {
+        calls: Vec<u64>,
+    },
+    /// To the leader, with the id of a call of [`LARGE_BYTES`] or more: [`Response::Reserved`] once that may be sent.
+    Reserve {
+        bytes: u32,
+    },
+    /// Gives back the room of a large call or answer.
+    Unreserve {
+        call: u64,
+    },
     /// To [`META`]: keeps these snapshots readable for [`PIN_MS`]. [`Response::Done`].
     Pin(Pins),
     Lock(Lock),
@@ -73,14 +85,19 @@ pub enum Request {
     Abort {
         txn: TxnId,
     },
+    Prepare(Prepare),
     Detach(Detach),
     Resume(Resume),
+    /// To the primary: rolls the hold back, unless it has had a later turn. [`Response::Decided`] or [`Response::Undecided`].
+    EndHold(Turn),
     Get(Get),
     Scan(Scan),
     /// [`Response::Commits`].
     ListCommits(ListCommits),
     /// [`Response::Writes`].
     ListWrites(ListWrites),
+    /// To [`META`]: keeps the history after a consumer's bookmark. [`Response::Bookmark`] or [`Response::TooOld`].
+    Subscribe(Box<Subscriber>, Subscribe),
     /// [`Response::Locks`]: the shard's first `limit` locks under `prefix`.
     Locks {
         prefix: Key,
@@ -103,6 +120,8 @@ pub enum Request {
     Command(Box<Command>),
     /// To [`META`], before a restore: all later timestamps are above this. [`Response::Done`].
     SkipPast(Timestamp),
+    /// To [`META`], for a backup that notes the time of day. [`Response::OracleClock`].
+    OracleClock,
 }
 
 impl Request {
@@ -126,6 +145,7 @@ pub const PIN_MS: u64 = 6_000;
 
 /// From a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all notices are replies")]
 pub enum Notice {
     Reply(Reply),
     /// Sent to all of a node's clients when one of its replicas gains or loses a leader. Calls that
@@ -135,7 +155,9 @@ pub enum Notice {
         term: u64,
         leader: Option<NodeId>,
     },
-    /// Somebody now waits for a lock that was granted as [`Lock::yielding`]. Advice, sent once.
+    /// A shard whose last [`Response::Commits`] was empty may have a commit now. Advice, sent once.
+    Committed,
+    /// Somebody now waits for a lock that was granted as [`Lock::yielding`]. Advice, which a search for cycles repeats.
     Wanted {
         group: GroupId,
         txn: TxnId,
@@ -157,6 +179,8 @@ pub struct Reply {
     pub clock: LeaseTime,
     /// Covers every timestamp in the response.
     pub issued: Issued,
+    /// Present if the group's leader gave the answer.
+    pub ways: Option<Ways>,
     pub response: Response,
 }
 
@@ -183,7 +207,24 @@ pub enum Response {
     /// `None` from a node that is in no cluster yet.
     Map(Option<ClusterMap>),
     Timestamp(Timestamp),
+    /// A new timestamp. All that were issued above `steady_after` have been within a second of one clock that never stopped.
+    OracleClock {
+        at: Timestamp,
+        steady_after: Timestamp,
+    },
     Echo(Bytes),
+    /// The calls that the leader has not got, or has answered, and the epoch of its map.
+    Missing {
+        calls: Vec<u64>,
+        /// Those of the others that it has told [`Response::Queued`], which may have been lost.
+        in_line: Vec<u64>,
+        epoch: u64,
+    },
+    Reserved,
+    /// The read's answer is this large, and the leader has no room for it now. Reserve that much, and ask again.
+    NoRoom {
+        bytes: u32,
+    },
 
     Granted(Granted),
     /// The lock request waits in line, and another reply follows. From the primary it also says that
@@ -191,12 +232,13 @@ pub enum Response {
     Queued {
         start_ts: Timestamp,
     },
-    /// The key is held by another transaction, and the request would not wait. It took no key. From
-    /// the primary it also says that the record is durable, unless the request was a one-shot commit.
+    /// The key is held by another transaction, and the request would not wait, or not for long enough. It took no key.
     Blocked {
         key: Key,
         holder: Box<Holder>,
     },
+    /// The positions of these keys in the request.
+    Free(Vec<u32>),
     /// The key's committed value is not the expected one. The request took no key.
     Unexpected {
         key: Key,
@@ -219,15 +261,13 @@ pub enum Response {
     },
     /// The transaction is open, but can never commit with carried values. Prewrite them.
     Demoted,
-    /// A shard that the commit awaits has refused its prewrite, or has not been heard. Send it one that wants a reply.
-    NotPrewritten,
     /// A secondary no longer has a lock that it granted, so there is a verdict: ask the primary.
     LockLost,
     /// The transaction's durable verdict. Any request to the primary may get this.
     Decided(Verdict),
     Undecided,
     Resumed(Resumed),
-    /// Another has resumed the transaction, or the secret is not that of its latest detach.
+    /// Another has resumed the hold, and has it still or has detached it again.
     NotDetached,
 
     /// A follower has noted the heartbeat and passes it on. The leader's reply may follow.
@@ -256,6 +296,8 @@ pub enum Response {
     },
     Commits(Commits),
     Writes(Writes),
+    /// With a new timestamp.
+    Bookmark(Box<Bookmark>, Timestamp),
 
     Locks(Vec<LockInfo>),
     Leases(Vec<LeaseInfo>),

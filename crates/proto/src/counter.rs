@@ -4,9 +4,17 @@ use crate::Value;
 use crate::limits::MAX_COUNTERS;
 
 /// An absent row is zero.
+fn number(value: Option<&[u8]>) -> Option<i64> {
+    value.map_or(Some(0), |value| str::from_utf8(value).ok()?.parse().ok())
+}
+
+/// The row with `delta` added, unless it holds no number or would overflow.
+pub fn plus(value: Option<&[u8]>, delta: i64) -> Option<Value> {
+    number(value)?.checked_add(delta).map(spell)
+}
+
 pub fn parse(key: &[u8], value: Option<&[u8]>) -> Result<i64, String> {
-    let number = value.map_or(Some(0), |value| str::from_utf8(value).ok()?.parse().ok());
-    number.ok_or_else(|| format!("\"{}\" does not hold a decimal 64-bit integer", key.escape_ascii()))
+    number(value).ok_or_else(|| format!("\"{}\" does not hold a decimal 64-bit integer", key.escape_ascii()))
 }
 
 pub fn spell(number: i64) -> Value {

@@ -1,17 +1,54 @@
-//! The two requests of the change feed. Neither leaves anything behind on a shard.
+//! The change feed: what a consumer asks of the shards, and how it has the meta group keep its history.
 
-use crate::{GroupId, Key, Timestamp, TxnId, Value};
+use crate::{ClusterMap, GroupId, Key, Timestamp, TxnId, Value};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// The most transactions in one [`ListWrites`].
 pub const MAX_LISTED: usize = 4_096;
 
-/// To a primary: the transactions that it has committed above `after`, and that may have written in `start..end`.
+/// The most ranges in one request.
+pub const MAX_RANGES: usize = 512;
+
+/// Ranges of keys. They are in order and apart, or else some keys are missed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ranges(pub Vec<(Key, Option<Key>)>);
+
+impl Ranges {
+    pub fn union(ranges: impl IntoIterator<Item = (Key, Option<Key>)>) -> Ranges {
+        let is_empty = |(start, end): &(Key, Option<Key>)| end.as_ref().is_some_and(|end| end <= start);
+        let mut ranges: Vec<_> = ranges.into_iter().filter(|range| !is_empty(range)).collect();
+        ranges.sort();
+        ranges.dedup_by(|(start, end), (_, last_end)| {
+            let touches = last_end.as_ref().is_none_or(|last_end| *start <= *last_end);
+            if touches {
+                *last_end = last_end.take().zip(end.take()).map(|(one, other)| one.max(other));
+            }
+            touches
+        });
+        Ranges(ranges)
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        let begun = &self.0[..self.0.partition_point(|(start, _)| start <= key)];
+        begun.last().is_some_and(|(_, end)| end.as_ref().is_none_or(|end| end > key))
+    }
+
+    /// In order. `None` if the keys may be on any.
+    pub fn shards(&self, map: &ClusterMap) -> Option<Vec<GroupId>> {
+        let shards = self.0.iter().map(|(start, end)| map.shard_of_range(start, end.as_deref()));
+        shards.collect::<Option<BTreeSet<_>>>().map(Vec::from_iter)
+    }
+}
+
+/// To a primary: the transactions that it has committed above `after`, and that may have written in `ranges`. A caller that
+/// is given none is sent a [`crate::Notice::Committed`] once there may be one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ListCommits {
     pub after: Timestamp,
-    pub start: Key,
-    pub end: Option<Key>,
+    pub ranges: Ranges,
+    /// About how many bytes one reply may take. A shard sends no more than a chunk.
+    pub page: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,12 +61,12 @@ pub struct Commits {
     pub more: bool,
 }
 
-/// What these committed transactions wrote to `start..end` on one shard.
+/// What these committed transactions wrote to `ranges` on one shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ListWrites {
     pub txns: Vec<(Timestamp, TxnId)>,
-    pub start: Key,
-    pub end: Option<Key>,
+    pub ranges: Ranges,
+    pub page: u32,
     /// From the last reply, to go on.
     pub resume: Option<LogPlace>,
 }
@@ -49,4 +86,123 @@ pub struct Writes {
     pub whole: Vec<u32>,
     /// `None` once all have been listed.
     pub resume: Option<LogPlace>,
+}
+
+/// How far a consumer may fall behind before its history is given up, unless it says otherwise.
+pub const DEFAULT_KEEP_MS: u64 = 24 * 3_600_000;
+pub const MAX_KEEP_MS: u64 = 30 * DEFAULT_KEEP_MS;
+
+/// A place in the order of all commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FeedPlace {
+    pub at: Timestamp,
+    /// Commits with one timestamp come in the order of their ids. `None` is past them all.
+    pub txn: Option<TxnId>,
+}
+
+impl FeedPlace {
+    /// Past every commit that a snapshot at `at` shows.
+    pub fn after(at: Timestamp) -> FeedPlace {
+        FeedPlace { at, txn: None }
+    }
+
+    /// Just past this commit.
+    pub fn of(at: Timestamp, txn: TxnId) -> FeedPlace {
+        FeedPlace { at, txn: Some(txn) }
+    }
+
+    /// Every commit up to this timestamp is behind it.
+    pub fn complete_through(self) -> Timestamp {
+        Timestamp(self.at.0.saturating_sub(self.txn.is_some().into()))
+    }
+}
+
+impl Ord for FeedPlace {
+    fn cmp(&self, other: &FeedPlace) -> std::cmp::Ordering {
+        (self.at, self.txn.is_none(), self.txn).cmp(&(other.at, other.txn.is_none(), other.txn))
+    }
+}
+
+impl PartialOrd for FeedPlace {
+    fn partial_cmp(&self, other: &FeedPlace) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// How far a consumer has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    pub place: FeedPlace,
+    /// The consumer has no commit between this and `place`.
+    pub quiet_since: FeedPlace,
+}
+
+impl Bookmark {
+    pub fn at(place: FeedPlace) -> Bookmark {
+        Bookmark { place, quiet_since: place }
+    }
+}
+
+/// Who follows the feed, and which share of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Subscriber {
+    pub name: String,
+    /// The application chose the name, and the cluster remembers it while the consumer is away.
+    pub named: bool,
+    /// Its index from zero, and the number of parts.
+    pub part: (u32, u32),
+    pub start: Key,
+    pub end: Option<Key>,
+    pub keep_ms: u64,
+}
+
+impl Subscriber {
+    /// Differs if it would be given other commits.
+    pub fn share(&self) -> u64 {
+        let share = postcard::to_stdvec(&(self.part, &self.start, &self.end));
+        xxhash_rust::xxh3::xxh3_64(&share.expect("writing to memory cannot fail"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Subscribe {
+    /// Begins at this place, and moves the bookmark back to it if need be. Without one it goes on from the bookmark, or else begins now.
+    Open(Option<FeedPlace>),
+    /// Never moves the bookmark back. It has the timestamp of the sender's last answer, and is ignored if the name has been
+    /// opened since: a late copy must not undo a step back.
+    Advance(Bookmark, Timestamp),
+}
+
+/// A consumer for which history is kept, as operators see it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ConsumerInfo {
+    pub name: String,
+    pub part: (u32, u32),
+    /// The age of its bookmark.
+    pub lag_ms: u64,
+    pub keep_ms: u64,
+    /// Since the meta group's present leader last heard from it, or took office.
+    pub silent_ms: u64,
+    /// Its history has been given up.
+    pub lost: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+        #[test]
+        fn a_union_has_the_keys_of_its_ranges(ranges in prop::collection::vec((0..12u8, prop::option::of(0..12u8)), 0..5)) {
+            let key = |byte: u8| Key::from(vec![byte]);
+            let union = Ranges::union(ranges.iter().map(|&(start, end)| (key(start), end.map(key))));
+            for byte in 0..13 {
+                let is_inside = ranges.iter().any(|&(start, end)| start <= byte && end.is_none_or(|end| byte < end));
+                prop_assert_eq!(union.contains(&[byte]), is_inside);
+            }
+        }
+    }
 }

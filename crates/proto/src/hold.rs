@@ -1,11 +1,45 @@
 //! The requests that hand a transaction from one coordinator to another. Each is harmless when it arrives late or twice.
+//!
+//! A detached transaction is a *hold*. It never acts again. Each *resumer* is a transaction of its own at the same primary,
+//! which may use the hold's locks, and whose commit is the hold's too.
 
-use crate::{Bytes, LeaseTime, Timestamp, Txn, TxnId};
+use crate::{Bytes, LeaseTime, Mutation, Timestamp, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
+/// What a shard other than the primary must know of a transaction that is not an ordinary one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    pub resumes: Option<Turn>,
+    /// Its primary may end it while its lease is being renewed.
+    pub has_max_hold: bool,
+}
+
+/// One resumer's turn at a hold. It proves that all earlier resumers have been rolled back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turn {
+    pub hold: TxnId,
+    pub number: u32,
+    /// For the earlier resumers' rollbacks.
+    pub floor: Timestamp,
+}
+
+/// Before a detach, to every shard that the transaction has used: keeps for the hold all that its commit will need.
+/// After this the transaction must be detached or rolled back. [`crate::Response::Done`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Prepare {
+    pub txn: Txn,
+    pub terms: Terms,
+    /// The deltas that the commit will add, and from a resumer the keys that it holds. None has a value.
+    pub rows: Vec<Mutation>,
+    /// How many rows the commit will write on the shard, and their size.
+    pub writes: u32,
+    pub write_bytes: u32,
+    pub ttl_ms: u32,
+}
+
 /// To the primary: keeps a part of the coordinator's state in the record, and with the last part stops taking
-/// heartbeats. To another shard: says only that the lease may end this soon. [`crate::Response::Done`].
+/// heartbeats. [`crate::Response::Done`], but a resumer's last part ends it as [`crate::AbortReason::Detached`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Detach {
     pub txn: Txn,
@@ -24,26 +58,34 @@ pub struct Detach {
     pub secret: Option<u128>,
 }
 
-/// To the primary: takes a detached transaction over, and fetches a part of its state. [`crate::Response::Resumed`],
-/// or [`crate::Response::NotDetached`].
+/// Tells the repeat of a resume, through another coordinator, from a rival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nonce {
+    /// Drawn by the caller, for one resume.
+    pub random: u64,
+    /// A repeat takes the place of the attempts up to its own.
+    pub attempt: u32,
+}
+
+/// To the primary: opens a resumer, and fetches a part of the hold's state. [`crate::Response::Resumed`],
+/// [`crate::Response::NotDetached`], the hold's verdict, or [`crate::Response::LockLost`] if this resumer has ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Resume {
-    pub txn: TxnId,
+    pub hold: TxnId,
     pub secret: u128,
-    /// A name of the resumer's own that it uses for nothing else. It tells a repeat from a rival.
-    pub nonce: TxnId,
+    pub txn: TxnId,
+    pub nonce: Option<Nonce>,
     pub reading: LeaseTime,
     pub part: u32,
     /// As in [`crate::Open::address`].
     pub address: Option<SocketAddr>,
 }
 
-/// Sent once the new owner is durable.
+/// Sent once the resumer's record is durable.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Resumed {
     pub lease_ms: u32,
-    /// No lower than any sequence number that the transaction has used.
-    pub seq: u32,
+    pub turn: Turn,
     pub saved: Bytes,
     pub is_last: bool,
 }

@@ -23,7 +23,7 @@ pub type LeaseTime = u64;
 /// A tick is a microsecond of the oracle's running time. The oracle issues only every 16th, and leaves the
 /// 65,535 timestamps in between to commits. A commit takes a step above something already issued, so the next
 /// timestamp that the oracle issues sees it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
@@ -54,6 +54,25 @@ impl Timestamp {
 impl fmt::Display for Timestamp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
+    }
+}
+
+/// In JSON it is a string, since a double cannot hold it once the cluster is 26 days old.
+impl Serialize for Timestamp {
+    #[inline]
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() { serializer.collect_str(self) } else { serializer.serialize_u64(self.0) }
+    }
+}
+
+impl<'de> Deserialize<'de> for Timestamp {
+    #[inline]
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Timestamp, D::Error> {
+        if deserializer.is_human_readable() {
+            String::deserialize(deserializer)?.parse().map(Timestamp).map_err(serde::de::Error::custom)
+        } else {
+            u64::deserialize(deserializer).map(Timestamp)
+        }
     }
 }
 

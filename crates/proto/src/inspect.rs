@@ -1,6 +1,6 @@
 //! What a shard's leader shows to operators.
 
-use crate::{GroupId, Key, OldestSnapshot, TxnId};
+use crate::{ConsumerInfo, GroupId, Key, OldestSnapshot, TxnId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::net::SocketAddr;
@@ -55,10 +55,15 @@ pub struct Activity {
     pub waiters: u64,
     /// The held rows with the longest queues.
     pub hottest: Vec<LockInfo>,
+    /// A lock of each of the oldest holders, as of a few seconds ago.
+    pub oldest: Vec<LockInfo>,
+    /// Since the first of them came to this shard.
+    pub oldest_hold_ms: u64,
     /// Newest last.
     pub handoffs: Vec<Handoff>,
     /// From the meta group.
     pub oldest_snapshot: Option<OldestSnapshot>,
+    pub consumers: Vec<ConsumerInfo>,
 }
 
 /// Totals of one replica since its node started, counted while it leads.
@@ -68,6 +73,8 @@ pub struct Counters {
     /// Rollback verdicts, expiries included.
     pub rollbacks: u64,
     pub expiries: u64,
+    /// Detached holds that nobody ended in time.
+    pub lapses: u64,
     pub grants: u64,
     pub lock_waits: u64,
     pub deadlocks: u64,
@@ -76,7 +83,7 @@ pub struct Counters {
     pub reads: u64,
     pub overloaded: u64,
     pub heartbeats: u64,
-    /// Watch messages that this shard received as a primary.
+    /// Questions about transactions that this shard received from others.
     pub watch_messages: u64,
     pub entries: u64,
     /// Log entries that were written only for renewals.

@@ -30,7 +30,10 @@ pub const CHUNK_BYTES: usize = 1 << 20;
 /// What each row costs a shard beyond its bytes. It bounds the rows, and so the work, of one message.
 pub const ROW_BYTES: usize = 1_024;
 
-/// The largest frame on any connection.
+/// A longer list, of transactions or anything else, is split over several messages.
+pub const MAX_ITEMS: usize = 16_384;
+
+/// The largest frame between a client and a node.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 
 /// How often a lease of this length is renewed.

@@ -84,30 +84,39 @@ impl Permissions {
         self.write(keys).and_then(|()| self.observe(txn))
     }
 
+    fn act_on<'a>(&self, txn: &Txn, terms: &Terms, keys: impl IntoIterator<Item = &'a Key>) -> Check {
+        let Terms { resumes, has_max_hold: _ } = terms;
+        self.act(txn.id, keys).and_then(|()| resumes.iter().try_for_each(|turn| self.observe(turn.hold)))
+    }
+
     pub fn check(&self, request: &Request) -> Check {
         if !self.is_limited() {
             return Ok(());
         }
         match request {
-            Request::Map | Request::Timestamp | Request::Probe | Request::Echo(_) => Ok(()),
+            Request::Map | Request::Timestamp | Request::OracleClock | Request::Probe | Request::Echo(_) => Ok(()),
+            Request::Check { .. } | Request::Reserve { .. } | Request::Unreserve { .. } => Ok(()),
             // `confine` deals with the first, and `redact` with the replies to the others.
             Request::Pin(_) | Request::Leases { .. } | Request::Activity | Request::Status => Ok(()),
             Request::Get(Get { at: _, keys }) => keys.iter().try_for_each(|key| self.read(key)),
             Request::Scan(Scan { at: _, start, end, limit: _ }) => self.read_range(start, end.as_deref()),
-            Request::ListCommits(ListCommits { start, end, after: _ })
-            | Request::ListWrites(ListWrites { start, end, txns: _, resume: _ }) => {
-                self.read_range(start, end.as_deref())
+            Request::ListCommits(ListCommits { ranges, after: _, page: _ })
+            | Request::ListWrites(ListWrites { ranges, txns: _, page: _, resume: _ }) => {
+                ranges.0.iter().try_for_each(|(start, end)| self.read_range(start, end.as_deref()))
             }
+            // A name belongs to one range, so nobody moves the bookmark of keys that are not theirs.
+            Request::Subscribe(subscriber, _) => self.read_range(&subscriber.start, subscriber.end.as_deref()),
             Request::Held { start, end, limit: _ } => self.read_range(start, end.as_deref()),
             Request::Locks { prefix, limit: _ } => self.read_range(prefix, prefix_end(prefix).as_deref()),
-            Request::Lock(Lock { txn, keys, seq: _, open: _, start_ts: _, pinned: _, wait: _, yielding: _ }) => {
-                self.act(txn.id, keys.iter().map(|(key, _)| key))
+            Request::Lock(Lock { txn, keys, seq: _, open: _, start_ts: _, pinned: _, wait: _, yielding: _, terms }) => {
+                self.act_on(txn, terms, keys.iter().map(|(key, _)| key))
             }
             Request::Release(Release { txn, keys, shares, seq: _ }) => {
                 self.act(txn.id, keys.iter().chain(shares.iter().map(|(key, _)| key)))
             }
-            Request::Prewrite(Prewrite { txn, writes, start_ts: _ }) => {
-                self.act(txn.id, writes.iter().map(|write| &write.key))
+            Request::Prewrite(Prewrite { txn, terms, writes, start_ts: _ })
+            | Request::Prepare(Prepare { txn, terms, rows: writes, writes: _, write_bytes: _, ttl_ms: _ }) => {
+                self.act_on(txn, terms, writes.iter().map(|write| &write.key))
             }
             Request::Commit(Commit {
                 txn,
@@ -115,7 +124,7 @@ impl Permissions {
                 carried,
                 start_ts: _,
                 min_commit: _,
-                awaits: _,
+                patience_ms: _,
                 others: _,
                 one_shot: _,
             }) => {
@@ -139,7 +148,10 @@ impl Permissions {
                 saved: _,
                 secret: _,
             }) => self.act(txn.id, []),
-            Request::Resume(Resume { txn, secret: _, nonce: _, reading: _, part: _, address: _ }) => self.act(*txn, []),
+            Request::Resume(Resume { hold, txn, secret: _, nonce: _, reading: _, part: _, address: _ }) => {
+                self.act(*hold, []).and_then(|()| self.observe(*txn))
+            }
+            Request::EndHold(Turn { hold, number: _, floor: _ }) => self.act(*hold, []),
             Request::Outcome { txn } => self.observe(*txn),
             Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_) => {
                 Err(Forbidden("may not change the whole cluster".to_owned()))
@@ -177,8 +189,13 @@ impl Permissions {
             | Response::TooOld
             | Response::Map(_)
             | Response::Timestamp(_)
+            | Response::OracleClock { .. }
             | Response::Echo(_)
+            | Response::Missing { .. }
+            | Response::Reserved
+            | Response::NoRoom { .. }
             | Response::Granted(_)
+            | Response::Free(_)
             | Response::Queued { .. }
             | Response::Resumed(_)
             | Response::NotDetached
@@ -190,7 +207,6 @@ impl Permissions {
             | Response::Stale
             | Response::Prewritten { .. }
             | Response::Demoted
-            | Response::NotPrewritten
             | Response::LockLost
             | Response::LockMemoryFull
             | Response::Decided(_)
@@ -201,16 +217,30 @@ impl Permissions {
             | Response::Rows { .. }
             | Response::Commits(_)
             | Response::Writes(_)
+            | Response::Bookmark(..)
             | Response::Locks(_) => {}
         }
     }
 
     fn redact_activity(
         &self,
-        Activity { hottest, handoffs, oldest_snapshot, counters: _, open: _, locks: _, waiters: _ }: &mut Activity,
+        Activity {
+            hottest,
+            oldest,
+            oldest_hold_ms: _,
+            handoffs,
+            oldest_snapshot,
+            consumers,
+            counters: _,
+            open: _,
+            locks: _,
+            waiters: _,
+        }: &mut Activity,
     ) {
         oldest_snapshot.take_if(|_| self.scope != 0);
+        consumers.retain(|_| self.scope == 0);
         hottest.retain(|lock| self.permits(&lock.key));
+        oldest.retain(|lock| self.permits(&lock.key));
         handoffs.retain(|handoff| self.permits(&handoff.key));
     }
 

@@ -6,7 +6,7 @@
 //! refused by another, and the nodes would spend their time on locks that are rolled back. A coordinator draws the same
 //! priorities, so each refusal tells it which others it need not send.
 
-use crate::TxnId;
+use crate::{Get, Lock, Request, Scan, Timestamp, TxnId};
 
 /// A transaction's place among all others. The lowest are refused first.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +20,17 @@ impl Priority {
     /// For a read that belongs to no transaction yet.
     pub fn of_read(call: u64) -> Priority {
         Priority::draw(call)
+    }
+
+    /// Only a first lock and a first read have one. Not a commit: that may be a repeat of one that has landed.
+    pub fn of_call(id: u64, request: &Request) -> Option<Priority> {
+        match request {
+            Request::Lock(Lock { txn, start_ts: Timestamp::NONE, .. }) => Some(Priority::of(txn.id)),
+            Request::Get(Get { at: Timestamp::NONE, .. }) | Request::Scan(Scan { at: Timestamp::NONE, .. }) => {
+                Some(Priority::of_read(id))
+            }
+            _ => None,
+        }
     }
 
     /// Multiples of the golden ratio spread consecutive numbers evenly.

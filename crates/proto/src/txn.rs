@@ -1,6 +1,6 @@
 //! The requests of a transaction. Each is harmless when it arrives late, twice or after the verdict.
 
-use crate::{GroupId, Key, LeaseTime, Timestamp, TxnId, Value};
+use crate::{GroupId, Key, LeaseTime, Terms, Timestamp, TxnId, Value};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
@@ -30,6 +30,12 @@ impl Verdict {
             Verdict::Committed(at) | Verdict::RolledBack { floor: at, .. } => at,
         }
     }
+
+    /// Whether a resumer's verdict is its hold's too.
+    pub fn ends_hold(self) -> bool {
+        use AbortReason::{Aborted, MaxHold};
+        matches!(self, Verdict::Committed(_) | Verdict::RolledBack { reason: Aborted | MaxHold, .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +52,9 @@ pub enum AbortReason {
     Aborted,
     /// It was open for longer than [`Open::max_hold_ms`].
     MaxHold,
+    /// A resumer has detached its hold again, and that goes on. Applications are never told this.
+    #[doc(hidden)]
+    Detached,
 }
 
 /// Creates the primary's record, and starts the lease.
@@ -85,6 +94,7 @@ pub struct Lock {
     pub wait: Wait,
     /// The call spans shards, and its coordinator wants [`crate::Notice::Wanted`].
     pub yielding: bool,
+    pub terms: Terms,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,20 +105,41 @@ pub enum Expect {
     /// Asks for a shared lock on a counter instead, with this much reserved in all.
     #[doc(hidden)]
     Share(u64),
+    /// The same with nothing reserved, if the counter is no more than this below zero. The transaction adds that much.
+    #[doc(hidden)]
+    Overdraft(u64),
+    /// The row has this value once the transaction's own delta is added to it.
+    #[doc(hidden)]
+    Sum(i64, Box<Value>),
 }
 
 impl Expect {
     pub fn allows(&self, value: Option<&[u8]>) -> bool {
         match self {
-            Expect::Any | Expect::Share(_) => true,
+            Expect::Any | Expect::Share(_) | Expect::Overdraft(_) => true,
             Expect::Absent => value.is_none(),
             Expect::Equals(expected) => value == Some(expected),
+            Expect::Sum(delta, expected) => crate::counter::plus(value, *delta).as_deref().or(value) == Some(expected),
+        }
+    }
+
+    /// The size of the value that it names.
+    #[doc(hidden)]
+    pub fn bytes(&self) -> usize {
+        match self {
+            Expect::Equals(value) => value.len(),
+            Expect::Sum(_, value) => value.len(),
+            Expect::Any | Expect::Absent | Expect::Share(_) | Expect::Overdraft(_) => 0,
         }
     }
 
     #[doc(hidden)]
     pub fn share(&self) -> Option<u64> {
-        if let Expect::Share(reserved) = *self { Some(reserved) } else { None }
+        match *self {
+            Expect::Share(reserved) => Some(reserved),
+            Expect::Overdraft(_) => Some(0),
+            _ => None,
+        }
     }
 }
 
@@ -117,21 +148,26 @@ pub enum Wait {
     No,
     /// Until it is granted, refused or released: the coordinator keeps the deadline. Not to be sent to
     /// a secondary before the primary's record is durable.
-    InLine(Holding),
+    InLine {
+        holding: Holding,
+        /// If the line is too long for that, the answer is [`crate::Response::Blocked`] at once.
+        within_ms: u32,
+    },
     /// Takes the first `limit` keys, in the order given, that are free and as expected.
     Skip {
         limit: u32,
     },
+    /// Takes nothing, and only says which keys are: [`crate::Response::Free`].
+    Peek,
 }
 
 /// What a waiter holds meanwhile, which decides its part in deadlock detection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Holding {
     Nothing,
-    /// Keys of the same call on lower-numbered shards. It can be in a cycle, but is never the victim.
-    InOrder,
-    /// Keys of the same call on higher-numbered shards, which its coordinator gives up by itself.
-    OutOfOrder,
+    /// Perhaps other keys of the same call. It gives back those on higher-numbered shards when it is told that they are
+    /// wanted. It can be in a cycle through the rest, but is never the victim.
+    SameCall,
     /// Keys from earlier calls.
     Earlier,
 }
@@ -205,36 +241,38 @@ impl Mutation {
 }
 
 /// Logs intents under their locks, all or none. The primary takes these too, once its record is
-/// durable, for writes that do not fit in the commit. Sent as a call that wants no reply, it is all that the
-/// transaction writes on its shard, and is answered to the primary.
+/// durable, for writes that do not fit in the commit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prewrite {
     pub txn: Txn,
+    pub terms: Terms,
     pub start_ts: Timestamp,
     pub writes: Vec<Mutation>,
 }
 
 /// Writes the primary shard's rows and the verdict in one log entry. Sent after every prewrite has
-/// been acknowledged, but for those that it `awaits`. After [`crate::Response::Blocked`] or
-/// [`crate::Response::NotPrewritten`] the transaction is still open, and a copy of the request may yet commit it.
+/// been acknowledged. After [`crate::Response::Blocked`] the transaction is still open, and a copy of the request may
+/// yet commit it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
     pub txn: Txn,
     pub start_ts: Timestamp,
-    /// The highest that the prewrites returned, and the highest floor of the votes that it uses.
+    /// The highest that the prewrites returned and the highest floor of the votes that it uses, and above the
+    /// client's earlier commits.
     pub min_commit: Timestamp,
     pub writes: Vec<Mutation>,
     /// The writes to other shards whose locks are votes, in the order of the shards.
     pub carried: Vec<(GroupId, Vec<Mutation>)>,
-    /// The shards that have been sent all their writes in one [`Prewrite`], whose answer goes to the primary.
-    pub awaits: Vec<GroupId>,
+    /// How long the primary may wait for a recent timestamp, which keeps commits in order. Zero if it needs none: the
+    /// start timestamp was taken for the commit, or it writes nothing.
+    pub patience_ms: u32,
     /// All the other shards that it writes, for the change feed.
     pub others: Vec<GroupId>,
     /// The transaction has no record and nothing on any other shard.
     pub one_shot: bool,
 }
 
-/// Renews the listed transactions of one coordinator at their primary.
+/// Renews the listed transactions of one coordinator at their primary. To any other shard it only says that they live.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub coordinator: u64,
@@ -245,18 +283,15 @@ pub struct Heartbeat {
     /// More numbers, of transactions that are run for somebody else. Their leases count from no later than
     /// the reading at which that one was last known to be alive.
     pub capped: Vec<(LeaseTime, Vec<u64>)>,
-    /// Transactions that other coordinators began, each with such a reading or the highest there is.
-    pub resumed: Vec<(LeaseTime, TxnId)>,
 }
 
 impl Heartbeat {
     /// Each transaction, with the latest that its lease may count from.
     pub fn listed(&self) -> impl Iterator<Item = (LeaseTime, TxnId)> {
         let capped = self.capped.iter().map(|(cap, numbers)| (*cap, numbers));
-        let own = std::iter::once((LeaseTime::MAX, &self.numbers)).chain(capped).flat_map(move |(cap, numbers)| {
+        std::iter::once((LeaseTime::MAX, &self.numbers)).chain(capped).flat_map(move |(cap, numbers)| {
             numbers.iter().map(move |&number| (cap, TxnId { coordinator: self.coordinator, number }))
-        });
-        own.chain(self.resumed.iter().copied())
+        })
     }
 }
 

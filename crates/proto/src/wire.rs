@@ -9,7 +9,7 @@ use std::io;
 use std::time::Duration;
 
 pub const MAGIC: [u8; 4] = *b"LSHD";
-pub const VERSION: u16 = 4;
+pub const VERSION: u16 = 5;
 /// Either side gives up a client's connection on which what it sent has made no progress for this long. After a cut, a
 /// new connection is back sooner than TCP's next retransmission, which can be as far off as the cut was long.
 pub const STALL: Duration = Duration::from_secs(2);
@@ -25,6 +25,8 @@ pub struct Hello {
     pub cluster: u64,
     /// `None` from a client.
     pub node: Option<NodeId>,
+    /// Names a node's process. Zero from a client.
+    pub start: u64,
     pub lane: Lane,
     /// The number and advertised address of the node that was dialled, unless any will do.
     pub callee: Option<(NodeId, String)>,
@@ -40,7 +42,18 @@ pub struct Hello {
 impl Hello {
     pub fn new(cluster: u64, node: Option<NodeId>, lane: Lane) -> Hello {
         let purpose = Purpose::Application;
-        Hello { magic: MAGIC, version: VERSION, cluster, node, lane, callee: None, purpose, reactor: 0, refusal: None }
+        Hello {
+            magic: MAGIC,
+            version: VERSION,
+            cluster,
+            node,
+            start: 0,
+            lane,
+            callee: None,
+            purpose,
+            reactor: 0,
+            refusal: None,
+        }
     }
 
     /// Like [`decode`], for the first bytes from a stranger.
@@ -68,7 +81,7 @@ impl Hello {
     }
 }
 
-pub const MAX_REACTORS: usize = 65;
+pub const MAX_REACTORS: usize = 17;
 
 /// On a node with this many reactors the first has no shard, and is free to serve clients' sockets for the others.
 pub const REACTORS_WITH_FRONT: usize = 5;
@@ -95,7 +108,7 @@ pub enum Refusal {
     Protocol,
     #[error("it uses TLS, and this side does not")]
     Tls,
-    #[error("it does not use TLS, and this side does")]
+    #[error("it does not use TLS, and this side does (unset LEASEHOLD_TLS, or leave out --tls)")]
     NoTls,
     #[error("{0}")]
     Certificate(String),
@@ -130,7 +143,7 @@ pub enum Lane {
     Work,
     /// Heartbeats, probes and votes.
     Pulse,
-    /// Snapshots between nodes, and clients' echoes.
+    /// Snapshots between nodes.
     Bulk,
     /// Carries nothing between nodes, but is the first to close when one is killed.
     Liveness,
@@ -140,6 +153,8 @@ pub enum Lane {
 pub enum WireError {
     #[error("a frame of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
     TooLarge(usize),
+    #[error("a frame holds too many items")]
+    TooManyItems,
     #[error("malformed frame: {0}")]
     Malformed(#[from] postcard::Error),
 }

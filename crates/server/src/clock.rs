@@ -2,17 +2,14 @@
 
 use leasehold_net::BootInstant;
 
-/// Microseconds since the node started, including any time in which the machine was suspended.
+/// Microseconds since the machine booted, including any time in which it was suspended. Lease clocks run on by it while
+/// the node is down.
 #[derive(Clone, Copy)]
-pub struct Clock(BootInstant);
+pub struct Clock;
 
 impl Clock {
-    pub fn start() -> Clock {
-        Clock(BootInstant::now())
-    }
-
     pub fn now(self) -> u64 {
-        let elapsed = self.0.elapsed();
+        let elapsed = BootInstant::now().since_boot();
         elapsed.as_secs() * 1_000_000 + u64::from(elapsed.subsec_micros())
     }
 }

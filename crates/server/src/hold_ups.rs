@@ -26,6 +26,11 @@ impl HoldUps {
         HoldUps { since: now, processor_then: processor_micros(), rested: 0 }
     }
 
+    /// The processor time that it has used since the last hold-up was measured.
+    pub fn worked(&self) -> u64 {
+        processor_micros() - self.processor_then
+    }
+
     /// The thread has waited for input from `from` until `now`, and meant to for `timeout` at most. Returns the hold-up
     /// since the last one, from time to time.
     pub fn after_wait(&mut self, from: u64, timeout: u64, now: u64) -> Option<u64> {

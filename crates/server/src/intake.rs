@@ -1,5 +1,6 @@
 //! Gives a reactor's part of the node its input, by way of the read-ahead where rows may have to come from the disk.
 
+use leasehold_core::machine::ReplyTo;
 use leasehold_core::node::{Mail, Node, PeerMessage};
 use leasehold_proto::Call;
 use leasehold_store::{Held, ReadAhead, Ready};
@@ -11,22 +12,25 @@ pub struct Intake {
 
 impl Intake {
     pub fn call(&mut self, now: u64, connection: u64, call: Call) {
-        let due = if self.node.leads(call.group) { self.ahead.admit(now, connection, call) } else { Some(call) };
-        if let Some(call) = due {
-            self.node.call(now, connection, call);
+        let (caller, group, id) = (self.node.caller(connection), call.group, call.id);
+        let due =
+            if self.node.leads(call.group) { self.ahead.admit(now, caller, connection, call) } else { Some(call) };
+        match due {
+            Some(call) => self.node.call(now, connection, call),
+            None => self.node.expect_call(group, ReplyTo { caller, id }),
         }
     }
 
     pub fn peer(&mut self, now: u64, mut message: PeerMessage) {
-        self.ahead.admit_relayed(now, &mut message, |group| self.node.leads(group));
+        let held = self.ahead.admit_relayed(now, &mut message, |group| self.node.leads(group));
+        held.into_iter().for_each(|(group, from)| self.node.expect_call(group, from));
         self.node.peer(now, message);
     }
 
     pub fn mail(&mut self, now: u64, mail: Mail) {
         match mail {
-            Mail::Call(connection, call) => self.call(now, connection, call),
             Mail::Peer(message) => self.peer(now, message),
-            Mail::Sibling(_) => self.node.mail(now, mail),
+            mail => self.node.mail(now, mail),
         }
     }
 

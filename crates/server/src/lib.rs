@@ -2,11 +2,11 @@
 //!
 //! A node has a thread, its *reactor*, for every few cores. Each owns some of the groups, and runs their requests to the end.
 
-mod admission;
 mod buffer;
 mod callers;
 mod clock;
 pub mod command;
+mod cores;
 mod frames;
 mod hold_ups;
 pub mod http;
@@ -23,6 +23,7 @@ mod reactor;
 pub mod security;
 mod shared;
 mod stopwatch;
+mod upgrade;
 
 /// Builds can talk if their wire formats are the same, whatever their versions.
 pub fn version() -> &'static str {

@@ -188,5 +188,5 @@ impl Link {
 
 pub fn hello(node: &leasehold_core::node::Node, lane: wire::Lane) -> Hello {
     let (cluster, id) = node.identity().unzip();
-    Hello { reactor: node.reactor() as u8, ..Hello::new(cluster.unwrap_or(0), id, lane) }
+    Hello { start: node.start_id(), reactor: node.reactor() as u8, ..Hello::new(cluster.unwrap_or(0), id, lane) }
 }

@@ -6,22 +6,22 @@
 //! sleeper, so one of them sees the other. A reactor that is awake is thus told without a system call.
 
 use crate::callers::Connection;
-use crate::mailed_calls::MailedCall;
 use crate::metrics::Probe;
 use leasehold_core::node::Mail;
 use leasehold_proto::{NodeId, Notice};
 use mio::{Events, Poll, Token, Waker};
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 /// Past this, what came from other nodes is dropped, as the network may.
 const MAX_BYTES: usize = 64 << 20;
+/// Past this, clients whose calls have to be mailed are not read from. Small calls are refused long before.
+const CROWDED_BYTES: usize = 16 << 20;
 
 pub enum Letter {
     Mail(Mail),
-    Call(MailedCall),
     /// For one of the receiver's connections.
     Notice(u64, Notice),
     Broadcast(Notice),
@@ -60,12 +60,21 @@ pub struct Mailbox {
     woken: AtomicBool,
     /// The oldest WAL write that the reactor waits for.
     pub awaited_sync: AtomicU64,
+    /// The calls that it has taken out, and not yet served.
+    pub unserved_bytes: AtomicUsize,
 }
 
 impl Mailbox {
     pub fn new(poll: &Poll, token: Token) -> io::Result<Mailbox> {
-        let (queue, asleep, woken) = Default::default();
-        Ok(Mailbox { queue, waker: Waker::new(poll.registry(), token)?, asleep, woken, awaited_sync: u64::MAX.into() })
+        let (queue, asleep, woken, unserved_bytes) = Default::default();
+        Ok(Mailbox {
+            queue,
+            waker: Waker::new(poll.registry(), token)?,
+            asleep,
+            woken,
+            unserved_bytes,
+            awaited_sync: u64::MAX.into(),
+        })
     }
 
     /// Adds the letters in order, and wakes the reactor if there were any.
@@ -93,6 +102,10 @@ impl Mailbox {
         let mut queue = self.queue();
         std::mem::swap(&mut queue.letters, empty);
         queue.bytes = 0;
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.queue().bytes + self.unserved_bytes.load(SeqCst) > CROWDED_BYTES
     }
 
     /// To be called after leaving the news where the reactor looks for it.

@@ -1,51 +1,28 @@
 //! Clients' calls that one reactor has read for another.
 //!
-//! Invariant: a connection's calls stay in order, and cost it their memory until they are served.
+//! Invariant: a connection's calls stay in order.
 //!
 //! Connections take turns, as they do at the sockets, so one client's backlog delays only that client.
 
 use leasehold_proto::{Call, Request};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-/// The memory that one connection's calls take in other reactors.
-#[derive(Default)]
-pub struct Outstanding(Arc<AtomicUsize>);
-
-impl Outstanding {
-    pub fn bytes(&self) -> usize {
-        self.0.load(Relaxed)
-    }
-
-    pub fn charge(&self, frame_bytes: usize) -> Charge {
-        let bytes = frame_bytes + size_of::<MailedCall>();
-        self.0.fetch_add(bytes, Relaxed);
-        Charge(self.0.clone(), bytes)
-    }
-}
-
-pub struct Charge(Arc<AtomicUsize>, usize);
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
-    }
-}
 
 pub struct MailedCall {
     pub connection: u64,
     pub call: Call,
-    /// When it reached the node.
+    /// About when it reached the node.
     pub arrived: u64,
-    pub _charge: Charge,
 }
 
 impl MailedCall {
     /// A backlog of work must not delay these.
     pub fn is_urgent(&self) -> bool {
         matches!(self.call.request, Request::Heartbeat(_) | Request::Probe)
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<MailedCall>() + postcard::experimental::serialized_size(&self.call).expect("counting cannot fail")
     }
 }
 
@@ -55,6 +32,7 @@ pub struct MailedCalls {
     queues: FxHashMap<u64, VecDeque<MailedCall>>,
     /// The connections whose queues are not empty.
     turns: VecDeque<u64>,
+    bytes: usize,
 }
 
 impl MailedCalls {
@@ -62,7 +40,12 @@ impl MailedCalls {
         self.turns.is_empty()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn push(&mut self, call: MailedCall) {
+        self.bytes += call.bytes();
         let queue = self.queues.entry(call.connection).or_default();
         if queue.is_empty() {
             self.turns.push_back(call.connection);
@@ -73,7 +56,7 @@ impl MailedCalls {
     pub fn pop(&mut self) -> Option<MailedCall> {
         let connection = self.turns.pop_front()?;
         let queue = self.queues.get_mut(&connection).expect("it has a turn");
-        let call = queue.pop_front();
+        let call = queue.pop_front().inspect(|call| self.bytes -= call.bytes());
         if queue.is_empty() {
             queue.shrink_to(16);
         } else {
@@ -85,7 +68,9 @@ impl MailedCalls {
     /// Returns what the connection sent before it closed, and is still here.
     pub fn close(&mut self, connection: u64) -> VecDeque<MailedCall> {
         self.turns.retain(|&other| other != connection);
-        self.queues.remove(&connection).unwrap_or_default()
+        let calls = self.queues.remove(&connection).unwrap_or_default();
+        self.bytes -= calls.iter().map(MailedCall::bytes).sum::<usize>();
+        calls
     }
 }
 
@@ -94,15 +79,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn connections_take_turns_and_pay_until_their_calls_are_served() {
-        let (mut calls, outstanding) = (MailedCalls::default(), Outstanding::default());
+    fn connections_take_turns_and_their_calls_count_until_they_are_served() {
+        let mut calls = MailedCalls::default();
         for (connection, id) in [(1, 10), (1, 11), (1, 12), (2, 20), (3, 30), (2, 21)] {
             let call = Call::new(id, 0, Request::Activity);
-            calls.push(MailedCall { connection, call, arrived: 0, _charge: outstanding.charge(100) });
+            calls.push(MailedCall { connection, call, arrived: 0 });
         }
-        assert!(outstanding.bytes() > 600);
+        assert!(calls.bytes() > 6 * size_of::<MailedCall>());
         assert_eq!(calls.close(3).len(), 1);
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| Some(calls.pop()?.call.id))), [10, 20, 11, 21, 12]);
-        assert_eq!((calls.is_empty(), outstanding.bytes()), (true, 0));
+        assert_eq!((calls.is_empty(), calls.bytes()), (true, 0));
     }
 }

@@ -5,7 +5,7 @@ use crate::http::{Page, StatusCode};
 use crate::mailbox::Letter;
 use crate::shared::Shared;
 use leasehold_net::Tls;
-use leasehold_proto::{META, NodeId, NodeStatus, ReplicaStatus, Role};
+use leasehold_proto::{ConsumerInfo, META, NodeId, NodeStatus, ReplicaStatus, Role};
 use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -121,6 +121,14 @@ impl Endpoints {
                 .set(oldest.age_ms as i64 / 1000);
         }
         registry.register(Box::new(ages))?;
+        for &(name, help, read) in BY_CONSUMER {
+            let gauges = IntGaugeVec::new(Opts::new(name, help), &["name", "part"])?;
+            for consumer in status.replicas.iter().flat_map(|replica| &replica.activity.consumers) {
+                let part = format!("{}/{}", consumer.part.0 + 1, consumer.part.1);
+                gauges.with_label_values(&[&consumer.name, &part]).set(read(consumer) as i64);
+            }
+            registry.register(Box::new(gauges))?;
+        }
         for &(name, help, read) in BY_GROUP {
             let values = status.replicas.iter().map(|replica| ([label(replica)], read(replica)));
             if name.ends_with("_total") {
@@ -137,9 +145,16 @@ impl Endpoints {
     }
 }
 
-type Reading = fn(&ReplicaStatus) -> u64;
+type Reading<T> = fn(&T) -> u64;
 
-const BY_GROUP: &[(&str, &str, Reading)] = &[
+/// Only on the meta group's leader.
+const BY_CONSUMER: &[(&str, &str, Reading<ConsumerInfo>)] = &[
+    ("consumer_lag_seconds", "How far a consumer of the change feed is behind", |consumer| consumer.lag_ms / 1000),
+    ("consumer_keep_seconds", "The lag at which its history is given up", |consumer| consumer.keep_ms / 1000),
+    ("consumer_lost", "1 once its history has been given up", |consumer| consumer.lost.into()),
+];
+
+const BY_GROUP: &[(&str, &str, Reading<ReplicaStatus>)] = &[
     ("leader", "1 if this replica leads", |replica| (replica.role == Role::Leader).into()),
     ("has_leader", "1 if this replica knows a leader", |replica| replica.leader.is_some().into()),
     ("recovering", "1 until this replica has caught up and may vote", |replica| replica.waiting.is_some().into()),
@@ -147,11 +162,15 @@ const BY_GROUP: &[(&str, &str, Reading)] = &[
     ("log_entries", "Entries kept in the log", |replica| (replica.last_index + 1).saturating_sub(replica.first_index)),
     ("open_transactions", "Open transactions whose primary this is", |replica| replica.activity.open),
     ("locks", "Rows that are locked", |replica| replica.activity.locks),
+    ("oldest_hold_age_seconds", "How long the oldest holder has been here", |replica| {
+        replica.activity.oldest_hold_ms / 1000
+    }),
     ("waiters", "Lock requests that wait in line", |replica| replica.activity.waiters),
     ("elections_total", "Leaders that took office", |replica| replica.elections),
     ("commits_total", "Commit verdicts", |replica| replica.activity.counters.commits),
     ("rollbacks_total", "Rollback verdicts, expiries included", |replica| replica.activity.counters.rollbacks),
     ("expiries_total", "Leases that ran out", |replica| replica.activity.counters.expiries),
+    ("lapses_total", "Detached holds whose time ran out", |replica| replica.activity.counters.lapses),
     ("grants_total", "Lock requests granted", |replica| replica.activity.counters.grants),
     ("lock_waits_total", "Lock requests that had to wait", |replica| replica.activity.counters.lock_waits),
     ("deadlocks_total", "Lock requests failed to break a cycle", |replica| replica.activity.counters.deadlocks),

@@ -1,22 +1,25 @@
-//! The connections that this node dials: one for each peer and lane, opened by the first message.
+//! The connections that this node writes to its peers: one for each peer and lane, dialled for the first message.
 //!
 //! Invariant: a peer that is down, slow or cut off costs a bounded buffer, and never makes the loop wait.
 //!
-//! Messages may be lost, so what cannot be sent soon is dropped. A few wait while a name is looked up. A dialled
-//! connection carries messages one way, and brings back only a hello, and the map if this node has been removed. One
+//! Messages may be lost, so what cannot be sent soon is dropped. A few wait while a name is looked up. A connection
 //! that owes its hello or an acknowledgement for long is replaced, because after a cut TCP can take minutes to try again
-//! by itself.
+//! by itself. Once it has answered, [`Callers`] reads it.
+//!
+//! Where two nodes have dialled each other, the one with the higher number closes its connection and uses the other's, so
+//! that TCP's acknowledgements ride on data. It dials first all the same. That shows which process has the peer's address,
+//! so a stray copy of the peer is sent nothing.
 //!
 //! The hello names the node that is meant, and any other refuses it. The address that last worked is tried first, then
 //! each that the name stands for, and then the name is looked up again.
 
-use crate::frames::Limit;
+use crate::callers::Callers;
 use crate::link::{Link, hello};
 use crate::liveness::Liveness;
 use leasehold_core::node::{Node, PeerMessage};
-use leasehold_net::{Routes, Tls, rustls};
+use leasehold_net::{Role, Routes, Tls, rustls};
 use leasehold_proto::NodeId;
-use leasehold_proto::wire::{Hello, Lane};
+use leasehold_proto::wire::{Hello, Lane, Refusal};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
@@ -43,9 +46,24 @@ const MAX_UNSENT_BYTES: usize = 32 << 20;
 const MAX_WAITING: usize = 16;
 
 enum State {
-    Down { until: u64 },
-    Resolving { answer: Receiver<io::Result<Vec<SocketAddr>>>, hello: Hello, waiting: Vec<PeerMessage> },
-    Open { link: Box<Link>, target: SocketAddr, greeted: bool, dialled_at: u64 },
+    Down {
+        until: u64,
+    },
+    Resolving {
+        answer: Receiver<io::Result<Vec<SocketAddr>>>,
+        hello: Hello,
+        waiting: Vec<PeerMessage>,
+    },
+    Greeting {
+        link: Box<Link>,
+        target: SocketAddr,
+        dialled_at: u64,
+    },
+    /// `may_share` has the peer's start, until this node has gone over to the peer's connection.
+    Open {
+        id: u64,
+        may_share: Option<u64>,
+    },
     Set(Liveness),
 }
 
@@ -77,12 +95,14 @@ impl Peers {
         Peers { own: None, peers: Vec::new(), index: FxHashMap::default(), dirty: Vec::new(), routes, tls, registry }
     }
 
-    pub fn send(&mut self, node: &Node, now: u64, lane: Lane, message: &PeerMessage) {
-        let Some(at) = self.reach(node, now, message.to, lane) else { return };
-        match &mut self.peers[at].state {
-            State::Open { link, .. } if link.unsent() < MAX_UNSENT_BYTES => link.push(message),
-            State::Resolving { waiting, .. } if waiting.len() < MAX_WAITING => waiting.push(message.clone()),
-            _ => return,
+    pub fn send(&mut self, node: &Node, callers: &mut Callers, now: u64, lane: Lane, message: &PeerMessage) {
+        let Some(at) = self.reach(node, callers, now, message.to, lane) else { return };
+        if let Some(link) = self.peers[at].link(callers).filter(|link| link.unsent() < MAX_UNSENT_BYTES) {
+            link.push(message);
+        } else if let State::Resolving { waiting, .. } = &mut self.peers[at].state
+            && waiting.len() < MAX_WAITING
+        {
+            waiting.push(message.clone());
         }
         self.mark_dirty(at);
     }
@@ -96,25 +116,59 @@ impl Peers {
         }
     }
 
-    pub fn note(&mut self, event: &Event, node: &mut Node, now: u64) {
+    pub fn note(&mut self, event: &Event, node: &Node, callers: &mut Callers, now: u64) {
         let at = event.token().0 - FIRST_TOKEN;
-        match self.peers[at].listen(event, node, self.tls.as_ref(), now) {
+        match self.hear_hello(at, event, node, callers) {
             Ok(()) => self.mark_dirty(at),
             Err(error) => self.peers[at].fail(now, &error),
         }
     }
 
+    fn hear_hello(&mut self, at: usize, event: &Event, node: &Node, callers: &mut Callers) -> io::Result<()> {
+        let peer = &mut self.peers[at];
+        let State::Greeting { link, .. } = &mut peer.state else { return Ok(()) };
+        link.note(event);
+        let theirs = loop {
+            if link.fill(&mut [0; 4 << 10])? == 0 {
+                return Ok(());
+            } else if let Some(theirs) = link.take_hello(self.tls.as_ref())? {
+                break theirs;
+            }
+        };
+        theirs.check(hello(node, peer.lane).cluster)?;
+        if link.access().role < Role::Node {
+            return Err(Refusal::Role.into());
+        }
+        let State::Greeting { mut link, target, .. } = std::mem::replace(&mut peer.state, State::Down { until: 0 })
+        else {
+            unreachable!("it was a moment ago")
+        };
+        link.deregister(&self.registry)?;
+        peer.candidates = vec![target];
+        peer.state = match peer.lane {
+            Lane::Liveness => State::Set(Liveness::set(link.socket())?),
+            lane => {
+                let may_share = node.identity().is_some_and(|(_, own)| own > peer.id).then_some(theirs.start);
+                State::Open { id: callers.adopt_dialled(*link, target, peer.id, lane), may_share }
+            }
+        };
+        if std::mem::take(&mut peer.reported) {
+            tracing::info!(node = peer.id, "reached a peer again");
+        }
+        Ok(())
+    }
+
     /// A peer whose name is being looked up stays dirty.
-    pub fn flush(&mut self, now: u64) {
+    pub fn flush(&mut self, callers: &mut Callers, now: u64) {
         let mut dirty = std::mem::take(&mut self.dirty);
         dirty.retain(|&at| {
-            let flushed = self.open_if_resolved(at, now).and_then(|()| match &mut self.peers[at].state {
-                State::Open { link, .. } => link.flush(),
-                _ => Ok(()),
-            });
+            let flushed =
+                self.open_if_resolved(at, now).and_then(|()| self.peers[at].link(callers).map_or(Ok(()), Link::flush));
             let peer = &mut self.peers[at];
-            if let Err(error) = flushed {
-                peer.fail(now, &error);
+            match flushed {
+                Err(_) if peer.is_greeted() => peer.close(callers),
+                Err(error) => peer.fail(now, &error),
+                Ok(()) => {}
             }
             peer.dirty = matches!(peer.state, State::Resolving { .. });
             peer.dirty
@@ -132,47 +186,60 @@ impl Peers {
             .collect()
     }
 
-    /// Keeps the connections to fellows open, keeps their liveness connections, and drops the connections that have brought no hello.
-    pub fn sweep(&mut self, node: &Node, now: u64) {
+    /// Keeps the connections to fellows open, shares connections, and drops those that are idle or have brought no hello.
+    pub fn sweep(&mut self, node: &Node, callers: &mut Callers, now: u64) {
         if self.own.is_some_and(|own| node.identity() != Some(own)) {
             // Their hellos gave a number that this node no longer has.
-            self.peers.iter_mut().for_each(|peer| peer.state = State::Down { until: 0 });
+            self.peers.iter_mut().for_each(|peer| peer.close(callers));
         }
         self.own = node.identity();
-        let fellows = fellows(node);
-        for &id in &fellows {
-            if let Some(at) = self.reach(node, now, id, Lane::Work) {
-                self.mark_dirty(at);
-            }
-            if node.reactor() > 0 {
-                continue;
-            }
-            let Some(at) = self.reach(node, now, id, Lane::Liveness) else { continue };
-            match self.peers[at].keep_set() {
-                Ok(()) => self.mark_dirty(at),
-                Err(error) => self.peers[at].fail(now, &error),
-            }
+        let (fellows, offers) = (fellows(node), callers.offers());
+        let lanes = [Lane::Work].into_iter().chain((node.reactor() == 0).then_some(Lane::Liveness));
+        for (id, lane) in lanes.flat_map(|lane| fellows.iter().map(move |&id| (id, lane))) {
+            self.reach(node, callers, now, id, lane).into_iter().for_each(|at| self.mark_dirty(at));
         }
         for peer in &mut self.peers {
-            let State::Open { link, greeted, dialled_at, .. } = &mut peer.state else { continue };
-            link.shrink();
-            if !*greeted && now > *dialled_at + SILENCE_MICROS {
-                peer.fail(now, &ErrorKind::TimedOut.into());
-            } else if let Err(error) = link.check_trust() {
-                peer.fail(now, &error);
-            } else if now > peer.needed_at + IDLE_MICROS && link.unsent() == 0 && !fellows.contains(&peer.id) {
-                peer.state = State::Down { until: 0 };
+            match peer.state {
+                State::Greeting { dialled_at, .. } if now > dialled_at + SILENCE_MICROS => {
+                    peer.fail(now, &ErrorKind::TimedOut.into());
+                }
+                State::Set(ref mut liveness) => {
+                    let Err(error) = liveness.is_intact().then_some(()).ok_or(ErrorKind::UnexpectedEof) else {
+                        continue;
+                    };
+                    peer.fail(now, &error.into());
+                }
+                State::Open { id, may_share } => {
+                    let offer = may_share.and_then(|start| offers.get(&(peer.id, peer.lane, start)));
+                    let idle = now > peer.needed_at + IDLE_MICROS && !fellows.contains(&peer.id);
+                    match (callers.link(id).map(|link| link.unsent()), offer) {
+                        (Some(1..), _) => {}
+                        (Some(0), Some(&theirs))
+                            if callers.link(theirs).is_some_and(|it| limit_silence(it).is_ok()) =>
+                        {
+                            callers.let_go(id);
+                            peer.state = State::Open { id: theirs, may_share: None };
+                        }
+                        (Some(0), _) if !idle => {}
+                        _ => peer.close(callers),
+                    }
+                }
+                _ => {}
             }
         }
     }
 
     /// The place of the peer's connection, which is dialled if that is due.
-    fn reach(&mut self, node: &Node, now: u64, id: NodeId, lane: Lane) -> Option<usize> {
+    fn reach(&mut self, node: &Node, callers: &mut Callers, now: u64, id: NodeId, lane: Lane) -> Option<usize> {
         let at = match self.index.get(&(id, lane)) {
             Some(&at) => at,
             None => self.add(node.map()?.node(id)?.id, lane),
         };
-        self.peers[at].needed_at = now;
+        let peer = &mut self.peers[at];
+        peer.needed_at = now;
+        if peer.is_greeted() && peer.link(callers).is_none() {
+            peer.close(callers);
+        }
         if matches!(self.peers[at].state, State::Down { until } if now >= until)
             && let Err(error) = self.dial(at, node, now)
         {
@@ -220,64 +287,54 @@ impl Peers {
         let tls = self.tls.as_ref().map(|tls| rustls::ClientConnection::new(tls.client_config(), Tls::server_name()));
         let tls = tls.transpose().map_err(io::Error::other)?.map(Into::into);
         let socket = TcpStream::connect(target)?;
-        SockRef::from(&socket).set_tcp_user_timeout(Some(Duration::from_micros(SILENCE_MICROS)))?;
         let mut link = Link::new(socket, tls, &self.registry, Token(FIRST_TOKEN + at))?;
+        limit_silence(&link)?;
         link.push(&hello);
         first.iter().for_each(|message| link.push(message));
-        self.peers[at].state = State::Open { link: Box::new(link), target, greeted: false, dialled_at: now };
+        self.peers[at].state = State::Greeting { link: Box::new(link), target, dialled_at: now };
         Ok(())
     }
 }
 
 impl Peer {
     fn is_greeted(&self) -> bool {
-        matches!(self.state, State::Open { greeted: true, .. })
+        matches!(self.state, State::Open { .. })
     }
 
-    fn listen(&mut self, event: &Event, node: &mut Node, tls: Option<&Tls>, now: u64) -> io::Result<()> {
-        let State::Open { link, target, greeted, .. } = &mut self.state else { return Ok(()) };
-        link.note(event);
-        while link.fill(&mut [0; 4 << 10])? > 0 {
-            if !*greeted && let Some(theirs) = link.take_hello(tls)? {
-                theirs.check(hello(node, self.lane).cluster)?;
-                (*greeted, self.candidates) = (true, vec![*target]);
-                if std::mem::take(&mut self.reported) {
-                    tracing::info!(node = self.id, "reached a peer again");
-                }
-            }
-            while *greeted && let Some(farewell) = link.take(Limit::PEER)? {
-                node.peer(now, farewell);
-            }
-        }
-        Ok(())
-    }
-
-    fn keep_set(&mut self) -> io::Result<()> {
+    fn link<'a>(&'a mut self, callers: &'a mut Callers) -> Option<&'a mut Link> {
         match &mut self.state {
-            State::Open { link, greeted: true, .. } => self.state = State::Set(Liveness::set(link.socket())?),
-            State::Set(liveness) => return liveness.is_intact().then_some(()).ok_or(ErrorKind::UnexpectedEof.into()),
-            _ => {}
+            State::Greeting { link, .. } => Some(link),
+            State::Open { id, .. } => callers.link(*id),
+            _ => None,
         }
-        Ok(())
+    }
+
+    /// It may be dialled again at once.
+    fn close(&mut self, callers: &mut Callers) {
+        if let State::Open { id, .. } = std::mem::replace(&mut self.state, State::Down { until: 0 }) {
+            callers.let_go(id);
+        }
     }
 
     fn fail(&mut self, now: u64, error: &io::Error) {
-        let worked = self.is_greeted();
         let wrong = error.kind() == ErrorKind::InvalidData;
         let delay = match self.state {
             State::Resolving { .. } => SLOW_REDIAL_MICROS,
-            State::Open { greeted: false, .. } if !self.candidates.is_empty() => 0,
+            State::Greeting { .. } if !self.candidates.is_empty() => 0,
             _ if wrong => SLOW_REDIAL_MICROS,
-            _ if worked => 0,
             _ => REDIAL_MICROS,
         };
         self.state = State::Down { until: now + delay };
         if wrong {
             crate::logging::limited!(warn, node = self.id, %error, "cannot work with a peer");
-        } else if self.lane == Lane::Pulse && !worked && !std::mem::replace(&mut self.reported, true) {
+        } else if self.lane == Lane::Pulse && !std::mem::replace(&mut self.reported, true) {
             tracing::warn!(node = self.id, %error, "cannot reach a peer");
         }
     }
+}
+
+fn limit_silence(link: &Link) -> io::Result<()> {
+    SockRef::from(link.socket()).set_tcp_user_timeout(Some(Duration::from_micros(SILENCE_MICROS)))
 }
 
 /// The other nodes that have a replica of one of this node's groups.
@@ -299,6 +356,7 @@ fn resolve(address: String) -> io::Result<Receiver<io::Result<Vec<SocketAddr>>>>
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::shared::{Settings, Shared};
     use leasehold_core::node::{Config, Outputs, Tuning};
     use leasehold_proto::{Call, ClusterMap, Command, Founding, META, Request, wire};
     use leasehold_store::{DataFolder, Options};
@@ -326,11 +384,14 @@ mod tests {
 
         let poll = mio::Poll::new().unwrap();
         let mut peers = Peers::new(Routes::default(), None, poll.registry().try_clone().unwrap());
-        peers.send(&node, 0, *lane, message);
+        let (address, routes) = ("own:1".into(), Routes::default());
+        let settings = Settings { reactors: 1, address, tls: None, routes, connections: 16, buffer_bytes: 0 };
+        let callers = &mut Callers::new(0, Shared::new(settings).unwrap().0, poll.registry().try_clone().unwrap());
+        peers.send(&node, callers, 0, *lane, message);
         while !peers.dirty.is_empty() {
-            peers.flush(0);
+            peers.flush(callers, 0);
         }
-        assert!(matches!(peers.peers[0].state, State::Open { .. }));
+        assert!(matches!(peers.peers[0].state, State::Greeting { .. }));
         drop(peers);
         let mut received = Vec::new();
         listener.accept().unwrap().0.read_to_end(&mut received).unwrap();

@@ -12,6 +12,9 @@ const PERIOD_MICROS: u64 = 100_000;
 /// A node has little to do while its reactors together work for less than this in a period.
 const LITTLE_MICROS: u64 = PERIOD_MICROS * 3 / 4;
 
+/// A smaller machine has no cores to spare, and neither has a node with a single reactor.
+const MANY_CORES: usize = 12;
+
 /// For how long each of a node's reactors worked in its last period.
 pub type Work = Arc<[AtomicU64]>;
 
@@ -20,14 +23,16 @@ pub struct Polling {
     reactor: usize,
     /// When the period began, and how long the reactor had worked by then.
     period: (u64, u64),
+    has_many_cores: bool,
     allowed: bool,
     /// One bit for each of the last waits, set if it was short.
     short: u8,
 }
 
 impl Polling {
-    pub fn new(work: Work, reactor: usize) -> Polling {
-        Polling { work, reactor, period: (0, 0), allowed: false, short: 0 }
+    pub fn new(work: Work, reactor: usize, cores: usize) -> Polling {
+        let has_many_cores = cores >= MANY_CORES && work.len() > 1;
+        Polling { work, reactor, period: (0, 0), has_many_cores, allowed: false, short: 0 }
     }
 
     /// For how long to poll.
@@ -43,7 +48,7 @@ impl Polling {
             self.period = (now, busy);
             self.work[self.reactor].store((busy - busy_before) * PERIOD_MICROS / (now - since), Relaxed);
             let total: u64 = self.work.iter().map(|micros| micros.load(Relaxed)).sum();
-            self.allowed = self.work.len() > 1 && total < LITTLE_MICROS;
+            self.allowed = self.has_many_cores && total < LITTLE_MICROS;
         }
     }
 }
@@ -55,7 +60,8 @@ mod tests {
     /// After a second in which each reactor waits and works for so long in turn.
     fn polls(reactors: usize, wait: u64, work: u64) -> bool {
         let shared: Work = (0..reactors).map(|_| AtomicU64::new(0)).collect();
-        let mut all: Vec<_> = (0..reactors).map(|reactor| Polling::new(shared.clone(), reactor)).collect();
+        let mut all: Vec<_> =
+            (0..reactors).map(|reactor| Polling::new(shared.clone(), reactor, 7 * reactors)).collect();
         for round in 0..1_000_000 / (wait + work) {
             all.iter_mut().for_each(|polling| polling.after_wait(round * (wait + work), wait, round * work));
         }

@@ -3,24 +3,23 @@
 //! In each round it reads its mailbox and the sockets that are ready, runs each request to its end, and writes each
 //! socket once. So the busier it is, the less each request costs.
 
-use crate::admission::Admission;
 use crate::callers::Callers;
 use crate::hold_ups::HoldUps;
 use crate::intake::Intake;
 use crate::logging;
 use crate::mailbox::{Letter, Mailbox};
-use crate::mailed_calls::MailedCalls;
+use crate::mailed_calls::{MailedCall, MailedCalls};
 use crate::metrics::Report;
 use crate::peers::{self, Peers};
 use crate::polling::Polling;
 use crate::shared::{MAILBOX, Shared};
 use anyhow::Result;
-use leasehold_core::node::{Node, Outputs};
+use leasehold_core::node::{Mail, Node, Outputs};
 use leasehold_store::ReadAhead;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 const LISTENER: Token = Token(0);
@@ -43,7 +42,6 @@ pub struct Reactor {
     intake: Intake,
     inbox: Vec<Letter>,
     mailed: MailedCalls,
-    admission: Admission,
     outputs: Outputs,
     /// This round's letters, for each reactor.
     letters: Vec<Vec<Letter>>,
@@ -71,7 +69,6 @@ impl Reactor {
             intake: Intake { node, ahead },
             inbox: Vec::new(),
             mailed: MailedCalls::default(),
-            admission: Admission::default(),
             outputs: Outputs::default(),
             letters: shared.mailboxes.iter().map(|_| Vec::new()).collect(),
             busy_micros: 0,
@@ -85,7 +82,7 @@ impl Reactor {
     pub fn run(mut self) -> Result<()> {
         let (shared, mut events) = (self.shared.clone(), Events::with_capacity(1024));
         let (clock, mailbox) = (shared.clock, &shared.mailboxes[self.number]);
-        let mut polling = Polling::new(shared.work.clone(), self.number);
+        let mut polling = Polling::new(shared.work.clone(), self.number, std::thread::available_parallelism()?.get());
         let (mut due, mut next_sweep, mut accepting) = (0u64, 0, true);
         let mut hold_ups = HoldUps::new(clock.now());
         loop {
@@ -108,14 +105,14 @@ impl Reactor {
                 match event.token() {
                     LISTENER => accepting = true,
                     MAILBOX => {}
-                    Token(peers::FIRST_TOKEN..) => self.peers.note(event, &mut self.intake.node, now),
+                    Token(peers::FIRST_TOKEN..) => self.peers.note(event, &self.intake.node, &mut self.callers, now),
                     _ => self.callers.note(event, now),
                 }
             }
             accepting = accepting && self.listener.as_ref().is_some_and(|listener| self.callers.accept(listener));
             self.callers.serve(&mut self.intake);
             self.read_letters(mailbox);
-            self.serve_mailed_calls();
+            self.serve_mailed_calls(mailbox);
             let node = &mut self.intake.node;
             node.synced(clock.now(), shared.synced());
             due = node.poll(clock.now(), &mut self.outputs);
@@ -124,7 +121,7 @@ impl Reactor {
             if now >= next_sweep {
                 next_sweep = now + SWEEP_MICROS;
                 self.callers.sweep(now)?;
-                self.peers.sweep(node, now);
+                self.peers.sweep(node, &mut self.callers, now);
                 // After a failure to accept, the listener reports nothing new for those that already wait.
                 accepting = self.listener.is_some();
             }
@@ -134,7 +131,7 @@ impl Reactor {
             if awaited <= shared.synced() {
                 due = now;
             }
-            self.account(now);
+            self.account(now, &hold_ups);
             if shared.stop.load(SeqCst) {
                 if self.may_exit(now) {
                     return Ok(());
@@ -148,14 +145,17 @@ impl Reactor {
         let clock = self.shared.clock;
         mailbox.take(&mut self.inbox);
         let (mut inbox, now) = (std::mem::take(&mut self.inbox), clock.now());
+        let arrived = now.saturating_sub(self.shared.front_wait.load(Relaxed));
         for letter in inbox.drain(..) {
             match letter {
+                Letter::Mail(Mail::Call(connection, call)) => match (MailedCall { connection, call, arrived }) {
+                    mailed if mailed.is_urgent() => self.intake.call(now, connection, mailed.call),
+                    mailed => self.mailed.push(mailed),
+                },
                 Letter::Mail(mail) => self.intake.mail(now, mail),
-                Letter::Call(it) if it.is_urgent() => self.intake.call(now, it.connection, it.call),
-                Letter::Call(call) => self.mailed.push(call),
                 Letter::Notice(id, notice) => self.callers.notify(id, now, notice),
                 Letter::Broadcast(notice) => self.callers.broadcast(&notice),
-                Letter::Connection(connection) => self.callers.adopt(*connection),
+                Letter::Connection(connection) => _ = self.callers.adopt(*connection),
                 Letter::ClientClosed(id) => {
                     self.mailed.close(id).into_iter().for_each(|last| self.intake.call(now, id, last.call));
                     self.intake.node.closed(now, id);
@@ -169,7 +169,7 @@ impl Reactor {
         self.inbox = inbox;
     }
 
-    fn serve_mailed_calls(&mut self) {
+    fn serve_mailed_calls(&mut self, mailbox: &Mailbox) {
         let clock = self.shared.clock;
         let deadline = clock.now() + MAILED_CALLS_MICROS;
         while let Some(mailed) = self.mailed.pop() {
@@ -177,15 +177,18 @@ impl Reactor {
             self.callers.note_wait(now - mailed.arrived);
             self.intake.call(now, mailed.connection, mailed.call);
             if now > deadline {
-                return;
+                break;
             }
         }
+        mailbox.unserved_bytes.store(self.mailed.bytes(), SeqCst);
     }
 
     fn send(&mut self) {
         let (now, outputs, reactors) = (self.shared.clock.now(), &mut self.outputs, self.letters.len() as u64);
-        outputs.peers.drain(..).for_each(|(lane, message)| self.peers.send(&self.intake.node, now, lane, &message));
-        self.peers.flush(now);
+        for (lane, message) in outputs.peers.drain(..) {
+            self.peers.send(&self.intake.node, &mut self.callers, now, lane, &message);
+        }
+        self.peers.flush(&mut self.callers, now);
         outputs.mail.drain(..).for_each(|(to, mail)| self.letters[to].push(Letter::Mail(mail)));
         for (id, notice) in outputs.notices.drain(..) {
             match (id % reactors) as usize {
@@ -199,16 +202,24 @@ impl Reactor {
         self.callers.letters.drain(..).for_each(|(to, letter)| self.letters[to].push(letter));
         self.shared.mailboxes.iter().zip(&mut self.letters).for_each(|(to, letters)| to.post(letters.drain(..)));
         self.callers.flush();
+        outputs.disconnected.drain(..).for_each(|caller| self.intake.ahead.forget(caller));
         outputs.events.drain(..).for_each(|event| logging::event(&event));
     }
 
-    fn account(&mut self, began: u64) {
+    fn account(&mut self, began: u64, hold_ups: &HoldUps) {
         let now = self.shared.clock.now();
         self.busy_micros += now - began;
         if now - began > SLOW_ROUND_MICROS {
-            logging::limited!(warn, ms = (now - began) / 1_000, "the node was held up");
+            let (ms, working) = ((now - began) / 1_000, hold_ups.worked() / 1_000);
+            logging::limited!(warn, ms, working, "the node was held up");
         }
-        self.intake.node.set_shed(self.admission.after_round(now, now - began, self.callers.take_wait()));
+        let Intake { node, ahead } = &mut self.intake;
+        let wait = self.callers.take_wait();
+        if self.number == 0 {
+            self.shared.front_wait.store(wait, Relaxed);
+        }
+        node.waited(now, wait.max(ahead.wait()));
+        ahead.set_shed(node.shed());
     }
 
     /// Transfers its groups' leaders, and waits for the other reactors to do the same.

@@ -37,6 +37,8 @@ pub struct Shared {
     /// Each reactor that still leads a group that another node could take.
     pub leading: Vec<AtomicBool>,
     pub work: Work,
+    /// How long calls wait for the first reactor, which is where mailed ones come from.
+    pub front_wait: AtomicU64,
     synced: AtomicU64,
     failure: OnceLock<String>,
 }
@@ -46,13 +48,14 @@ impl Shared {
     pub fn new(settings: Settings) -> io::Result<(Arc<Shared>, Vec<Poll>)> {
         let polls: Vec<_> = (0..settings.reactors).map(|_| Poll::new()).collect::<io::Result<_>>()?;
         let shared = Shared {
-            clock: Clock::start(),
+            clock: Clock,
             mailboxes: polls.iter().map(|poll| Mailbox::new(poll, MAILBOX)).collect::<io::Result<_>>()?,
             room: Mutex::new(Room::new(settings.connections, settings.reactors)),
             histograms: Histograms::default(),
             stop: Arc::default(),
             leading: polls.iter().map(|_| true.into()).collect(),
             work: polls.iter().map(|_| 0.into()).collect(),
+            front_wait: 0.into(),
             synced: 0.into(),
             failure: OnceLock::new(),
             settings,

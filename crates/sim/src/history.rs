@@ -30,13 +30,29 @@ pub struct History {
     pub asked: FxHashMap<(TxnId, GroupId), BTreeMap<Key, Vec<Micros>>>,
     /// When a commit request first reached a node.
     pub commit_arrived: FxHashMap<TxnId, Micros>,
-    /// When each request to resume, or to detach, reached a node, in order.
-    pub resumes_arrived: FxHashMap<TxnId, Vec<Micros>>,
+    /// When each request to resume a hold, or to detach, reached a node, in order. The first has its resumer.
+    pub resumes_arrived: FxHashMap<TxnId, Vec<(TxnId, Micros)>>,
     pub detaches_arrived: FxHashMap<TxnId, Vec<Micros>>,
     pub aborts_arrived: FxHashSet<TxnId>,
+    /// The holds that an application has asked to roll back or to settle.
+    pub ends_asked: FxHashSet<TxnId>,
+    /// When the first entry of each of a group's terms was written.
+    pub terms: BTreeMap<(GroupId, u64), Micros>,
+    /// When a call of each coordinator was lost on a connection that had ended without its knowing.
+    pub misdirected: Vec<(usize, Micros)>,
     pub inspections: Vec<Inspection>,
     pub listings: Vec<Listing>,
     pub feeds: Vec<FeedRecord>,
+    pub waits: Vec<LockWait>,
+}
+
+/// A call that may wait in line.
+pub struct LockWait {
+    /// Its place in [`History::txns`].
+    pub txn: usize,
+    pub identity: Option<TxnId>,
+    pub from: Micros,
+    pub until: Micros,
 }
 
 /// What one consumer of the change feed was given.
@@ -61,12 +77,16 @@ pub struct TxnRecord {
     pub max_hold: Option<Micros>,
     /// If it began with a resume: when that succeeded, or `NEVER`.
     pub resumed: Option<Micros>,
+    /// The hold that it has tried to resume.
+    pub hold: Option<TxnId>,
     pub detach: Option<Detach>,
     /// Its identities, each with its primary. Only the last can have held what the application saw.
     pub identities: Vec<(TxnId, GroupId)>,
     pub reads: Vec<Read>,
     /// The keys that it was told it holds, and since when.
     pub locks: Vec<(Key, Micros)>,
+    /// The keys that it was not given, and has not asked for again.
+    pub asked: Vec<Asked>,
     pub refusals: Vec<Refusal>,
     pub errors: Vec<(Error, Micros)>,
     /// When each call began and ended, if it had no lock to wait for.
@@ -79,10 +99,22 @@ pub struct TxnRecord {
     pub reservations: Vec<(Key, Micros)>,
     /// When the application asked to commit or roll back, or dropped it.
     pub let_go: Option<Micros>,
+    pub commit_began: Option<Micros>,
+    /// When its own commit call returned the timestamp.
+    pub commit_returned: Option<Micros>,
     /// When its coordinator stopped caring for it.
     pub ended: Option<Micros>,
     /// Everything that anybody was told of its outcome.
     pub told: Vec<(Told, Micros)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Asked {
+    pub key: Key,
+    pub identity: TxnId,
+    pub began: Micros,
+    /// When the call ended without it, or `NEVER` while that runs.
+    pub given_up: Micros,
 }
 
 #[derive(Clone, Debug)]
@@ -150,11 +182,17 @@ impl History {
         let (txn, keys): (_, Vec<_>) = match request {
             Request::Lock(Lock { txn, keys, .. }) => (txn, keys.iter().map(|(key, _)| key).collect()),
             Request::Prewrite(Prewrite { txn, writes, .. }) => (txn, writes.iter().map(|it| &it.key).collect()),
+            // A resumer that detaches asks for its rows on the hold's behalf.
+            Request::Prepare(Prepare { txn, terms: Terms { resumes: Some(turn), .. }, rows, .. }) => {
+                (&Txn { id: turn.hold, ..*txn }, rows.iter().map(|it| &it.key).collect())
+            }
             Request::Commit(commit) => {
                 self.commit_arrived.entry(commit.txn.id).or_insert(now);
                 return;
             }
-            Request::Resume(resume) => return self.resumes_arrived.entry(resume.txn).or_default().push(now),
+            Request::Resume(resume) => {
+                return self.resumes_arrived.entry(resume.hold).or_default().push((resume.txn, now));
+            }
             Request::Detach(detach) => return self.detaches_arrived.entry(detach.txn.id).or_default().push(now),
             Request::Abort { txn } => return self.aborts_arrived.extend([*txn]),
             _ => return,
@@ -172,23 +210,38 @@ impl History {
         self.verdicts.get(&txn.identities.last()?.0).copied()
     }
 
-    /// The earliest that anybody may act on its verdict: when the one that won was on two disks.
+    /// The earliest that anybody may act on its verdict.
     pub fn undecided_until(&self, txn: &TxnRecord) -> Micros {
-        let logged = txn.identities.last().and_then(|(id, _)| self.durable.get(id)).into_iter().flatten();
-        let won = self.verdict(txn).map(|(verdict, _)| verdict);
+        txn.identities.last().map_or(NEVER, |&(id, _)| self.durable_from(id))
+    }
+
+    /// When the verdict that won was on two disks.
+    pub fn durable_from(&self, id: TxnId) -> Micros {
+        let (logged, won) = (self.durable.get(&id).into_iter().flatten(), self.verdicts.get(&id).map(|it| it.0));
         logged.filter(|(verdict, _)| Some(*verdict) == won).map(|&(_, when)| when).min().unwrap_or(NEVER)
     }
 
-    /// A holder has its rows until it has a verdict or, if it never commits, lets go.
+    /// A holder has its rows until it has a verdict or, if it never commits, lets go. One that detaches leaves them to the hold.
     pub fn held_until(&self, txn: &TxnRecord) -> Micros {
-        self.undecided_until(txn).min(txn.let_go.filter(|_| self.commit_arrived(txn).is_none()).unwrap_or(NEVER))
+        match txn.family().filter(|_| txn.is_handed_on()) {
+            Some(hold) => self.durable_from(hold),
+            None => self
+                .undecided_until(txn)
+                .min(txn.let_go.filter(|_| self.commit_arrived(txn).is_none()).unwrap_or(NEVER)),
+        }
     }
 
+    /// What a hold commits is what its last resumer wrote.
     pub fn committed_at(&self, txn: &TxnRecord) -> Option<Timestamp> {
         match self.verdict(txn)?.0 {
-            Verdict::Committed(at) => Some(at),
+            Verdict::Committed(at) => Some(at).filter(|_| !txn.is_handed_on()),
             Verdict::RolledBack { .. } => None,
         }
+    }
+
+    /// It is a resumer whose detach took effect, whether or not it heard so.
+    pub fn detached_again(&self, txn: &TxnRecord) -> bool {
+        matches!(self.verdict(txn), Some((Verdict::RolledBack { reason: AbortReason::Detached, .. }, _)))
     }
 }
 
@@ -214,9 +267,19 @@ impl TxnRecord {
         self.resumed.unwrap_or(self.began) <= moment && self.detach.as_ref().is_none_or(|it| it.asked > moment)
     }
 
-    /// Its locks and writes are now in its resumer's record.
+    /// It has detached, and so commits only through a resumer.
     pub fn is_handed_on(&self) -> bool {
-        self.detach.as_ref().is_some_and(|detach| !detach.resumers.is_empty())
+        self.detach.as_ref().is_some_and(|detach| detach.answered.is_some())
+    }
+
+    /// The same for a hold and all its resumers.
+    pub fn family(&self) -> Option<TxnId> {
+        self.hold.or(self.identities.last().map(|&(id, _)| id))
+    }
+
+    /// The locks that no earlier owner had.
+    pub fn own_locks(&self) -> impl Iterator<Item = &(Key, Micros)> {
+        self.locks.iter().filter(|(_, since)| self.resumed.is_none_or(|resumed| resumed <= *since))
     }
 
     /// The timestamp that all its reads must hold at.

@@ -2,12 +2,15 @@
 //! clocks. A seed replays exactly.
 //!
 //! [`swarm`] draws a load and faults from a seed. [`story`] runs a script instead. Both are judged by
-//! the same [`check`]s.
+//! the same [`check`]s. [`crowd`] overloads one shard.
 
 pub mod check;
+pub mod crowd;
 pub mod disk;
 mod history;
 mod net;
+#[cfg(test)]
+mod own_deltas;
 pub mod story;
 pub mod swarm;
 pub mod tally;

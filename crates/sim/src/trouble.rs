@@ -9,6 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 pub enum Trouble {
     /// The node is down, paused, stalled, cut off from some of its peers, or still catching up.
     Node(NodeId),
+    /// A link of the node that loses large packets first loses work of the reactor that has this group.
+    LostWork(NodeId, GroupId),
+    /// The queue of a congested node has first grown too long for a leader. That is no second failure.
+    Filled(NodeId),
     /// Messages between this coordinator and this node are lost, one way or both.
     Link(usize, NodeId),
     /// The coordinator is dead, paused, or has no round trip with any node.
@@ -17,6 +21,8 @@ pub enum Trouble {
     Jump(usize),
     /// The node's clock stands still.
     Frozen(NodeId),
+    /// The node has lost its lease clocks with its machine, now or earlier.
+    Boot(NodeId),
     /// A node's clock has jumped ahead. From then on only the promises that need no clock are judged.
     Leap,
     /// A node refuses new work.
@@ -54,6 +60,11 @@ impl Timeline {
         self.hosts.keys().copied()
     }
 
+    /// The nodes that have ever had a replica of the group.
+    pub fn hosts(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+        self.hosts[&group].iter().copied()
+    }
+
     pub fn begin(&mut self, trouble: Trouble, now: Micros) {
         self.add(trouble, Spell { from: now, until: NEVER });
     }
@@ -85,12 +96,21 @@ impl Timeline {
 
     /// When faults struck the group in `from..=until`.
     pub fn failures(&self, group: GroupId, from: Micros, until: Micros) -> impl Iterator<Item = Micros> {
-        self.hosts[&group].iter().flat_map(move |&node| self.began(Trouble::Node(node), from, until))
+        let troubles =
+            self.hosts[&group].iter().flat_map(move |&node| [Trouble::Node(node), Trouble::LostWork(node, group)]);
+        troubles.flat_map(move |trouble| self.began(trouble, from, until))
     }
 
     /// Whether every clock of the group ran all the while.
     pub fn clocks_ran(&self, group: GroupId, from: Micros, until: Micros) -> bool {
         self.hosts[&group].iter().all(|&node| self.never(Trouble::Frozen(node), from, until))
+    }
+
+    /// Whether every replica of the group has had its lease clock up to then.
+    pub fn kept_clocks(&self, group: GroupId, until: Micros) -> bool {
+        let boots = self.hosts[&group].iter().map(|&node| Trouble::Boot(node));
+        // A replica that has moved in may have heard no reading yet.
+        self.hosts[&group].len() <= 3 && boots.chain([Trouble::Leap]).all(|trouble| self.never(trouble, 0, until))
     }
 
     pub fn never(&self, trouble: Trouble, from: Micros, until: Micros) -> bool {

@@ -36,6 +36,7 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
         "fault: power loss",
         "fault: application paused behind a gateway",
         "replicas moved",
+        "commits sent through a follower",
         "snapshots installed",
         "deadlock",
         "too_old",
@@ -44,24 +45,26 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
     }
 }
 
-/// In the one that is listed, a leader's watches found no way to the primary.
+/// In those that are listed, a leader's watches found no way to the primary, and a move left a shard two voters.
 #[test]
 fn stormy_and_echoing_seeds_keep_every_promise() {
     run_all(Shape::Stormy, (0..20).chain([98961229]));
-    run_all(Shape::Echoing, 0..20);
+    run_all(Shape::Echoing, (0..20).chain([91016882]));
 }
 
+/// In the one that is listed, an entry that came after its leader's resignation delayed the election.
 #[test]
 fn counters_keep_every_promise() {
-    let tally = run_all(Shape::Counting, 0..40);
+    let tally = run_all(Shape::Counting, (0..40).chain([93056725]));
     for what in ["judged: deltas", "judged: reservations", "insufficient"] {
         assert!(tally.get(what) > 0, "no seed has any of: {what}");
     }
 }
 
+/// In those that are listed, a move ended while the leader still needed the old replica as its helper.
 #[test]
 fn sick_nodes_break_no_promise() {
-    assert!(run_all(Shape::Sick, 0..30).get("fault: node sick") > 0);
+    assert!(run_all(Shape::Sick, (0..30).chain([91004806, 91020055])).get("fault: node sick") > 0);
 }
 
 /// In those that are listed, leaders once took the lead back from successors that were only slow.

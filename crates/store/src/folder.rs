@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 
 /// The format is in a file's name, where no damage to contents can change it.
 const FORMAT_PREFIX: &str = "leasehold-format-";
-pub const FORMAT: &str = "3";
+pub const FORMAT: &str = "4";
 /// What they hold is converted as it is read.
-const OLD_FORMATS: [&str; 2] = ["1", "2"];
+const OLD_FORMATS: [&str; 3] = ["1", "2", "3"];
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -34,6 +34,11 @@ pub struct Folder {
     lock: File,
     /// The file that names an old format, if the folder has one.
     old_format: Option<PathBuf>,
+}
+
+/// Whether an earlier release was the last to use the folder.
+pub fn is_old(path: &Path) -> bool {
+    OLD_FORMATS.iter().any(|format| path.join(format!("{FORMAT_PREFIX}{format}")).exists())
 }
 
 impl Folder {

@@ -20,9 +20,11 @@ mod wal;
 
 pub use folder::{FORMAT, OpenError};
 pub use lsm::{Held, ReadAhead, Ready};
+pub use os::write_back;
 pub use report::Event;
 
-use leasehold_core::node::disk::{Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
+use bytes::Bytes;
+use leasehold_core::node::disk::{ClockSetting, Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
 use leasehold_core::rows::StoreError;
 use leasehold_proto::{GroupId, NodeId};
 use report::Reporter;
@@ -32,9 +34,9 @@ use std::sync::mpsc::Receiver;
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// For all the stores together: half for cached blocks, half for writes not yet flushed.
+    /// For all the stores together: half for cached blocks and the hash index, half for writes not yet flushed.
     pub memory_bytes: usize,
-    /// The threads that flush and compact.
+    /// How many threads flush, and how many others compact.
     pub background_threads: usize,
     /// Where markers are kept. It must be the same at every start of a node on this machine.
     pub markers: PathBuf,
@@ -67,7 +69,7 @@ pub struct DataFolder {
     recovered: Recovered,
     reporter: Arc<Reporter>,
     /// Last, so that the lock outlasts the threads.
-    _folder: folder::Folder,
+    folder: folder::Folder,
 }
 
 impl DataFolder {
@@ -80,11 +82,22 @@ impl DataFolder {
         let folder = folder::Folder::claim(path)?;
         let reporter = Arc::new(Reporter::new(notify));
         let markers = marker::Markers::open(&options.markers, &folder.path)?;
-        let (wal, mut recovered) = wal::Wal::open(&folder.path.join("log"), &options, reporter.clone())?;
+        let pacer = Arc::new(lsm::Pacer::default());
+        let (wal, mut recovered) = wal::Wal::open(&folder.path.join("log"), &options, pacer.clone(), reporter.clone())?;
         folder.upgrade()?;
-        let stores = lsm::Stores::open(folder.path.join("stores"), &options, wal.newest_segment(), reporter.clone())?;
+        let stores =
+            lsm::Stores::open(folder.path.join("stores"), &options, wal.newest_segment(), pacer, reporter.clone())?;
         recovered.stores = stores.list()?;
-        Ok(DataFolder { wal, stores, markers, recovered, reporter, _folder: folder })
+        Ok(DataFolder { wal, stores, markers, recovered, reporter, folder })
+    }
+
+    /// The node's record, if [`DataFolder::open`] would upgrade the folder. No file changes.
+    pub fn record_before_upgrade(path: &Path) -> Result<Option<Bytes>, OpenError> {
+        if !folder::is_old(path) {
+            return Ok(None);
+        }
+        let folder = folder::Folder::claim(path)?;
+        Ok(wal::node_record(&folder.path.join("log"))?)
     }
 
     /// For one reactor. `wake` is called from others when a call is ready, and must not block.
@@ -122,12 +135,26 @@ impl Disk for DataFolder {
         }
     }
 
+    fn lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId) -> Option<ClockSetting> {
+        self.reporter.check(self.markers.lease_clock(cluster, node, group)).ok().flatten()
+    }
+
+    fn set_lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId, setting: ClockSetting) {
+        let _ = self.reporter.check(self.markers.set_lease_clock(cluster, node, group, setting));
+    }
+
     fn open(&mut self, id: StoreId) -> Result<Opened, StoreError> {
         self.reporter.check(self.stores.open_store(id))
     }
 
     fn destroy(&mut self, id: StoreId) {
         self.stores.destroy(id);
+    }
+
+    fn is_nearly_full(&self) -> bool {
+        // A tenth of a small disk. On a large one, what a busy node writes while compactions make room.
+        rustix::fs::statvfs(&self.folder.path)
+            .is_ok_and(|disk| disk.f_bavail < disk.f_blocks / 10 && disk.f_bavail * disk.f_frsize < 10 << 30)
     }
 
     fn stop(&mut self, why: &str) {

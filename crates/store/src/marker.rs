@@ -1,15 +1,17 @@
 //! The synced-position marker: a WAL's last synced position, kept outside its data folder, until the machine boots.
 //!
 //! Invariant: a marker that can be read is the last one set for that node during this boot. So a
-//! folder whose log has reached it has lost nothing that the node acknowledged.
+//! folder whose log has reached it has lost nothing that the node acknowledged on this machine.
 //!
 //! A marker is named for the node and not for the folder, so swapping or restoring the folder leaves
 //! it alone. Losing a marker is always safe: the node then asks its peers.
+//!
+//! Its file also has the settings of the replicas' lease clocks, which likewise mean nothing after a boot.
 
 use crate::error::{At, Result};
-use leasehold_core::node::disk::Position;
+use leasehold_core::node::disk::{ClockSetting, Position};
 use leasehold_core::rows::StoreError;
-use leasehold_proto::NodeId;
+use leasehold_proto::{GroupId, META, NodeId};
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -19,8 +21,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// A lineage, a sequence number and a checksum. The data folder's path follows.
+/// A lineage, a sequence number and a checksum. The data folder's path follows, and ends in a zero.
 const MARKER_BYTES: usize = 24;
+
+/// Past the longest path. The meta group's lease clock is here, and each shard's follows.
+const CLOCKS_AT: u64 = 8 << 10;
+
+/// Of a lease clock's setting, with its checksum.
+const MAX_WORDS: usize = 4;
 
 /// How long a marker outlives its data folder, which may only have been moved for a moment.
 const GRACE: Duration = Duration::from_secs(600);
@@ -30,6 +38,8 @@ pub struct Markers {
     data_folder: PathBuf,
     /// Seeds the checksums, so that none holds after a boot, whatever `folder` is stored on.
     boot: u64,
+    /// Likewise for the lease clocks. A time namespace shifts the machine's clock as a boot does.
+    clock_origin: u64,
     held: Option<((u64, NodeId), File)>,
 }
 
@@ -47,24 +57,29 @@ impl Markers {
         }
         // A system that does not name its boots gets markers that last as long as the process.
         let boot = fs::read("/proc/sys/kernel/random/boot_id").map_or_else(|_| rand::random(), |id| xxh3_64(&id));
+        let clock_origin = xxh3_64_with_seed(&fs::read("/proc/self/timens_offsets").unwrap_or_default(), boot);
         for path in crate::file::list(&folder)? {
             // Another starting node may get there first.
             let _ = remove_if_abandoned(&path);
         }
-        Ok(Markers { folder, data_folder: data_folder.into(), boot, held: None })
+        Ok(Markers { folder, data_folder: data_folder.into(), boot, clock_origin, held: None })
     }
 
     pub fn get(&mut self, cluster: u64, node: NodeId) -> Result<Option<Position>> {
-        let mut bytes = [0; MARKER_BYTES];
-        let read = self.hold(cluster, node)?.read_exact_at(&mut bytes, 0);
-        let word = |at: usize| u64::from_le_bytes(bytes[at..at + 8].try_into().unwrap());
-        let position = Position { lineage: word(0), sequence: word(8) };
-        Ok((read.is_ok() && bytes == self.encode(position)).then_some(position))
+        Ok(self.read(cluster, node, 0)?.map(|[lineage, sequence]| Position { lineage, sequence }))
     }
 
     pub fn set(&mut self, cluster: u64, node: NodeId, position: Position) -> Result<()> {
-        let bytes = self.encode(position);
-        self.hold(cluster, node)?.write_all_at(&bytes, 0).writing(&self.folder)
+        self.write(cluster, node, 0, [position.lineage, position.sequence])
+    }
+
+    pub fn lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId) -> Result<Option<ClockSetting>> {
+        let words = self.read(cluster, node, place_of_clock(group))?;
+        Ok(words.map(|[ms, term, at_micros]| ClockSetting { ms, term, at_micros }))
+    }
+
+    pub fn set_lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId, to: ClockSetting) -> Result<()> {
+        self.write(cluster, node, place_of_clock(group), [to.ms, to.term, to.at_micros])
     }
 
     /// Panics if the marker stays, because going on would be unsafe.
@@ -78,13 +93,24 @@ impl Markers {
         self.folder.join(format!("{cluster:016x}-{node}"))
     }
 
-    fn encode(&self, position: Position) -> [u8; MARKER_BYTES] {
-        let mut bytes = [0; MARKER_BYTES];
-        bytes[..8].copy_from_slice(&position.lineage.to_le_bytes());
-        bytes[8..16].copy_from_slice(&position.sequence.to_le_bytes());
-        let sum = xxh3_64_with_seed(&bytes[..16], self.boot);
-        bytes[16..].copy_from_slice(&sum.to_le_bytes());
-        bytes
+    /// `None` unless they were written during this boot.
+    fn read<const N: usize>(&mut self, cluster: u64, node: NodeId, at: u64) -> Result<Option<[u64; N]>> {
+        let bytes = &mut [[0; 8]; MAX_WORDS][..=N];
+        let read = self.hold(cluster, node)?.read_exact_at(bytes.as_flattened_mut(), at);
+        let sound = read.is_ok() && bytes[N] == self.checksum(at, &bytes[..N]);
+        Ok(sound.then(|| std::array::from_fn(|word| u64::from_le_bytes(bytes[word]))))
+    }
+
+    fn write<const N: usize>(&mut self, cluster: u64, node: NodeId, at: u64, words: [u64; N]) -> Result<()> {
+        let bytes = &mut [[0; 8]; MAX_WORDS][..=N];
+        bytes[..N].copy_from_slice(&words.map(u64::to_le_bytes));
+        bytes[N] = self.checksum(at, &bytes[..N]);
+        self.hold(cluster, node)?.write_all_at(bytes.as_flattened(), at).writing(&self.folder)
+    }
+
+    fn checksum(&self, at: u64, words: &[[u8; 8]]) -> [u8; 8] {
+        xxh3_64_with_seed(words.as_flattened(), if at < CLOCKS_AT { self.boot } else { self.clock_origin })
+            .to_le_bytes()
     }
 
     fn hold(&mut self, cluster: u64, node: NodeId) -> Result<&File> {
@@ -95,19 +121,23 @@ impl Markers {
             if file.try_lock().is_err() {
                 return Err(StoreError::Fatal(format!("another process is running node {node} of this cluster")));
             }
-            let name = self.data_folder.as_os_str().as_bytes();
-            let named = file.write_all_at(name, MARKER_BYTES as u64);
-            named.and_then(|()| file.set_len((MARKER_BYTES + name.len()) as u64)).writing(&path)?;
+            let name = [self.data_folder.as_os_str().as_bytes(), &[0]].concat();
+            file.write_all_at(&name, MARKER_BYTES as u64).writing(&path)?;
             self.held = Some(((cluster, node), file));
         }
         Ok(&self.held.as_ref().expect("it was set above").1)
     }
 }
 
+fn place_of_clock(group: GroupId) -> u64 {
+    CLOCKS_AT + 8 * MAX_WORDS as u64 * if group == META { 0 } else { u64::from(group) + 1 }
+}
+
 fn remove_if_abandoned(path: &Path) -> io::Result<()> {
     if fs::metadata(path)?.modified()?.elapsed().is_ok_and(|age| age > GRACE) {
         let bytes = fs::read(path)?;
-        let data_folder = Path::new(OsStr::from_bytes(bytes.get(MARKER_BYTES..).unwrap_or_default()));
+        let name = bytes.get(MARKER_BYTES..).and_then(|rest| rest.split(|&byte| byte == 0).next());
+        let data_folder = Path::new(OsStr::from_bytes(name.unwrap_or_default()));
         if !data_folder.try_exists()? && File::open(path)?.try_lock().is_ok() {
             fs::remove_file(path)?;
         }

@@ -127,6 +127,7 @@ class Transaction:
     """Reads see the committed state at one timestamp, and the transaction's own writes.
 
     It takes one call at a time. Leaving its `with` block commits it, or rolls it back on an exception.
+    An exception only gives a resumed hold back.
     """
 
     def __init__(self, inner: _Inner) -> None:
@@ -153,8 +154,15 @@ class Transaction:
     commit = _blocking(_Inner.commit)
 
     def rollback(self) -> None:
-        """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit."""
+        """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit.
+
+        It also ends a hold that it has resumed, unless another has that by now.
+        """
         _clean_up(self._inner.rollback())
+
+    def give_back(self) -> None:
+        """Leaves a hold that it has resumed as it was detached. Any other transaction is rolled back."""
+        _clean_up(self._inner.give_back())
 
     def scan_iter(
         self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
@@ -175,6 +183,11 @@ class Transaction:
     def add(self, key: Data, amount: int) -> None:
         """Adds to the row's decimal 64-bit integer at the commit, without reading it. An absent row is zero."""
         self._inner.add(key, amount)
+
+    @property
+    def next_handle(self) -> str | None:
+        """For a resumed transaction: what `detach` will give. If that fails, either this works or the old handle."""
+        return self._inner.next_handle
 
     @property
     def lease_lost(self) -> bool:
@@ -208,6 +221,10 @@ class Watch:
         """The commits that are at hand, or none after about half a second without one."""
         _finish(self._inner._fill())
         return self._inner._pop_all()
+
+    def acknowledge(self, cursor: str | None = None) -> None:
+        """Moves the watch's name past `cursor`, or past all that has been returned."""
+        _finish(self._inner.acknowledge(cursor))
 
     def __enter__(self) -> Self:
         return self
@@ -260,7 +277,10 @@ class Client:
         return Transaction(self._inner.transaction(name=name, lease=lease, pinned=pinned, max_hold=max_hold))
 
     def resume(self, handle: str) -> Transaction:
-        """Takes over a detached transaction. Of several that try, all but one raise `AlreadyResumed`."""
+        """Takes over a detached transaction. Meanwhile others raise `AlreadyResumed`, and should try again later.
+
+        Unless it commits, rolls back or detaches, the hold is given back and the handle works again.
+        """
         return Transaction(_finish(self._inner.resume(handle)))
 
     def run(self, work: Callable[[Transaction], T], *, attempts: int = 10) -> T:
@@ -294,12 +314,22 @@ class Client:
         since: str | int | None = None,
         part: int = 0,
         parts: int = 1,
+        name: str | None = None,
+        keep: float | None = None,
+        manual_ack: bool = False,
     ) -> Watch:
         """The commits to a range, as in `scan`: from now, or `since` a cursor or a transaction's `start_ts`.
 
         Consumers that each take one `part` of `parts` share the transactions, and order holds only within a share.
+
+        The cluster remembers how far a consumer with a `name` has come, and without `since` it goes on from there. Its
+        history is kept until it is `keep` seconds behind, or a day. Asking for more acknowledges all that came before,
+        unless `manual_ack` leaves that to `Watch.acknowledge`.
         """
-        return Watch(_finish(self._inner.watch(start, end, prefix=prefix, since=since, part=part, parts=parts)))
+        opening = self._inner.watch(
+            start, end, prefix=prefix, since=since, part=part, parts=parts, name=name, keep=keep, manual_ack=manual_ack
+        )
+        return Watch(_finish(opening))
 
     def put(self, key: Data, value: Data) -> None:
         """Writes one row in a transaction of its own."""

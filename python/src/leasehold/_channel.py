@@ -8,7 +8,7 @@ import contextlib
 import functools
 import time
 from collections.abc import AsyncIterator
-from typing import TypeAlias
+from typing import TypeAlias, TypeVar
 
 import grpc
 
@@ -20,6 +20,8 @@ _Transact: TypeAlias = "grpc.aio.StreamStreamMultiCallable[pb.Request, pb.Respon
 _Call: TypeAlias = "grpc.aio.StreamStreamCall[pb.Request, pb.Response]"
 _Watch: TypeAlias = "grpc.aio.UnaryStreamMultiCallable[pb.WatchRequest, pb.Commits]"
 WatchCall: TypeAlias = "grpc.aio.UnaryStreamCall[pb.WatchRequest, pb.Commits]"
+_Question = TypeVar("_Question")
+_Answer = TypeVar("_Answer")
 
 _OPTIONS: list[tuple[str, int | str]] = [
     # A gateway that comes back is used again within a second, not gRPC's two minutes, even at a new IP address.
@@ -75,7 +77,16 @@ class Channel:
     async def get_outcome(self, request: pb.GetOutcomeRequest, seconds: float) -> pb.Outcome:
         method = "/leasehold.v1.Gateway/GetOutcome"
         ask = self._connect().unary_unary(method, pb.GetOutcomeRequest.SerializeToString, pb.Outcome.FromString)
-        deadline, call = now() + seconds, ask(request, timeout=seconds)
+        return await self._answer(ask(request, timeout=seconds), seconds)
+
+    async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> None:
+        method = "/leasehold.v1.Gateway/Acknowledge"
+        ask = self._connect().unary_unary(method, pb.AcknowledgeRequest.SerializeToString, pb.Acknowledged.FromString)
+        if (answer := await self._answer(ask(request, timeout=seconds), seconds)).HasField("error"):
+            raise errors._from_message(answer.error)
+
+    async def _answer(self, call: "grpc.aio.UnaryUnaryCall[_Question, _Answer]", seconds: float) -> _Answer:
+        deadline = now() + seconds
         self._questions.add(call)
         try:
             return await call

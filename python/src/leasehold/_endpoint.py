@@ -21,16 +21,14 @@ class Tls:
     def __init__(self, folder: str | os.PathLike[str]) -> None:
         self.folder = Path(folder).expanduser()
         # gRPC would take files that it cannot use, and fail only later, without a reason.
-        self.context()
+        self.context = self._check()
+        # Read once, so that a later connection cannot take up files that nobody has checked.
+        self._files = [(self.folder / name).read_bytes() for name in ("ca.pem", "key.pem", "cert.pem")]
 
     def credentials(self) -> grpc.ChannelCredentials:
-        try:
-            files = [(self.folder / name).read_bytes() for name in ("ca.pem", "key.pem", "cert.pem")]
-        except OSError as error:
-            raise errors.Invalid(f"cannot use {self.folder} for TLS: {error}") from None
-        return grpc.ssl_channel_credentials(*(file.removeprefix(b"\xef\xbb\xbf") for file in files))
+        return grpc.ssl_channel_credentials(*(file.removeprefix(b"\xef\xbb\xbf") for file in self._files))
 
-    def context(self) -> ssl.SSLContext:
+    def _check(self) -> ssl.SSLContext:
         context, files = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), "ca.pem"
         context.set_alpn_protocols(["h2"])
         try:
@@ -68,7 +66,7 @@ class Endpoint:
         return None
 
     async def _greet(self) -> str | None:
-        reader, writer = await asyncio.open_connection(self._host, self._port, ssl=self.tls and self.tls.context())
+        reader, writer = await asyncio.open_connection(self._host, self._port, ssl=self.tls and self.tls.context)
         try:
             writer.write(_HTTP2_PREFACE)
             answer = await reader.read(64)

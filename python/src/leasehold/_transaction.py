@@ -8,10 +8,11 @@ the transaction back unless the commit got there first, and says which.
 
 import asyncio
 import contextlib
+import secrets
 import weakref
-from collections.abc import AsyncIterator, Iterable, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from types import TracebackType
-from typing import Self
+from typing import Self, TypeVar
 
 from leasehold import errors
 from leasehold._channel import Channel, Stream, now
@@ -35,11 +36,27 @@ _CHUNK_BYTES = 1 << 20
 # How long a rollback waits for its own gateway, and then for the others.
 _ROLLBACK_SECONDS = 1.0
 
+_Item = TypeVar("_Item")
+
+
+def _in_parts(items: Iterable[_Item], size_of: Callable[[_Item], int]) -> list[list[_Item]]:
+    """At least one part, and none much larger than a chunk and one item."""
+    parts: list[list[_Item]] = [[]]
+    size = 0
+    for item in items:
+        if size >= _CHUNK_BYTES:
+            parts.append([])
+            size = 0
+        parts[-1].append(item)
+        size += size_of(item)
+    return parts
+
 
 class Transaction:
     """Reads see the committed state at one timestamp, and the transaction's own writes.
 
     It takes one call at a time. Leaving its `with` block commits it, or rolls it back on an exception.
+    An exception only gives a resumed hold back.
     """
 
     def __init__(
@@ -50,6 +67,7 @@ class Transaction:
         self._options = pb.Options(name=name, lease_ms=max(milliseconds(lease), 1), pinned=pinned)
         if max_hold is not None:
             self._options.max_hold_ms = milliseconds(max_hold)
+        self._options.lock_wait_ms = milliseconds(lock_wait)
         self._options.ping_ms = milliseconds(gateways.timeout / 2)
         # It sends nothing ahead of an answer.
         self._options.commit_despite_errors = True
@@ -61,9 +79,13 @@ class Transaction:
         self._writes: list[pb.Write] = []
         self._wrote = False
         self._token = ""
+        self._handle = ""
+        """Of the hold that it has resumed."""
+        self._next_handle: str | None = None
         self._busy = False
         self._finished = False
         self._detached = False
+        self._hold_ended = False
         self._may_have_committed = False
         self._decided = False
         """A gateway has said how it ended."""
@@ -76,7 +98,7 @@ class Transaction:
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
         if error is not None:
-            await self.rollback()
+            await self.give_back()
         elif not self._finished:
             await self.commit()
 
@@ -86,7 +108,8 @@ class Transaction:
 
     async def batch_get(self, keys: Iterable[Data]) -> list[bytes | None]:
         """One value for each key, in the order asked."""
-        return [value for _, value in await self._rows(pb.Request(get=pb.Get(keys=encode_keys(keys))))]
+        parts = [await self._rows(pb.Request(get=pb.Get(keys=part))) for part in _in_parts(encode_keys(keys), len)]
+        return [value for rows in parts for _, value in rows]
 
     async def scan(
         self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
@@ -150,12 +173,24 @@ class Transaction:
     async def detach(self, ttl: float) -> str:
         """Keeps the locks and the writes for `ttl` seconds, with no process to renew them. Gives the handle to resume.
 
+        It first locks the rows that are written, and fails as a commit would. What it accepts can commit.
         From then on every call raises `Detached`, and leaving the `with` block does nothing.
         """
-        answers = await self._call(pb.Request(detach=pb.Detach(ttl_ms=milliseconds(ttl))))
+        self._check_open()
+        try:
+            handle = (await self._call(pb.Request(detach=pb.Detach(ttl_ms=milliseconds(ttl)))))[0].handle
+        except errors.Unavailable:
+            if self._next_handle is None or not await self._has_detached(self._next_handle):
+                raise
+            handle = self._next_handle
         self._detached = True
         self._finish()
-        return answers[0].handle
+        return handle
+
+    @property
+    def next_handle(self) -> str | None:
+        """For a resumed transaction: what `detach` will give. If that fails, either this works or the old handle."""
+        return self._next_handle
 
     @property
     def lease_lost(self) -> bool:
@@ -183,19 +218,39 @@ class Transaction:
             self._may_have_committed = True
             return await self._commit(token)
         except errors.Error:
-            await self.rollback()
+            await self.give_back()
             raise
         finally:
             self._finish()
 
     async def rollback(self) -> None:
-        """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit."""
+        """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit.
+
+        It also ends a hold that it has resumed, unless another has that by now.
+        """
+        if self._may_have_committed or self._detached or self._hold_ended:
+            return
+        await self._end(pb.Request(rollback=pb.Empty()))
+        if self._handle and not self._hold_ended:
+            # This stream could not end the hold, so another takes its place.
+            with contextlib.suppress(errors.Error):
+                await (await self._resume_again(self._handle))._end(pb.Request(rollback=pb.Empty()))
+            self._hold_ended = True
+
+    async def give_back(self) -> None:
+        """Leaves a hold that it has resumed as it was detached, so that its handle works again.
+
+        Any other transaction is rolled back. It never fails, and does not undo a commit.
+        """
+        await self._end(pb.Request(give_back=pb.Empty()) if self._handle else pb.Request(rollback=pb.Empty()))
+
+    async def _end(self, request: pb.Request) -> None:
         if self._finished or self._may_have_committed:
             return
         seconds = min(self._gateways.timeout / 2, _ROLLBACK_SECONDS)
         try:
             if self._token and not self._decided:
-                self._decided = await self._send_rollback(seconds)
+                self._decided = await self._send_rollback(request, seconds)
         finally:
             self._finish()
         if self._token and not self._decided:
@@ -207,28 +262,50 @@ class Transaction:
         return self._may_have_committed and not self._decided
 
     async def _resume(self, handle: str) -> Self:
+        self._handle = handle
+        if not self._options.HasField("resume_nonce"):
+            self._options.resume_nonce = secrets.randbits(64)
         try:
-            self._lease = (await self._call(pb.Request(resume=handle)))[0].resumed.lease_ms / 1000
+            resumed = (await self._call(pb.Request(resume=handle)))[0].resumed
         except BaseException:
             self._finish()
             raise
+        self._lease, self._next_handle = resumed.lease_ms / 1000, resumed.next_handle
         return self
+
+    async def _resume_again(self, handle: str) -> "Transaction":
+        """On another stream, which takes this one's place."""
+        again = Transaction(self._gateways, "", self._lease, self._lock_wait, False, None)
+        again._options.CopyFrom(self._options)
+        return await again._resume(handle)
+
+    async def _has_detached(self, next_handle: str) -> bool:
+        """Ends a resumer whose detach was not answered, and finds out which handle works."""
+        # Settling its token would end a hold that it has detached.
+        self._decided = True
+        self._finish()
+        for handle in (self._handle, next_handle):
+            with contextlib.suppress(errors.Error):
+                await (await self._resume_again(handle)).give_back()
+                return handle == next_handle
+        return False
 
     async def _held(self, scan: pb.Scan) -> list[bytes]:
         end, limit = scan.end if scan.HasField("end") else None, scan.limit if scan.HasField("limit") else None
         return [key for key, _ in await self._rows(pb.Request(held=pb.Held(start=scan.start, end=end, limit=limit)))]
 
-    async def _send_rollback(self, seconds: float) -> bool:
+    async def _send_rollback(self, request: pb.Request, seconds: float) -> bool:
         self._writes.clear()
         try:
             async with asyncio.timeout(seconds):
-                await self._call(pb.Request(rollback=pb.Empty()))
+                await self._call(request)
         except (errors.Unavailable, TimeoutError):
             assert self._channel is not None
             self._gateways.failed(self._channel)
             return False
         except errors.Error:
             return self._decided
+        self._hold_ended = request.HasField("rollback")
         return True
 
     async def _commit(self, token: str) -> int | None:
@@ -250,8 +327,14 @@ class Transaction:
             raise errors.CommitUnknown(token) from cause
         self._decided, self._may_have_committed = True, outcome is Outcome.COMMITTED
         if outcome is Outcome.ROLLED_BACK:
-            raise errors.RolledBack(f"the transaction was rolled back: {cause}")
+            raise self._rolled_back(f"the transaction was rolled back: {cause}")
         return None
+
+    def _rolled_back(self, why: str) -> errors.Error:
+        """An application that took a resumer's rollback for its hold's would refund a card."""
+        if self._handle:
+            return errors.Unavailable(f"{why}, but the hold may still be there: resume it again")
+        return errors.RolledBack(why)
 
     def _write(self, write: pb.Write) -> None:
         self._check_open()
@@ -310,7 +393,7 @@ class Transaction:
                 left -= min(now() - began, left / 2)
             return await self._attempt(requests, left)
         except BaseException as error:
-            self._failure = error if isinstance(error, errors.Error) else errors.RolledBack("a call was interrupted")
+            self._failure = error if isinstance(error, errors.Error) else self._rolled_back("a call was interrupted")
             raise
         finally:
             self._busy = False
@@ -320,6 +403,7 @@ class Transaction:
             self._channel = self._gateways.current()
             self._stream = self._channel.open()
             self._on_drop = weakref.finalize(self, self._stream.cancel)
+            self._options.resume_attempt += bool(self._handle)
             requests[0].options.CopyFrom(self._options)
         stream = self._stream
         try:
@@ -338,13 +422,14 @@ class Transaction:
         return answers
 
     def _with_writes(self, call: pb.Request) -> list[pb.Request]:
-        requests, size = [pb.Request()], 0
+        """The messages for a call and the buffered writes, each small enough for the gateway."""
         writes, self._writes = self._writes, []
-        for write in writes:
-            if size >= _CHUNK_BYTES:
-                requests, size = [*requests, pb.Request()], 0
-            requests[-1].writes.append(write)
-            size += write.ByteSize()
+        requests = [pb.Request(writes=part) for part in _in_parts(writes, pb.Write.ByteSize)]
+        if call.lock.ByteSize() > _CHUNK_BYTES:
+            parts = _in_parts(call.lock.keys, pb.LockKey.ByteSize)
+            requests += [pb.Request(lock=pb.Lock(keys=part, more=True)) for part in parts]
+            requests.append(pb.Request())
+            call.lock.ClearField("keys")
         requests[-1].MergeFrom(call)
         return requests
 
@@ -365,7 +450,7 @@ class Transaction:
     def _interrupt(self) -> None:
         """The application has given a call up, and so cannot know what it has locked or taken, even if it has ended."""
         if self._stream is not None and not self._finished and not self._may_have_committed:
-            self._failure = self._failure or errors.RolledBack("a call was interrupted")
+            self._failure = self._failure or self._rolled_back("a call was interrupted")
             self._on_drop()
 
     def _finish(self) -> None:

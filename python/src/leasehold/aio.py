@@ -57,7 +57,10 @@ class Client:
         return Transaction(self._gateways, name, lease, self._lock_wait, pinned, max_hold)
 
     async def resume(self, handle: str) -> Transaction:
-        """Takes over a detached transaction. Of several that try, all but one raise `AlreadyResumed`."""
+        """Takes over a detached transaction. Meanwhile others raise `AlreadyResumed`, and should try again later.
+
+        Unless it commits, rolls back or detaches, the hold is given back and the handle works again.
+        """
         return await self.transaction()._resume(handle)
 
     async def run(self, work: Callable[[Transaction], Awaitable[T]], *, attempts: int = 10) -> T:
@@ -93,12 +96,20 @@ class Client:
         since: str | int | None = None,
         part: int = 0,
         parts: int = 1,
+        name: str | None = None,
+        keep: float | None = None,
+        manual_ack: bool = False,
     ) -> Watch:
         """The commits to a range, as in `scan`: from now, or `since` a cursor or a transaction's `start_ts`.
 
         Consumers that each take one `part` of `parts` share the transactions, and order holds only within a share.
+
+        The cluster remembers how far a consumer with a `name` has come, and without `since` it goes on from there. Its
+        history is kept until it is `keep` seconds behind, or a day. Asking for more acknowledges all that came before,
+        unless `manual_ack` leaves that to `Watch.acknowledge`.
         """
-        watch = Watch(self._gateways, request_of(scan_of(start, end, prefix, None), since, part, parts))
+        request = request_of(scan_of(start, end, prefix, None), since, part, parts, name, keep)
+        watch = Watch(self._gateways, request, manual_ack)
         await watch._fill()
         return watch
 

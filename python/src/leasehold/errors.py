@@ -96,11 +96,15 @@ class Detached(Error):
 
 
 class AlreadyResumed(Error):
-    """Another has resumed the handle, and may yet commit the transaction."""
+    """Another has resumed the handle, and may yet commit the transaction or give it back. Try again later."""
+
+    transient = True
 
 
 class AlreadyCommitted(AlreadyResumed):
     """Another has resumed the handle, and has committed the transaction."""
+
+    transient = False
 
 
 class CommitUnknown(Error):

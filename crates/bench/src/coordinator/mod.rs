@@ -10,7 +10,7 @@ mod transact;
 use crate::clock::{self, Clock, MILLISECOND, Micros};
 use crate::journal::Journal;
 use crate::link::{Callee, Ticks};
-use crate::messages::{Answer, Drift, Job, Order, Setup, Steering, Tick, Variant};
+use crate::messages::{Answer, Complaints, Drift, Job, Order, Setup, Steering, Tick, Variant, addresses};
 use crate::rows::Run;
 use anyhow::{Context, Result};
 use leasehold::Client;
@@ -129,6 +129,7 @@ impl Coordinator {
             Order::Clock(Drift::Freeze) => self.db.freeze_clock(),
             Order::Clock(Drift::Resume) => self.db.resume_clock(),
             Order::Clock(Drift::Jump { millis }) => self.db.jump_clock(millis),
+            Order::Nodes => return Ok(Answer::Nodes(addresses(&self.db.map()))),
         }
         Ok(Answer::Done)
     }
@@ -148,8 +149,10 @@ impl Coordinator {
         self.journal.lock().flush().context("cannot write the journal")
     }
 
+    /// It does not wait for the next tick, since this process may be killed before that.
     fn violation(&self, what: impl ToString) {
-        self.tick.lock().violations.note(what);
+        let (ticks, tick) = (self.ticks.clone(), Tick { violations: Complaints::one(what), ..Tick::default() });
+        self.tasks.spawn(async move { ticks.send(tick).await });
     }
 
     /// Whether any cut has overlapped the time from `began` until now.

@@ -20,16 +20,20 @@ impl Leader {
             }
         }
         let mut found = Findings { books: opening, ..Findings::default() };
+        let mut take = |answer: Answer| {
+            let mut findings = answer.findings()?;
+            self.tally.lock().add_violations(std::mem::take(&mut findings.violations));
+            found.add(findings);
+            Ok(())
+        };
         let mut journals = stream::iter(actors).map(Actor::audit).buffer_unordered(self.lanes());
         while let Some(answer) = journals.next().await {
-            found.add(answer?.findings()?);
+            take(answer?)?;
         }
         let seats = (0..=u8::MAX).map(|slice| Task::AuditSeats { slice });
         let tasks = stock.audit_tasks(Side::Stored).into_iter().chain(seats).collect();
-        self.share_out("auditing", tasks, |answer: Answer| answer.findings().map(|findings| found.add(findings)))
-            .await?;
+        self.share_out("auditing", tasks, take).await?;
 
-        self.tally.lock().violations.add(found.violations);
         found.books.discrepancies().for_each(|discrepancy| self.violation(discrepancy));
         if let Some(counting) = self.variant.counter {
             let stored = patiently(async || self.db.snapshot().await?.get(self.run.counter()).await).await?;

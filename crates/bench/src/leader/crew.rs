@@ -5,7 +5,7 @@ use crate::clock::{Clock, Micros};
 use crate::link::Caller;
 use crate::messages::{Answer, Calls, Cut, Order, Outcomes, Setup, Task, Until, VERSION};
 use crate::worker;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -19,6 +19,8 @@ const CLOCK_SAMPLES: usize = 16;
 const JOIN_WITHIN: Duration = Duration::from_secs(30);
 /// Tasks that each worker is given at once.
 const LANES: usize = 8;
+/// And all of them together, unless they are more than this. A task moves about 8 MB, so more would only fill queues.
+const ALL_LANES: usize = 128;
 
 /// With no address there is one worker, in this process. Also gives the most by which a worker's clock may be off.
 pub async fn join(
@@ -26,31 +28,31 @@ pub async fn join(
     setup: &Setup,
     tally: &Arc<Mutex<Tally>>,
 ) -> Result<(Vec<Arc<Caller<Task>>>, Micros)> {
-    let on_tick = || {
+    let on_tick = |worker| {
         let tally = tally.clone();
         move |tick| {
-            tally.lock().add(tick);
+            tally.lock().add(worker, tick);
             std::future::ready(())
         }
     };
     if addresses.is_empty() {
         let (ours, theirs) = tokio::io::duplex(1 << 20);
         tokio::spawn(worker::serve(theirs));
-        let worker = Caller::new(ours, on_tick());
+        let worker = Caller::new(ours, on_tick(0));
         worker.call(Task::Join(setup.clone())).await?;
         return Ok((vec![Arc::new(worker)], 0));
     }
-    let join = async |address: &String| {
+    let join = async |number, address: &String| {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
-        let worker = Caller::new(stream, on_tick());
+        let worker = Caller::new(stream, on_tick(number));
         let (error, clock) = synchronise(&worker, setup.clock).await?;
         worker.call(Task::Join(Setup { clock, ..setup.clone() })).await?;
         anyhow::Ok((Arc::new(worker), error))
     };
-    let joining = addresses.iter().map(|address| async {
-        let joined = timeout(JOIN_WITHIN, join(address)).await.context("no answer").flatten();
-        joined.with_context(|| format!("the worker at {} did not join", *address))
+    let joining = addresses.iter().enumerate().map(async |(number, address)| {
+        let joined = timeout(JOIN_WITHIN, join(number, address)).await.context("no answer").flatten();
+        joined.with_context(|| format!("the worker at {address} did not join"))
     });
     let (workers, errors): (Vec<_>, Vec<_>) = try_join_all(joining).await?.into_iter().unzip();
     Ok((workers, errors.into_iter().max().unwrap_or(0)))
@@ -97,7 +99,17 @@ impl Actor {
 
     /// Gives the moment at which the cut began.
     pub async fn cut(&self, cut: Cut) -> Result<Micros> {
-        self.worker.call(Task::Cut { life: self.life, cut }).await?.moment()
+        let (began, made) = self.cut_or_kill(cut).await?;
+        ensure!(made == cut, "a node has joined since coordinator {} started, so it cannot be cut off", self.life);
+        Ok(began)
+    }
+
+    /// Also gives the cut that was made. One that knows a way round its proxies is killed.
+    pub async fn cut_or_kill(&self, cut: Cut) -> Result<(Micros, Cut)> {
+        match self.worker.call(Task::Cut { life: self.life, cut }).await? {
+            Answer::KilledInstead(began) => Ok((began, Cut::Kill)),
+            answer => Ok((answer.moment()?, cut)),
+        }
     }
 
     pub async fn mend(&self) -> Result<()> {
@@ -128,7 +140,7 @@ impl Leader {
     }
 
     pub(super) fn lanes(&self) -> usize {
-        LANES * self.workers.len()
+        (LANES * self.workers()).min(ALL_LANES).max(self.workers())
     }
 
     /// Gives each task to whichever worker is free, and shows how far it has come.

@@ -14,7 +14,7 @@ pub use tally::Tally;
 
 use crate::clock::{self, Clock, Micros, SECOND, in_ms, in_secs};
 use crate::link::Caller;
-use crate::messages::{Setup, Task, Variant, Window};
+use crate::messages::{Complaints, Setup, Task, Variant, Window};
 use crate::rows::Run;
 use anyhow::{Context, Result};
 use leasehold::Client;
@@ -45,6 +45,8 @@ pub struct Leader {
     pub report: Mutex<Report>,
     cluster: Option<Arc<Mutex<Cluster>>>,
     workers: Vec<Arc<Caller<Task>>>,
+    /// Then a lost lease or a late handoff is no violation.
+    outside_faults: bool,
     lives: AtomicU32,
     scenes: AtomicU32,
 }
@@ -71,6 +73,7 @@ impl Leader {
         workers: &[String],
         seed: u64,
         variant: Variant,
+        outside_faults: bool,
     ) -> Result<Leader> {
         let db = Client::builder().name("bench-leader").connect(&endpoints).await?;
         db.warm_up().await;
@@ -86,7 +89,8 @@ impl Leader {
         report.set("workers", workers.len());
         report.set("clock_error_ms", in_ms(clock_error));
         let (clock, run, report) = (setup.clock, setup.run, Mutex::new(report));
-        Ok(Leader { db, variant, clock, run, tally, report, cluster, workers, lives: 0.into(), scenes: 0.into() })
+        let (lives, scenes) = Default::default();
+        Ok(Leader { db, variant, clock, run, tally, report, cluster, workers, outside_faults, lives, scenes })
     }
 
     pub fn say(&self, what: impl AsRef<str>) {
@@ -98,14 +102,17 @@ impl Leader {
     }
 
     pub fn violation(&self, what: impl ToString) {
-        self.tally.lock().violations.note(what);
+        self.tally.lock().add_violations(Complaints::one(what));
     }
 
     /// Holds the time from a cut until its locks were `free` against the promise, and gives it.
     pub fn judge_quietly(&self, what: &str, cut: Micros, free: Option<Micros>) -> Micros {
         let took = free.map_or(LONGEST_HANDOFF, |free| free - cut);
         if took > FREED_WITHIN {
-            self.tally.lock().late.note(format!("{what}: its locks were held for {:.0} ms", in_ms(took)));
+            self.tally.lock().late_handoffs += 1;
+            if !self.outside_faults {
+                self.violation(format!("{what}: its locks were held for {:.0} ms", in_ms(took)));
+            }
         }
         took
     }
@@ -202,32 +209,30 @@ impl Leader {
         Ok(())
     }
 
-    /// Gives the report, and the number of violations.
-    pub fn conclude(self, outside_faults: bool) -> (Report, u64) {
-        let (mut report, mut tally) = (self.report.into_inner(), std::mem::take(&mut *self.tally.lock()));
+    /// Gives the report, and the number of violations. Their texts come last, where a cut-off log keeps them.
+    pub fn conclude(&self) -> (Report, u64) {
+        let (mut tally, mut report) = (self.tally.lock(), std::mem::take(&mut *self.report.lock()));
         for name in ["committed_per_sec", "p50_ms", "p99_ms", "p999_ms", "refused", "server_cpu_us_per_txn"] {
             report.set_if_missing(name);
         }
-        report.set("missed_targets", tally.missed_targets);
-        report.set("leases_lost", tally.leases_lost);
-        report.set("late_handoffs", tally.late.count);
-        report.set("zombie_commits", tally.zombie_commits);
-        if tally.zombie_commits > 0 {
-            tally.violations.note(format!("{} commits were accepted after their lease", tally.zombie_commits));
+        let Tally { leases_lost, zombie_commits, .. } = *tally;
+        report.set("missed_targets", &tally.missed_targets);
+        report.set("leases_lost", leases_lost);
+        report.set("late_handoffs", tally.late_handoffs);
+        report.set("zombie_commits", zombie_commits);
+        if zombie_commits > 0 {
+            tally.add_violations(Complaints::one(format!("{zombie_commits} commits were accepted after their lease")));
         }
-        if !outside_faults {
-            tally.violations.add(tally.late);
-            if tally.leases_lost > 0 {
-                tally
-                    .violations
-                    .note(format!("{} transactions of live coordinators lost their locks", tally.leases_lost));
-            }
+        if leases_lost > 0 && !self.outside_faults {
+            let what = format!("{leases_lost} transactions of live coordinators lost their locks");
+            tally.add_violations(Complaints::one(what));
         }
         if tally.refusals.count > 0 {
             eprintln!("{} attempts were refused: {}", tally.refusals.count, tally.refusals.first.join(", "));
         }
-        tally.violations.first.iter().for_each(|violation| eprintln!("violation: {violation}"));
-        report.set("violations", tally.violations.count);
-        (report, tally.violations.count)
+        let Complaints { count, first } = tally.violations();
+        report.set("violations", count);
+        report.set("first_violations", (*count > 0).then(|| first.join("; ")));
+        (report, *count)
     }
 }

@@ -52,6 +52,7 @@ impl Leader {
             let take = |answer: crate::messages::Answer| answer.findings().map(|findings| opening.add(findings));
             self.share_out("reading the balances", stock.audit_tasks(Side::Expected), take).await?;
             ensure!(opening.violations.count == 0, "the cluster does not hold all the accounts, so leave out --loaded");
+            self.set("balances_secs", in_secs(self.clock.now() - began));
             return Ok(opening.books);
         }
         let shards = self.db.map().shards.len() as u64;

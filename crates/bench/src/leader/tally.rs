@@ -39,13 +39,15 @@ pub struct Tally {
     window: Window,
     pub arrivals: u64,
     totals: BTreeMap<Kind, Totals>,
+    /// The store time of [`Kind::Main`], for each worker.
+    machines: BTreeMap<usize, Latencies>,
     /// By seconds since the window's start.
     seconds: BTreeMap<i64, Span>,
     pub hot: Vec<HotAttempt>,
     pub refusals: Complaints,
-    pub violations: Complaints,
+    violations: Complaints,
     /// Locks that were freed later than promised.
-    pub late: Complaints,
+    pub late_handoffs: u64,
     pub missed_targets: Vec<String>,
     pub leases_lost: u64,
     pub zombie_commits: u64,
@@ -56,20 +58,32 @@ impl Tally {
     pub fn open(&mut self, window: Window) {
         self.window = window;
         self.totals.clear();
+        self.machines.clear();
         self.seconds.clear();
     }
 
-    pub fn add(&mut self, tick: Tick) {
+    pub fn add(&mut self, worker: usize, tick: Tick) {
         self.arrivals += tick.arrivals;
-        tick.samples.into_iter().for_each(|sample| self.add_sample(sample));
+        tick.samples.into_iter().for_each(|sample| self.add_sample(worker, sample));
         self.hot.extend(tick.hot);
         self.refusals.add(tick.refusals);
-        self.violations.add(tick.violations);
+        self.add_violations(tick.violations);
         self.leases_lost += tick.leases_lost;
         self.zombie_commits += tick.zombie_commits;
     }
 
-    fn add_sample(&mut self, sample: Sample) {
+    /// Shows them at once, since the run may never reach its report.
+    pub fn add_violations(&mut self, violations: Complaints) {
+        let shown = self.violations.first.len();
+        self.violations.add(violations);
+        self.violations.first[shown..].iter().for_each(|violation| eprintln!("violation: {violation}"));
+    }
+
+    pub fn violations(&self) -> &Complaints {
+        &self.violations
+    }
+
+    fn add_sample(&mut self, worker: usize, sample: Sample) {
         let (committed, refused) = (sample.end == End::Committed, sample.end == End::Refused);
         let took = if refused { REFUSAL } else { sample.ended - sample.began - sample.held };
         if !matches!(sample.kind, Kind::Hot | Kind::Read) {
@@ -95,7 +109,17 @@ impl Tally {
             totals.seats_sold += if committed { u64::from(sample.seats) } else { 0 };
             totals.refused += u64::from(refused && !sample.apart);
             if sample.apart { &mut totals.apart } else { &mut totals.store_time }.record(took);
+            if sample.kind == Kind::Main && !sample.apart {
+                self.machines.entry(worker).or_default().record(took);
+            }
         }
+    }
+
+    /// Each worker's own p99, in ascending order. A few sick machines can set the p99 of all.
+    pub fn machine_p99s_ms(&self) -> Vec<f64> {
+        let mut p99s = Vec::from_iter(self.machines.values().filter_map(|latencies| latencies.ms(0.99)));
+        p99s.sort_by(f64::total_cmp);
+        p99s
     }
 
     fn second_of(&self, moment: Micros) -> i64 {

@@ -1,8 +1,8 @@
 //! A coordinator process, as its worker holds it.
 
 use crate::link::{Caller, Ticks};
-use crate::messages::{self, Cut, Order};
-use anyhow::{Context, Result};
+use crate::messages::{self, Answer, Cut, Order};
+use anyhow::{Context, Result, bail};
 use leasehold_local::{Flow, Links, Process, usage};
 use parking_lot::Mutex;
 use std::fs::File;
@@ -17,8 +17,8 @@ pub struct Member {
     /// A file without a name, so nothing is left behind.
     pub journal: File,
     process: Mutex<Process>,
-    /// The proxies in front of the nodes, and how many there are.
-    links: Option<(Links, usize)>,
+    /// The proxies in front of the nodes, and those nodes' addresses. Any other node is reached directly.
+    links: Option<(Links, Vec<String>)>,
     /// The most processor time that it has been seen to have used.
     cpu: Mutex<Duration>,
 }
@@ -31,7 +31,7 @@ impl Member {
         let journal = tempfile::tempfile().context("cannot create a coordinator's journal")?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["bench", "coordinator"]).stdin(OwnedFd::from(theirs)).stdout(journal.try_clone()?);
-        let links = nodes.map(|nodes| Links::new(&nodes).map(|links| (links, nodes.len()))).transpose()?;
+        let links = nodes.map(|nodes| Links::new(&nodes).map(|links| (links, nodes))).transpose()?;
         links.iter().for_each(|(links, _)| links.attach(&mut command));
         let process = Mutex::new(Process::spawn(command).context("cannot start a coordinator")?);
         let orders = Caller::new(tokio::net::UnixStream::from_std(ours)?, move |tick| {
@@ -49,12 +49,20 @@ impl Member {
             }
             Cut::Pause => self.process.lock().pause(),
             Cut::Links { node, sends, hears } => {
-                let (links, count) = self.links.as_ref().context("the coordinator has no proxies")?;
-                let chosen = (0..*count).filter(|&link| node.is_none_or(|node| node as usize == link));
+                let (links, nodes) = self.links.as_ref().context("the coordinator has no proxies")?;
+                let chosen = (0..nodes.len()).filter(|&link| node.is_none_or(|node| node as usize == link));
                 chosen.for_each(|link| links.to(link).set(flow(sends), flow(hears)));
             }
         }
         Ok(())
+    }
+
+    /// Whether every node that it knows is behind a proxy. While all those are cut, it learns of no other.
+    pub async fn is_behind_proxies(&self) -> Result<bool> {
+        let Answer::Nodes(known) = self.orders.call(Order::Nodes).await? else {
+            bail!("a coordinator answered out of turn")
+        };
+        Ok(self.links.as_ref().is_some_and(|(_, proxied)| known.iter().all(|node| proxied.contains(node))))
     }
 
     pub fn mend(&self) {

@@ -8,9 +8,11 @@ mod member;
 
 use crate::clock::{self, Micros};
 use crate::link::{Callee, Stream, Ticks};
-use crate::messages::{Answer, Order, Setup, Task, VERSION};
-use anyhow::{Context, Result, ensure};
+use crate::messages::{Answer, Cut, Order, Setup, Task, VERSION, addresses};
+use crate::retry::patiently;
+use anyhow::{Context, Result, bail, ensure};
 use leasehold::Client;
+use leasehold_proto::{META, Request, Response};
 use member::Member;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -32,6 +34,14 @@ pub async fn serve(leader: impl Stream) -> Result<()> {
     callee.serve(|task| worker.clone().perform(task)).await
 }
 
+/// A worker's client is idle during a run, so its own map may be old.
+async fn current_nodes(db: &Client) -> Result<Vec<String>> {
+    match patiently(|| db.call_leader(META, Request::Map)).await?.response {
+        Response::Map(Some(map)) => Ok(addresses(&map)),
+        response => bail!("the meta group did not give the cluster map: {response:?}"),
+    }
+}
+
 impl Worker {
     async fn perform(self: Arc<Self>, task: Task) -> Result<Answer> {
         match task {
@@ -50,15 +60,19 @@ impl Worker {
             Task::Spawn { life, proxied } => {
                 let (setup, db) = self.joined()?;
                 ensure!(self.members.lock().len() < MAX_LIVES, "a worker starts at most {MAX_LIVES} coordinators");
-                let nodes = proxied.then(|| db.map().nodes.iter().map(|node| node.address.clone()).collect());
+                let nodes = if proxied { Some(current_nodes(db).await?) } else { None };
                 let member = Arc::new(Member::spawn(nodes, self.ticks.clone())?);
                 self.members.lock().insert(life, member.clone());
                 member.orders.call(Order::Connect { setup: setup.clone(), life }).await?;
             }
             Task::Tell { life, order } => return self.member(life)?.orders.call(order).await,
             Task::Cut { life, cut } => {
-                let began = self.joined()?.0.clock.now();
-                self.member(life)?.cut(cut)?;
+                let (member, began) = (self.member(life)?, self.joined()?.0.clock.now());
+                member.cut(cut)?;
+                if matches!(cut, Cut::Links { node: None, .. }) && !member.is_behind_proxies().await? {
+                    member.cut(Cut::Kill)?;
+                    return Ok(Answer::KilledInstead(began));
+                }
                 return Ok(Answer::Moment(began));
             }
             Task::Mend { life } => self.member(life)?.mend(),

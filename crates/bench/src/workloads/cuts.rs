@@ -135,15 +135,15 @@ impl<'a> Fleet<'a> {
         let schedule = self.args.cuts.schedule(self.args.coordinators as usize, self.window.to - self.window.from);
         let freed = try_join_all(schedule.iter().map(|&(at, place, cut)| self.cut(at, place, cut))).await?;
         let cuts = schedule.iter().zip(&freed).map(
-            |(&(at, _, cut), &freed)| json!({ "second": in_secs(at), "cut": cut.name(), "freed_after_ms": in_ms(freed) }),
+            |(&(at, ..), &(cut, freed))| json!({ "second": in_secs(at), "cut": cut.name(), "freed_after_ms": in_ms(freed) }),
         );
         self.leader.set("cuts", cuts.collect::<Vec<_>>());
-        self.leader.set("cut_to_grant_max_ms", freed.into_iter().max().map(in_ms));
+        self.leader.set("cut_to_grant_max_ms", freed.into_iter().map(|(_, freed)| freed).max().map(in_ms));
         Ok(())
     }
 
-    /// Gives the time from the cut to the next grant.
-    async fn cut(&self, at: Micros, place: usize, cut: Cut) -> Result<Micros> {
+    /// Gives the cut that was made, and the time from it to the next grant.
+    async fn cut(&self, at: Micros, place: usize, cut: Cut) -> Result<(Cut, Micros)> {
         let leader = self.leader;
         leader.clock.sleep_until(self.window.from + at).await;
         let _turn = self.turns[place].lock().await;
@@ -154,18 +154,18 @@ impl<'a> Fleet<'a> {
         self.steer();
         actor.tell(self.next_steering(0.0)).await?;
         actor.tell(Order::Brace).await?;
-        let began = actor.cut(cut).await?;
+        let (began, cut) = actor.cut_or_kill(cut).await?;
 
         let keys = rows.map(|row| leader.run.prop(scene, row));
         let handoff = leader.when_granted(&keys, began + LONGEST_HANDOFF);
         let (granted, ()) = tokio::try_join!(handoff, self.bring_back(place, &actor, cut, scene, began))?;
-        Ok(leader.judge_handoff(&format!("coordinator {place} was {}", cut.name()), began, granted))
+        Ok((cut, leader.judge_handoff(&format!("coordinator {place} was {}", cut.name()), began, granted)))
     }
 
     async fn bring_back(&self, place: usize, actor: &Actor, cut: Cut, scene: u32, began: Micros) -> Result<()> {
         if cut == Cut::Kill {
             self.killed.lock().push(actor.clone());
-            let successor = self.leader.spawn(place, false).await?;
+            let successor = self.leader.spawn(place, self.args.cuts.is_cut_off(place, self.args.coordinators)).await?;
             successor.tell(self.next_steering(0.0)).await?;
             successor.tell(self.opening_order(place)).await?;
             self.places.lock()[place].actor = successor;

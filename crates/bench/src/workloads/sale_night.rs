@@ -135,6 +135,15 @@ fn report(leader: &Leader, window: Window) -> u64 {
     report.set("arrivals_per_sec", tally.arrivals as f64 / secs);
     report.set("committed_per_sec", committed as f64 / secs);
     report.set_latencies("", &checkouts.store_time);
+    let machines = tally.machine_p99s_ms();
+    let median_machine = machines.get(machines.len() / 2);
+    report.set("median_machine_p99_ms", median_machine);
+    report.set("worst_machine_p99_ms", machines.last());
+    let [p50, p99] = [0.5, 0.99].map(|quantile| checkouts.store_time.ms(quantile).unwrap_or(0.0));
+    leader.say(format!(
+        "checkouts: p50 {p50:.1} ms, p99 {p99:.1} ms, the median machine's p99 {:.1} ms; {refused} refused",
+        median_machine.unwrap_or(&0.0)
+    ));
     report.set_latencies("payment_", &payments.store_time);
     report.set_latencies("seat_map_", &seat_maps.store_time);
     report.set("refused", refused);

@@ -116,7 +116,7 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
         for waiters in args.waiters.concat() {
             let storm = Storm::gather(leader, Size { locks: args.locks, txns, waiters }).await?;
             let (phase, figures) = bystanders.phase(load, args.secs, async |_| storm.break_out(leader).await).await?;
-            leader.say(serde_json::to_string(&figures)?);
+            leader.say(leasehold_flags::json::to_string(&figures)?);
             phases.push(phase);
             storms.push(figures);
         }

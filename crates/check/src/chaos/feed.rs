@@ -1,7 +1,7 @@
-//! What follows the commits during a run: a consumer and a continuous backup, both stopped and started again at random.
+//! What follows the commits during a run: two consumers and a continuous backup, all stopped and started again at random.
 //!
-//! A fault may leave either further behind than the history reaches. The consumer then starts anew under another name,
-//! and the backup is restored from what it has.
+//! The consumer that has no name may be left further behind than the history window. It then starts anew, and is recorded
+//! as another. Any other `TooOld` is an incident.
 
 use std::fs::File;
 use std::path::PathBuf;
@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use leasehold::{Client, Cursor, Error, Range, Since, Timestamp};
+use leasehold::{Client, Cursor, Error, Range, Timestamp, WatchOptions};
 use leasehold_local::{Cluster, Options, Process};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -33,6 +33,7 @@ pub struct Followers<'a> {
     pub db: &'a Client,
     pub recorder: Recorder,
     pub seed: u64,
+    pub history: Duration,
     /// For the backup, its log and the restored cluster.
     pub dir: PathBuf,
     /// The timestamp to reach, once the last commit is over.
@@ -51,15 +52,27 @@ impl Followers<'_> {
 
     /// Returns the timestamps of the commits.
     pub async fn consume(&self) -> Result<Vec<Timestamp>> {
-        let (mut rng, mut seen, mut consumers) = (load::rng(self.seed, "consumer"), Vec::new(), 0);
+        let named = self.consume_as("outbox", WatchOptions::default().name("outbox"), Duration::MAX);
+        Ok(tokio::try_join!(named, self.consume_as("consumer", WatchOptions::default(), self.history))?.0)
+    }
+
+    /// A cursor must be good for as long as `kept`.
+    async fn consume_as(&self, who: &str, options: WatchOptions, kept: Duration) -> Result<Vec<Timestamp>> {
+        let (mut rng, mut seen, mut consumers) = (load::rng(self.seed, who), Vec::new(), 0);
         let (from, to) = self.range();
         let mut saved: Option<Cursor> = None;
-        while !self.is_done("consumer", || saved.map_or(Timestamp(0), |saved| saved.complete_through())) {
+        while !self.is_done(who, || saved.map_or(Timestamp(0), |saved| saved.complete_through())) {
             let stop = Instant::now() + Duration::from_millis(rng.random_range(100..3_000));
+            // Pages stay large towards the end, where it must catch up.
+            let page = [2_000, 20_000, usize::MAX][rng.random_range(0..3)];
+            let options = options.clone().page(if self.end.get().is_none() { page } else { usize::MAX });
             let session = async {
-                let mut watch = self.db.watch(Range::prefix(&from), saved.map_or(Since::Now, Since::from)).await?;
+                let mut watch = self
+                    .db
+                    .watch_with(Range::prefix(&from), saved.into_iter().fold(options, WatchOptions::since))
+                    .await?;
                 consumers += u32::from(saved.is_none());
-                let consumer = format!("consumer{consumers}");
+                let consumer = format!("{who}{consumers}");
                 if saved.replace(watch.cursor()).is_none() {
                     let (consumer, from, to) = (consumer.clone(), from.clone(), to.clone());
                     self.recorder.record(&Event::Watch {
@@ -89,14 +102,24 @@ impl Followers<'_> {
             };
             let result = timeout(PATIENCE, session).await.unwrap_or(Ok(()));
             if let Some(saved) = saved {
-                let consumer = format!("consumer{consumers}");
+                let consumer = format!("{who}{consumers}");
                 self.recorder.record(&Event::FedThrough { consumer, through: saved.complete_through().0 })?;
             }
             match result.map_err(anyhow::Error::downcast::<Error>) {
                 Ok(()) => {}
                 Err(Ok(Error::TooOld)) => {
-                    self.stage.say("the consumer is behind the history, and starts anew");
-                    saved = None;
+                    let at = saved.take().map(Cursor::complete_through).context("a watch from now is too old")?;
+                    let now = loop {
+                        match self.db.timestamp().await {
+                            Err(_) if !self.is_done(who, || at) => sleep(TICK).await,
+                            now => break now?,
+                        }
+                    };
+                    let age = Duration::from_micros(now.tick() - at.tick());
+                    match age < kept {
+                        true => self.stage.incident(format!("the {who}'s cursor was too old after {age:?}")),
+                        false => self.stage.say("the consumer is behind the history, and starts anew"),
+                    }
                 }
                 Err(Ok(error)) if error.is_transient() => sleep(TICK).await,
                 Err(Ok(error)) => return Err(error).context("the consumer"),
@@ -122,7 +145,7 @@ impl Followers<'_> {
                 }
             }
             if process.exit_status().is_some() && std::fs::read_to_string(&log)?.contains("further behind") {
-                self.stage.say("the backup is behind the history, and stops");
+                self.stage.incident("the backup has lost its history".into());
                 return Ok(());
             }
             process.kill();
@@ -151,7 +174,7 @@ impl Followers<'_> {
         let output = self.operator.command(&["restore", "--check", "--json", &self.folder()]).output()?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         let report: Value = serde_json::from_slice(&output.stdout)?;
-        let timestamp = |of: &Value| of["timestamp"].as_u64().map(Timestamp).context("no timestamp");
+        let timestamp = |of: &Value| serde_json::from_value(of["timestamp"].clone());
         Ok((timestamp(&report["base"])?, timestamp(&report)?))
     }
 

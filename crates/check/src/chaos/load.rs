@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use leasehold::Client;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -49,8 +48,8 @@ pub fn run(args: &Args, name: &str, dir: &Path, seed: u64) -> Result<()> {
     let tails = if args.remote.audit { Tail::all_in(dir)? } else { Vec::new() };
     // One thread, so that whatever stalls the client also stalls the task that watches for it.
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let mut told_to_stop = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+        let mut interrupts = leasehold_local::Interrupts::catch()?;
+        let mut told_to_stop = async || _ = interrupts.next().await;
         // Only now, so that the file shows that a signal will be handled.
         let recorder = Arc::new(Recorder::create(&file_of(dir, name), args.remote.clock_error.as_micros() as Micros)?);
         let endpoints = args.remote.endpoints.concat();

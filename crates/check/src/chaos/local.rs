@@ -9,12 +9,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use leasehold::proto::{META, Request, Timestamp};
 use leasehold_local::{Cluster, Options, Proxy};
 use rand::Rng;
 use serde::Serialize;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::client_faults::Fleet;
 use super::feed::Followers;
@@ -68,7 +68,7 @@ pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
     }
     let summary = result?;
     if args.json {
-        println!("{}", serde_json::to_string(&summary)?);
+        println!("{}", leasehold_flags::json::to_string(&summary)?);
     } else {
         summary.incidents.iter().for_each(|incident| println!("Incident: {incident}"));
         println!("{}", summary.report);
@@ -94,6 +94,10 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
     let recorder = Arc::new(Recorder::create(&load::file_of(&history, AUDITOR), 0)?);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let auditor = Arc::new(runtime.block_on(load::connect(&endpoints, AUDITOR, &recorder, seed))?);
+    if load::rng(seed, "age").random() {
+        // As after a month, when timestamps no longer fit a floating-point number.
+        runtime.block_on(auditor.db().call_leader(META, Request::SkipPast(Timestamp(1 << 53))))?;
+    }
     let stage = Arc::new(Stage::new(recorder.clone(), Duration::from_secs(args.secs)));
     let watcher = runtime.spawn(watch(stage.clone()));
     let fleet = Fleet {
@@ -115,6 +119,7 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
         db: fleet.auditor.db(),
         recorder: Recorder::create(&load::file_of(&history, "feed"), 0)?,
         seed,
+        history: args.local.history,
         dir: data.clone(),
         end: OnceLock::new(),
     };
@@ -157,7 +162,10 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
 fn node_args(seed: u64) -> Vec<String> {
     let mut rng = load::rng(seed, "options");
     let (checkpoint, memory) = (32 << rng.random_range(0..8), 16 << rng.random_range(0..4));
-    vec![format!("--checkpoint-kib={checkpoint}"), format!("--memory-mib={memory}"), "--dead-after=4s".into()]
+    let mut args =
+        vec![format!("--checkpoint-kib={checkpoint}"), format!("--memory-mib={memory}"), "--dead-after=4s".into()];
+    args.extend(rng.random_ratio(2, 3).then(|| "--shuffle-coordinators".into()));
+    args
 }
 
 /// Runs the coordinators and the faults until the time is up, or one of them fails.
@@ -185,11 +193,10 @@ fn finish(fleet: &Fleet, runtime: &Runtime, watcher: tokio::task::JoinHandle<Res
 
 /// Records this process's stalls, and ends the run with an error at a signal.
 async fn watch(stage: Arc<Stage>) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupts = leasehold_local::Interrupts::catch()?;
     let result = tokio::select! {
         failed = load::record_stalls(&stage.recorder, AUDITOR) => failed,
-        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
-        _ = terminate.recv() => Err(anyhow::anyhow!("interrupted")),
+        _ = interrupts.next() => Err(anyhow::anyhow!("interrupted")),
     };
     stage.abort();
     result

@@ -13,6 +13,7 @@ mod feed;
 mod handles;
 mod load;
 mod local;
+pub mod machines;
 mod membership;
 mod node_faults;
 pub mod operator;
@@ -102,6 +103,12 @@ pub struct RemoteArgs {
 fn parse_name(name: &str) -> Result<String, &'static str> {
     let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
     (plain && (1..=64).contains(&name.len())).then(|| name.to_owned()).ok_or("use 1 to 64 of A-Z a-z 0-9 - _ .")
+}
+
+impl Args {
+    pub fn starts_its_own_cluster(&self) -> bool {
+        self.remote.client.is_none()
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {

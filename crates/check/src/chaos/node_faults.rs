@@ -1,6 +1,6 @@
 //! Causes one fault of the nodes after another.
 //!
-//! Only one node of a run ever loses its disk: with two bad disks a shard rightly waits for an operator.
+//! Only one node of a run ever loses its disk unattended: with two bad disks a shard rightly waits for an operator.
 
 use std::ops::Range;
 use std::path::Path;
@@ -49,6 +49,10 @@ pub enum NodeFault {
     Truncate,
     /// Two nodes commit without the third; then one dies and the other loses those commits from its disk
     LoneCopy,
+    /// A node moves to another machine, and later starts on the folder that it left on the first
+    MoveBack,
+    /// One node comes back empty and another from an old image, until an operator steps in. Only with 3 nodes
+    TwoBadDisks,
     /// A node is drained, removed, wiped and added again, while other faults go on. Needs 4 nodes
     Replace,
     /// A node stays dead until its replicas are rebuilt elsewhere. Needs 4 nodes
@@ -65,6 +69,7 @@ impl NodeFault {
         match self {
             Self::None => 0,
             _ if self.needs_a_spare_node() && nodes == 3 => 0,
+            Self::TwoBadDisks if nodes > 3 => 0,
             Self::Kill | Self::Pause | Self::Isolate | Self::CutLink | Self::Replace if gentle => 3,
             Self::Rolling | Self::StayDead => 1,
             _ => u32::from(!gentle),
@@ -141,6 +146,12 @@ impl Nemesis<'_> {
                 nodes.retain(|&node| node != bad_disk);
                 self.lone_copy(nodes[0], bad_disk, nodes[1])
             }
+            NodeFault::MoveBack => {
+                nodes.retain(|&node| node != bad_disk);
+                self.move_back(nodes[0], bad_disk, nodes[1])
+            }
+            NodeFault::TwoBadDisks if nodes.len() == 3 => self.two_bad_disks(nodes[0], nodes[1], nodes[2]),
+            NodeFault::TwoBadDisks => Ok(()),
         }
     }
 
@@ -190,7 +201,7 @@ impl Nemesis<'_> {
         self.stage.record(Fault { peers, ..Fault::new(kind, &node_name(node), from, Some(now()), &detail) })
     }
 
-    fn save_disk(&mut self, node: usize) -> Result<()> {
+    pub(super) fn save_disk(&mut self, node: usize) -> Result<()> {
         let from = self.announce("kill, and copy its folder", &[node]);
         self.cluster.kill(node);
         disks::copy(&self.cluster.node(node).dir, self.spare)?;

@@ -187,6 +187,7 @@ impl Session {
             Err(Error::Unknown { .. }) => Outcome::Unknown,
             Err(Error::RolledBack(AbortReason::Expired | AbortReason::NeverOpened)) => Outcome::Expired,
             Err(Error::RolledBack(AbortReason::Aborted | AbortReason::MaxHold)) => Outcome::Aborted,
+            Err(error) if *error == Error::given_back() => Outcome::Expired,
             Err(_) => Outcome::RolledBack,
         };
         let detail = result.as_ref().err().map(|error| error.kind().to_owned()).unwrap_or_default();
@@ -242,9 +243,9 @@ impl Recorded<'_> {
     pub async fn lock_if(&mut self, wanted: Vec<(String, Expect)>, mode: Mode) -> Result<Option<Rows>> {
         let keys: Vec<String> = wanted.iter().map(|(key, _)| key.clone()).collect();
         let expect = wanted.iter().filter_map(|(key, expect)| match expect {
-            Expect::Any | Expect::Share(_) => None,
             Expect::Absent => Some((key.clone(), None)),
             Expect::Equals(value) => Some((key.clone(), Some(spell(value)))),
+            _ => None,
         });
         let (wait, take) = match mode {
             Mode::Wait(wait) => (wait, None),
@@ -350,7 +351,7 @@ impl Recorded<'_> {
 
     /// Rolls back and waits for the verdict, or just drops the transaction.
     pub async fn rollback(self, wait: bool) -> Result<()> {
-        self.record(|t, txn| Event::Rollback { t, txn })?;
+        self.record(|t, txn| Event::Rollback { t, txn, keeps_hold: !wait })?;
         if let (View::Txn(txn), true) = (self.view, wait) {
             // Whatever the answer, a transaction that was never asked to commit must not.
             let _ = txn.rollback().await;
@@ -388,6 +389,7 @@ fn failure(error: &Error) -> Failure {
         Error::Deadlock => Failure::Deadlock,
         Error::RolledBack(AbortReason::Aborted | AbortReason::MaxHold) => Failure::Aborted,
         Error::RolledBack(_) => Failure::Expired,
+        _ if *error == Error::given_back() => Failure::Expired,
         Error::Overloaded | Error::Unavailable(_) => Failure::Unavailable,
         Error::TooOld => Failure::TooOld,
         _ => Failure::Other,

@@ -132,6 +132,17 @@ impl<'a> Workload<'a> {
         }
         let away = self.millis(0..ttl.as_millis() as u64 + 3_000);
         self.pause(away).await;
+        // Handlers that fail, some in the middle of their commit, leave it to the next.
+        while self.chance(0.5) {
+            let Some(mut txn) = self.session.resume(name.clone(), handle).await? else { break };
+            keys.iter().try_for_each(|key| self.write(&mut txn, key))?;
+            match self.chance(0.5) {
+                true => txn.rollback(false).await?,
+                false => drop(txn.commit(true, Some(Duration::ZERO)).await?),
+            }
+            let retry = self.millis(5..300);
+            self.pause(retry).await;
+        }
         let Some(mut txn) = self.session.resume(name, handle).await? else { return Ok(()) };
         let hold = self.millis(0..6_000);
         self.pause(hold).await;

@@ -43,17 +43,17 @@ pub fn check(history: &History, conditions: &Conditions, findings: &mut Findings
                 let from = if index < txn.inherited { txn.owned_from().t } else { sent };
                 let mut made = claims_from(id, txn, from, asked, conditions);
                 made[0].from = sent;
-                // One that may have resumed it unawares has had a lease too.
-                for attempt in txn.attempts.iter().map(|&attempt| history.txn(attempt)) {
-                    if attempt.resume.as_ref().is_some_and(|resume| !resume.has_lost()) {
-                        made.extend(claims_from(id, attempt, attempt.owned_from().t, asked, conditions));
-                    }
-                }
+                made.extend(claims_of_hold(history, id, asked, conditions));
                 keys.iter().for_each(|&key| claims.entry(key).or_default().extend(&made));
             }
         }
-        if let Some(commit) = txn.commit {
-            let made = claims_from(id, txn, commit.t, commit.line, conditions);
+        // Both lock what is written, and a resumer's writes may have been locked since an earlier detach.
+        if let Some(end) = txn.commit.or(txn.detach.map(|detach| detach.asked)).or(txn.resumed()) {
+            let mut made = claims_from(id, txn, txn.resumed().unwrap_or(end).t, end.line, conditions);
+            if txn.resume.is_some() {
+                made[0].from = txn.began.t;
+            }
+            made.extend(claims_of_hold(history, id, end.line, conditions));
             txn.writes.iter().for_each(|write| claims.entry(write.key).or_default().extend(&made));
         }
     }
@@ -73,6 +73,18 @@ pub fn check(history: &History, conditions: &Conditions, findings: &mut Findings
             judge(history, conditions, findings, txn, call, rival);
         }
     }
+}
+
+/// The further claims on what a transaction has detached, or has tried to.
+fn claims_of_hold(history: &History, id: TxnId, asked: Line, conditions: &Conditions) -> Vec<Claim> {
+    let txn = history.txn(id);
+    // A detach that fails may leave its rows to the hold that it had resumed.
+    let failed = txn.detach.is_some_and(|detach| detach.answered.is_none());
+    let hold = txn.resumes.filter(|_| failed).map(|hold| history.txn(hold));
+    // One that may have resumed it unawares has had a lease too.
+    let attempts = hold.into_iter().chain([txn]).flat_map(|it| &it.attempts).map(|&attempt| history.txn(attempt));
+    let attempts = attempts.filter(|attempt| attempt.resume.as_ref().is_some_and(|resume| !resume.has_lost()));
+    hold.into_iter().chain(attempts).flat_map(|it| claims_from(id, it, it.owned_from().t, asked, conditions)).collect()
 }
 
 /// The claims that follow from asking for a row at `from`. A silence ends one claim, and its end

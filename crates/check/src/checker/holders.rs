@@ -30,7 +30,7 @@ pub fn check(history: &History, versions: &Versions, conditions: &Conditions, fi
         kept(txn, conditions, findings);
         snapshot_kept(txn, conditions, findings);
         zombie(txn, committed, conditions, findings);
-        let Some(until) = committed.and(txn.commit).or_else(|| held_until(txn, conditions)) else { continue };
+        let Some(until) = committed.and(txn.commit).or_else(|| held_until(history, id, conditions)) else { continue };
         for grant in txn.grants().filter(|grant| grant.answered.t <= until.t) {
             for &(key, _) in grant.rows {
                 holds.entry(key).or_default().push(Span { txn: id, from: grant.answered, until, committed });
@@ -42,7 +42,9 @@ pub fn check(history: &History, versions: &Versions, conditions: &Conditions, fi
         holds.sort_by_key(|hold| hold.from);
         // Keeps the holds that outlast all earlier ones, so that one lookup finds the longest.
         holds.dedup_by(|later, earlier| {
-            if later.txn != earlier.txn && history.before(later.from.t, earlier.until.t.min(later.until.t)) {
+            if history.txn(later.txn).family != history.txn(earlier.txn).family
+                && history.before(later.from.t, earlier.until.t.min(later.until.t))
+            {
                 two_holders(history, *key, earlier, later, findings);
             }
             later.until.t <= earlier.until.t
@@ -52,7 +54,7 @@ pub fn check(history: &History, versions: &Versions, conditions: &Conditions, fi
         let mut took = |key: Key, from: Moment, until: Moment| {
             let holds = holds.get(&key).map_or(&[][..], Vec::as_slice);
             if let Some(hold) = holds[..holds.partition_point(|hold| history.before(hold.from.t, from.t))].last()
-                && hold.txn != id
+                && history.txn(hold.txn).family != txn.family
                 && history.before(until.t, hold.until.t)
             {
                 two_holders(history, key, hold, &Span { txn: id, from, until, committed: None }, findings);
@@ -87,7 +89,8 @@ fn two_holders(history: &History, key: Key, holder: &Span, rival: &Span, finding
 }
 
 /// The last moment at which P5 had to keep the locks of a transaction that did not commit.
-fn held_until(txn: &Txn, conditions: &Conditions) -> Option<Moment> {
+fn held_until(history: &History, id: TxnId, conditions: &Conditions) -> Option<Moment> {
+    let txn = history.txn(id);
     let first = txn.first_held?;
     // A failed call leaves the transaction and its earlier locks alone, unless it says otherwise.
     let harmless = |why| !matches!(why, Failure::Expired | Failure::Aborted | Failure::Other);
@@ -95,8 +98,8 @@ fn held_until(txn: &Txn, conditions: &Conditions) -> Option<Moment> {
     let mut ends = later.filter(|call| call.failure().is_some_and(|(_, why)| !harmless(why))).map(|call| call.sent);
     let until = ends.next().or(txn.ending())?;
     let mut kept = until;
-    if let Some(detach) = txn.detach.filter(|detach| detach.answered.is_some() && txn.attempts.is_empty()) {
-        kept.t = until.t.max(detach.kept_until());
+    if let Some(detach) = txn.detach.filter(|detach| detach.answered.is_some()) {
+        kept.t = until.t.max(history.kept_until(id, detach));
     }
     kept.t = kept.t.min(txn.may_be_ended_from());
     let in_touch =

@@ -195,7 +195,8 @@ impl Loader {
                 taker.writes.push(Write { key, value: None, delta, line });
             }
             Event::Commit { t, txn, .. } => self.idle(&txn)?.commit = Some(at(t)?),
-            Event::Rollback { t, txn } => {
+            Event::Rollback { t, txn, keeps_hold } => {
+                self.begun(&txn)?.keeps_hold = keeps_hold;
                 let detach_failed = self.begun(&txn)?.detach.is_some_and(|detach| detach.answered.is_none());
                 if detach_failed { self.begun(&txn)? } else { self.idle(&txn)? }.rollback = Some(at(t)?);
             }
@@ -298,6 +299,7 @@ impl Loader {
             let old = self.begun(&name).with_context(|| place(line))?;
             ensure!(old.detach.is_some_and(|it| it.answered.is_some()), "{}: {name:?} was never detached", place(line));
             old.attempts.push(attempt);
+            self.history.txns[attempt as usize].resumes = Some(self.txns[&name]);
         }
         for (name, at) in std::mem::take(&mut self.aborts) {
             let aborted = &mut self.begun(&name).with_context(|| place(at.line))?.aborted;

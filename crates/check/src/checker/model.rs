@@ -80,6 +80,15 @@ impl History {
         self.txn(id).attempts.iter().copied().filter(|&attempt| self.txn(attempt).resumed().is_some())
     }
 
+    /// Until then a hold must be kept, whatever else becomes of its resumers.
+    pub fn kept_until(&self, id: TxnId, detach: Detach) -> Micros {
+        let may_end = |it: &&Txn| it.detach.is_some() || it.is_unsettled() || it.acknowledged().is_some();
+        let enders =
+            self.winners(id).map(|id| self.txn(id)).filter(|it| may_end(it) || !it.keeps_hold && it.rollback.is_some());
+        let asked = enders.filter_map(Txn::ending).map(|at| at.t);
+        asked.fold(detach.kept_until().min(self.txn(id).may_be_ended_from()), Micros::min)
+    }
+
     /// Whether `a` came before `b`, whichever clocks took the two times.
     pub fn before(&self, a: Micros, b: Micros) -> bool {
         a + self.clock_error < b
@@ -110,8 +119,18 @@ pub struct Txn {
     /// Those that tried to resume it.
     pub attempts: Vec<TxnId>,
     pub resume: Option<Resume>,
+    /// The one that it tried to resume.
+    pub resumes: Option<TxnId>,
+    /// The first owner, which may be itself.
+    pub family: TxnId,
+    pub keeps_hold: bool,
+    pub has_own_writes: bool,
+    /// It is a resumer, and a later one shows that it did not commit.
+    pub superseded: bool,
     /// How many of its calls earlier owners made.
     pub inherited: usize,
+    /// How many of its first writes are judged as another owner's.
+    pub borrowed_writes: usize,
     /// When this owner first heard that it held a lock.
     pub first_held: Option<Moment>,
 }
@@ -148,6 +167,7 @@ impl Resume {
     }
 }
 
+#[derive(Clone)]
 pub struct Write {
     pub key: Key,
     pub value: Value,
@@ -169,6 +189,7 @@ pub struct Told {
     pub commit_ts: Option<Ts>,
 }
 
+#[derive(Clone)]
 pub struct Call {
     pub sent: Moment,
     pub request: Request,
@@ -177,6 +198,7 @@ pub struct Call {
     pub writes_before: usize,
 }
 
+#[derive(Clone)]
 pub enum Request {
     Get { keys: Box<[Key]> },
     Scan { from: Box<str>, to: Box<str>, limit: Option<u32> },
@@ -184,6 +206,7 @@ pub enum Request {
     Take { key: Key, amount: u64 },
 }
 
+#[derive(Clone)]
 pub enum Reply {
     Rows { ts: Ts, rows: Box<[(Key, Value)]> },
     Taken,
@@ -231,6 +254,11 @@ impl Call {
 impl Txn {
     pub fn resumed(&self) -> Option<Moment> {
         self.resume.as_ref()?.answer.filter(|(_, failure)| failure.is_none()).map(|(at, _)| at)
+    }
+
+    /// It is known to have committed its hold, or to have detached it again.
+    pub fn has_used_hold(&self) -> bool {
+        self.acknowledged().is_some() || self.detach.is_some_and(|detach| detach.answered.is_some())
     }
 
     /// When its present owner began it, or asked to resume it.
@@ -310,7 +338,7 @@ impl Txn {
 
     /// Whether it asked to commit, and nobody heard what came of that.
     pub fn is_unsettled(&self) -> bool {
-        self.commit.is_some() && self.told.iter().all(|told| told.outcome == Outcome::Unknown)
+        self.commit.is_some() && !self.superseded && self.told.iter().all(|told| told.outcome == Outcome::Unknown)
     }
 
     /// The first time anybody heard that its lease had run out.

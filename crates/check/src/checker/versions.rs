@@ -58,7 +58,9 @@ impl Versions {
 
     fn add_acknowledged(&mut self, history: &History) {
         for (id, txn) in history.each_txn() {
-            self.writers.extend(txn.writes.iter().filter_map(|w| Some(((w.key, w.value?), (id, w.line)))));
+            self.writers.extend(
+                txn.writes[txn.borrowed_writes..].iter().filter_map(|w| Some(((w.key, w.value?), (id, w.line)))),
+            );
             let Some(told) = txn.commit.and(txn.acknowledged()) else { continue };
             let ts = told.commit_ts.unwrap_or(0);
             self.committed[id as usize] = Some(Committed { earliest: ts, latest: ts, proof: told.at.line });
@@ -73,11 +75,11 @@ impl Versions {
 
     fn add_unsettled(&mut self, history: &History) {
         let above_start = |txn: &Txn| txn.start_ts().unwrap_or(0).saturating_add(1);
-        for read in history.txns.iter().flat_map(Txn::reads) {
+        for (reader, read) in history.txns.iter().flat_map(|txn| txn.reads().map(move |read| (txn, read))) {
             for &(key, value) in read.rows {
                 let Some((id, line)) = self.writer(key, value) else { continue };
                 let writer = history.txn(id);
-                if !writer.is_unsettled() || writer.calls.iter().any(|call| call.sent == read.call.sent) {
+                if !writer.is_unsettled() || writer.family == reader.family {
                     continue;
                 }
                 let replaced = self.split(key, read.ts).0.last().map_or(0, |version| version.latest.saturating_add(1));

@@ -1,151 +1,224 @@
 //! Turns a time of day into a timestamp, from readings of both clocks that a follower took together.
 //!
-//! Invariant: the timestamp for a time lies between those of the readings before and after it.
+//! Invariant: the timestamp for a time is one that the oracle showed within 2 s of it.
 //!
 //! A timestamp counts the oracle's running time, which stands still while there is no oracle and jumps when a new one starts.
-//! So between two readings it is counted forward from one and back from the other. Where those differ by more than a
-//! little and the follower was away, the time is refused rather than guessed.
+//! The two can cancel out. So between two readings that are far apart it is counted only if the oracle vouches that it ran
+//! steadily all the while. If not, only a time close to one of the two readings has a timestamp: that reading's.
 
-use anyhow::{Context, Result, bail, ensure};
-use jiff::civil::{DateTime, Time};
-use jiff::tz::TimeZone;
+use anyhow::{Result, bail, ensure};
 use leasehold::Timestamp;
 use serde::{Deserialize, Serialize};
-use std::str::FromStr;
 
-/// The doubt that is accepted, in microseconds. It covers an election of the oracle.
-const MAX_DOUBT: u64 = 2_000_000;
-/// A smaller difference is put down to an answer that arrived late, which makes its count too low.
-const MAX_LATENESS: u64 = 50_000;
+/// In microseconds, like the rest. A reading is dated to the middle of its call, so it is off by half of this at most.
+pub const MAX_ROUND_TRIP: i64 = 1_000_000;
+/// How far from a reading a time may be, and still take its timestamp. A commit's own may be 50 ms old.
+const REACH: i64 = 2_000_000 - MAX_ROUND_TRIP / 2 - 50_000;
+/// The clocks went equally far if they differ by less than this, plus their drift.
+const JITTER: u64 = 100_000;
+const MAX_DRIFT: u64 = 400_000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reading {
-    /// Since the Unix epoch, when the oracle's answer arrived.
+    /// Since the Unix epoch.
     pub micros: i64,
     pub at: Timestamp,
+    /// The oracle's timestamps above this have been within a second of a clock that never stopped.
+    pub steady_after: Timestamp,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Until {
-    Timestamp(Timestamp),
-    Moment(jiff::Timestamp),
-    /// In this machine's zone, on the one day on which the backup covers it.
-    TimeOfDay(Time),
-}
+impl Reading {
+    fn keeps_pace_with(&self, later: &Reading) -> bool {
+        let ticks = later.at.tick().saturating_sub(self.at.tick());
+        u64::try_from(later.micros - self.micros)
+            .is_ok_and(|micros| micros.abs_diff(ticks) <= JITTER + MAX_DRIFT.min(micros / 10_000))
+    }
 
-impl FromStr for Until {
-    type Err = anyhow::Error;
+    /// Whether the straight line between the two places every time that it spans.
+    fn joins(&self, later: &Reading) -> bool {
+        let is_steady = later.steady_after < self.at && self.keeps_pace_with(later);
+        self.micros < later.micros
+            && self.at.tick() < later.at.tick()
+            && (later.micros - self.micros <= REACH || is_steady)
+    }
 
-    fn from_str(text: &str) -> Result<Until> {
-        let text = text.trim();
-        if let Ok(number) = text.parse() {
-            return Ok(Until::Timestamp(Timestamp(number)));
-        }
-        let expected =
-            "expected a timestamp, or a time such as 2027-01-06T14:03:00Z, \"2027-01-06 14:03:00\" or 14:03:00";
-        ensure!(text.contains(':'), expected);
-        if let Ok(moment) = text.parse() {
-            Ok(Until::Moment(moment))
-        } else if let Ok(local) = text.parse::<DateTime>() {
-            Ok(Until::Moment(in_local_zone(local)?))
-        } else {
-            // The parser would drop an offset in silence.
-            text.parse().ok().filter(|_| !text.contains(['+', '-'])).map(Until::TimeOfDay).context(expected)
-        }
+    /// In microseconds on the wall, and in ticks.
+    fn distance_to(&self, later: &Reading) -> (u128, u128) {
+        (later.micros.abs_diff(self.micros).into(), (later.at.tick() - self.at.tick()).into())
     }
 }
 
-fn in_local_zone(local: DateTime) -> Result<jiff::Timestamp> {
-    let moment = TimeZone::system().to_ambiguous_timestamp(local).unambiguous();
-    moment.with_context(|| format!("the clocks change at {local}: give the time with its offset"))
+fn time(micros: i64) -> jiff::Timestamp {
+    jiff::Timestamp::from_microsecond(micros).expect("a clock has shown it")
 }
 
 /// In the order taken.
 #[derive(Default)]
-pub struct Readings(pub Vec<Reading>);
+pub struct Readings(Vec<Reading>);
 
 impl Readings {
-    pub fn timestamp(&self, until: Until) -> Result<Timestamp> {
-        match until {
-            Until::Timestamp(at) => Ok(at),
-            Until::Moment(moment) => self.at(moment),
-            Until::TimeOfDay(time) => {
-                let (first, last) = self.span()?;
-                let day = |moment: jiff::Timestamp| moment.to_zoned(TimeZone::system()).date();
-                let days = day(first).series(jiff::Span::new().days(1)).take_while(|&date| date <= day(last));
-                let mut moments = days.map(|date| in_local_zone(date.to_datetime(time))).collect::<Result<Vec<_>>>()?;
-                moments.retain(|moment| (first..=last).contains(moment));
-                match moments[..] {
-                    [moment] => self.at(moment),
-                    [] => bail!("it covers {first} to {last}, and so not {time} in this machine's zone"),
-                    _ => bail!("it covers {time} on several days: give the date too"),
-                }
-            }
-        }
+    /// Leaves out a reading that neither neighbour bears out, as when the follower was paused in the middle of it.
+    pub fn new(all: Vec<Reading>) -> Readings {
+        let borne_out = |index: usize| {
+            all[index.saturating_sub(1)..all.len().min(index + 2)].array_windows().any(|[a, b]| a.keeps_pace_with(b))
+        };
+        Readings((0..all.len()).filter(|&index| borne_out(index)).map(|index| all[index]).collect())
     }
 
-    /// The time of the last reading at or before the timestamp.
+    /// When the oracle showed the timestamp, or else the time of the last reading before that.
     pub fn time_of(&self, at: Timestamp) -> Option<jiff::Timestamp> {
-        let reading = self.0.iter().rfind(|reading| reading.at <= at)?;
-        jiff::Timestamp::from_microsecond(reading.micros).ok()
+        let index = self.0.iter().rposition(|reading| reading.at <= at)?;
+        let before = self.0[index];
+        let line = self.0.get(index + 1).filter(|after| before.joins(after)).map(|after| before.distance_to(after));
+        let since = line.map_or(0, |(wall, ticks)| (u128::from(at.tick() - before.at.tick()) * wall).div_ceil(ticks));
+        Some(time(before.micros + since as i64))
     }
 
-    fn span(&self) -> Result<(jiff::Timestamp, jiff::Timestamp)> {
-        let time = |reading: Option<&Reading>| jiff::Timestamp::from_microsecond(reading?.micros).ok();
-        time(self.0.first()).zip(time(self.0.last())).context("it has no time of day yet")
+    /// The first and the last time of a backup that ends at `last`.
+    pub fn span(&self, last: Timestamp) -> Result<(jiff::Timestamp, jiff::Timestamp)> {
+        let Some(end) = self.time_of(last) else { bail!("it has no time of day yet: give a timestamp") };
+        Ok((time(self.0[0].micros), end))
     }
 
-    fn at(&self, moment: jiff::Timestamp) -> Result<Timestamp> {
-        let ((first, last), micros) = (self.span()?, moment.as_microsecond());
-        let mut around =
-            self.0.array_windows().filter(|[before, after]| (before.micros..after.micros).contains(&micros));
-        let [before, after] =
-            around.next().with_context(|| format!("it covers {first} to {last}, and not {moment}"))?;
-        ensure!(around.next().is_none(), "the follower's clock was set back over {moment}: give a timestamp");
-        let forward = before.at.tick() + micros.abs_diff(before.micros);
-        let back = after.at.tick().saturating_sub(micros.abs_diff(after.micros));
-        let [early, late] =
-            [forward.min(back), forward.max(back)].map(|tick| Timestamp::from_tick(tick).clamp(before.at, after.at));
-        let doubt = (late.tick() - early.tick()).min(after.micros.abs_diff(before.micros));
-        ensure!(
-            doubt <= MAX_DOUBT,
-            "the follower was away at {moment}, and the cluster's clock jumped or stood still meanwhile: give a timestamp from {early} to {late}"
-        );
-        Ok(if late.tick() - early.tick() <= MAX_LATENESS { late } else { early })
+    /// The timestamp for a time, in a backup that ends at `last`.
+    pub fn place(&self, moment: jiff::Timestamp, last: Timestamp) -> Result<Timestamp> {
+        let ((first, end), micros) = (self.span(last)?, moment.as_microsecond());
+        let mut around = (self.0.array_windows())
+            .filter(|[before, after]| before.at <= last && (before.micros..after.micros).contains(&micros));
+        let (once, again) = (around.next(), around.next_back());
+        if let Some(([once, _], [again, _])) = once.zip(again) {
+            bail!(
+                "the follower's clock was set back over {moment}: give a timestamp, about {} for its first passing or {} for its last",
+                once.at,
+                again.at
+            );
+        }
+        if let Some(exact) = self.0.iter().find(|reading| reading.micros == micros && reading.at <= last) {
+            return Ok(exact.at);
+        }
+        let outside = || format!("it covers {first} to {end}, and not {moment}");
+        let Some([before, after]) = once else { bail!(outside()) };
+        ensure!(after.at <= last || moment <= end, outside());
+        let at = if before.joins(after) {
+            let (wall, ticks) = before.distance_to(after);
+            let since = u128::from(micros.abs_diff(before.micros)) * ticks / wall;
+            Timestamp::from_tick(before.at.tick() + since as u64).clamp(before.at, after.at)
+        } else if micros - before.micros <= REACH {
+            before.at
+        } else if after.micros - micros <= REACH {
+            after.at
+        } else {
+            bail!(
+                "{moment} cannot be placed, since the cluster or the follower was away and the cluster's clock may have stood still or jumped. \
+                 The nearest times that can are {} and {}. Or give a timestamp from {} to {}",
+                time(before.micros + REACH),
+                time(after.micros - REACH),
+                before.at,
+                after.at
+            )
+        };
+        Ok(at.min(last))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use proptest::prelude::*;
 
-    /// Pairs of seconds: on the wall, and of the oracle.
-    fn at(readings: &[(i64, u64)], second: i64) -> Result<u64> {
-        let reading = |&(wall, oracle): &(i64, u64)| Reading {
-            micros: wall * 1_000_000,
-            at: Timestamp::from_tick(oracle * 1_000_000),
+    /// Pairs of milliseconds: on the wall, and of the oracle. A new leader starts above each of the `elections`.
+    fn readings(pairs: &[(i64, u64)], elections: &[u64]) -> Readings {
+        let at = |ms| Timestamp::from_tick(ms * 1_000);
+        let reading = |&(wall, oracle): &(i64, u64)| {
+            let elected = elections.iter().rfind(|&&elected| elected < oracle);
+            Reading { micros: wall * 1_000, at: at(oracle), steady_after: at(*elected.unwrap_or(&0)) }
         };
-        let readings = Readings(readings.iter().map(reading).collect());
-        readings.timestamp(Until::Moment(jiff::Timestamp::from_second(second)?)).map(|at| at.tick() / 1_000_000)
+        Readings::new(pairs.iter().map(reading).collect())
+    }
+
+    fn place(pairs: &[(i64, u64)], elections: &[u64], ms: i64) -> Result<u64, String> {
+        let placed = readings(pairs, elections).place(time(ms * 1_000), Timestamp(u64::MAX));
+        placed.map(|at| at.tick() / 1_000).map_err(|error| error.to_string())
     }
 
     #[test]
-    fn a_time_is_counted_from_the_readings_around_it_or_refused() {
-        assert_eq!(at(&[(100, 5), (160, 65)], 130).unwrap(), 35);
-        assert_eq!(at(&[(100, 5), (102, 30)], 101).unwrap(), 6, "a jump that the follower saw");
-        assert!(at(&[(100, 5), (160, 95)], 130).unwrap_err().to_string().contains("give a timestamp from"));
-        assert!(at(&[(100, 5), (110, 15), (104, 16), (120, 32)], 105).unwrap_err().to_string().contains("set back"));
-        assert!([99, 161].iter().all(|&outside| at(&[(100, 5), (160, 65)], outside).is_err()));
+    fn a_time_is_counted_while_the_clocks_keep_pace() {
+        let away = [(100_000, 5_000), (160_000, 65_000)];
+        assert_eq!(place(&away, &[], 130_000), Ok(35_000));
+        assert!(place(&away, &[9_000], 130_000).unwrap_err().contains("cannot be placed"));
+        assert!([99_000, 161_000].iter().all(|&outside| place(&away, &[], outside).unwrap_err().contains("it covers")));
+        let set_back = [(100_000, 5_000), (110_000, 15_000), (104_000, 16_000), (120_000, 32_000)];
+        assert!(place(&set_back, &[], 105_000).unwrap_err().contains("set back"));
     }
 
     #[test]
-    fn times_are_read_as_people_write_them() {
-        let noon = Until::Moment("2027-01-06T12:00:00Z".parse().unwrap());
-        for text in ["2027-01-06T12:00:00Z", " 2027-01-06 13:00:00+01:00", "2027-01-06T12:00:00,000000000+00:00"] {
-            assert_eq!(text.parse::<Until>().unwrap(), noon, "{text}");
+    fn a_time_in_an_outage_is_refused_with_the_nearest_that_are_not() {
+        let outage = [(0, 0), (200, 200), (12_000, 1_400), (12_200, 1_600)];
+        let refusal = place(&outage, &[900], 8_000).unwrap_err();
+        assert!(refusal.contains("00:00:01.65Z and 1970-01-01T00:00:10.55Z"), "{refusal}");
+        assert_eq!([1_650, 10_550].map(|ms| place(&outage, &[900], ms)), [Ok(200), Ok(1_400)]);
+    }
+
+    #[test]
+    fn a_reading_that_a_pause_made_late_places_nothing() {
+        let paused = [(0, 0), (200, 200), (30_000, 400), (30_200, 30_200), (30_400, 30_400)];
+        assert_eq!(place(&paused, &[], 30_000), Ok(30_000));
+    }
+
+    #[test]
+    fn the_ends_that_are_printed_are_accepted() {
+        let readings = readings(&[(0, 0), (200, 200), (400, 400), (9_000, 900), (9_200, 1_100)], &[800]);
+        for (last, at_end) in [(200, 200), (250, 250), (400, 400), (700, 400), (1_100, 1_100), (9_000, 1_100)] {
+            let [last, at_end] = [last, at_end].map(|ms| Timestamp::from_tick(ms * 1_000));
+            let (first, end) = readings.span(last).unwrap();
+            assert_eq!([first, end].map(|moment| readings.place(moment, last).unwrap()), [Timestamp(0), at_end]);
+            assert!(readings.place(time(end.as_microsecond() + 1), last).is_err());
         }
-        assert_eq!("14:03".parse::<Until>().unwrap(), Until::TimeOfDay(jiff::civil::time(14, 3, 0, 0)));
-        assert_eq!("20270106".parse::<Until>().unwrap(), Until::Timestamp(Timestamp(20_270_106)));
-        assert!(["2027-01-06", "14:03+02:00", "14:03Z", "noon", ""].iter().all(|text| text.parse::<Until>().is_err()));
+    }
+
+    /// `shown` is the oracle's time at each step of 200 ms.
+    fn first_misplaced(shown: &[u64], pairs: &[(i64, u64)], elections: &[u64]) -> Option<usize> {
+        (0..shown.len()).find(|&step| {
+            let near = shown[step.saturating_sub(10)]..=shown[(step + 10).min(shown.len() - 1)];
+            place(pairs, elections, step as i64 * 200).is_ok_and(|at| !near.contains(&at))
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        /// Each step lasts 200 ms. Some are in outages, and elections make up for the time that those have lost.
+        #[test]
+        fn jumps_that_make_up_for_an_outage_hide_nothing(still in 5..40usize, between in 1..20usize) {
+            let (mut shown, mut elections) = (vec![0, 200], Vec::new());
+            shown.extend((0..still).map(|_| 200));
+            for _ in 0..still / 5 {
+                let jumped = shown[shown.len() - 1] + 1_000;
+                elections.push(jumped);
+                shown.extend((1..=between as u64).map(|step| jumped + 200 * step));
+            }
+            shown.push(shown[shown.len() - 1] + 200);
+            let pairs = [0, 1, shown.len() - 2, shown.len() - 1].map(|step| (step as i64 * 200, shown[step]));
+            prop_assert_eq!(first_misplaced(&shown, &pairs, &elections), None);
+        }
+
+        /// Each stretch: steps of running, whether the follower saw them, steps of standstill, and the new oracle's jump.
+        #[test]
+        fn a_placed_time_is_within_two_seconds(
+            stretches in prop::collection::vec((1..40, any::<bool>(), 0..60, 500..1_000u64), 1..4),
+        ) {
+            let (mut shown, mut pairs, mut elections, mut oracle) = (Vec::new(), Vec::new(), Vec::new(), 0);
+            for (running, is_seen, still, jump) in stretches {
+                for _ in 0..running {
+                    oracle += 200;
+                    pairs.extend(is_seen.then_some((shown.len() as i64 * 200, oracle)));
+                    shown.push(oracle);
+                }
+                shown.extend((0..still).map(|_| oracle));
+                oracle += jump;
+                elections.push(oracle);
+            }
+            prop_assert_eq!(first_misplaced(&shown, &pairs, &elections), None);
+        }
     }
 }

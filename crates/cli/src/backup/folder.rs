@@ -3,8 +3,8 @@
 //! Invariant: the manifest names only bytes that are on disk, and they hold exactly the commits before its cursor.
 //!
 //! `base` is an ordinary backup, and `changes` has the commits after it. `manifest` says where the whole part of `changes`
-//! ends, and is replaced after each sync. So a follower that is killed leaves bytes past that end, which nobody reads, and a
-//! file that has lost bytes before it is known to be damaged.
+//! ends, and is replaced after each sync. So a follower that is killed may leave half a block past that end, and a file that
+//! has lost bytes before it is known to be damaged.
 
 use super::blocks::{Blocks, Position};
 use super::clock::Reading;
@@ -15,13 +15,14 @@ use leasehold_proto::limits::CHUNK_BYTES;
 use leasehold_proto::{Key, Timestamp, Value};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
-use std::io::{BufReader, ErrorKind, Seek};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::{BufReader, ErrorKind, Seek, SeekFrom, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 pub const BASE: &str = "base";
-const CHANGES: &str = "changes";
-const MANIFEST: &str = "manifest";
+pub const CHANGES: &str = "changes";
+pub const MANIFEST: &str = "manifest";
+const CONSUMER: &str = "consumer";
 const NEXT_MANIFEST: &str = "manifest.next";
 const MANIFEST_MAGIC: &[u8; 16] = b"leasehold-follow";
 const CHANGES_MAGIC: &[u8; 16] = b"leasehold-change";
@@ -32,7 +33,7 @@ pub struct Manifest {
     pub base: Option<Summary>,
     /// Every commit before it is there.
     pub cursor: Cursor,
-    end: Position,
+    pub end: Position,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +42,10 @@ pub enum Record {
     Commit(Timestamp),
     /// `None` deletes.
     Write(Key, Option<Value>),
+    /// A [`Reading`] of 0.2.0, which says nothing of the time before it.
+    BareClock(i64, Timestamp),
+    /// Every commit before the cursor is before this record, which ends its block.
+    Synced(Cursor),
     Clock(Reading),
 }
 
@@ -49,10 +54,6 @@ impl Record {
     pub fn bytes(&self) -> usize {
         size_of::<Record>()
             + if let Record::Write(key, value) = self { key.len() + value.as_ref().map_or(0, Value::len) } else { 0 }
-    }
-
-    pub fn reading(&self) -> Option<Reading> {
-        if let Record::Clock(reading) = self { Some(*reading) } else { None }
     }
 }
 
@@ -71,24 +72,43 @@ impl Manifest {
         read().context(MANIFEST)
     }
 
-    /// The records in order, a block at a time. Each has been checked before it is given.
-    pub fn changes(&self, folder: &Path) -> Result<impl Iterator<Item = Result<Vec<Record>>> + use<>> {
-        let open = || Blocks::open(BufReader::new(File::open(folder.join(CHANGES))?), CHANGES_MAGIC);
-        let (mut blocks, end) = (open().context(CHANGES)?, self.end);
-        let mut next = move || {
-            if blocks.position == end {
-                return Ok(None);
+    /// Takes in the syncs that came after it, as in a copy whose manifest was made first.
+    pub fn catch_up(&mut self, folder: &Path) -> Result<()> {
+        let mut changes = Changes::open(folder)?;
+        let Blocks { file, position } = &mut changes.0;
+        ensure!(file.get_ref().metadata()?.len() >= self.end.offset, "{CHANGES}: it is damaged: it ends early");
+        file.seek(SeekFrom::Start(self.end.offset))?;
+        *position = self.end;
+        while let Ok(records) = changes.next_block() {
+            if let Some(&Record::Synced(cursor)) = records.last() {
+                (self.cursor, self.end) = (cursor, changes.position());
             }
-            ensure!(blocks.position.offset < end.offset, "it is not the file that the manifest describes");
-            blocks.read(&mut Vec::new()).map(Some)
-        };
-        Ok(std::iter::from_fn(move || next().context(CHANGES).transpose()))
+        }
+        Ok(())
+    }
+}
+
+/// Reads the records in order.
+pub struct Changes(Blocks<BufReader<File>>);
+
+impl Changes {
+    pub fn open(folder: &Path) -> Result<Changes> {
+        let file = File::open(folder.join(CHANGES)).context(CHANGES)?;
+        Blocks::open(BufReader::new(file), CHANGES_MAGIC).map(Changes).context(CHANGES)
+    }
+
+    pub fn position(&self) -> Position {
+        self.0.position
+    }
+
+    pub fn next_block(&mut self) -> Result<Vec<Record>> {
+        self.0.read(&mut Vec::new()).context(CHANGES)
     }
 }
 
 /// A folder that this process alone writes to.
 pub struct Folder {
-    path: PathBuf,
+    pub path: PathBuf,
     /// Locked.
     handle: File,
 }
@@ -114,18 +134,36 @@ impl Folder {
         }
         let manifest = Manifest { base: None, cursor, end: Position::default() };
         self.publish(&manifest)?;
-        let changes = Blocks::create(self.create(CHANGES)?, CHANGES_MAGIC)?;
-        Ok(Appender { folder: self, manifest, changes, block: Vec::new(), block_bytes: 0 })
+        let mut changes = Blocks::create(self.create(CHANGES)?, CHANGES_MAGIC)?;
+        changes.write(&vec![Record::Synced(cursor)])?;
+        Ok(Appender { folder: self, manifest, changes, block: Vec::new(), block_bytes: 0, base_bytes: None })
     }
 
     /// Goes on from where the manifest says.
     pub fn resume(self, manifest: Manifest) -> Result<Appender> {
         let mut file = File::options().write(true).open(self.path.join(CHANGES)).context(CHANGES)?;
-        ensure!(file.metadata()?.len() >= manifest.end.offset, "{CHANGES}: it is damaged: it ends early");
         file.set_len(manifest.end.offset)?;
-        file.seek(std::io::SeekFrom::End(0))?;
+        file.seek(SeekFrom::End(0))?;
         let changes = Blocks { file, position: manifest.end };
-        Ok(Appender { folder: self, manifest, changes, block: Vec::new(), block_bytes: 0 })
+        Ok(Appender { folder: self, manifest, changes, block: Vec::new(), block_bytes: 0, base_bytes: None })
+    }
+
+    /// The name under which the cluster keeps its history. It stays with the folder, wherever that moves.
+    pub fn consumer_name(&self) -> Result<String> {
+        match fs::read_to_string(self.path.join(CONSUMER)) {
+            Ok(name) if !name.trim().is_empty() => return Ok(name.trim().to_owned()),
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error).context(CONSUMER),
+            _ => {}
+        }
+        let path = self.path.canonicalize()?;
+        let folder = path.file_name().unwrap_or_default().to_string_lossy();
+        let plain: String =
+            folder.chars().filter(|it| it.is_ascii_alphanumeric() || "-_.".contains(*it)).take(64).collect();
+        let (name, mut file) = (format!("backup-{plain}-{:08x}", rand::random::<u32>()), self.create(CONSUMER)?);
+        writeln!(file, "{name}")?;
+        file.sync_data()?;
+        self.handle.sync_all()?;
+        Ok(name)
     }
 
     /// Readable only by its owner.
@@ -150,6 +188,7 @@ pub struct Appender {
     changes: Blocks<File>,
     block: Vec<Record>,
     block_bytes: usize,
+    base_bytes: Option<u64>,
 }
 
 impl Appender {
@@ -161,10 +200,27 @@ impl Appender {
 
     /// The manifest's cursor must be the one after the last commit that was pushed.
     pub fn sync(&mut self) -> Result<()> {
+        self.expect_files_in_place()?;
+        self.block.push(Record::Synced(self.manifest.cursor));
         self.end_block()?;
         self.changes.file.sync_data()?;
         self.manifest.end = self.changes.position;
         self.folder.publish(&self.manifest)
+    }
+
+    /// Writes to a file that has been deleted or replaced would go on succeeding.
+    fn expect_files_in_place(&mut self) -> Result<()> {
+        let named = fs::metadata(self.folder.path.join(CHANGES)).context(CHANGES)?;
+        let open = self.changes.file.metadata()?;
+        ensure!(
+            (named.dev(), named.ino(), named.len()) == (open.dev(), open.ino(), self.changes.position.offset),
+            "{CHANGES}: another program has replaced or changed it"
+        );
+        if self.manifest.base.is_some() {
+            let bytes = fs::metadata(self.folder.path.join(BASE)).context(BASE)?.len();
+            ensure!(*self.base_bytes.get_or_insert(bytes) == bytes, "{BASE}: another program has changed it");
+        }
+        Ok(())
     }
 
     fn end_block(&mut self) -> Result<()> {

@@ -7,7 +7,7 @@
 use super::blocks::Blocks;
 use anyhow::Result;
 use leasehold_proto::limits::CHUNK_BYTES;
-use leasehold_proto::{Key, Value};
+use leasehold_proto::{Key, Timestamp, Value};
 use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
 
@@ -25,7 +25,7 @@ enum Block<B> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     /// The snapshot's timestamp in the cluster that it came from.
-    pub timestamp: u64,
+    pub timestamp: Timestamp,
     pub rows: u64,
     /// Of keys and values.
     pub bytes: u64,
@@ -39,7 +39,7 @@ pub struct Writer<W> {
 }
 
 impl<W: Write> Writer<W> {
-    pub fn new(file: W, timestamp: u64) -> Result<Self> {
+    pub fn new(file: W, timestamp: Timestamp) -> Result<Self> {
         Ok(Writer {
             blocks: Blocks::create(file, MAGIC)?,
             block: vec![],
@@ -119,7 +119,7 @@ mod tests {
     /// A file with a block for each of three rows, and where each of those blocks ends.
     fn sample() -> (Vec<u8>, Vec<usize>) {
         let (mut file, mut ends) = (vec![], vec![]);
-        let mut writer = Writer::new(&mut file, 7).unwrap();
+        let mut writer = Writer::new(&mut file, Timestamp(7)).unwrap();
         for key in ["a", "b", "c"] {
             writer.push(key.into(), "value".into()).unwrap();
             writer.flush_rows().unwrap();
@@ -136,7 +136,7 @@ mod tests {
     #[test]
     fn every_flipped_bit_and_every_cut_is_refused() {
         let (file, _) = sample();
-        assert_eq!(verify(&file).unwrap(), Summary { timestamp: 7, rows: 3, bytes: 18 });
+        assert_eq!(verify(&file).unwrap(), Summary { timestamp: Timestamp(7), rows: 3, bytes: 18 });
         for index in 0..file.len() {
             assert!(verify(&file[..index]).is_err(), "cut at {index}");
             for bit in 0..8 {

@@ -21,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 struct Batch {
     /// The keys and values, end to end, so that the one thread that reads the backup allocates nothing for a row.
     bytes: Vec<u8>,
-    lengths: Vec<(usize, Option<usize>)>,
+    lengths: Vec<(usize, usize)>,
 }
 
 impl Batch {
@@ -29,17 +29,17 @@ impl Batch {
         self.bytes.len() + self.lengths.len() * ROW_BYTES
     }
 
-    fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
+    fn push(&mut self, key: &[u8], value: &[u8]) {
         self.bytes.reserve(CHUNK_BYTES.saturating_sub(self.bytes.len()));
         self.bytes.extend_from_slice(key);
-        self.bytes.extend_from_slice(value.unwrap_or_default());
-        self.lengths.push((key.len(), value.map(<[u8]>::len)));
+        self.bytes.extend_from_slice(value);
+        self.lengths.push((key.len(), value.len()));
     }
 
-    fn rows(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+    fn rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         let mut rest = &self.bytes[..];
         let mut take = move |length| rest.split_off(..length).expect("the lengths add up");
-        self.lengths.iter().map(move |&(key, value)| (take(key), value.map(&mut take)))
+        self.lengths.iter().map(move |&(key, value)| (take(key), take(value)))
     }
 }
 
@@ -54,11 +54,11 @@ impl Loader {
         Loader { db: db.clone(), filling: vec![Batch::default(); db.map().shards.len()], writing: JoinSet::new() }
     }
 
-    /// No key may come twice, since batches land in any order. `None` deletes.
-    pub async fn write(&mut self, rows: impl IntoIterator<Item = (&[u8], Option<&[u8]>)>) -> Result<()> {
+    /// No key may come twice, since batches land in any order.
+    pub async fn write(&mut self, rows: impl IntoIterator<Item = (&[u8], &[u8])>) -> Result<()> {
         let map = self.db.map();
         for (key, value) in rows {
-            let (shard, weight) = (map.shard_of(key) as usize, key.len() + value.map_or(0, <[u8]>::len) + ROW_BYTES);
+            let (shard, weight) = (map.shard_of(key) as usize, key.len() + value.len() + ROW_BYTES);
             if self.filling[shard].weight() + weight > CHUNK_BYTES {
                 self.send(shard).await?;
             }
@@ -97,12 +97,7 @@ async fn commit(db: Client, batch: Batch) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let mut txn = db.begin().await?;
-        for (key, value) in batch.rows() {
-            match value {
-                Some(value) => txn.put(key, value),
-                None => txn.delete(key),
-            }
-        }
+        batch.rows().for_each(|(key, value)| txn.put(key, value));
         let Err(error) = txn.commit().await else { return Ok(()) };
         if let Error::Unknown { token } = error {
             // Left undecided, it could land after the restore has ended.

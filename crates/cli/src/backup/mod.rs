@@ -2,12 +2,15 @@
 
 mod blocks;
 mod clock;
+mod contents;
 mod folder;
 mod follow;
 mod format;
 mod load;
 pub mod restore;
 pub mod save;
+mod until;
+mod write_behind;
 
 use crate::output;
 use format::Summary;
@@ -31,5 +34,5 @@ impl Progress {
 
 fn report(verb: &str, summary: Summary, json: bool) -> String {
     let (rows, megabytes) = (output::count(summary.rows as usize, "row"), summary.bytes as f64 / 1e6);
-    if json { serde_json::json!(summary).to_string() } else { format!("{verb} {rows} ({megabytes:.1} MB).") }
+    if json { output::json_text(&summary) } else { format!("{verb} {rows} ({megabytes:.1} MB).") }
 }

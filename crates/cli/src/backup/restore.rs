@@ -1,32 +1,37 @@
 //! `leasehold restore`.
 //!
-//! Invariant: nothing is written until every byte of the backup has been checked.
+//! Invariant: nothing is written until every byte that it needs has been checked, and no key is written that the restored
+//! moment lacks. So a cluster's other rows stay, and a restore that was interrupted leaves nothing that its repeat would not.
 //!
 //! The oracle first skips past the backup's timestamp, which applications may have kept.
 
-use super::clock::{Readings, Until};
-use super::folder::{BASE, Manifest, Record};
+use super::contents::Contents;
+use super::folder::Record;
 use super::format::{Reader, Summary};
 use super::load::Loader;
+use super::until::Until;
 use super::{Progress, report};
 use crate::data::Common;
 use crate::file::FileArg;
-use crate::interrupt::Interrupts;
 use crate::output;
 use anyhow::{Context, Result, bail, ensure};
 use leasehold::Client;
+use leasehold_local::Interrupts;
 use leasehold_proto::{Key, META, Request, Response, Timestamp, Value};
 use serde_json::json;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{BufReader, Seek};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::ExitCode;
+use xxhash_rust::xxh3::xxh3_128;
 
 /// Sorting and encoding the batches is most of the work.
 const THREADS: usize = 8;
 /// Changes are gathered up to this size, so that a row which changes often is written once.
 const GATHERED_BYTES: usize = 256 << 20;
+/// The hashes of this many deleted keys take 1 GiB. With more, the keys are restored in several passes.
+const DELETES_PER_PASS: u64 = 50_000_000;
 
 /// Load a backup into an empty cluster of any shard count
 #[derive(clap::Args)]
@@ -37,6 +42,9 @@ pub struct Args {
     /// For a folder: stop at this timestamp, or at a time such as 2027-01-06T14:03:00Z. One with no offset is local [default: its end]
     #[arg(long, value_name = "TIME")]
     until: Option<Until>,
+    /// For a folder: stop just before the commit with this timestamp
+    #[arg(long, value_name = "TIMESTAMP", conflicts_with = "until", value_parser = before)]
+    before: Option<Until>,
     /// Only check the backup. This needs no cluster
     #[arg(long)]
     check: bool,
@@ -47,39 +55,33 @@ pub struct Args {
     common: Common,
 }
 
+fn before(text: &str) -> Result<Until> {
+    let Ok(Until::Timestamp(at)) = text.parse() else { bail!("expected a commit's timestamp") };
+    Ok(Until::Timestamp(Timestamp(at.0.saturating_sub(1))))
+}
+
 /// A backup that has been checked.
 struct Source {
     base: File,
     summary: Summary,
-    changes: Option<Changes>,
+    /// Of a folder, with the last timestamp to restore.
+    changes: Option<(Contents, Timestamp)>,
 }
 
-/// The commits of a folder that are to be restored.
-struct Changes {
-    folder: PathBuf,
-    manifest: Manifest,
-    until: Timestamp,
-    time: Option<jiff::Timestamp>,
-}
-
-pub fn run(Args { file: path, until, check, overwrite, common }: Args) -> Result<ExitCode> {
+pub fn run(Args { file: path, until, before, check, overwrite, common }: Args) -> Result<ExitCode> {
+    let (until, mut progress) = (until.or(before), Progress::start());
+    let progress = |bytes| progress.note(|| format!("{} MB checked", bytes / 1_000_000));
     let source = match &path {
-        FileArg::Path(folder) if folder.is_dir() => Source::of_folder(folder, until),
-        _ if until.is_some() => bail!("--until needs the folder of `backup --follow`, and {path} is none"),
-        _ => {
-            let file = if check { path.open()? } else { rereadable(&path)? };
-            verify(&file).map(|summary| Source { base: file, summary, changes: None })
-        }
+        FileArg::Path(folder) if folder.is_dir() => Source::of_folder(folder, until, progress),
+        _ if until.is_some() => bail!("--until and --before need the folder of `backup --follow`, and {path} is none"),
+        _ => Source::of_file(if check { path.open()? } else { rereadable(&path)? }, progress),
     };
     let source = source.with_context(|| format!("{path} is refused, and nothing was written"))?;
     if !check {
         common.target.with_threads(THREADS, Client::builder().name("leasehold restore"), async |db| {
             let empty = overwrite || db.snapshot().await?.scan(.., 1).await?.is_empty();
             ensure!(empty, "the cluster has rows already: restore into a new one, or give --overwrite");
-            let last = source
-                .changes
-                .as_ref()
-                .map_or(Timestamp(source.summary.timestamp), |it| it.manifest.cursor.complete_through());
+            let last = source.changes.as_ref().map_or(source.summary.timestamp, |(contents, _)| contents.followed_to);
             let skipped = db.call_leader(META, Request::SkipPast(last)).await?.response;
             ensure!(skipped == Response::Done, "the cluster cannot go on from the backup's timestamp: {skipped:?}");
             let mut interrupts = Interrupts::catch()?;
@@ -91,17 +93,21 @@ pub fn run(Args { file: path, until, check, overwrite, common }: Args) -> Result
         })?;
     }
     let verb = if check { "The backup is whole:" } else { "Restored" };
-    match source.changes {
-        None => output::line(report(verb, source.summary, common.json))?,
-        Some(Changes { until, time, .. }) if common.json => {
-            let time = time.map(|time| time.to_string());
-            output::json(&json!({ "timestamp": until, "time": time, "base": source.summary }))?
-        }
-        Some(Changes { until, time, .. }) => {
-            let base = report(verb, source.summary, false);
-            let time = time.map(|time| format!(", about {time:.0}")).unwrap_or_default();
-            output::line(format!("{base} Then the commits up to timestamp {until}{time}."))?
-        }
+    let Some((contents, until)) = source.changes else {
+        return Ok(output::line(report(verb, source.summary, common.json)).map(|()| ExitCode::SUCCESS)?);
+    };
+    let time = contents.readings.time_of(until).map(|time| time.to_string());
+    if common.json {
+        output::json(&json!({ "timestamp": until, "time": time, "base": source.summary }))?
+    } else {
+        let time = time.map(|time| format!(", about {time}")).unwrap_or_default();
+        output::line(format!(
+            "{} Then the commits up to timestamp {until}{time}.",
+            report(verb, source.summary, false)
+        ))?
+    }
+    if let Some(damage) = contents.damage {
+        eprintln!("The folder is damaged after timestamp {}: {}", contents.through, output::message(&damage));
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -118,70 +124,94 @@ fn rereadable(path: &FileArg) -> Result<File> {
     Ok(copy)
 }
 
-fn verify(file: &File) -> Result<Summary> {
-    let mut progress = Progress::start();
-    Reader::new(BufReader::new(file))?.verify(|bytes| progress.note(|| format!("{} MB checked", bytes / 1_000_000)))
-}
-
 impl Source {
-    fn of_folder(folder: &Path, until: Option<Until>) -> Result<Source> {
-        let manifest = Manifest::read(folder)?.context("it has no manifest, so it is not from `backup --follow`")?;
-        let summary = manifest.base.context("its first copy of the rows is not whole yet")?;
-        let base = File::open(folder.join(BASE)).context(BASE)?;
-        ensure!(verify(&base).context(BASE)? == summary, "{BASE}: it is not the file that the manifest describes");
-        let (mut readings, mut progress) = (Readings::default(), Progress::start());
-        for records in manifest.changes(folder)? {
-            readings.0.extend(records?.iter().filter_map(Record::reading));
-            progress.note(|| "checking the changes".into());
-        }
-        let (first, last) = (Timestamp(summary.timestamp), manifest.cursor.complete_through());
-        let until = until.map_or(Ok(last), |until| readings.timestamp(until))?;
-        ensure!((first..=last).contains(&until), "it covers the timestamps from {first} to {last}, and not {until}");
-        let changes = Changes { folder: folder.to_owned(), manifest, until, time: readings.time_of(until) };
-        Ok(Source { base, summary, changes: Some(changes) })
+    fn of_file(base: File, progress: impl FnMut(u64)) -> Result<Source> {
+        let summary = Reader::new(BufReader::new(&base))?.verify(progress)?;
+        Ok(Source { base, summary, changes: None })
+    }
+
+    fn of_folder(folder: &Path, until: Option<Until>, progress: impl FnMut(u64)) -> Result<Source> {
+        let contents = Contents::read(folder, progress)?;
+        let (first, last) = (contents.summary.timestamp, contents.through);
+        let covered = |until: Until| {
+            let at = until.timestamp(&contents.readings, last)?;
+            ensure!((first..=last).contains(&at), "it covers the timestamps from {first} to {last}, and not {at}");
+            Ok(at)
+        };
+        let until = match (until.map(covered), contents.expect_whole()) {
+            (None, whole) => whole.map(|()| last)?,
+            (Some(Err(refusal)), Err(damage)) => return Err(damage.context(refusal)),
+            (Some(until), _) => until?,
+        };
+        Ok(Source { base: contents.base.try_clone()?, summary: contents.summary, changes: Some((contents, until)) })
     }
 
     async fn load(&self, db: &Client) -> Result<()> {
+        let Some((contents, until)) = &self.changes else { return self.load_base(db, |_| true).await };
+        let passes = contents.deletes / DELETES_PER_PASS + 1;
+        for pass in 0..passes {
+            let is_in_pass = |hash: u128| hash as u64 % passes == pass;
+            let mut deleted = HashSet::new();
+            for records in contents.changes(*until)?.take_while(|_| contents.deletes > 0) {
+                for record in records? {
+                    match record {
+                        Record::Write(key, Some(_)) => _ = deleted.remove(&xxh3_128(&key)),
+                        Record::Write(key, None) => deleted.extend(Some(xxh3_128(&key)).filter(|&it| is_in_pass(it))),
+                        _ => {}
+                    }
+                }
+                tokio::task::yield_now().await;
+            }
+            let is_wanted = |key: &[u8]| {
+                let hash = xxh3_128(key);
+                is_in_pass(hash) && !deleted.contains(&hash)
+            };
+            self.load_base(db, is_wanted).await?;
+            load_changes(db, contents, *until, is_wanted).await?;
+        }
+        Ok(())
+    }
+
+    async fn load_base(&self, db: &Client, is_wanted: impl Fn(&[u8]) -> bool) -> Result<()> {
         (&self.base).rewind()?;
         let mut reader = Reader::new(BufReader::new(&self.base))?;
         let (mut loader, mut done, mut progress) = (Loader::new(db), 0, Progress::start());
         while let Some(rows) = reader.next_rows()? {
             done += rows.len() as u64;
-            loader.write(rows.into_iter().map(|(key, value)| (key, Some(value)))).await?;
+            loader.write(rows.into_iter().filter(|(key, _)| is_wanted(key))).await?;
             progress.note(|| format!("{done} of {} rows", self.summary.rows));
         }
         loader.finish().await?;
         ensure!(done == self.summary.rows, "the file changed while it was being read");
-        match &self.changes {
-            Some(changes) => changes.load(db).await,
-            None => Ok(()),
-        }
+        Ok(())
     }
 }
 
-impl Changes {
-    async fn load(&self, db: &Client) -> Result<()> {
-        let write = async |rows: HashMap<Key, Option<Value>>| {
-            let mut loader = Loader::new(db);
-            loader.write(rows.iter().map(|(key, value)| (&key[..], value.as_deref()))).await?;
-            loader.finish().await
-        };
-        let (mut rows, mut bytes, mut progress) = (HashMap::new(), 0, Progress::start());
-        'changes: for records in self.manifest.changes(&self.folder)? {
-            for record in records? {
-                bytes += record.bytes();
-                match record {
-                    Record::Commit(at) if at > self.until => break 'changes,
-                    Record::Commit(at) => progress.note(|| format!("at timestamp {at} of {}", self.until)),
-                    Record::Write(key, value) => drop(rows.insert(key, value)),
-                    Record::Clock(_) => {}
-                }
-            }
-            if bytes >= GATHERED_BYTES {
-                bytes = 0;
-                write(std::mem::take(&mut rows)).await?;
+async fn load_changes(
+    db: &Client,
+    contents: &Contents,
+    until: Timestamp,
+    is_wanted: impl Fn(&[u8]) -> bool,
+) -> Result<()> {
+    let write = async |rows: HashMap<Key, Value>| {
+        let mut loader = Loader::new(db);
+        loader.write(rows.iter().map(|(key, value)| (&key[..], &value[..]))).await?;
+        loader.finish().await
+    };
+    let (mut rows, mut bytes, mut progress) = (HashMap::new(), 0, Progress::start());
+    for records in contents.changes(until)? {
+        for record in records? {
+            bytes += record.bytes();
+            match record {
+                Record::Commit(at) => progress.note(|| format!("at timestamp {at} of {until}")),
+                Record::Write(key, Some(value)) if is_wanted(&key) => drop(rows.insert(key, value)),
+                _ => {}
             }
         }
-        write(rows).await
+        if bytes >= GATHERED_BYTES {
+            bytes = 0;
+            write(std::mem::take(&mut rows)).await?;
+        }
     }
+    write(rows).await
 }

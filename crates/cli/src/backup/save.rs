@@ -5,14 +5,15 @@
 //! Every shard is read at one timestamp, whose history a snapshot keeps for as long as it takes.
 
 use super::format::{Summary, Writer};
+use super::write_behind::WriteBehind;
 use super::{Progress, follow, report};
 use crate::data::Common;
 use crate::file::FileArg;
-use crate::interrupt::Interrupts;
 use crate::output;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use leasehold::{Client, Error, Key, Snapshot, Timestamp, Value};
+use leasehold_local::Interrupts;
 use leasehold_proto::{GroupId, Request, Response, Scan};
 use std::fs::File;
 use std::io::{BufWriter, IsTerminal, Write, stdout};
@@ -36,14 +37,20 @@ pub struct Args {
     /// Copy the rows to a folder, and then add every commit until stopped. Run it again to go on
     #[arg(long)]
     follow: bool,
+    /// How long the cluster keeps history for a follower that is away, up to 30 days [default: 24h]
+    #[arg(long, requires = "follow", value_name = "TIME", value_parser = leasehold_flags::duration)]
+    keep: Option<Duration>,
     #[command(flatten)]
     common: Common,
 }
 
-pub fn run(Args { file, follow, common }: Args) -> Result<ExitCode> {
+pub fn run(Args { file, follow, keep, common }: Args) -> Result<ExitCode> {
     match &file {
         FileArg::Standard if follow => bail!("--follow needs a folder"),
-        FileArg::Path(_) if follow => {}
+        FileArg::Path(path) if follow => {
+            follow::run(common, path, keep).with_context(|| format!("cannot back up to {file}"))?;
+            return Ok(ExitCode::SUCCESS);
+        }
         FileArg::Path(path) => ensure!(!path.exists(), "{file} exists already, and a backup replaces nothing"),
         FileArg::Standard => ensure!(!stdout().is_terminal(), "a backup is not text: send it to a pipe or a file"),
     }
@@ -51,10 +58,6 @@ pub fn run(Args { file, follow, common }: Args) -> Result<ExitCode> {
         let mut interrupts = Interrupts::catch()?;
         let saving = async {
             match &file {
-                FileArg::Path(path) if follow => {
-                    let Err(error) = follow::run(db, path, common.json).await;
-                    return Err(error.context(format!("cannot back up to {file}")));
-                }
                 FileArg::Path(path) => {
                     let summary = save(db, path).await.with_context(|| format!("cannot back up to {file}"))?;
                     output::line(report("Saved", summary, common.json))?
@@ -77,7 +80,7 @@ pub fn run(Args { file, follow, common }: Args) -> Result<ExitCode> {
 async fn save(db: &Client, path: &Path) -> Result<Summary> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let partial = tempfile::Builder::new().prefix("leasehold-partial-").tempfile_in(folder)?;
-    let summary = write(db, db.snapshot().await?, partial.as_file()).await?;
+    let summary = write(db, db.snapshot().await?, WriteBehind::new(partial.as_file())).await?;
     partial.as_file().sync_all()?;
     partial.persist_noclobber(path)?;
     File::open(folder)?.sync_all()?;
@@ -93,7 +96,7 @@ pub async fn write(db: &Client, snapshot: Snapshot, out: impl Write) -> Result<S
         }))
     };
     let mut pages = stream::iter(0..db.map().shards.len() as GroupId).flat_map_unordered(SHARDS_AT_ONCE, pages_of);
-    let (mut writer, mut progress) = (Writer::new(BufWriter::new(out), at.0)?, Progress::start());
+    let (mut writer, mut progress) = (Writer::new(BufWriter::new(out), at)?, Progress::start());
     while let Some(rows) = pages.try_next().await? {
         rows.into_iter().try_for_each(|(key, value)| writer.push(key, value))?;
         progress.note(|| format!("{} rows ({} MB) so far", writer.summary.rows, writer.summary.bytes / 1_000_000));

@@ -6,10 +6,11 @@
 mod sampler;
 
 use crate::inspect::locks;
-use crate::target::{Dialler, Target};
+use crate::target::{Dialler, Target, runtime};
 use crate::{output, spelling};
 use anyhow::{Result, ensure};
 use leasehold_flags as flags;
+use leasehold_local::Interrupts;
 use leasehold_server::http::{self, Page, StatusCode};
 use sampler::Sampler;
 use std::net::SocketAddr;
@@ -40,10 +41,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "refusing to listen on {}, since the page has no TLS: reach it through a tunnel, or give --insecure",
         args.listen
     );
-    output::line(format!("The page is at http://{}/", serve(args.target.dialler()?, args.listen)?))?;
-    loop {
-        std::thread::park();
-    }
+    let (dialler, runtime) = (args.target.dialler()?, runtime(1)?);
+    let mut interrupts = runtime.block_on(async { Interrupts::for_service() })?;
+    leasehold_server::security::watch(dialler.tls.clone())?;
+    output::line(format!("The page is at http://{}/", serve(dialler, args.listen)?))?;
+    runtime.block_on(interrupts.next());
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Serves until the process ends. Returns the address that it listens on.
@@ -65,7 +68,7 @@ pub fn serve(dialler: Dialler, listen: SocketAddr) -> Result<SocketAddr> {
                 _ => match path.strip_prefix("/locks/prefix=") {
                     Some(prefix) => {
                         let found = search(&searcher, prefix).await.unwrap_or_else(|error| output::failure(&error));
-                        page("application/json", &found.to_string())
+                        page("application/json", &output::json_text(&found))
                     }
                     None => Page::text(StatusCode::NOT_FOUND, "there is no such page"),
                 },
@@ -77,7 +80,7 @@ pub fn serve(dialler: Dialler, listen: SocketAddr) -> Result<SocketAddr> {
         loop {
             let next = Instant::now() + PERIOD;
             let state = sampler.sample(&dialler).unwrap_or_else(|error| output::failure(&error));
-            publish.send_replace((Instant::now(), state.to_string()));
+            publish.send_replace((Instant::now(), output::json_text(&state)));
             std::thread::sleep(next.saturating_duration_since(Instant::now()));
         }
     });

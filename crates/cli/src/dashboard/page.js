@@ -6,7 +6,9 @@ const SEARCH_MS = 3000;
 const STALE_MS = 10000;
 const $ = (id) => document.getElementById(id);
 const number = (value) => Math.round(value).toLocaleString("en");
-const who = (name, id) => name || id;
+// One coordinator's ids differ only at their end.
+const who = (name, id) => name || `${id.slice(0, 3)}…${id.slice(16).slice(-8)}`;
+const party = (name, id) => element("span", { title: name ? `${name} (${id})` : id }, who(name, id));
 
 let countdowns = [];
 
@@ -61,7 +63,7 @@ function age(ms) {
 
 function showHolds(title, locks, whenEmpty) {
   const address = (lock) => (lock.detached ? "detached" : (lock.address ?? "–"));
-  const row = (lock) => [lock.key, lock.name ?? "", lock.holder, lock.age_ms === null ? "–" : age(lock.age_ms), address(lock)];
+  const row = (lock) => [lock.key, lock.name ?? "", element("span", { className: "id" }, lock.holder), lock.age_ms === null ? "–" : age(lock.age_ms), address(lock)];
   $("holds-title").textContent = title;
   fill("holds", locks.map(row), whenEmpty);
 }
@@ -96,7 +98,7 @@ function show({ health, history, hottest, oldest, leases, handoffs }, sampledAt)
   const now = history.at(-1);
   const total = (field) => number(health.shards.reduce((sum, group) => sum + group[field], 0));
   $("rate").textContent = now ? number(now.commits_per_sec) : "–";
-  $("p99").textContent = now?.p99_ms ? `≤ ${Number(now.p99_ms.toPrecision(3))} ms` : "–";
+  $("p99").textContent = now?.p99_ms ? `≤ ${Number(Number(now.p99_ms).toPrecision(3))} ms` : "–";
   $("open").textContent = total("open");
   $("held").textContent = `${total("locks")} rows locked, ${total("waiters")} waiting`;
   plot("rate-plot", history.map((point) => point.commits_per_sec));
@@ -104,11 +106,11 @@ function show({ health, history, hottest, oldest, leases, handoffs }, sampledAt)
   $("shards").replaceChildren(...[...health.shards, health.meta].map(shard));
 
   const line = (lock) => `${lock.waiting}: ${lock.waiters.map(({ name, id }) => who(name, id)).join(", ")}`;
-  fill("hottest", hottest.map((lock) => [lock.key, who(lock.name, lock.holder), line(lock)]), "Nobody is waiting.");
-  if (!$("search").value) showHolds("Oldest holds, of a sample", oldest, "No row is locked.");
+  fill("hottest", hottest.map((lock) => [lock.key, party(lock.name, lock.holder), line(lock)]), "Nobody is waiting.");
+  if (!$("search").value) showHolds("Oldest holds", oldest, "No row is locked.");
   countdowns = [];
-  fill("leases", leases.map((lock) => [lock.key, who(lock.name, lock.holder), countdown(lock, sampledAt)]), "No row is locked.");
-  const handoff = ({ key, from, to, ago_ms }) => [key, who(from.name, from.id), to ? who(to.name, to.id) : "nobody waited", `${number(ago_ms / 1000)} s ago`];
+  fill("leases", leases.map((lock) => [lock.key, party(lock.name, lock.holder), countdown(lock, sampledAt)]), "No row is locked.");
+  const handoff = ({ key, from, to, ago_ms }) => [key, party(from.name, from.id), to ? party(to.name, to.id) : "nobody waited", `${number(ago_ms / 1000)} s ago`];
   fill("handoffs", handoffs.map(handoff), "No lease has run out.");
 }
 

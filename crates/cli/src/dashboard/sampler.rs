@@ -1,7 +1,7 @@
 //! Turns one survey after another into what the page shows.
 
 use crate::inspect::health::Health;
-use crate::inspect::locks::describe;
+use crate::inspect::locks::{Lock, describe};
 use crate::inspect::survey::Survey;
 use crate::spelling::spell;
 use crate::target::Dialler;
@@ -10,7 +10,7 @@ use leasehold_proto::{GroupId, Handoff, Key, LockInfo, NodeStatus, Request, Resp
 use serde::Serialize;
 use serde_json::json;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 const HISTORY: usize = 120;
 const ROWS: usize = 8;
@@ -46,21 +46,23 @@ impl Sampler {
         handoffs.sort_by_key(|handoff| (handoff.from, handoff.to.is_none(), Reverse(handoff.ago_ms)));
         handoffs.dedup_by_key(|handoff| handoff.from);
         handoffs.sort_by_key(|handoff| handoff.ago_ms);
-        let mut found: BTreeMap<Key, LockInfo> =
-            activities().flat_map(|activity| &activity.hottest).map(|lock| (lock.key.clone(), lock.clone())).collect();
+        // A counter has many holders.
+        let entry = |lock: LockInfo| ((lock.key.clone(), lock.holder), lock);
+        let shown = activities().flat_map(|activity| activity.hottest.iter().chain(&activity.oldest));
+        let mut found: BTreeMap<_, _> = shown.cloned().map(entry).collect();
         let sample = Request::Locks { prefix: Key::new(), limit: SAMPLED_LOCKS };
         for answer in survey.ask_leaders(shards.map(|shard| (shard, sample.clone()))).into_values() {
             if let Response::Locks(locks) = answer {
-                found.extend(locks.into_iter().map(|lock| (lock.key.clone(), lock)));
+                found.extend(locks.into_iter().map(entry));
             }
         }
         let mut locks = describe(&mut survey, found.into_values().collect());
         locks.retain(|lock| lock.lease_left_ms.is_some());
 
         locks.sort_by_key(|lock| Reverse(lock.age_ms));
-        let oldest = json!(locks[..locks.len().min(ROWS)]);
+        let oldest = json!(first_of_each(&locks, |lock| &lock.holder));
         locks.sort_by_key(|lock| Reverse(lock.waiting));
-        let hottest = json!(locks.iter().filter(|lock| lock.waiting > 0).take(ROWS).collect::<Vec<_>>());
+        let hottest = json!(first_of_each(locks.iter().filter(|lock| lock.waiting > 0), |lock| &lock.key));
         locks.sort_by_key(|lock| (lock.lease_left_ms, lock.holder.clone(), Reverse(lock.waiting)));
         locks.dedup_by(|one, other| one.holder == other.holder);
         locks.truncate(ROWS);
@@ -111,4 +113,9 @@ impl Sampler {
             self.history.push_back(point);
         }
     }
+}
+
+fn first_of_each<'a>(locks: impl IntoIterator<Item = &'a Lock>, group: fn(&Lock) -> &String) -> Vec<&'a Lock> {
+    let mut seen = HashSet::new();
+    locks.into_iter().filter(|lock| seen.insert(group(lock))).take(ROWS).collect()
 }

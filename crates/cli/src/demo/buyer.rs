@@ -22,11 +22,7 @@ impl Buyer {
         let network = cluster.links()?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["shell", "--json", "--name", name, "--endpoints", &cluster.endpoints().join(",")]);
-        command
-            .env_remove(leasehold_net::TLS_VARIABLE)
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(Stdio::null());
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         network.attach(&mut command);
         let mut process = Process::spawn(command)?;
         let input = ChildStdin::from_std(process.child.stdin.take().expect("it is piped"))?;

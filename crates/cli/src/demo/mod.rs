@@ -8,10 +8,10 @@ mod sale;
 mod story;
 
 use crate::dashboard;
-use crate::interrupt::Interrupts;
 use crate::output;
 use crate::target::Dialler;
 use anyhow::Result;
+use leasehold_local::Interrupts;
 use leasehold_local::{Cluster, Options};
 use std::process::ExitCode;
 use story::Story;

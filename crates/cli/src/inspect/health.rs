@@ -1,5 +1,6 @@
 //! Turns a survey into a report that says what is wrong and what to do.
 
+use super::consumers::{self, Consumer};
 use super::survey::{Absence, Survey};
 use crate::output::count;
 use crate::spelling::spell;
@@ -23,6 +24,7 @@ pub struct Health {
     pub shards: Vec<Group>,
     pub meta: Group,
     pub oldest_snapshot: Option<Snapshot>,
+    pub consumers: Vec<Consumer>,
 }
 
 /// The one that has been open longest, once that is a quarter of the history window.
@@ -120,6 +122,8 @@ impl Health {
         }
         problems.extend(nodes.iter().filter_map(|node| node_problem(survey, node)));
         problems.extend(expiry_problems(survey, &nodes));
+        let consumers = consumers::list(survey);
+        problems.extend(consumers.iter().filter_map(Consumer::problem));
 
         let serving = groups().all(|group| group.leader.is_some());
         let cluster = format!("{:016x}", survey.map.cluster);
@@ -129,7 +133,17 @@ impl Health {
             name: spell(&it.name),
             coordinator: format!("{:016x}", it.coordinator),
         });
-        Health { cluster, serving, healthy: problems.is_empty(), problems, nodes, shards, meta, oldest_snapshot }
+        Health {
+            cluster,
+            serving,
+            healthy: problems.is_empty(),
+            problems,
+            nodes,
+            shards,
+            meta,
+            oldest_snapshot,
+            consumers,
+        }
     }
 }
 

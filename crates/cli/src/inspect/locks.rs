@@ -5,6 +5,7 @@ use crate::output;
 use crate::spelling::{self, spell};
 use crate::target::{Dialler, Target};
 use anyhow::{Result, bail, ensure};
+use leasehold_proto::limits::MAX_ITEMS;
 use leasehold_proto::{GroupId, Key, LeaseInfo, LockInfo, Request, Response, TxnId};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -116,12 +117,16 @@ pub fn describe(survey: &mut Survey, locks: Vec<LockInfo>) -> Vec<Lock> {
             txns.insert(lock.holder);
         }
     }
-    let requests = (0..).zip(asked).filter(|(_, txns)| !txns.is_empty());
-    let requests = requests.map(|(shard, txns)| (shard, Request::Leases { txns: txns.into_iter().collect() }));
-    let leases: BTreeMap<TxnId, LeaseInfo> = (survey.ask_leaders(requests).into_values())
-        .flat_map(|answer| if let Response::Leases(leases) = answer { leases } else { vec![] })
-        .map(|lease| (lease.txn, lease))
-        .collect();
+    let mut asked = Vec::from_iter(asked.into_iter().map(BTreeSet::into_iter));
+    let mut leases = BTreeMap::<TxnId, LeaseInfo>::new();
+    while asked.iter().any(|txns| txns.len() > 0) {
+        let requests = (0..).zip(&mut asked).filter(|(_, txns)| txns.len() > 0);
+        let requests = requests.map(|(shard, txns)| (shard, Request::Leases { txns: txns.take(MAX_ITEMS).collect() }));
+        for answer in survey.ask_leaders(requests).into_values() {
+            let Response::Leases(found) = answer else { continue };
+            leases.extend(found.into_iter().map(|lease| (lease.txn, lease)));
+        }
+    }
 
     let name = |txn: &TxnId| leases.get(txn).map(|lease| spell(&lease.name));
     let describe = |lock: LockInfo| Lock {

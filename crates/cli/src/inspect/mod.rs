@@ -1,5 +1,6 @@
 //! What operators see. Everything here asks nodes directly, so it works when part of the cluster does not.
 
+mod consumers;
 pub mod health;
 pub mod locks;
 pub mod status;

@@ -55,6 +55,8 @@ fn print(health: &Health) -> Result<()> {
     });
     output::table(["SHARD", "LEADER", "READY", "OPEN", "LOCKS", "WAITERS"], groups)?;
 
+    super::consumers::print(&health.consumers)?;
+
     if let Some(Snapshot { age_ms, name, coordinator }) = &health.oldest_snapshot {
         let age = humantime::format_duration(Duration::from_secs(age_ms / 1000));
         output::line(format!(

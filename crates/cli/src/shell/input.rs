@@ -3,8 +3,9 @@
 use anyhow::{Context, Result, anyhow};
 use leasehold::limits::MAX_VALUE_BYTES;
 use rustyline::error::ReadlineError;
+use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::io::{BufRead, stdin};
+use std::io::{BufRead, BufReader, Read, stdin};
 use std::sync::mpsc;
 use tokio::sync::oneshot;
 
@@ -18,30 +19,50 @@ pub enum Line {
     End,
 }
 
-pub struct Input(mpsc::Sender<(&'static str, oneshot::Sender<Result<Line>>)>);
+/// A pipe's lines come from the thread about this many bytes at a time, since waking it takes far longer than a `put`.
+const BATCH_BYTES: usize = 64 << 10;
+
+type Lines = VecDeque<Result<Line>>;
+
+pub struct Input {
+    prompts: mpsc::Sender<(&'static str, oneshot::Sender<Lines>)>,
+    at_hand: RefCell<Lines>,
+}
 
 impl Input {
     /// History is kept in memory only, since lines hold values.
     pub fn start(terminal: bool) -> Result<Input> {
         let mut editor = terminal.then(rustyline::DefaultEditor::new).transpose()?;
-        let (input, prompts) = mpsc::channel::<(_, oneshot::Sender<_>)>();
+        let (prompts, asked) = mpsc::channel::<(_, oneshot::Sender<_>)>();
         std::thread::spawn(move || {
-            let mut typed = VecDeque::new();
-            for (prompt, answer) in prompts {
+            let (mut typed, mut pipe) = (VecDeque::new(), BufReader::with_capacity(BATCH_BYTES, stdin()));
+            for (prompt, answer) in asked {
                 _ = answer.send(match &mut editor {
-                    Some(editor) => from_terminal(editor, &mut typed, prompt),
-                    None => next_line(stdin().lock()),
+                    Some(editor) => [from_terminal(editor, &mut typed, prompt)].into(),
+                    None => from_pipe(&mut pipe),
                 });
             }
         });
-        Ok(Input(input))
+        Ok(Input { prompts, at_hand: RefCell::default() })
     }
 
     pub async fn line(&self, prompt: &'static str) -> Result<Line> {
-        let (answer, line) = oneshot::channel();
-        self.0.send((prompt, answer)).ok().context("the input has closed")?;
-        line.await?.context("cannot read the input")
+        if self.at_hand.borrow().is_empty() {
+            let (answer, lines) = oneshot::channel();
+            self.prompts.send((prompt, answer)).ok().context("the input has closed")?;
+            self.at_hand.replace(lines.await?);
+        }
+        self.at_hand.borrow_mut().pop_front().expect("at least one comes").context("cannot read the input")
     }
+}
+
+/// Waits for one line, and adds the whole ones that have come with it.
+fn from_pipe(pipe: &mut BufReader<impl Read>) -> Lines {
+    let mut lines = Lines::from([next_line(&mut *pipe)]);
+    while pipe.buffer().iter().any(|byte| b"\r\n".contains(byte)) {
+        lines.push_back(next_line(&mut *pipe));
+    }
+    lines
 }
 
 /// A paste comes as one entry with several lines, which wait in `typed`.

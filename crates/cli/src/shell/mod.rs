@@ -5,13 +5,13 @@ mod session;
 mod syntax;
 
 use crate::data::{Common, LockWait};
-use crate::interrupt::{Interrupt, Interrupts};
 use crate::output;
 use crate::spelling::spell;
 use anyhow::{Result, anyhow};
 use input::{Input, Line};
 use leasehold::{Client, ClientBuilder, Value};
 use leasehold_flags as flags;
+use leasehold_local::{Interrupt, Interrupts};
 use serde_json::json;
 use session::{Answer, Session};
 use std::io::{IsTerminal, stdin};
@@ -47,8 +47,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     args.common.target.with_client(builder, async |db| {
         let mut session = Session::new(db.clone());
         let result = converse(&mut session, args.common.json).await;
-        if session.in_transaction() {
-            eprintln!("The open transaction was rolled back.");
+        if session.is_open() {
+            eprintln!("The open transaction was {}.", session.fate_if_dropped());
         }
         result
     })
@@ -67,7 +67,11 @@ async fn converse(session: &mut Session, json: bool) -> Result<ExitCode> {
             interrupt = interrupts.next() => return Ok(interrupt.exit_code()),
         };
         let statement = match line {
-            Line::Text(text) => syntax::parse(&text),
+            Line::Text(text) => syntax::parse(&text).inspect_err(|_| {
+                if syntax::resembles_begin(&text) {
+                    session.fail_begin();
+                }
+            }),
             Line::Bad(error) => Err(error),
             Line::End => break,
         };
@@ -75,8 +79,7 @@ async fn converse(session: &mut Session, json: bool) -> Result<ExitCode> {
             Ok(None) => continue,
             Ok(Some(Statement::Exit)) => break,
             Ok(Some(statement)) => {
-                let may_commit = statement == Statement::Commit
-                    || !session.in_transaction() && matches!(statement, Statement::Put(..) | Statement::Delete(_));
+                let may_commit = statement == Statement::Commit || !session.in_transaction() && statement.writes();
                 let mut running = std::pin::pin!(session.execute(statement));
                 tokio::select! {
                     answer = &mut running => answer,

@@ -36,15 +36,32 @@ pub struct Session {
     state: State,
     /// A line of the open transaction was bad input.
     incomplete: bool,
+    /// It has resumed a hold.
+    resumed: bool,
 }
 
 impl Session {
     pub fn new(db: Client) -> Session {
-        Session { db, state: State::Idle, incomplete: false }
+        Session { db, state: State::Idle, incomplete: false, resumed: false }
     }
 
     pub fn in_transaction(&self) -> bool {
         !matches!(self.state, State::Idle)
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open(_))
+    }
+
+    /// Takes a line that could not be read for a `begin` that failed.
+    pub fn fail_begin(&mut self) {
+        if !self.is_open() {
+            self.state = State::BeginFailed;
+        }
+    }
+
+    pub fn fate_if_dropped(&self) -> &'static str {
+        if self.resumed { "given back, and its handle works again" } else { "rolled back" }
     }
 
     /// Keeps the open transaction, if there is one, from committing.
@@ -65,10 +82,14 @@ impl Session {
                 bail!("no transaction is open: begin one first")
             }
             (Statement::Commit, _) => self.commit().await,
-            (Statement::Rollback | Statement::Exit, _) => {
+            (Statement::Rollback, _) => {
                 if let Some(txn) = self.take() {
                     txn.rollback().await?;
                 }
+                Ok(Answer::Done)
+            }
+            (Statement::Exit, _) => {
+                self.take();
                 Ok(Answer::Done)
             }
             (Statement::Get(key), State::Idle | State::BeginFailed) => {
@@ -111,11 +132,13 @@ impl Session {
     }
 
     async fn resume(&mut self, handle: &str) -> Result<Answer> {
-        self.open(async |db| db.resume(handle.parse()?).await).await
+        let answer = self.open(async |db| db.resume(handle.parse()?).await).await;
+        self.resumed = answer.is_ok();
+        answer
     }
 
     async fn open(&mut self, open: impl AsyncFnOnce(&Client) -> leasehold::Result<Transaction>) -> Result<Answer> {
-        (self.state, self.incomplete) = (State::BeginFailed, false);
+        (self.state, self.incomplete, self.resumed) = (State::BeginFailed, false, false);
         let txn = open(&self.db).await?;
         let start_ts = txn.start_ts();
         self.state = State::Open(Box::new(txn));
@@ -125,8 +148,8 @@ impl Session {
     async fn commit(&mut self) -> Result<Answer> {
         let Some(txn) = self.take() else { bail!("nothing was committed, because the transaction did not begin") };
         if self.incomplete {
-            txn.rollback().await?;
-            bail!("the transaction was rolled back, because one of its lines was refused");
+            txn.give_back().await?;
+            bail!("the transaction was {}, because one of its lines was refused", self.fate_if_dropped());
         }
         Ok(Answer::Committed(txn.commit().await?))
     }

@@ -19,7 +19,7 @@ resume HANDLE      take over a detached transaction
 commit             commit the transaction
 rollback           undo the transaction and free its locks
 help               show this
-exit               leave, rolling back an open transaction
+exit               leave, rolling back an open transaction or giving back a resumed one
 
 Outside a transaction, put, delete, add and take commit at once.
 Locking a newer row moves a transaction forward in time, unless it is pinned or a row that it read has changed.
@@ -45,6 +45,20 @@ pub enum Statement {
     Rollback,
     Help,
     Exit,
+}
+
+impl Statement {
+    pub fn writes(&self) -> bool {
+        matches!(self, Statement::Put(..) | Statement::Delete(_) | Statement::Add(..) | Statement::Take(..))
+    }
+}
+
+/// Whether a line that [`parse`] refused was probably meant to open a transaction, as `BEGIN;` or `start transaction`.
+pub fn resembles_begin(line: &str) -> bool {
+    let word = line.split(|character: char| !character.is_alphabetic()).find(|word| !word.is_empty());
+    word.is_some_and(|word| {
+        ["begin", "start", "resume"].iter().any(|verb| strsim::osa_distance(&word.to_lowercase(), verb) <= 1)
+    })
 }
 
 /// `None` for a blank line or a comment.

@@ -94,6 +94,12 @@ impl Site {
     }
 }
 
+/// A timestamp in JSON, which is always a string.
+#[track_caller]
+pub fn timestamp(field: &Value) -> u64 {
+    field.as_str().unwrap_or_else(|| panic!("{field} is no string")).parse().unwrap()
+}
+
 /// A process that is spoken to line by line.
 pub struct Talk {
     pub process: Process,

@@ -117,11 +117,10 @@ impl Acquire {
         check(&keys)?;
         let mut wanted: Vec<(Key, Expect)> = Vec::with_capacity(keys.len());
         for (key, expect) in keys {
-            match txn.known(&key) {
-                Some(value) if !expect.allows(value.as_deref()) => return Err(Error::Unexpected { key }),
+            match txn.expect_committed(&key, expect) {
+                None => return Err(Error::Unexpected { key }),
                 Some(_) if txn.held.contains_key(&key) => {}
-                Some(_) => wanted.push((key, Expect::Any)),
-                None => wanted.push((key, expect)),
+                Some(expect) => wanted.push((key, expect)),
             }
         }
         wanted.sort_by(|a, b| (&a.0, a.1 == Expect::Any).cmp(&(&b.0, b.1 == Expect::Any)));
@@ -137,13 +136,14 @@ impl Acquire {
 
     /// Reserves what taking `amount` needs.
     pub fn reserve(txn: &Transaction, world: &World, key: &Key, amount: i64, wait: Micros) -> Result<Acquire, Error> {
-        let share = txn.to_reserve(key, amount)?.map(|reserved| (key.clone(), Expect::Share(reserved)));
+        let share = txn.to_reserve(key, amount)?.map(|share| (key.clone(), share));
         let plan = InOrder::new(world, share.into_iter().collect(), wait, txn.holds_any());
         Ok(Acquire::new(txn, world, Plan::InOrder(plan), txn.pinned))
     }
 
-    /// Locks written keys, in key order, for a commit that met a holder.
-    pub fn for_commit(txn: &Transaction, world: &World, keys: Vec<Key>, wait: Micros, pinned: bool) -> Acquire {
+    /// Locks written keys, in key order, for a detach or for a commit that met a holder.
+    pub fn for_commit(txn: &Transaction, world: &World, mut keys: Vec<Key>, wait: Micros, pinned: bool) -> Acquire {
+        keys.sort();
         let expect = |key: &Key| txn.delta(key).map_or(Expect::Any, |_| Expect::Share(0));
         let keys = keys.iter().map(|key| (key.clone(), expect(key))).collect();
         let plan = InOrder::new(world, keys, wait, txn.identity.is_some());
@@ -166,10 +166,16 @@ impl Acquire {
         Acquire { opens, ..Acquire::new(txn, world, Plan::InOrder(plan), txn.pinned) }
     }
 
+    /// Where the grants so far would move the start timestamp. The call may still wait long.
+    pub fn next_start_ts(&self) -> Option<Timestamp> {
+        Some(self.start.start_ts()).filter(|&at| at != Timestamp::NONE)
+    }
+
     pub fn is_first(&self) -> bool {
         self.first
     }
 
+    /// Somebody waits for what it was granted on `shard`.
     pub fn wanted(&mut self, world: &mut World, shard: GroupId) {
         if let Plan::InOrder(plan) = &mut self.plan {
             plan.wanted(world, shard);
@@ -201,6 +207,10 @@ impl Acquire {
                 }
                 self.count_values(txn, world);
                 txn.stops_at(world, Step::Granted);
+            }
+            (Response::Free(free), Plan::Skip(plan)) => {
+                self.reading.give_up_at = world.give_up_at();
+                plan.peeked(reply.group, &free);
             }
             (Response::Queued { .. }, Plan::InOrder(plan)) => {
                 txn.met_holder = true;
@@ -383,6 +393,6 @@ fn check(keys: &[(Key, Expect)]) -> Result<(), Error> {
     keys.iter().try_for_each(|(_, expect)| match expect {
         Expect::Equals(value) => within("a value", value.len(), MAX_VALUE_BYTES),
         Expect::Any | Expect::Absent => Ok(()),
-        Expect::Share(_) => Err(Error::Invalid("only `take` asks for a share".into())),
+        _ => Err(Error::Invalid("a row can be expected to be absent, or to have a value".into())),
     })
 }

@@ -27,6 +27,7 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         Op::Token | Op::Commit { .. } => txn.written().map(at).max(),
         Op::StartTs
         | Op::Rollback
+        | Op::GiveBack
         | Op::Detach { .. }
         | Op::Resume(_)
         | Op::Outcome(_)

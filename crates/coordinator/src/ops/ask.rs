@@ -14,7 +14,11 @@ use leasehold_proto::*;
 enum Kind {
     StartTs,
     Rollback,
-    Outcome(Token),
+    /// A resumer's rollback. It learns first what has become of a commit that it has sent.
+    BeforeEndHold(Turn),
+    EndHold,
+    /// With whether to settle it.
+    Outcome(Token, bool),
     Raw,
 }
 
@@ -45,6 +49,16 @@ impl Ask {
         Ask::new(Kind::Rollback, world)
     }
 
+    pub fn end_hold(txn: &mut Transaction, world: &mut World, turn: Turn) -> Ask {
+        if txn.commit_sent() {
+            Ask::rollback(txn, world);
+        } else if txn.verdict().is_none() {
+            txn.start_ending();
+            txn.start_rollback(world);
+        }
+        Ask::new(Kind::BeforeEndHold(turn), world)
+    }
+
     pub fn outcome(txn: &mut Transaction, world: &mut World, token: Token, settle: bool) -> Result<Ask, Error> {
         let foreign = token.cluster.is_some_and(|cluster| cluster != world.router.map.cluster);
         if foreign || token.primary == META || !world.router.has_group(token.primary) {
@@ -53,7 +67,7 @@ impl Ask {
         let Token { txn: id, start_ts, .. } = token;
         let request = if settle { Request::Rollback { txn: id, start_ts } } else { Request::Outcome { txn: id } };
         txn.call(world, Target::Leader(token.primary), request);
-        Ok(Ask::new(Kind::Outcome(token), world))
+        Ok(Ask::new(Kind::Outcome(token, settle), world))
     }
 
     pub fn raw(txn: &mut Transaction, world: &mut World, group: GroupId, request: Request) -> Result<Ask, Error> {
@@ -65,7 +79,7 @@ impl Ask {
     }
 
     pub fn is_rollback(&self) -> bool {
-        self.kind == Kind::Rollback
+        matches!(self.kind, Kind::Rollback | Kind::BeforeEndHold(_) | Kind::EndHold)
     }
 
     pub fn reply(&mut self, reply: Reply) {
@@ -76,12 +90,29 @@ impl Ask {
         match (self.kind, self.reply.take()) {
             (_, None) => {}
             (Kind::Raw, Some(reply)) => return Ok(Progress::Done(Answer::Reply(Box::new(reply)))),
-            (Kind::Outcome(token), Some(reply)) => {
-                return Ok(Progress::Done(Answer::Outcome(outcome(token, reply.response)?)));
+            (Kind::Outcome(token, settle), Some(reply)) => match (reply.response, token.hold) {
+                (Response::Decided(Verdict::RolledBack { reason: AbortReason::Detached, .. }), Some(hold)) => {
+                    *self = Ask::outcome(txn, world, Token { txn: hold, hold: None, ..token }, settle)?;
+                }
+                (response, _) => return Ok(Progress::Done(Answer::Outcome(outcome(token, response)?))),
+            },
+            (Kind::EndHold, Some(reply)) => {
+                let rolled_back = Verdict::RolledBack { reason: AbortReason::Requested, floor: txn.start_ts };
+                return match reply.response {
+                    Response::Decided(verdict @ Verdict::RolledBack { .. }) => {
+                        txn.identity().verdict.get_or_insert(rolled_back);
+                        txn.resolve_hold(world, verdict);
+                        Ok(Progress::Done(Answer::Done))
+                    }
+                    Response::Undecided => Err(Error::AlreadyResumed),
+                    response => Err(refusal(response)),
+                };
             }
             (kind, Some(reply)) => match (kind, reply.response) {
                 (Kind::StartTs, Response::Timestamp(at)) => txn.set_start_ts(world, at),
-                (Kind::Rollback, Response::Decided(verdict)) if txn.identity().believes(verdict) => {
+                (Kind::Rollback | Kind::BeforeEndHold(_), Response::Decided(verdict))
+                    if txn.identity().believes(verdict) =>
+                {
                     txn.identity().verdict = Some(verdict);
                 }
                 (_, response) => return Err(refusal(response)),
@@ -92,7 +123,14 @@ impl Ask {
             Kind::Rollback if txn.verdict().is_some() || txn.identity.is_none() => {
                 txn.commit_error().map_or(Ok(Progress::Done(Answer::Done)), Err)
             }
-            Kind::Outcome(token) => pending(world, self.give_up_at).map_err(|_| Error::Unknown { token }),
+            Kind::BeforeEndHold(turn) if !txn.has_calls() => {
+                txn.commit_error().map_or(Ok(()), Err)?;
+                let primary = txn.identity().txn.primary;
+                txn.call(world, Target::Leader(primary), Request::EndHold(turn));
+                self.kind = Kind::EndHold;
+                pending(world, self.give_up_at)
+            }
+            Kind::Outcome(token, _) => pending(world, self.give_up_at).map_err(|_| Error::Unknown { token }),
             _ => pending(world, self.give_up_at),
         }
     }

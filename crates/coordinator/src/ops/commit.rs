@@ -1,5 +1,4 @@
 //! Commits: prewrites on the other shards whose locks are not votes, then one request to the primary.
-//! A small transaction that has a record sends them all at once, and the primary collects the prewrites' answers.
 //!
 //! Invariant: once a commit request has been sent, only the primary's verdict ends the transaction.
 //! Whatever goes wrong after that, a copy of the request may still commit it, so the coordinator asks
@@ -24,8 +23,6 @@ enum Stage {
     Starting,
     /// The record is being opened, if there is none, while the prewrites are on their way.
     Prewriting,
-    /// The commit is about to follow its prewrites to these shards.
-    Following(Vec<GroupId>),
     Locking(Box<Acquire>),
     Committing,
     /// The commit request met a holder.
@@ -44,6 +41,7 @@ pub(crate) struct Committing {
     may_restart: bool,
     /// It has read nothing, so any start timestamp will do.
     blind: bool,
+    is_dated: bool,
 }
 
 impl Committing {
@@ -56,6 +54,7 @@ impl Committing {
             one_shot: false,
             may_restart: txn.phase == Phase::Fresh,
             blind: txn.start_ts == Timestamp::NONE && !txn.pinned,
+            is_dated: txn.start_ts == Timestamp::NONE || txn.written().next().is_none(),
         };
         if !txn.start_ending() && txn.phase != Phase::CommittedEmpty {
             commit.reading.failure = Some(Error::RolledBack(AbortReason::Requested));
@@ -63,20 +62,15 @@ impl Committing {
         commit
     }
 
-    pub fn wanted(&mut self, world: &mut World, shard: GroupId) {
-        if let Stage::Locking(acquire) = &mut self.stage {
-            acquire.wanted(world, shard);
-        }
+    pub fn locking(&mut self) -> Option<&mut Acquire> {
+        if let Stage::Locking(acquire) = &mut self.stage { Some(acquire) } else { None }
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         match (&mut self.stage, reply.response) {
-            (Stage::Locking(acquire), response) => return acquire.reply(txn, world, Reply { response, ..reply }),
             (_, Response::Leader { .. } | Response::Decided(_)) => return,
             (Stage::Prewriting, Response::Granted(_)) => {}
             (Stage::Prewriting, Response::Prewritten { min_commit }) => self.prewrites.prewritten(reply.id, min_commit),
-            // The prewrites are still waiting. Their own answers will say what is wrong.
-            (stage @ Stage::Committing, Response::NotPrewritten) => *stage = Stage::Prewriting,
             (stage @ (Stage::Prewriting | Stage::Committing), Response::Blocked { key, holder }) => {
                 txn.met_holder = true;
                 world.contention.note(&key);
@@ -164,9 +158,7 @@ impl Committing {
         txn.met_holder |= cause == Error::RolledBack(AbortReason::Blocked);
         txn.discard_identity(world);
         (self.one_shot, self.reading.failure, self.prewrites) = (false, None, Prewrites::default());
-        let mut keys: Vec<Key> = txn.written().cloned().collect();
-        keys.sort();
-        self.lock(txn, world, keys);
+        self.lock(txn, world, txn.written().cloned().collect());
         Ok(())
     }
 
@@ -218,17 +210,9 @@ impl Committing {
                         self.lock(txn, world, unheld(txn, &blocked));
                         return Ok(None);
                     }
-                    if self.commit_or_stop(txn, world, Vec::new()) {
+                    if self.commit_or_stop(txn, world) {
                         return Ok(FROZEN);
                     }
-                }
-            }
-            Stage::Following(awaits) => {
-                // If it is stopped here, the primary may have forgotten the answers by the time that it goes on.
-                let awaits = std::mem::take(awaits);
-                self.stage = Stage::Prewriting;
-                if txn.stops_at(world, Step::PrewriteSent) || self.commit_or_stop(txn, world, awaits) {
-                    return Ok(FROZEN);
                 }
             }
             Stage::Committing | Stage::Settling(_) => {}
@@ -255,17 +239,12 @@ impl Committing {
                 return false;
             }
         }
-        self.prewrites = Prewrites::new(txn, shards);
-        // One that may start again under a new identity must not have sent a commit.
-        let (opened, primary) = (txn.identity().opened, txn.identity().txn.primary);
-        let may_follow = opened && !self.may_restart && !txn.is_releasing(primary);
-        let awaits = if may_follow { self.prewrites.send_for_primary(txn, world) } else { Vec::new() };
-        self.stage = if awaits.is_empty() { Stage::Prewriting } else { Stage::Following(awaits) };
+        (self.prewrites, self.stage) = (Prewrites::new(txn, shards), Stage::Prewriting);
         true
     }
 
     /// Sends the commit request. Returns whether a test has stopped the transaction, before that or after.
-    fn commit_or_stop(&mut self, txn: &mut Transaction, world: &mut World, awaits: Vec<GroupId>) -> bool {
+    fn commit_or_stop(&mut self, txn: &mut Transaction, world: &mut World) -> bool {
         if txn.stops_at(world, Step::BeforeCommit) {
             return true;
         }
@@ -273,13 +252,14 @@ impl Committing {
         let carried: Vec<_> = carried.collect();
         txn.identity().carried = carried.clone();
         txn.identity().commit_sent = true;
+        let half_the_timeout = world.config.timeout.div_ceil(2 * MS).try_into().unwrap_or(u32::MAX);
         let commit = Commit {
             txn: txn.identity().txn,
             start_ts: txn.start_ts,
-            min_commit: self.prewrites.min_commit,
+            min_commit: self.prewrites.min_commit.max(world.commit_floor()),
             writes: prewrite::marked(txn, &self.prewrites.last),
             carried,
-            awaits,
+            patience_ms: if self.is_dated { 0 } else { half_the_timeout },
             others: self.prewrites.others.clone(),
             one_shot: self.one_shot,
         };

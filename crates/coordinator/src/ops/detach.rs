@@ -1,119 +1,160 @@
-//! Hands a transaction to its record, and takes one over from there.
+//! Hands a transaction to its record, and resumes one from there.
 //!
-//! Invariant: a coordinator acts for a transaction only while it is the only one that can.
+//! Invariant: what a detach has accepted can commit, and no resumer's failure ends it.
 //!
-//! The handle has a secret, and leaves this coordinator in the same step in which it forgets the identity. So an
-//! old owner has nothing left to send, and a detach that fails may roll back: nobody has its handle. A resumer has no
-//! identity until the primary has said that it won, so one that loses, or never hears, neither renews nor rolls back.
+//! So a detach first locks all that the transaction writes, and has each shard keep the counters' shares and the memory
+//! that the commit will need. The handle has a secret, and leaves this coordinator in the same step in which it forgets the
+//! identity. So an old owner has nothing left to send, and a detach that fails may roll back: nobody has its handle.
+//!
+//! A resumer is a transaction of its own. Rolling that back, as any failure or drop does, leaves the hold as it was.
 
-use super::{Advance, Progress, ended, pending, refusal};
+use super::acquire::Acquire;
+use super::{Advance, Progress, by_shard, ended, pending, prewrite, refusal};
 use crate::heartbeats;
-use crate::router::{Reading, Target};
+use crate::router::{Owner, Reading, Target};
 use crate::txn::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
+use std::collections::BTreeMap;
+
+enum Stage {
+    /// The keys that are written, and neither held nor reserved.
+    Locking(Box<Acquire>),
+    Preparing,
+    /// With the parts that are durable, and the sequence number of the next once that has been sent.
+    Saving(usize, Option<u32>),
+}
 
 pub(crate) struct Detaching {
     ttl_ms: u32,
     secret: u128,
+    stage: Stage,
     saved: Bytes,
-    /// The other shards that must still hear that the lease may end sooner than they think.
-    unwarned: Vec<GroupId>,
-    /// The parts that are durable.
-    parts: usize,
-    /// That of the next part, once it has been sent.
-    seq: Option<u32>,
     failure: Option<Error>,
     give_up_at: Micros,
 }
 
 impl Detaching {
-    pub fn new(txn: &mut Transaction, world: &World, ttl: Micros, secret: u128) -> Result<Detaching, Error> {
+    pub fn new(txn: &mut Transaction, world: &World, ttl: Micros, secret: u128, wait: Micros) -> Result<Self, Error> {
         let ttl_ms = u32::try_from(ttl.div_ceil(MS)).ok().filter(|ms| (1..=MAX_LEASE_MS).contains(ms));
         let too_long = || Error::Invalid(format!("a detach must last from 1 ms to {} s", MAX_LEASE_MS / 1000));
         let ttl_ms = ttl_ms.ok_or_else(too_long)?;
         if txn.phase != Phase::Established {
             return Err(Error::Invalid("only a transaction that has a lock or a token can be detached".into()));
         }
-        let saved = txn.save();
-        within("a detached transaction", saved.len(), MAX_DETACHED_BYTES)?;
-        let identity = txn.identity();
-        let unwarned = if ttl_ms < identity.txn.lease_ms { identity.secondaries.clone() } else { Vec::new() };
-        let give_up_at = world.give_up_at();
-        Ok(Detaching { ttl_ms, secret, saved, unwarned, parts: 0, seq: None, failure: None, give_up_at })
+        let unlocked = txn.writes.keys().filter(|key| !txn.held.contains_key(*key));
+        let unreserved = txn.deltas().map(|(key, _)| key).filter(|key| txn.reserved(key).is_none());
+        let keys = unlocked.chain(unreserved).cloned().collect();
+        let stage = Stage::Locking(Acquire::for_commit(txn, world, keys, wait, txn.pinned).into());
+        Ok(Detaching { ttl_ms, secret, stage, saved: Bytes::new(), failure: None, give_up_at: Micros::MAX })
     }
 
-    pub fn reply(&mut self, txn: &mut Transaction, world: &World, reply: Reply) {
-        match reply.response {
-            Response::Done if reply.group == txn.identity().txn.primary => {
-                (self.parts, self.seq) = (self.parts + 1, None)
-            }
-            Response::Done => self.unwarned.retain(|&shard| shard != reply.group),
+    pub fn locking(&mut self) -> Option<&mut Acquire> {
+        if let Stage::Locking(acquire) = &mut self.stage { Some(acquire) } else { None }
+    }
+
+    pub fn reply(&mut self, world: &World, response: Response) {
+        match (&mut self.stage, response) {
+            (Stage::Preparing, Response::Done) => {}
+            (Stage::Saving(parts, _), Response::Done) => self.stage = Stage::Saving(*parts + 1, None),
             // The reply has brought a fresh reading.
-            Response::Stale => return,
-            response => self.failure = Some(refusal(response)),
+            (_, Response::Stale) => return,
+            (_, response) => self.failure = Some(refusal(response)),
         }
         self.give_up_at = world.give_up_at();
     }
 
-    fn all_parts(&self) -> usize {
-        self.saved.len().div_ceil(CHUNK_BYTES)
-    }
-
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<HoldHandle> {
+        let (id, all_parts) = (txn.identity().txn, self.saved.len().div_ceil(CHUNK_BYTES));
+        let handed_back =
+            |verdict: &Verdict| matches!(verdict, Verdict::RolledBack { reason: AbortReason::Detached, .. });
+        if let Some(verdict) = txn.verdict().filter(handed_back) {
+            txn.resolve(world, verdict);
+            return Ok(self.let_go(txn, world));
+        }
+        if let Stage::Locking(acquire) = &mut self.stage {
+            if let Progress::Until(at) = acquire.advance(txn, world)? {
+                return Ok(Progress::Until(at));
+            }
+            (self.stage, self.give_up_at) = (Stage::Preparing, world.give_up_at());
+            txn.close_calls(world);
+            txn.counters.values_mut().filter(|it| it.delta.is_some()).for_each(|it| _ = it.reserved.get_or_insert(0));
+        }
         if let Some(error) = txn.verdict().map(ended).or(self.failure.take()) {
             return Err(error);
-        }
-        let id = txn.identity().txn;
-        if self.parts == self.all_parts() {
-            txn.let_go(world);
-            (txn.identity, txn.phase) = (None, Phase::Detached);
-            let cluster = world.router.map.cluster;
-            return Ok(Progress::Done(HoldHandle { cluster, txn: id.id, primary: id.primary, secret: self.secret }));
         }
         let progress = pending(world, self.give_up_at)?;
         // A release that was given up would leave its keys held.
         if txn.has_calls() || !txn.identity().releases.is_empty() {
             return Ok(progress);
         }
-        let (reading, ttl_ms) = (world.router.reading(id.primary).clock, self.ttl_ms);
-        let warning = Detach {
-            txn: id,
-            seq: 1,
-            reading,
-            ttl_ms,
-            start_ts: txn.start_ts,
-            part: 0,
-            saved: Bytes::new(),
-            secret: None,
+        let (part, seq) = match self.stage {
+            Stage::Saving(parts, _) if parts == all_parts => return Ok(self.let_go(txn, world)),
+            Stage::Saving(parts, seq) => (parts, seq),
+            _ if all_parts > 0 => (0, None),
+            _ => return self.prepare(txn, world).map(|()| progress),
         };
-        for &shard in &self.unwarned {
-            txn.call(world, Target::Leader(shard), Request::Detach(warning.clone()));
-        }
-        if self.unwarned.is_empty() {
-            let seq = *self.seq.get_or_insert_with(|| txn.identity().next_seq());
-            let start = self.parts * CHUNK_BYTES;
-            let saved = self.saved.slice(start..self.saved.len().min(start + CHUNK_BYTES));
-            let secret = (self.parts + 1 == self.all_parts()).then_some(self.secret);
-            let detach = Detach { seq, part: self.parts as u32, saved, secret, ..warning };
-            txn.call(world, Target::Leader(id.primary), Request::Detach(detach));
-        }
+        let seq = seq.unwrap_or_else(|| txn.identity().next_seq());
+        self.stage = Stage::Saving(part, Some(seq));
+        let detach = Detach {
+            txn: id,
+            seq,
+            reading: world.router.reading(id.primary).clock,
+            ttl_ms: self.ttl_ms,
+            start_ts: txn.start_ts,
+            part: part as u32,
+            saved: self.saved.slice(part * CHUNK_BYTES..self.saved.len().min((part + 1) * CHUNK_BYTES)),
+            secret: (part + 1 == all_parts).then_some(self.secret),
+        };
+        txn.call(world, Target::Leader(id.primary), Request::Detach(detach));
         Ok(progress)
     }
 
-    /// Once the last part has been sent, heartbeats may no longer count. So the transaction cannot go on.
+    fn prepare(&mut self, txn: &mut Transaction, world: &mut World) -> Result<(), Error> {
+        let saved = txn.save();
+        within("a detached transaction", saved.len(), MAX_DETACHED_BYTES)?;
+        self.saved = saved;
+        let (id, terms) = (txn.identity().txn, txn.terms());
+        let row = |key: &Key, delta| Mutation { key: key.clone(), value: None, delta, held: true };
+        // A resumer's own locks end with it, so the hold must take them too.
+        let held = txn.held.keys().filter(|key| terms.resumes.is_some() && txn.delta(key).is_none());
+        let rows = held.map(|key| row(key, None)).chain(txn.deltas().map(|(key, delta)| row(key, Some(delta))));
+        let rows = BTreeMap::from_iter(by_shard(world, rows, |row| &row.key));
+        let writes = BTreeMap::from_iter(prewrite::writes(txn, world));
+        for shard in txn.identity().all_secondaries().into_iter().chain([id.primary]) {
+            let [rows, writes] = [&rows, &writes].map(|all| all.get(&shard).map_or(&[][..], Vec::as_slice));
+            let (writes, write_bytes) = (writes.len() as u32, writes.iter().map(Mutation::bytes).sum::<usize>() as u32);
+            for rows in chunk::all(rows).chain(rows.is_empty().then_some(rows)) {
+                let prepare = Prepare { txn: id, terms, rows: rows.into(), writes, write_bytes, ttl_ms: self.ttl_ms };
+                txn.call_shard(world, shard, Request::Prepare(prepare));
+            }
+        }
+        Ok(())
+    }
+
+    fn let_go(&self, txn: &mut Transaction, world: &mut World) -> Progress<HoldHandle> {
+        let Txn { id, primary, .. } = txn.identity().txn;
+        let hold = txn.turn().map_or(id, |turn| turn.hold);
+        txn.let_go(world);
+        (txn.identity, txn.phase) = (None, Phase::Detached);
+        Progress::Done(HoldHandle { cluster: world.router.map.cluster, txn: hold, primary, secret: self.secret })
+    }
+
+    /// Once shards may have prepared it, the transaction cannot go on.
     pub fn undo(self, txn: &mut Transaction, world: &mut World) {
-        if self.parts + usize::from(self.seq.is_some()) == self.all_parts() {
-            txn.abort(world);
+        match self.stage {
+            Stage::Locking(acquire) => acquire.undo(txn, world),
+            _ if self.saved.is_empty() => {}
+            _ => txn.abort(world),
         }
     }
 }
 
 pub(crate) struct Resuming {
     handle: HoldHandle,
-    nonce: TxnId,
+    id: TxnId,
     /// When the request that may have won was first sent, and with which reading.
     sent: Option<(Micros, Reading)>,
     saved: Vec<u8>,
@@ -131,36 +172,23 @@ impl Resuming {
         if txn.identity.is_some() || txn.start_ts != Timestamp::NONE || !txn.writes.is_empty() {
             return Err(Error::Invalid("a resume must be a transaction's first call".into()));
         }
-        let (nonce, give_up_at) = (world.next_txn(&txn.options), world.give_up_at());
-        Ok(Resuming {
-            handle,
-            nonce,
-            sent: None,
-            saved: Vec::new(),
-            parts: 0,
-            is_whole: false,
-            failure: None,
-            give_up_at,
-        })
+        let (id, give_up_at) = (world.next_txn(&txn.options), world.give_up_at());
+        Ok(Resuming { handle, id, sent: None, saved: Vec::new(), parts: 0, is_whole: false, failure: None, give_up_at })
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         match reply.response {
-            Response::Resumed(Resumed { lease_ms, seq, saved, is_last }) => {
+            Response::Resumed(Resumed { lease_ms, turn, saved, is_last }) => {
                 if let (None, Some((sent_at, reading))) = (&txn.identity, self.sent) {
                     let since = sent_at.min(reading.heard_at + heartbeats::interval(lease_ms));
-                    txn.take_over(
-                        world,
-                        Txn { id: self.handle.txn, primary: self.handle.primary, lease_ms },
-                        seq,
-                        since,
-                    );
+                    txn.take_over(world, Txn { id: self.id, primary: self.handle.primary, lease_ms }, turn, since);
                 }
                 self.saved.extend_from_slice(&saved);
                 (self.parts, self.is_whole, self.give_up_at) = (self.parts + 1, is_last, world.give_up_at());
             }
             Response::Stale => {}
-            response => self.failure = Some(refusal(response)),
+            Response::LockLost => self.failure = Some(Error::given_back()),
+            response => (self.failure, self.sent) = (Some(refusal(response)), None),
         }
     }
 
@@ -173,11 +201,11 @@ impl Resuming {
         }
         let progress = pending(world, self.give_up_at)?;
         if !txn.has_calls() {
-            let HoldHandle { txn: id, primary, secret, .. } = self.handle;
+            let HoldHandle { txn: hold, primary, secret, .. } = self.handle;
             let (reading, address) = (world.router.reading(primary), txn.options.address);
             self.sent = Some((world.now(), reading));
-            let resume =
-                Resume { txn: id, secret, nonce: self.nonce, reading: reading.clock, part: self.parts, address };
+            let (id, nonce, part) = (self.id, txn.options.nonce, self.parts);
+            let resume = Resume { hold, secret, txn: id, nonce, reading: reading.clock, part, address };
             txn.call(world, Target::Leader(primary), Request::Resume(resume));
         }
         Ok(progress)
@@ -187,5 +215,9 @@ impl Resuming {
     pub fn undo(self, txn: &mut Transaction, world: &mut World) {
         txn.start_ending();
         txn.abort(world);
+        if txn.identity.is_none() && self.sent.is_some() {
+            let give_back = Request::Rollback { txn: self.id, start_ts: Timestamp::NONE };
+            world.router.open(Owner::Until(world.give_up_at()), Target::Leader(self.handle.primary), give_back);
+        }
     }
 }

@@ -6,7 +6,7 @@
 //! shard is never given back, so that prefix only grows, and the call ends.
 //!
 //! Every shard is tried at once, which is a single round when nobody is in the way. Within a shard,
-//! keys that do not fit in one request are taken in key order.
+//! keys that do not fit in one request are taken in key order. While the call waits it sends nothing.
 
 use super::acquire::StartTs;
 use super::{Advance, Progress, by_shard, pending};
@@ -14,10 +14,6 @@ use crate::txn::Transaction;
 use crate::world::World;
 use crate::*;
 use leasehold_proto::*;
-
-/// Keys that are held out of order are asked for again this often, since word that they are wanted
-/// can be lost. The new grant says whether they are.
-const RECHECK: Micros = 500 * MS;
 
 /// A wait that has run out ends with one more try, whose refusal names the key and its holder. It gets this long.
 const LAST_TRY: Micros = 200 * MS;
@@ -30,7 +26,7 @@ enum State {
         wait: Wait,
         queued: bool,
     },
-    /// It was refused or given back, and is not tried again until the prefix grows or a recheck is due.
+    /// It was refused or given back, and is not tried again until the prefix grows.
     Missed,
 }
 
@@ -89,8 +85,8 @@ pub(super) struct InOrder {
     last_try: Option<(Micros, Key)>,
     /// The transaction holds keys from before this call.
     earlier: bool,
-    /// Set once the first part after the prefix is found to be held by another.
-    recheck_at: Option<Micros>,
+    /// The first part after the prefix has been found to be held by another.
+    is_blocked: bool,
 }
 
 impl InOrder {
@@ -107,7 +103,7 @@ impl InOrder {
         };
         let parts = by_shard(world, keys.into_iter(), |(key, _)| key).into_iter().map(part).collect();
         let wait_until = (wait > 0).then(|| world.now().saturating_add(wait));
-        InOrder { parts, prefix: 0, wait_until, last_try: None, earlier, recheck_at: None }
+        InOrder { parts, prefix: 0, wait_until, last_try: None, earlier, is_blocked: false }
     }
 
     pub fn primary(&self, world: &World) -> Option<GroupId> {
@@ -168,11 +164,12 @@ impl InOrder {
 
     pub fn missed(&mut self, world: &mut World, shard: GroupId, key: Key, holder: Box<Holder>) -> Result<(), Error> {
         world.contention.note(&key);
-        if let Some(part) = self.part(shard) {
-            part.state = State::Missed;
-        }
+        let was = self.part(shard).map(|part| std::mem::replace(&mut part.state, State::Missed));
         let holder = Some(holder);
         match (self.wait_until, &self.last_try) {
+            _ if matches!(was, Some(State::Asking { wait: Wait::InLine { .. }, .. })) => {
+                Err(Error::LockTimeout { key, holder })
+            }
             (Some(_), _) => Ok(()),
             (None, Some(_)) => Err(Error::LockTimeout { key, holder }),
             (None, None) => Err(Error::Locked { key, holder }),
@@ -183,7 +180,7 @@ impl InOrder {
     pub fn reset(&mut self) -> bool {
         let waiting = self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. }));
         self.parts.iter_mut().for_each(|part| part.clear(State::Idle));
-        (self.prefix, self.recheck_at) = (0, None);
+        (self.prefix, self.is_blocked) = (0, false);
         waiting
     }
 
@@ -204,24 +201,21 @@ impl InOrder {
             return Ok(Progress::Done(()));
         }
         if prefix > self.prefix {
-            (self.prefix, self.recheck_at) = (prefix, None);
+            (self.prefix, self.is_blocked) = (prefix, false);
             let missed = self.parts[prefix + 1..].iter_mut().filter(|part| part.state == State::Missed);
             missed.for_each(|part| part.state = State::Idle);
         }
         if self.wait_until.is_some_and(|end| now >= end) {
             self.stop_waiting(txn, world);
         }
-        let mut wake = match &self.last_try {
+        let wake = match &self.last_try {
             Some((end, key)) if now >= *end => return Err(Error::LockTimeout { key: key.clone(), holder: None }),
             Some((end, _)) => *end,
             None => self.wait_until.filter(|_| self.parts.iter().any(Part::is_blocked)).unwrap_or(Micros::MAX),
         };
-        if self.parts[prefix].is_blocked() && txn.identity().opened {
-            self.recheck_at.get_or_insert(now + RECHECK);
-        }
-        if let Some(at) = self.recheck_at.filter(|_| prefix + 1 < self.parts.len()) {
-            self.make_way(txn, world, now >= at);
-            wake = wake.min(*self.recheck_at.insert(if now >= at { now + RECHECK } else { at }));
+        self.is_blocked |= self.parts[prefix].is_blocked() && txn.identity().opened;
+        if self.is_blocked {
+            self.make_way(txn, world);
         }
         for index in prefix..self.parts.len() {
             self.ask(txn, world, start, index);
@@ -240,40 +234,33 @@ impl InOrder {
                 txn.close_call(world, call);
             }
             self.last_try.get_or_insert((world.now() + LAST_TRY, part.keys[part.found.len()].0.clone()));
-            (self.wait_until, self.recheck_at) = (None, None);
+            (self.wait_until, self.is_blocked) = (None, false);
         }
     }
 
     /// Before waiting at the lowest missing shard: leaves any other line, and gives back what should
     /// not be held meanwhile.
-    fn make_way(&mut self, txn: &mut Transaction, world: &mut World, recheck: bool) {
+    fn make_way(&mut self, txn: &mut Transaction, world: &mut World) {
         for part in &mut self.parts[self.prefix + 1..] {
-            let in_line = matches!(part.state, State::Asking { wait: Wait::InLine(_), .. });
+            let in_line = matches!(part.state, State::Asking { wait: Wait::InLine { .. }, .. });
             // Even a request that was refused may be granted, if a copy of it is still on its way.
             if in_line || (part.asked > 0 && (part.wanted || self.earlier)) {
                 world.router.stats.yields += 1;
                 part.give_back(txn, world);
             } else if self.earlier {
                 part.state = State::Missed;
-            } else if recheck && !matches!(part.state, State::Asking { .. }) {
-                part.found.clear();
-                (part.bytes, part.state) = (0, State::Idle);
             }
         }
     }
 
-    /// What the call holds while it waits at `index`.
-    fn holding(&self, index: usize) -> Holding {
-        let may_hold = |part: &Part| !part.found.is_empty() || part.state != State::Missed;
-        if self.earlier {
-            Holding::Earlier
-        } else if self.parts[index + 1..].iter().any(may_hold) {
-            Holding::OutOfOrder
-        } else if index > 0 || !self.parts[index].found.is_empty() {
-            Holding::InOrder
-        } else {
-            Holding::Nothing
-        }
+    /// How the request for the part at `index` waits.
+    fn in_line(&self, index: usize, left: Micros) -> Wait {
+        let holding = match self.parts.len() > 1 || !self.parts[index].found.is_empty() {
+            _ if self.earlier => Holding::Earlier,
+            true => Holding::SameCall,
+            false => Holding::Nothing,
+        };
+        Wait::InLine { holding, within_ms: (left / MS).try_into().unwrap_or(u32::MAX) }
     }
 
     fn ask(&mut self, txn: &mut Transaction, world: &mut World, start: &StartTs, index: usize) {
@@ -281,25 +268,22 @@ impl InOrder {
         if part.is_complete() || txn.is_releasing(part.shard) {
             return;
         }
-        let in_line = |part: &Part| matches!(part.state, State::Asking { wait: Wait::InLine(_), .. });
+        let in_line = |part: &Part| matches!(part.state, State::Asking { wait: Wait::InLine { .. }, .. });
         let identity = txn.identity();
         // Until the record is durable only the primary may queue.
         let turn = if identity.opened { index == self.prefix } else { part.shard == identity.txn.primary };
         let may_wait = turn && self.wait_until.is_some() && (in_line(part) || !self.parts.iter().any(in_line));
-        let wait = if may_wait { Wait::InLine(self.holding(index)) } else { Wait::No };
-        match part.state {
-            State::Idle => {}
-            State::Missed if may_wait => {}
-            // The search for cycles must know what the waiter holds. The same keys keep their place.
-            State::Asking { call, wait: sent, queued: true } if may_wait && sent != wait => txn.close_call(world, call),
-            State::Missed | State::Asking { .. } => return,
+        let left = self.wait_until.filter(|_| may_wait).map(|end| end.saturating_sub(world.now()));
+        let wait = left.map_or(Wait::No, |left| self.in_line(index, left));
+        if !(part.state == State::Idle || part.state == State::Missed && may_wait) {
+            return;
         }
         let yielding = index > self.prefix && !self.earlier && self.wait_until.is_some();
         let part = &mut self.parts[index];
         let keys = chunk::first(&part.keys[part.found.len()..]).to_vec();
         part.asked = part.asked.max(part.found.len() + keys.len());
         let lock = Lock { keys, wait, yielding, ..start.request(txn, part.shard) };
-        let queued = matches!(part.state, State::Asking { queued: true, .. });
-        part.state = State::Asking { call: txn.call_shard(world, part.shard, Request::Lock(lock)), wait, queued };
+        let call = txn.call_shard(world, part.shard, Request::Lock(lock));
+        part.state = State::Asking { call, wait, queued: false };
     }
 }

@@ -111,7 +111,7 @@ pub(crate) enum Running {
 
 impl Running {
     pub fn start(op: Op, txn: &mut Transaction, world: &mut World) -> Result<Running, Error> {
-        if !matches!(op, Op::Commit { .. } | Op::Rollback) || txn.phase == Phase::Detached {
+        if !matches!(op, Op::Commit { .. } | Op::Rollback | Op::GiveBack) || txn.phase == Phase::Detached {
             if let Some(verdict) = txn.verdict() {
                 return Err(ended(verdict));
             }
@@ -134,9 +134,10 @@ impl Running {
             }
             Op::Token => Running::Token(Acquire::open(txn, world)),
             Op::Commit { wait } => Running::Commit(Committing::new(txn, world, wait)),
-            Op::Detach { ttl, secret } => Running::Detach(Detaching::new(txn, world, ttl, secret)?.into()),
+            Op::Detach { ttl, secret, wait } => Running::Detach(Detaching::new(txn, world, ttl, secret, wait)?.into()),
             Op::Resume(handle) => Running::Resume(Resuming::new(txn, world, handle)?.into()),
-            Op::Rollback => Running::Ask(Ask::rollback(txn, world)),
+            Op::Rollback if let Some(turn) = txn.turn() => Running::Ask(Ask::end_hold(txn, world, turn)),
+            Op::Rollback | Op::GiveBack => Running::Ask(Ask::rollback(txn, world)),
             Op::Outcome(token) => Running::Ask(Ask::outcome(txn, world, token, !token.opened)?),
             Op::Settle(token) => Running::Ask(Ask::outcome(txn, world, token, true)?),
             Op::Raw { group, request } => Running::Ask(Ask::raw(txn, world, group, request)?),
@@ -171,31 +172,35 @@ impl Running {
                 reply.response = Response::TooOld;
             }
         }
+        if let Some(acquire) = self.acquire() {
+            return acquire.reply(txn, world, reply);
+        }
         match self {
             Running::Ask(ask) => ask.reply(reply),
             Running::Read(read) => read.reply(txn, world, reply),
             Running::Scan(merge) => merge.reply(txn, world, reply),
-            Running::Lock(acquire, _)
-            | Running::Skip(acquire)
-            | Running::Take(acquire, ..)
-            | Running::Token(acquire) => acquire.reply(txn, world, reply),
+            Running::Lock(..) | Running::Skip(_) | Running::Take(..) | Running::Token(_) => {}
             Running::Commit(commit) => commit.reply(txn, world, reply),
-            Running::Detach(detach) => detach.reply(txn, world, reply),
+            Running::Detach(detach) => detach.reply(world, reply.response),
             Running::Resume(resume) => resume.reply(txn, world, reply),
         }
     }
 
-    /// Somebody waits for what the transaction was granted on `shard`.
-    pub fn wanted(&mut self, world: &mut World, shard: GroupId) {
+    /// The lock call that is under way: the operation itself, or the stage in which it locks what it writes.
+    pub fn acquire(&mut self) -> Option<&mut Acquire> {
         match self {
-            Running::Lock(acquire, _) | Running::Take(acquire, ..) => acquire.wanted(world, shard),
-            Running::Commit(commit) => commit.wanted(world, shard),
-            _ => {}
+            Running::Lock(acquire, _)
+            | Running::Skip(acquire)
+            | Running::Take(acquire, ..)
+            | Running::Token(acquire) => Some(acquire),
+            Running::Commit(commit) => commit.locking(),
+            Running::Detach(detach) => detach.locking(),
+            Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Resume(_) => None,
         }
     }
 
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<Answer> {
-        let value = |txn: &Transaction, key: &Key| txn.known(key).cloned().flatten();
+        let value = |txn: &Transaction, key: &Key| txn.known(key).flatten();
         Ok(match self {
             Running::Ask(ask) => ask.advance(txn, world)?,
             Running::Read(read) => read.advance(txn, world)?.map(|values| {

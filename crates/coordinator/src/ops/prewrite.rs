@@ -1,7 +1,7 @@
 //! Prewrites all that does not travel in the commit request.
 //!
 //! Invariant: each chunk is waiting, on its way, or acknowledged, so a commit request is sent only
-//! when every other write is durable under its lock, or names the shards whose answers the primary must wait for.
+//! when every other write is durable under its lock.
 
 use super::by_shard;
 use crate::txn::Transaction;
@@ -13,10 +13,6 @@ use std::collections::VecDeque;
 
 /// The most that one transaction has on its way, so that a large one does not crowd out the others.
 const WINDOW_BYTES: usize = 8 * CHUNK_BYTES;
-
-/// Among more nodes than this, two leaders have little to say to each other. An answer from one to the other then costs
-/// a packet and two acknowledgements of its own, which slows every round by more than the hop that it saves.
-const FEW_NODES: usize = 16;
 
 type Chunk = (GroupId, Vec<Mutation>);
 
@@ -98,29 +94,12 @@ impl Prewrites {
         while on_its_way < WINDOW_BYTES {
             let ready = |(shard, _): &mut Chunk| !txn.is_releasing(*shard) && (opened || *shard != id.primary);
             let Some(chunk) = self.waiting.pop_front_if(ready) else { return };
-            let prewrite = Prewrite { txn: id, start_ts: txn.start_ts, writes: marked(txn, &chunk.1) };
+            let prewrite =
+                Prewrite { txn: id, terms: txn.terms(), start_ts: txn.start_ts, writes: marked(txn, &chunk.1) };
             let weight = chunk::weight(&chunk.1);
             on_its_way += weight;
             self.sent.push((txn.call_shard(world, chunk.0, Request::Prewrite(prewrite)), weight, chunk));
         }
-    }
-
-    /// Sends small prewrites so that they are answered to the primary, if all can go at once. Returns their shards.
-    /// They stay waiting, in case that fails.
-    pub fn send_for_primary(&self, txn: &mut Transaction, world: &mut World) -> Vec<GroupId> {
-        let id = txn.identity().txn;
-        let bytes: usize = self.waiting.iter().map(|(_, writes)| chunk::weight(writes)).sum();
-        let is_ready = |(shard, _): &Chunk| *shard != id.primary && !txn.is_releasing(*shard);
-        // Far less than a chunk, so each shard has only one.
-        if world.router.map.nodes.len() > FEW_NODES || bytes > CHUNK_BYTES / 8 || !self.waiting.iter().all(is_ready) {
-            return Vec::new();
-        }
-        for (shard, writes) in &self.waiting {
-            txn.identity().visit(*shard);
-            let prewrite = Prewrite { txn: id, start_ts: txn.start_ts, writes: marked(txn, writes) };
-            world.router.tell(*shard, Request::Prewrite(prewrite));
-        }
-        self.waiting.iter().map(|&(shard, _)| shard).collect()
     }
 
     fn answered(&mut self, call: u64) -> Option<Chunk> {

@@ -76,7 +76,7 @@ impl Read {
     /// Reads what the transaction sees.
     pub fn new(txn: &Transaction, world: &World, keys: Vec<Key>) -> Result<Read, Error> {
         keys.iter().try_for_each(check_key)?;
-        let values = keys.iter().map(|key| txn.known(key).cloned().flatten()).collect();
+        let values = keys.iter().map(|key| txn.known(key).flatten()).collect();
         let unknown = keys.into_iter().enumerate().filter(|(_, key)| txn.known(key).is_none());
         Ok(Read::of(world, unknown, values, Timestamp::NONE))
     }

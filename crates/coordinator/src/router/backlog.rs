@@ -20,8 +20,6 @@ const AIM: Aim =
     Aim { busy: 120 * MS, swamped: 50 * MS, span: 300 * MS, pace: 1_500 * MS, calm: 3_000 * MS, start: 0.3 };
 /// If answers stay slow for this long although few calls are left, refusing does not help.
 const HOPELESS: Micros = 10_000 * MS;
-/// Waiting that no answer bears out counts as a queue up to this. After that the node may be gone.
-const SILENCE: Micros = 2_000 * MS;
 
 /// The coordinator's unanswered calls to all nodes.
 #[derive(Clone, Copy)]
@@ -104,12 +102,6 @@ impl Backlog {
             streak.since = now;
             self.controller.make_strict(&AIM, now);
         }
-    }
-
-    /// How much longer than usual an answer may take. Asked just before a tick.
-    pub fn lag(&self) -> Micros {
-        let queued = self.is_throttling() || self.streak.as_ref().is_some_and(|streak| streak.since < self.ticked_at);
-        if queued && self.owed.count > 0 { 2 * self.took.max(self.wait.min(SILENCE)) } else { 0 }
     }
 
     pub fn is_throttling(&self) -> bool {

@@ -1,44 +1,49 @@
 //! Delivers calls to leaders.
 //!
-//! Invariant: an open call is sent again until it is answered or closed: at once when its group has a
-//! new term or a new path, and otherwise now and then. Calls go out again in the order they were made,
-//! so waiters rejoin a new leader's queues in their old order.
+//! Invariant: an open call is sent again only if its group has a new leader, its way has been left, or the leader says
+//! that it was lost. Calls go out in the order they were made, so waiters rejoin a new leader's queues in their old order.
+//!
+//! A large call first reserves room with the leader, under the same id, and waits here until it has that.
 
 mod backlog;
-mod black_hole;
-mod paths;
+mod budget;
+mod map;
 mod piggyback;
+mod replies;
+mod route;
+mod steer;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod window;
 
 use crate::{Handle, MS, Micros, Output, Stats};
-use black_hole::Echoes;
+use leasehold_proto::frames::Size;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
-pub(crate) use paths::Reading;
-use paths::{Peer, Route};
 use piggyback::Piggyback;
+pub(crate) use route::Reading;
+use route::{CHECK_PERIOD, Owed, Peer, Route, State};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use throttle::Throttle;
 
 const TICK: Micros = 50 * MS;
-const FIRST_RESEND: Micros = 500 * MS;
-const LONGEST_RESEND: Micros = 2_000 * MS;
-/// A waiter repeats itself this often, in case its grant was lost.
-const QUEUED_RESEND: Micros = 1_000 * MS;
 
-/// The id of the router's own probes and map requests, whose replies speak for themselves.
+/// The id of the router's own probes, echoes and map requests, whose replies speak for themselves.
 const OWN_ID: u64 = 1;
-/// That of a probe which follows a late call on its connection.
-const WORK_PROBE_ID: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Target {
     Leader(GroupId),
     AnyNode,
+}
+
+impl Target {
+    fn group(self) -> GroupId {
+        if let Target::Leader(group) = self { group } else { META }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,22 +57,22 @@ struct OpenCall {
     owner: Owner,
     target: Target,
     request: Request,
-    /// `None` while it waits for a path.
-    node: Option<NodeId>,
-    term: u64,
-    /// Zero until it is first sent.
+    /// The node that it was sent to. `None` while it waits to be sent.
+    way: Option<NodeId>,
     sent_at: Micros,
+    /// The last id that had been used by then.
+    sent_after: u64,
+    /// How often the request itself has been sent.
+    tries: u32,
+    /// The room that it needs to reserve, if it is large.
+    room: Option<u32>,
+    /// Only the reservation of that has been sent.
+    reserving: bool,
+    answered: bool,
+    /// It has been told that it stands in line.
+    is_queued: bool,
     /// When it was made. `None` once it has had an answer, or if its time says nothing about queues.
     owed_since: Option<Micros>,
-    repeated: bool,
-    patience: Micros,
-}
-
-impl OpenCall {
-    /// Any node could answer it, and one has not.
-    fn is_stuck(&self) -> bool {
-        self.target == Target::AnyNode && self.repeated
-    }
 }
 
 pub(crate) struct Router {
@@ -77,56 +82,66 @@ pub(crate) struct Router {
     pub stats: Stats,
     /// Transactions whose calls are not sent again.
     pub frozen: FxHashSet<Handle>,
+    seed: u64,
     calls: BTreeMap<u64, OpenCall>,
     last_id: u64,
     issued: Issued,
-    /// The shards', then the meta group's.
+    /// The shards', the meta group's, and that to any node.
     routes: Vec<Route>,
     peers: FxHashMap<NodeId, Peer>,
-    echoes: Echoes,
     piggyback: Piggyback,
     throttle: Throttle,
-    /// Moves on when the node that takes [`Target::AnyNode`] calls does not answer.
-    any_node: usize,
-    /// The nodes that it has moved on from. They come last, until all have had their turn.
-    passed_over: FxHashSet<NodeId>,
-    /// When a node was last asked for the map, for each reason.
-    map_asked_at: [Micros; 2],
-    /// When nodes outside a group were last asked about it, and how many have been.
+    /// The latest timestamps that were asked for only to test a way.
+    timestamp_checks: VecDeque<u64>,
+    /// Which node is next, of those that are asked in turn.
+    turn: usize,
+    /// Calls have lately waited long for some leader's window.
+    backed_up_until: Micros,
+    map_asked_at: Micros,
     looked_at: Micros,
-    looked: usize,
-    /// The same for suspects.
-    tried_at: Micros,
-    tried: usize,
     tick_at: Option<Micros>,
+    /// The last tick was not skipped for being late.
+    was_on_time: bool,
 }
 
 impl Router {
     pub fn new(map: Arc<ClusterMap>, seed: u64, now: Micros) -> Router {
+        // A shard's leader gives timestamps: it has a connection, and is asking the oracle anyway.
+        let groups = map.groups().chain([(seed % map.shards.len() as u64) as GroupId]);
         Router {
-            routes: map.groups().map(|group| Route::new(map.replicas(group)[0])).collect(),
-            any_node: (seed % map.shards.len() as u64) as usize,
+            routes: groups.map(|group| Route::new(map.replicas(group)[0])).collect(),
             throttle: Throttle::new(map.shards.len()),
+            turn: (seed % map.nodes.len() as u64) as usize,
             map,
             now,
             outputs: VecDeque::new(),
             stats: Stats::default(),
             frozen: FxHashSet::default(),
+            seed,
             calls: BTreeMap::new(),
             // Or every coordinator's first read would draw the same priority.
-            last_id: WORK_PROBE_ID + seed % 64,
+            last_id: OWN_ID + 1 + seed % 64,
             issued: Issued::default(),
             peers: FxHashMap::default(),
-            echoes: Echoes::default(),
             piggyback: Piggyback::default(),
-            passed_over: FxHashSet::default(),
-            map_asked_at: [0; 2],
+            timestamp_checks: VecDeque::new(),
+            backed_up_until: 0,
+            map_asked_at: 0,
             looked_at: 0,
-            looked: 0,
-            tried_at: 0,
-            tried: 0,
             tick_at: None,
+            was_on_time: true,
         }
+    }
+
+    /// Returns the oracle's highest timestamp that it has had word of.
+    pub fn hear_issued(&mut self, issued: Issued) -> Timestamp {
+        self.issued = self.issued.max(issued);
+        Timestamp::from_tick(self.issued.tick)
+    }
+
+    /// How far the oracle is known to have gone on since `at`.
+    pub fn age_of(&self, at: Timestamp) -> Micros {
+        self.issued.tick.saturating_sub(at.tick())
     }
 
     pub fn next_id(&mut self) -> u64 {
@@ -141,18 +156,48 @@ impl Router {
 
     pub fn open(&mut self, owner: Owner, target: Target, request: Request) -> u64 {
         let id = self.next_id();
-        let patience = first_patience(&request);
-        let owed_since = throttle::is_timed(target, &request).then_some(self.now);
-        let mut call =
-            OpenCall { owner, target, request, node: None, term: 0, sent_at: 0, owed_since, repeated: false, patience };
-        self.transmit(id, &mut call);
+        let bytes = match request {
+            Request::Get(_) | Request::Scan(_) => self.route_to(target).read_bytes,
+            _ => 0,
+        };
+        let room = Some(bytes.max(Size::of(&request).bytes as u32)).filter(|&bytes| bytes >= LARGE_BYTES as u32);
+        let owed_since = (room.is_none() && throttle::is_timed(target, &request)).then_some(self.now);
+        let (way, sent_at, sent_after, tries, reserving, answered, is_queued) = Default::default();
+        let mut call = OpenCall {
+            owner,
+            target,
+            request,
+            way,
+            sent_at,
+            sent_after,
+            tries,
+            room,
+            reserving,
+            answered,
+            is_queued,
+            owed_since,
+        };
+        match self.route_to(target).state {
+            State::Open => self.offer(id, &mut call),
+            State::Lost => self.search(target),
+            State::Moving { .. } => {}
+        }
         self.calls.insert(id, call);
+        self.fill_window(target);
         self.keep_ticking();
         id
     }
 
     pub fn close(&mut self, id: u64) {
-        self.calls.remove(&id);
+        let Some(OpenCall { room, way, target, .. }) = self.calls.remove(&id) else { return };
+        self.route_to(target).window.leave(id);
+        if let Some(way) = way.filter(|_| room.is_some()) {
+            self.unreserve(way, target.group(), id);
+        }
+    }
+
+    fn unreserve(&mut self, way: NodeId, group: GroupId, call: u64) {
+        self.send_through(way, Call::new(0, group, Request::Unreserve { call }));
     }
 
     /// Sends a request once, and wants no reply.
@@ -161,85 +206,88 @@ impl Router {
     }
 
     fn send_once(&mut self, call: Call) {
-        let Route { via, leader, .. } = *self.route(call.group);
-        self.send(via, Lane::Work, Call { relay: via != leader, ..call });
+        match self.route(call.group) {
+            Route { state: State::Moving { .. }, told, .. } => told.push(call),
+            &mut Route { via, .. } => self.send_through(via, call),
+        }
+    }
+
+    fn send_through(&mut self, way: NodeId, call: Call) {
+        let relay = way != self.route(call.group).leader;
+        self.send(way, Lane::Work, Call { relay, ..call });
     }
 
     pub fn has_unowned_calls(&self) -> bool {
-        !self.piggyback.is_empty() || self.calls.values().any(|call| matches!(call.owner, Owner::Until(_)))
+        !self.piggyback.is_empty()
+            || self.routes.iter().any(|route| !route.told.is_empty())
+            || self.calls.values().any(|call| matches!(call.owner, Owner::Until(_)))
     }
 
     pub fn send(&mut self, node: NodeId, lane: Lane, call: Call) {
+        let is_probe = matches!(call.request, Request::Probe | Request::Check { .. } | Request::Echo(_));
         self.stats.messages += 1;
-        self.stats.relayed += u64::from(call.relay);
-        self.stats.probes += u64::from(matches!(call.request, Request::Probe));
+        self.stats.relayed += u64::from(call.relay && !is_probe);
+        self.stats.probes += u64::from(is_probe);
         self.outputs.push_back(Output::Send { node, lane, call: Call { issued: self.issued, ..call } });
     }
 
-    fn transmit(&mut self, id: u64, call: &mut OpenCall) {
-        let (group, path) = match call.target {
-            Target::Leader(group) => (group, self.path(group)),
-            Target::AnyNode => (META, Some((self.pick_any_node(None), false))),
-        };
-        call.node = path.map(|(node, _)| node);
-        let Some((node, relay)) = path else { return };
-        call.repeated = call.sent_at != 0;
-        self.stats.resends += u64::from(call.repeated);
-        (call.sent_at, call.term) = (self.now, self.route(group).term);
-        self.pick_up(node, group);
-        self.send(node, Lane::Work, Call { relay, ..Call::new(id, group, call.request.clone()) });
+    /// Sends the call, or has it wait for the window.
+    fn offer(&mut self, id: u64, call: &mut OpenCall) {
+        let (now, window) = (self.now, &mut self.route_to(call.target).window);
+        if window.applies() {
+            call.owed_since = None;
+            window.join(now, id, if call.room.is_some() { 0 } else { Size::of(&call.request).bytes as u32 });
+        } else {
+            self.transmit(id, call, true);
+        }
     }
 
-    /// Sends again, oldest first, the calls for which `due` says so.
-    fn resend(&mut self, mut due: impl FnMut(&mut OpenCall) -> bool) {
+    fn fill_window(&mut self, target: Target) {
+        while let Route { state: State::Open, window, .. } = self.route_to(target)
+            && let Some(id) = window.next()
+        {
+            let Some(mut call) = self.calls.remove(&id) else { continue };
+            if !self.is_frozen(&call) {
+                self.transmit(id, &mut call, true);
+            }
+            self.calls.insert(id, call);
+        }
+    }
+
+    /// Sends the call by its route, or if it is large and lacks its `room`, only the reservation.
+    fn transmit(&mut self, id: u64, call: &mut OpenCall, lacks_room: bool) {
+        let (group, way) = (call.target.group(), self.route_to(call.target).via);
+        let reservation = call.room.filter(|_| lacks_room).map(|bytes| Request::Reserve { bytes });
+        (call.way, call.sent_at, call.sent_after) = (Some(way), self.now, self.last_id);
+        call.reserving = reservation.is_some();
+        call.tries += u32::from(!call.reserving);
+        self.stats.resends += u64::from(!call.reserving && call.tries > 1);
+        self.pick_up(way, group);
+        let message = Call::new(id, group, reservation.unwrap_or_else(|| call.request.clone()));
+        if call.target == Target::AnyNode {
+            self.send(way, Lane::Work, message)
+        } else {
+            self.send_through(way, message)
+        }
+    }
+
+    /// Sends all that waits for this route, oldest first.
+    fn send_waiting(&mut self, target: Target) {
+        let route = self.route_to(target);
+        let is_open = route.state == State::Open;
+        std::mem::take(&mut route.told).into_iter().for_each(|call| self.send_once(call));
         let mut calls = std::mem::take(&mut self.calls);
-        for (&id, call) in &mut calls {
-            if !matches!(call.owner, Owner::Txn(handle) if self.frozen.contains(&handle)) && due(call) {
-                self.transmit(id, call);
+        for (&id, call) in calls.iter_mut().filter(|(_, call)| is_open && call.target == target && call.way.is_none()) {
+            if !self.is_frozen(call) {
+                self.offer(id, call);
             }
         }
         self.calls = calls;
+        self.fill_window(target);
     }
 
-    /// Learns what a reply says about the cluster. Returns the transaction that it answers, and whether
-    /// the call was sent more than once.
-    pub fn reply(&mut self, from: NodeId, reply: &Reply) -> Option<(Handle, bool)> {
-        if !self.has_group(reply.group) {
-            return None;
-        }
-        self.issued = self.issued.max(reply.issued);
-        let reached_leader = self.observe(from, reply);
-        let leader = self.route(reply.group).leader;
-        let call = self.calls.get_mut(&reply.id)?;
-        let refused = matches!(reply.response, Response::NotLeader { .. });
-        let astray = match call.target {
-            Target::Leader(_) => !reached_leader,
-            Target::AnyNode => refused,
-        };
-        if astray {
-            // The next tick sends it again, unless a leader is named before that.
-            let was_latest = call.node.take_if(|node| *node == from).is_some();
-            if let (Target::Leader(group), true) = (call.target, refused && was_latest)
-                && self.route(group).via == from
-            {
-                self.lose(group);
-            }
-            return None;
-        }
-        let (owner, target, repeated) = (call.owner, call.target, call.repeated);
-        self.throttle.answered(self.now, call, reply, leader);
-        if let Response::Prewritten { .. } | Response::Decided(Verdict::Committed(_)) = reply.response {
-            self.piggyback.timed_round(self.now - call.sent_at);
-        }
-        if matches!(reply.response, Response::Queued { .. }) {
-            call.patience = QUEUED_RESEND;
-        } else {
-            self.close(reply.id);
-        }
-        if let Target::Leader(group) = target {
-            self.answered(from, group);
-        }
-        if let Owner::Txn(handle) = owner { Some((handle, repeated)) } else { None }
+    fn is_frozen(&self, call: &OpenCall) -> bool {
+        matches!(call.owner, Owner::Txn(handle) if self.frozen.contains(&handle))
     }
 
     pub fn next_tick(&self) -> Option<Micros> {
@@ -254,48 +302,42 @@ impl Router {
         let now = self.now;
         self.send_overdue_piggyback();
         let Some(due) = self.tick_at.take_if(|due| *due <= now) else { return };
-        self.calls.retain(|_, call| !matches!(call.owner, Owner::Until(end) if end <= now));
-        if now - due > TICK {
-            // This process was stalled, and replies may be waiting to be read.
-            self.peers.values_mut().for_each(|peer| peer.probed_at = None);
-        } else {
+        let given_up = self.calls.iter().filter(|(_, call)| matches!(call.owner, Owner::Until(end) if end <= now));
+        Vec::from_iter(given_up.map(|(&id, _)| id)).into_iter().for_each(|id| self.close(id));
+        // After a stall of this process, replies may be waiting to be read.
+        if now - due <= TICK || !std::mem::replace(&mut self.was_on_time, false) {
+            self.was_on_time = now - due <= TICK;
             self.watch_backlogs();
-            self.watch_work_lanes();
-            self.resend_overdue();
-            self.try_suspects();
+            self.watch_routes();
         }
-        self.watch_nodes();
-        if !self.calls.is_empty() || self.throttle.is_throttling() {
+        let is_moving = || self.routes.iter().any(|route| matches!(route.state, State::Moving { .. }));
+        if !self.calls.is_empty() || self.throttle.is_throttling() || is_moving() {
             self.keep_ticking();
         }
     }
 
-    fn resend_overdue(&mut self) {
-        let (now, lag) = (self.now, self.throttle.lag);
-        let overdue = |call: &OpenCall| call.node.is_none() || now - call.sent_at >= call.patience + lag;
-        if let Some(call) = self.calls.values().find(|call| call.target == Target::AnyNode && overdue(call)) {
-            self.change_any_node(call.node);
-        }
-        self.doubt_relays();
-        self.resend(|call| {
-            let due = overdue(call);
-            // The second node to be asked has had no part in the delay.
-            if due && call.node.is_some() && (call.repeated || call.target != Target::AnyNode) {
-                call.patience = (call.patience * 2).min(LONGEST_RESEND);
+    fn watch_routes(&mut self) {
+        let (now, mut routes) = (self.now, vec![(Owed::default(), false); self.routes.len()]);
+        let mut calls = std::mem::take(&mut self.calls);
+        for call in calls.values_mut().filter(|call| !self.is_frozen(call)) {
+            let (index, age) = (self.index(call.target), now - call.sent_at);
+            let (route, (owed, has_waiting)) = (&self.routes[index], &mut routes[index]);
+            // A call that stays open follows its coordinator to the new way, and a waiter keeps its place.
+            call.way.take_if(|way| *way != route.via && age >= CHECK_PERIOD);
+            owed.any = true;
+            if call.way.is_none() {
+                *has_waiting = true;
+            } else if call.way == Some(route.via) {
+                owed.oldest = owed.oldest.max(age);
+                owed.quiet = owed.quiet.max(if call.sent_at >= route.heard_at { age } else { 0 });
             }
-            due
-        });
-    }
-}
-
-/// A bulky request takes long to answer, and costs much to repeat.
-fn first_patience(request: &Request) -> Micros {
-    let weight = match request {
-        Request::Lock(Lock { keys, .. }) => crate::chunk::weight(keys),
-        Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. }) => {
-            crate::chunk::weight(writes)
         }
-        _ => 0,
-    };
-    if weight > limits::CHUNK_BYTES / 4 { LONGEST_RESEND } else { FIRST_RESEND }
+        self.calls = calls;
+        for (target, (owed, has_waiting)) in self.targets().zip(routes) {
+            if has_waiting {
+                self.send_waiting(target);
+            }
+            self.watch(target, owed);
+        }
+    }
 }

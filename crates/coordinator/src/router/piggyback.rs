@@ -85,11 +85,11 @@ impl Router {
         }
     }
 
-    /// Whether calls go straight to the group's leader, are frequent, and are answered promptly.
+    /// Whether a heartbeat should take the calls' way: they are answered promptly, and are frequent or go through a follower.
     pub fn flows(&mut self, group: GroupId) -> bool {
-        let Route { via, leader, work_heard_at, work_probed_at, .. } = *self.route(group);
-        let answered = self.now - work_heard_at < FLOWING && work_probed_at.is_none() && self.throttle.lag == 0;
-        via == leader && answered && self.gap(group) < LONGEST_HOLD
+        let Route { via, leader, heard_at, doubted, round_trip, .. } = *self.route(group);
+        let answered = self.now - heard_at < FLOWING && doubted.is_none() && round_trip < FLOWING;
+        answered && (via != leader || self.gap(group) < LONGEST_HOLD)
     }
 
     /// Sends `call` once, with the next one on its connection.

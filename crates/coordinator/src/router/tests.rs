@@ -2,71 +2,366 @@ use super::*;
 
 const SHARD: GroupId = 0;
 
-/// A router for one shard on three nodes, with `calls` open calls to it.
-fn router(calls: usize) -> Router {
-    let nodes = (1..=3).map(|node| (format!("n{node}:1"), String::new())).collect();
-    let mut router = Router::new(Arc::new(ClusterMap::new(1, nodes, 1, 3, 60_000).unwrap()), 0, 10_000 * MS);
-    for _ in 0..calls {
-        router.open(Owner::Txn(Handle(1)), Target::Leader(SHARD), Request::Probe);
-    }
-    router
+/// A router for one shard on three nodes, of which the first leads, and a model of them that answers in a millisecond.
+struct Rig {
+    router: Router,
+    leader: NodeId,
+    term: u64,
+    followers: [(NodeId, u8); 2],
+    window: Option<u32>,
+    epoch: u64,
+    /// Nodes that answer nothing, and followers that answer for themselves but pass nothing on.
+    silent: Vec<NodeId>,
+    deaf_relays: Vec<NodeId>,
+    /// The ways that lose large packets, and since when each has been jammed by one.
+    black_holes: Vec<NodeId>,
+    jammed: BTreeMap<NodeId, Micros>,
+    /// The leader takes calls, and keeps them here unanswered.
+    parked: Option<Vec<u64>>,
+    /// Overrides what a node says.
+    says: fn(NodeId, &Request) -> Option<Option<Response>>,
+    /// All that has been sent, but for the router's own questions.
+    sent: Vec<(NodeId, Request)>,
+    answered_by: NodeId,
 }
 
-/// Lets time pass, while every node answers every call within a millisecond, or never.
-fn run(router: &mut Router, millis: u64, answer: impl Fn(NodeId) -> Option<Response>) {
-    for _ in 0..millis {
-        router.now += MS;
-        for output in std::mem::take(&mut router.outputs) {
-            let Output::Send { node, call, .. } = output else { unreachable!() };
-            if let Some(response) = answer(node) {
-                router.heard(node);
-                router.reply(
-                    node,
-                    &Reply { id: call.id, group: call.group, term: 2, clock: 0, issued: Issued::default(), response },
-                );
-            }
+fn get(bytes: usize) -> Request {
+    Request::Get(Get { at: Timestamp::NONE, keys: vec![vec![1; bytes].into()] })
+}
+
+fn router(nodes: u64, shards: u32) -> Router {
+    let nodes = (1..=nodes).map(|node| (format!("n{node}:1"), String::new())).collect();
+    Router::new(Arc::new(ClusterMap::new(1, nodes, shards, 3, 60_000).unwrap()), 0, 10_000 * MS)
+}
+
+impl Rig {
+    fn new(router: Router) -> Rig {
+        let (followers, silent, deaf_relays, black_holes, jammed, parked, sent, answered_by) = Default::default();
+        let (leader, term, epoch, says) = (1, 2, 1, |_, _: &_| None);
+        Rig {
+            router,
+            leader,
+            term,
+            followers,
+            window: None,
+            epoch,
+            silent,
+            deaf_relays,
+            black_holes,
+            jammed,
+            parked,
+            says,
+            sent,
+            answered_by,
         }
-        router.tick();
-        assert!(router.outputs.len() < 100, "a storm");
+    }
+
+    fn with_calls(calls: usize) -> Rig {
+        let mut rig = Rig::new(router(3, 1));
+        (0..calls).for_each(|_| _ = rig.open(get(1)));
+        rig
+    }
+
+    fn open(&mut self, request: Request) -> u64 {
+        let target = if request == Request::Timestamp { Target::AnyNode } else { Target::Leader(SHARD) };
+        self.router.open(Owner::Txn(Handle(1)), target, request)
+    }
+
+    fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.router.now += MS;
+            let now = self.router.now;
+            for (node, _) in Vec::from_iter(self.jammed.extract_if(.., |_, since| now - *since >= 2_000 * MS)) {
+                self.router.disconnected(node, Lane::Work);
+            }
+            for output in std::mem::take(&mut self.router.outputs) {
+                let Output::Send { node, call, .. } = output else { unreachable!() };
+                self.deliver(node, call);
+            }
+            self.router.tick();
+            assert!(self.router.outputs.len() < 100, "a storm");
+        }
+    }
+
+    fn deliver(&mut self, node: NodeId, Call { id, group, relay, request, .. }: Call) {
+        if !matches!(request, Request::Probe | Request::Check { .. } | Request::Echo(_)) {
+            self.sent.push((node, request.clone()));
+        }
+        if self.black_holes.contains(&node) && Size::of(&request).bytes > 1_000 {
+            self.jammed.entry(node).or_insert(self.router.now);
+        }
+        let (leader, epoch) = (Some(self.leader), self.epoch);
+        let reaches = !self.silent.contains(&self.leader) && !self.deaf_relays.contains(&node);
+        let mut ways = None;
+        let response = match ((self.says)(node, &request), request) {
+            _ if self.silent.contains(&node) || self.jammed.contains_key(&node) => None,
+            (Some(said), _) => said,
+            (_, Request::Probe) => Some(Response::Leader { leader, epoch }),
+            (_, Request::Echo(bytes)) => Some(Response::Echo(bytes)),
+            (_, Request::Timestamp) => Some(Response::Timestamp(Timestamp(1))),
+            _ if node != self.leader && !relay => Some(Response::NotLeader { leader, epoch }),
+            _ if !reaches => None,
+            (_, request) => {
+                ways = Some(Ways { leader: self.leader, followers: self.followers, window: self.window });
+                match (request, &mut self.parked) {
+                    (Request::Check { mut calls }, parked) => {
+                        calls.retain(|id| !parked.iter().flatten().any(|other| other == id));
+                        Some(Response::Missing { calls, in_line: Vec::new(), epoch })
+                    }
+                    (_, Some(parked)) => return parked.push(id),
+                    (Request::Reserve { .. }, _) => Some(Response::Reserved),
+                    _ => Some(Response::Done),
+                }
+            }
+        };
+        let Some(response) = response.filter(|_| id != 0) else { return };
+        self.router.heard(node);
+        let reply = Reply { id, group, term: self.term, clock: 1, issued: Issued::default(), ways, response };
+        if self.router.reply(node, &reply).is_some() {
+            self.answered_by = node;
+        }
+    }
+
+    fn nodes_sent_to(&self) -> Vec<NodeId> {
+        self.sent.iter().map(|&(node, _)| node).collect()
+    }
+
+    /// Makes a small and a large call each 100 ms, but in the last second. Gives the longest time that one took.
+    fn flow(&mut self, millis: u64) -> Micros {
+        let (mut opened, mut longest) = (Vec::new(), 0);
+        for ms in 0..millis {
+            for bytes in [1, 2_000].into_iter().filter(|_| ms % 100 == 0 && ms + 1_000 < millis) {
+                opened.push((self.open(get(bytes)), self.router.now));
+            }
+            self.run(1);
+            opened.retain(|(id, _)| self.router.calls.contains_key(id));
+            longest = opened.iter().map(|(_, at)| self.router.now - at).fold(longest, Ord::max);
+        }
+        longest
     }
 }
 
 #[test]
 fn a_leader_that_does_not_serve_yet_causes_no_storm() {
-    let mut router = router(5);
-    run(&mut router, 1_000, |_| Some(Response::Leader { leader: Some(1), epoch: 1 }));
-    assert!((50..200).contains(&router.stats.messages), "{:?}", router.stats);
+    let mut rig = Rig::with_calls(5);
+    rig.says = |_, _| Some(Some(Response::NotLeader { leader: Some(1), epoch: 1 }));
+    rig.run(1_000);
+    assert!((10..40).contains(&rig.router.stats.messages), "{:?}", rig.router.stats);
 }
 
 #[test]
 fn nodes_that_name_each_other_cause_no_storm() {
-    let mut router = router(5);
-    run(&mut router, 1_000, |node| Some(Response::NotLeader { leader: Some(node % 3 + 1), epoch: 1 }));
-    assert!((50..400).contains(&router.stats.messages), "{:?}", router.stats);
+    let mut rig = Rig::with_calls(5);
+    rig.says = |node, _| Some(Some(Response::NotLeader { leader: Some(node % 3 + 1), epoch: 1 }));
+    rig.run(1_000);
+    assert!((10..40).contains(&rig.router.stats.messages), "{:?}", rig.router.stats);
 }
 
 #[test]
-fn a_stalled_cluster_is_asked_less_and_less() {
-    let mut router = router(1);
-    run(&mut router, 3_000, |_| None);
-    assert!((10..35).contains(&router.stats.messages), "{:?}", router.stats);
+fn a_stalled_cluster_gets_no_repeat_and_five_questions_a_second() {
+    let mut rig = Rig::with_calls(1);
+    rig.silent = vec![1, 2, 3];
+    rig.run(3_000);
+    assert!((10..=26).contains(&rig.router.stats.messages) && rig.sent.len() == 1, "{:?}", rig.router.stats);
 }
 
 #[test]
-fn a_silent_leader_is_bypassed_within_a_third_of_a_second() {
-    let mut router = router(1);
-    run(&mut router, 330, |node| (node != 1).then_some(Response::Leader { leader: Some(1), epoch: 1 }));
-    assert!(router.stats.relayed > 0);
+fn a_leader_that_stands_still_is_waited_for_until_a_follower_names_its_successor() {
+    let mut rig = Rig::with_calls(1);
+    rig.silent = vec![1];
+    rig.run(2_000);
+    (rig.leader, rig.term) = (2, 3);
+    rig.router.hint(3, SHARD, 3, Some(2));
+    rig.run(1);
+    assert_eq!((rig.nodes_sent_to(), rig.answered_by), (vec![1, 2], 2));
+}
+
+#[test]
+fn a_silent_way_to_the_leader_is_bypassed_within_a_third_of_a_second() {
+    let mut rig = Rig::with_calls(1);
+    rig.says = |node, _| (node == 1).then_some(None);
+    rig.run(330);
+    assert!(rig.router.stats.relayed > 0 && rig.router.calls.is_empty());
+}
+
+#[test]
+fn a_call_that_the_leader_has_is_not_repeated_and_one_that_it_lacks_is() {
+    let mut rig = Rig::with_calls(3);
+    rig.parked = Some(Vec::new());
+    rig.run(5_000);
+    assert!(rig.sent.len() == 3 && rig.router.stats.probes <= 13, "{:?}", rig.router.stats);
+    rig.parked.as_mut().unwrap().pop();
+    rig.run(2_000);
+    assert_eq!(rig.sent.len(), 4);
+}
+
+#[test]
+fn a_relay_that_delivers_nothing_is_changed_within_a_second_and_one_that_has_a_waiter_is_kept() {
+    let mut rig = Rig::with_calls(1);
+    rig.says = |node, _| (node == 1).then_some(None);
+    rig.parked = Some(Vec::new());
+    rig.run(3_000);
+    assert_eq!(rig.nodes_sent_to(), [1, 2]);
+    rig.deaf_relays = vec![2];
+    rig.run(1_000);
+    assert_eq!(rig.nodes_sent_to(), [1, 2, 3]);
+    rig.deaf_relays = vec![2, 3];
+    rig.run(10_000);
+    assert_eq!(rig.sent.len(), 3, "a storm");
+}
+
+#[test]
+fn a_relay_that_has_lost_its_replica_is_given_up() {
+    let mut rig = Rig::with_calls(1);
+    rig.says = |node, _| (node == 1).then_some(None);
+    rig.parked = Some(Vec::new());
+    rig.run(1_000);
+    rig.router.hint(2, SHARD, 0, Some(1));
+    rig.deaf_relays = vec![2];
+    rig.run(150);
+    assert_eq!(rig.nodes_sent_to(), [1, 2, 3]);
+}
+
+#[test]
+fn a_coordinator_goes_where_the_leader_sends_it_and_no_call_overtakes_another() {
+    let mut rig = Rig::with_calls(1);
+    rig.followers = [(3, LOTS), (2, 0)];
+    rig.run(1);
+    rig.router.tell(SHARD, Request::Activity);
+    rig.open(get(2));
+    let waiting = Vec::from_iter(&rig.router.outputs);
+    assert!(matches!(waiting[..], [Output::Send { node: 1, call: Call { request: Request::Check { .. }, .. }, .. }]));
+    rig.run(2);
+    assert_eq!(rig.sent, [(1, get(1)), (3, Request::Activity), (3, get(2))]);
+    rig.followers = Default::default();
+    assert!(rig.flow(2_000) < 10 * MS && rig.answered_by == 1 && rig.router.stats.resends == 0);
+}
+
+#[test]
+fn a_coordinator_stays_with_its_follower_through_an_election_and_needs_no_search() {
+    let mut rig = Rig::with_calls(0);
+    rig.followers = [(3, LOTS), (2, 0)];
+    rig.flow(2_000);
+    (rig.silent, rig.sent) = (vec![1], Vec::new());
+    rig.open(get(1));
+    rig.run(50);
+    let probes = rig.router.stats.probes;
+    (rig.leader, rig.term) = (2, 3);
+    rig.router.hint(3, SHARD, 3, Some(2));
+    rig.run(1);
+    assert_eq!((rig.nodes_sent_to(), rig.router.calls.len(), rig.router.stats.probes), (vec![3, 3], 0, probes));
+}
+
+#[test]
+fn a_follower_that_the_coordinator_cannot_reach_costs_it_one_delay() {
+    let mut rig = Rig::with_calls(0);
+    (rig.followers, rig.silent) = ([(3, LOTS), (2, 0)], vec![3]);
+    assert!(rig.flow(2_000) < 400 * MS);
+    assert!(rig.flow(10_000) < 10 * MS && rig.answered_by == 1);
+}
+
+#[test]
+fn a_coordinator_that_is_cut_from_its_follower_and_the_leader_is_delayed_once_even_after_a_slow_call() {
+    let mut rig = Rig::with_calls(0);
+    rig.followers = [(3, LOTS), (2, 0)];
+    rig.flow(2_000);
+    rig.open(get(1));
+    rig.router.now += 4_000 * MS;
+    rig.run(1);
+    rig.says = |node, _| (node != 2).then_some(None);
+    assert!(rig.flow(1_500) < 600 * MS && rig.answered_by == 2);
+    let repeats = rig.router.stats.resends;
+    assert!(rig.flow(5_000) < 10 * MS && rig.router.stats.resends == repeats);
+    assert!(rig.sent.iter().skip(1).filter(|(node, _)| *node == 1).count() <= 1);
+}
+
+#[test]
+fn calls_past_the_window_wait_here_in_order_and_new_transactions_are_refused_while_they_wait_long() {
+    let mut rig = Rig::with_calls(1);
+    rig.window = Some(2 * CALL_BYTES + 100);
+    rig.run(1);
+    (1..=1_000).for_each(|bytes| _ = rig.open(get(bytes % 40)));
+    rig.run(100);
+    assert!(rig.sent.len() == 201 && rig.router.shed(SHARD) == shed::Shed::NONE);
+    rig.run(250);
+    assert_eq!(rig.router.shed(SHARD), shed::Shed::ALL);
+    rig.window = None;
+    let Some(Output::Send { node, call, .. }) = rig.router.outputs.pop_front() else { unreachable!() };
+    rig.deliver(node, call);
+    assert!(rig.router.outputs.len() == 299 && rig.router.shed(SHARD) == shed::Shed::NONE);
+    assert!(rig.sent[1..].iter().zip(1..).all(|((_, request), bytes)| *request == get(bytes % 40)));
+}
+
+#[test]
+fn a_large_call_waits_for_room_and_gives_it_back() {
+    let mut rig = Rig::with_calls(0);
+    let call = rig.open(get(LARGE_BYTES));
+    rig.run(3);
+    let sent = Vec::from_iter(rig.sent.into_iter().map(|(_, request)| request));
+    assert!(matches!(sent[0], Request::Reserve { .. }));
+    assert_eq!(sent[1..], [get(LARGE_BYTES), Request::Unreserve { call }]);
+}
+
+#[test]
+fn a_way_that_loses_only_large_packets_is_left_within_a_second_and_taken_again_once_it_works() {
+    let mut rig = Rig::with_calls(0);
+    rig.black_holes = vec![1];
+    assert!(rig.flow(3_000) < 1_000 * MS && rig.answered_by != 1);
+    assert!(rig.flow(20_000) < 10 * MS && rig.answered_by != 1);
+    (rig.black_holes, rig.jammed) = Default::default();
+    rig.flow(3_000);
+    assert_eq!(rig.answered_by, 1);
+}
+
+#[test]
+fn a_relay_that_loses_large_packets_too_is_left_as_well() {
+    for holes in [[1, 2], [1, 3]] {
+        let mut rig = Rig::with_calls(0);
+        rig.black_holes = holes.into();
+        assert!(rig.flow(10_000) < 1_500 * MS && !holes.contains(&rig.answered_by));
+    }
+}
+
+#[test]
+fn with_no_better_way_there_is_no_storm() {
+    let mut rig = Rig::with_calls(0);
+    rig.black_holes = vec![1, 2, 3];
+    rig.flow(5_000);
+    assert!(rig.router.stats.messages < 700, "{:?}", rig.router.stats);
+}
+
+#[test]
+fn a_timestamp_comes_within_a_second_from_whichever_of_seven_nodes_can_give_one() {
+    for able in 1..=7 {
+        let mut rig = Rig::new(router(7, 2));
+        rig.silent = (1..=7).filter(|&node| node != able).collect();
+        (2..=3).for_each(|node| rig.router.disconnected(node, Lane::Work));
+        rig.open(Request::Timestamp);
+        rig.run(1_000);
+        assert_eq!(rig.answered_by, able);
+    }
+}
+
+#[test]
+fn a_long_search_asks_other_nodes_and_takes_the_map_from_one_that_has_a_newer() {
+    let mut rig = Rig::new(router(4, 1));
+    rig.silent = rig.router.map.replicas(SHARD).into();
+    rig.open(get(1));
+    rig.run(3_000);
+    rig.epoch = 2;
+    rig.run(700);
+    assert!(rig.sent.contains(&(4, Request::Map)));
 }
 
 /// Prewrites at this pace that take this long, and then a verdict. Gives the router, with what that sent.
 fn told_after_prewrites(pace: Micros, took: Micros) -> Router {
-    let mut router = router(0);
+    let mut router = router(3, 1);
     for _ in 0..60 {
         let id = router.open(Owner::Txn(Handle(1)), Target::Leader(SHARD), Request::Probe);
         router.now += took;
         let response = Response::Prewritten { min_commit: Timestamp::NONE };
-        router.reply(1, &Reply { id, group: SHARD, term: 0, clock: 0, issued: Issued::default(), response });
+        router
+            .reply(1, &Reply { id, group: SHARD, term: 0, clock: 0, issued: Issued::default(), ways: None, response });
         router.now += pace - took;
         router.tick();
     }
@@ -102,219 +397,6 @@ fn a_verdict_waits_only_on_a_slow_network_or_a_busy_connection_until_a_call_a_wa
         release(&mut router);
         assert!(verdict_is_first(&router) && !router.has_unowned_calls());
     }
-}
-
-/// The nodes that are sent `request` in this time, while only node 1 answers, and only probes.
-fn asked_for(router: &mut Router, millis: u64, request: &Request, epoch: u64) -> Vec<NodeId> {
-    let mut asked = Vec::new();
-    for _ in 0..millis {
-        router.now += MS;
-        for output in std::mem::take(&mut router.outputs) {
-            let Output::Send { node, call, .. } = output else { unreachable!() };
-            asked.extend((call.request == *request).then_some(node));
-            if (node, call.request) == (1, Request::Probe) {
-                let response = Response::Leader { leader: None, epoch };
-                router.heard(node);
-                router.reply(
-                    node,
-                    &Reply { id: call.id, group: call.group, term: 0, clock: 0, issued: Issued::default(), response },
-                );
-            }
-        }
-        router.tick();
-    }
-    asked
-}
-
-#[test]
-fn suspects_are_asked_in_turn_however_many_shards_one_of_them_led() {
-    let nodes = (1..=3).map(|node| (format!("n{node}:1"), String::new())).collect();
-    let mut router = Router::new(Arc::new(ClusterMap::new(1, nodes, 12, 3, 60_000).unwrap()), 0, 10_000 * MS);
-    (0..12).for_each(|shard| router.hint(2, shard, 1, Some(2)));
-    (1..=3).for_each(|node| router.suspect(node));
-    router.open(Owner::Txn(Handle(1)), Target::AnyNode, Request::Timestamp);
-    assert!(asked_for(&mut router, 700, &Request::Timestamp, 1).contains(&1));
-}
-
-/// Node 1 is cut from its peers. Earlier cuts have left the others suspect, and all four connections to them dead.
-#[test]
-fn a_timestamp_comes_within_a_second_when_only_suspects_can_give_one() {
-    let mut router = router(0);
-    let mut dead = vec![(2, Lane::Work), (2, Lane::Pulse), (3, Lane::Work), (3, Lane::Pulse)];
-    (2..=3).for_each(|node| router.suspect(node));
-    router.open(Owner::Txn(Handle(1)), Target::AnyNode, Request::Timestamp);
-    for _ in 0..1_000 {
-        router.now += MS;
-        for output in std::mem::take(&mut router.outputs) {
-            let Output::Send { node, lane, call } = output else { unreachable!() };
-            let response = match call.request {
-                _ if dead.extract_if(.., |link| *link == (node, lane)).count() > 0 => {
-                    router.suspect(node);
-                    continue;
-                }
-                Request::Timestamp if node == 1 => continue,
-                Request::Timestamp => Response::Timestamp(Timestamp(1)),
-                _ => Response::Leader { leader: None, epoch: 1 },
-            };
-            router.heard(node);
-            router.reply(
-                node,
-                &Reply { id: call.id, group: call.group, term: 0, clock: 0, issued: Issued::default(), response },
-            );
-        }
-        router.tick();
-    }
-    assert!(router.calls.is_empty());
-}
-
-#[test]
-fn a_node_that_gives_no_timestamp_is_not_asked_again_before_the_others() {
-    let nodes = (1..=4).map(|node| (format!("n{node}:1"), String::new())).collect();
-    let mut router = Router::new(Arc::new(ClusterMap::new(1, nodes, 2, 3, 60_000).unwrap()), 0, 10_000 * MS);
-    router.open(Owner::Txn(Handle(1)), Target::AnyNode, Request::Timestamp);
-    let mut asked = asked_for(&mut router, 1_500, &Request::Timestamp, 1);
-    asked.truncate(4);
-    asked.sort_unstable();
-    assert_eq!(asked, [1, 2, 3, 4]);
-}
-
-#[test]
-fn a_long_search_does_not_keep_the_map_from_being_asked_of_a_node_that_has_a_newer_one() {
-    let mut router = router(1);
-    (2..=3).for_each(|node| router.suspect(node));
-    router.lose(SHARD);
-    asked_for(&mut router, 3_000, &Request::Map, 1);
-    assert!(asked_for(&mut router, 500, &Request::Map, 2).contains(&1));
-}
-
-#[test]
-fn a_relay_that_has_lost_its_replica_is_given_up() {
-    let mut router = router(1);
-    router.suspect(1);
-    router.hint(2, SHARD, 2, Some(1));
-    assert_eq!(router.path(SHARD), Some((2, true)));
-    router.hint(2, SHARD, 0, Some(1));
-    router.hint(3, SHARD, 2, Some(1));
-    assert_eq!(router.path(SHARD), Some((3, true)));
-}
-
-/// The relays that are given a call in this time. The leader is silent, and both followers answer probes.
-fn relays_used(millis: u64, relayed_answer: Option<Response>) -> Vec<NodeId> {
-    let mut router = router(1);
-    let mut relays = Vec::new();
-    for _ in 0..millis {
-        router.now += MS;
-        for output in std::mem::take(&mut router.outputs) {
-            let Output::Send { node, call, .. } = output else { unreachable!() };
-            relays.extend(call.relay.then_some(node));
-            let names_leader = Some(Response::Leader { leader: Some(1), epoch: 1 });
-            let answer = if call.relay { relayed_answer.clone() } else { names_leader };
-            if let Some(response) = answer.filter(|_| node != 1) {
-                router.heard(node);
-                router.reply(
-                    node,
-                    &Reply { id: call.id, group: call.group, term: 2, clock: 0, issued: Issued::default(), response },
-                );
-            }
-        }
-        router.tick();
-    }
-    relays
-}
-
-#[test]
-fn a_relay_that_answers_probes_but_delivers_nothing_is_changed_within_a_second() {
-    assert_eq!(relays_used(1_050, None).last(), Some(&3));
-    assert!(relays_used(10_000, None).len() < 25, "a storm");
-}
-
-#[test]
-fn a_relay_through_which_a_waiter_is_answered_is_kept() {
-    assert_eq!(relays_used(3_000, Some(Response::Queued { start_ts: Timestamp::NONE })), [2, 2, 2]);
-}
-
-#[test]
-fn the_node_that_gave_no_timestamp_is_passed_over_even_if_its_route_has_changed() {
-    let mut router = router(0);
-    router.open(Owner::Txn(Handle(1)), Target::AnyNode, Request::Timestamp);
-    router.hint(2, SHARD, 2, Some(2));
-    router.hint(1, META, 2, Some(1));
-    assert_eq!(asked_for(&mut router, 600, &Request::Timestamp, 1), [1, 2]);
-}
-
-#[test]
-fn a_third_node_is_asked_for_a_timestamp_as_soon_as_the_second() {
-    let mut router = router(0);
-    router.open(Owner::Txn(Handle(1)), Target::AnyNode, Request::Timestamp);
-    assert_eq!(asked_for(&mut router, 1_100, &Request::Timestamp, 1), [1, 2, 3]);
-}
-
-/// Runs a call of a large and a small transaction each 100 ms, while the ways to the nodes in `holes` lose large packets.
-/// Gives the longest time that a small one and a large one took, and the node that answered last.
-fn through_black_holes(router: &mut Router, millis: u64, holes: &[NodeId]) -> ([Micros; 2], NodeId) {
-    let (mut jammed, mut opened, mut longest, mut last) = (BTreeMap::new(), BTreeMap::new(), [0; 2], 0);
-    for ms in 0..millis {
-        router.now += MS;
-        for large in [false, true].into_iter().filter(|_| ms % 100 == 0 && ms + 1_000 < millis) {
-            let get = Get { at: Timestamp::NONE, keys: vec![vec![1; if large { 2_000 } else { 1 }].into()] };
-            let id = router.open(Owner::Txn(Handle(1)), Target::Leader(SHARD), Request::Get(get));
-            opened.insert(id, (usize::from(large), router.now));
-        }
-        for ((node, lane), _) in jammed.extract_if(.., |_, since| router.now - *since >= 2_000 * MS).collect::<Vec<_>>()
-        {
-            if lane != Lane::Bulk {
-                router.suspect(node);
-            }
-        }
-        for output in std::mem::take(&mut router.outputs) {
-            let Output::Send { node, lane, call } = output else { unreachable!() };
-            if holes.contains(&node) && postcard::to_stdvec(&call).unwrap().len() > 1_000 {
-                jammed.entry((node, lane)).or_insert(router.now);
-            }
-            let response = match call.request {
-                _ if jammed.contains_key(&(node, lane)) => continue,
-                Request::Echo(bytes) => Response::Echo(bytes),
-                Request::Get(_) if node == 1 || call.relay => Response::Done,
-                _ => Response::Leader { leader: Some(1), epoch: 1 },
-            };
-            router.heard(node);
-            let reply =
-                Reply { id: call.id, group: call.group, term: 2, clock: 0, issued: Issued::default(), response };
-            if router.reply(node, &reply).is_some() {
-                opened.remove(&call.id);
-                last = node;
-            }
-        }
-        router.tick();
-        opened.values().for_each(|&(kind, at)| longest[kind] = longest[kind].max(router.now - at));
-    }
-    (longest, last)
-}
-
-#[test]
-fn a_way_that_loses_only_large_packets_is_left_within_a_second_and_taken_again_once_it_works() {
-    let mut router = router(0);
-    let (longest, via) = through_black_holes(&mut router, 3_000, &[1]);
-    assert!(longest.iter().all(|&took| took < 1_000 * MS) && via != 1, "{longest:?} through {via}");
-    let (longest, via) = through_black_holes(&mut router, 20_000, &[1]);
-    assert!(longest.iter().all(|&took| took < 10 * MS) && via != 1, "{longest:?} through {via}");
-    assert_eq!(through_black_holes(&mut router, 3_000, &[]).1, 1);
-}
-
-#[test]
-fn a_relay_that_loses_large_packets_too_is_left_as_well() {
-    for holes in [[1, 2], [1, 3]] {
-        let mut router = router(0);
-        let (longest, via) = through_black_holes(&mut router, 10_000, &holes);
-        assert!(longest.iter().all(|&took| took < 1_500 * MS) && !holes.contains(&via), "{longest:?} through {via}");
-    }
-}
-
-#[test]
-fn with_no_better_way_there_is_no_storm() {
-    let mut router = router(0);
-    through_black_holes(&mut router, 5_000, &[1, 2, 3]);
-    assert!(router.stats.messages < 700, "{:?}", router.stats);
 }
 
 #[test]

@@ -7,7 +7,7 @@
 //! refusal shows that all lower priorities would be refused too. That knowledge fades, so a few are always sent to find out.
 
 use super::backlog::{Backlog, SLOW, Unanswered};
-use super::{FIRST_RESEND, OpenCall, Router, Target, first_patience};
+use super::{OpenCall, Router, Target};
 use crate::{MS, Micros};
 use leasehold_proto::shed::{Priority, Shed};
 use leasehold_proto::*;
@@ -30,8 +30,6 @@ pub(super) struct Throttle {
     all_clear_at: Micros,
     /// Only of the nodes whose calls are slow, or have lately been.
     backlogs: FxHashMap<NodeId, Backlog>,
-    /// How much longer than usual answers take because of queues. Copies and probes sent sooner would lengthen those.
-    pub lag: Micros,
     /// The current period, and its answers so far.
     period: (Micros, usize),
     /// The most answers of a period, which fades by half in about five seconds of work.
@@ -44,7 +42,7 @@ pub(super) fn is_timed(target: Target, request: &Request) -> bool {
         request,
         Request::Lock(_) | Request::Prewrite(_) | Request::Commit(_) | Request::Get(_) | Request::Scan(_)
     );
-    work && matches!(target, Target::Leader(_)) && first_patience(request) == FIRST_RESEND
+    work && matches!(target, Target::Leader(_))
 }
 
 impl Throttle {
@@ -53,7 +51,6 @@ impl Throttle {
             clear_at: vec![0; shards],
             all_clear_at: 0,
             backlogs: FxHashMap::default(),
-            lag: 0,
             period: (0, 0),
             best_pace: 0,
         }
@@ -101,17 +98,19 @@ impl Throttle {
 
 impl Router {
     pub fn admits_all(&self) -> bool {
-        self.now >= self.throttle.all_clear_at && self.throttle.backlogs.is_empty()
+        self.now >= self.throttle.all_clear_at.max(self.backed_up_until) && self.throttle.backlogs.is_empty()
     }
 
     /// The share of the new transactions for this shard that should not be sent.
     pub fn shed(&self, shard: GroupId) -> Shed {
+        if self.routes[shard as usize].window.is_backed_up(self.now) {
+            return Shed::ALL;
+        }
         let backlog = self.throttle.backlogs.get(&self.routes[shard as usize].leader);
         Shed::of(self.throttle.learnt(self.now, shard)).max(backlog.map_or(Shed::NONE, Backlog::shed))
     }
 
     pub(super) fn watch_backlogs(&mut self) {
-        self.throttle.lag = 0;
         if self.throttle.backlogs.is_empty() {
             return;
         }
@@ -129,8 +128,6 @@ impl Router {
         }
         let swamped = calls > SWAMPED_PERIODS * self.throttle.best_pace;
         let unanswered = Unanswered { calls, crowded: waiting.len() == CROWD, swamped };
-        self.throttle.lag =
-            self.throttle.backlogs.values().filter(|_| unanswered.crowded).map(Backlog::lag).max().unwrap_or(0);
         self.throttle.backlogs.retain(|_, backlog| backlog.tick(now, unanswered));
     }
 }

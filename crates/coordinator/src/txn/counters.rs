@@ -39,14 +39,18 @@ impl Transaction {
         }
     }
 
-    /// What the row's shard must have reserved in all before `amount` is taken, unless it need not be asked.
-    pub fn to_reserve(&self, key: &Key, amount: i64) -> Result<Option<u64>, Error> {
+    /// The share that the row's shard must grant before `amount` is taken, unless it need not be asked.
+    pub fn to_reserve(&self, key: &Key, amount: i64) -> Result<Option<Expect>, Error> {
         match self.sum(key, -amount)? {
             Sum::Value(value) if value < 0 && amount > 0 => Err(Error::Insufficient { key: key.clone() }),
             Sum::Value(_) => Ok(None),
+            // Its own credit covers the take, unless the row is below zero. With a reservation it is not.
+            Sum::Delta(left @ 0..) if amount > 0 => {
+                Ok((self.reserved(key) <= Some(0)).then_some(Expect::Overdraft(left.unsigned_abs())))
+            }
             Sum::Delta(delta) => {
-                let needed = if amount > 0 { delta.min(0).unsigned_abs() } else { 0 };
-                Ok(Some(needed).filter(|_| self.reserved(key) < Some(needed)))
+                let needed = if amount > 0 { delta.unsigned_abs() } else { 0 };
+                Ok((self.reserved(key) < Some(needed)).then_some(Expect::Share(needed)))
             }
         }
     }
@@ -54,8 +58,8 @@ impl Transaction {
     /// Once the shard has reserved what [`Transaction::to_reserve`] asked for.
     pub fn take(&mut self, key: Key, amount: i64) -> Result<(), Error> {
         let before = self.counters.get(&key).copied();
-        if let Some(reserved) = self.to_reserve(&key, amount)? {
-            self.counters.entry(key.clone()).or_default().reserved = Some(reserved);
+        if let Some(share) = self.to_reserve(&key, amount)? {
+            self.counters.entry(key.clone()).or_default().reserved = share.share();
         }
         self.add(key.clone(), -amount)?;
         self.last_take = Some(Box::new(Taken(key, amount, before)));
@@ -82,14 +86,17 @@ impl Transaction {
         self.options.permissions().write([key])?;
         self.check_usable()?;
         check_key(key)?;
-        let sum = |number: i64| number.checked_add(amount).ok_or_else(|| Error::Invalid(counter::overflow(key)));
-        if let Some(value) = self.known(key) {
-            return sum(counter::parse(key, value.as_deref()).map_err(Error::Invalid)?).map(Sum::Value);
+        if let Some(value) = self.writes.get(key).or_else(|| self.held.get(key)) {
+            // A locked row still has a delta only if that could not be added to it.
+            let number = counter::parse(key, value.as_deref()).map_err(Error::Invalid)?;
+            let total = i128::from(number) + i128::from(self.delta(key).unwrap_or(0)) + i128::from(amount);
+            return total.try_into().map(Sum::Value).map_err(|_| Error::Invalid(counter::overflow(key)));
         }
         if self.counters.len() >= MAX_COUNTERS && !self.counters.contains_key(key) {
             return Err(Error::Invalid(counter::too_many()));
         }
-        sum(self.delta(key).unwrap_or(0)).map(Sum::Delta)
+        let delta = self.delta(key).unwrap_or(0).checked_add(amount);
+        delta.map(Sum::Delta).ok_or_else(|| Error::Invalid(counter::overflow(key)))
     }
 
     pub fn delta(&self, key: &Key) -> Option<i64> {
@@ -115,8 +122,17 @@ impl Transaction {
     }
 
     fn sum_with(&self, key: &Key, value: &Option<Value>) -> Option<Value> {
-        let delta = self.delta(key)?;
-        counter::parse(key, value.as_deref()).ok()?.checked_add(delta).map(counter::spell)
+        self.delta(key).and_then(|delta| counter::plus(value.as_deref(), delta))
+    }
+
+    /// What to ask of a row's committed value, for the transaction to see what it expects. `None` if it cannot.
+    pub fn expect_committed(&self, key: &Key, expect: Expect) -> Option<Expect> {
+        match (self.known(key), self.delta(key), expect) {
+            (Some(value), _, expect) => expect.allows(value.as_deref()).then_some(Expect::Any),
+            (None, Some(_), Expect::Absent) => None,
+            (None, Some(delta), Expect::Equals(value)) => Some(Expect::Sum(delta, value.into())),
+            (None, _, expect) => Some(expect),
+        }
     }
 
     /// The row has just been locked. If the delta cannot become a write, the commit says why.

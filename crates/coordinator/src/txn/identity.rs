@@ -36,15 +36,22 @@ pub(crate) struct Identity {
     pub verdict: Option<Verdict>,
     /// Its lease counts from here, for as long as it is not being renewed.
     pub since: Micros,
+    pub resumes: Option<Box<Resumes>>,
+}
+
+/// The hold that an identity has resumed.
+pub(crate) struct Resumes {
+    pub turn: Turn,
+    /// The other shards that may have something of the hold.
+    pub secondaries: Vec<GroupId>,
+    pub has_ended: bool,
 }
 
 impl Identity {
-    /// Before anything is sent that may leave something of it on `shard`.
-    pub fn visit(&mut self, shard: GroupId) {
-        if shard != self.txn.primary && !self.secondaries.contains(&shard) {
-            self.secondaries.push(shard);
-            self.patient.push(shard);
-        }
+    /// With those of its hold.
+    pub fn all_secondaries(&self) -> Vec<GroupId> {
+        let kept = self.resumes.iter().flat_map(|hold| &hold.secondaries);
+        kept.filter(|shard| !self.secondaries.contains(shard)).chain(&self.secondaries).copied().collect()
     }
 
     pub fn next_seq(&mut self) -> u32 {
@@ -75,7 +82,32 @@ impl Transaction {
 
     pub fn token(&mut self) -> Token {
         let Identity { txn, cluster, opened, .. } = *self.identity();
-        Token { cluster: Some(cluster), txn: txn.id, primary: txn.primary, start_ts: self.start_ts, opened }
+        let hold = self.turn().map(|turn| turn.hold);
+        Token { cluster: Some(cluster), txn: txn.id, primary: txn.primary, start_ts: self.start_ts, opened, hold }
+    }
+
+    pub fn turn(&self) -> Option<Turn> {
+        Some(self.identity.as_ref()?.resumes.as_ref()?.turn)
+    }
+
+    pub fn terms(&self) -> Terms {
+        Terms { resumes: self.turn(), has_max_hold: self.options.max_hold_ms.is_some() }
+    }
+
+    /// A resumer's rollback is not its hold's, and an application that took it for that would refund a card.
+    pub fn of_hold(&self, error: Error) -> Error {
+        let resumes = self.identity.as_ref().and_then(|identity| identity.resumes.as_ref());
+        let may_be_open = resumes.is_some_and(|hold| !hold.has_ended) && !error.is_deliberate();
+        if may_be_open && matches!(error, Error::RolledBack(_)) { Error::given_back() } else { error }
+    }
+
+    /// Tells the other shards of the hold that it has resumed, once.
+    pub fn resolve_hold(&mut self, world: &mut World, verdict: Verdict) {
+        let Some(hold) = &mut self.identity().resumes else { return };
+        hold.has_ended = true;
+        for shard in hold.secondaries.drain(..) {
+            world.router.tell(shard, Request::Resolve { txn: hold.turn.hold, verdict, carried: Some(Vec::new()) });
+        }
     }
 
     /// What every failure is reported as while the transaction has committed, or may have.
@@ -97,7 +129,15 @@ impl Transaction {
 
     /// Makes a call that may leave something of the identity on `shard`.
     pub fn call_shard(&mut self, world: &mut World, shard: GroupId, request: Request) -> u64 {
-        self.identity().visit(shard);
+        let (is_ordinary, identity) = (self.terms() == Terms::default(), self.identity());
+        if shard != identity.txn.primary && !identity.secondaries.contains(&shard) {
+            identity.secondaries.push(shard);
+            // Others wait for a resumer's hold, so nobody would say that this one is awaited.
+            identity.patient.extend(identity.resumes.is_none().then_some(shard));
+            if is_ordinary {
+                world.heartbeats.visit(identity.txn, shard);
+            }
+        }
         self.call(world, Target::Leader(shard), request)
     }
 
@@ -110,7 +150,8 @@ impl Transaction {
         if let Some(identity) = &mut self.identity {
             identity.releases.retain(|&(id, _)| id != reply.id);
             match &reply.response {
-                Response::Granted(granted) if reply.group != identity.txn.primary => {
+                // A resumer writes its hold's rows too, which are not its own votes.
+                Response::Granted(granted) if reply.group != identity.txn.primary && identity.resumes.is_none() => {
                     identity.votes.granted(reply.group, granted);
                 }
                 _ if reply.group != identity.txn.primary || identity.opened => {}
@@ -135,10 +176,11 @@ impl Transaction {
     }
 
     /// Takes the identity that a resume has won, and starts to renew its lease.
-    pub fn take_over(&mut self, world: &mut World, txn: Txn, seq: u32, since: Micros) {
+    pub fn take_over(&mut self, world: &mut World, txn: Txn, turn: Turn, since: Micros) {
         self.set_identity(world, txn);
         let identity = self.identity();
-        (identity.opened, identity.seq, identity.since) = (true, seq, since);
+        (identity.opened, identity.since) = (true, since);
+        identity.resumes = Some(Resumes { turn, secondaries: Vec::new(), has_ended: false }.into());
         self.options.lease_ms = txn.lease_ms;
         world.heartbeats.join(world.router.now, self.handle, txn, since, self.alive_at);
     }
@@ -159,6 +201,7 @@ impl Transaction {
             commit_sent: false,
             verdict: None,
             since: world.now(),
+            resumes: None,
         });
     }
 
@@ -191,7 +234,17 @@ impl Transaction {
         let Options { ref name, address, max_hold_ms, .. } = self.options;
         let open = opens.then(|| Open { reading: identity.reading, name: name.clone(), address, max_hold_ms });
         let (txn, seq) = (identity.txn, identity.seq);
-        Lock { txn, seq, open, start_ts, pinned, keys: Vec::new(), wait: Wait::No, yielding: false }
+        Lock {
+            txn,
+            seq,
+            open,
+            start_ts,
+            pinned,
+            keys: Vec::new(),
+            wait: Wait::No,
+            yielding: false,
+            terms: self.terms(),
+        }
     }
 
     /// Gives back keys that were asked for, and any place in line. It goes on after the operation ends.
@@ -234,6 +287,9 @@ impl Transaction {
             } else {
                 world.router.tell(shard, request);
             }
+        }
+        if verdict.ends_hold() {
+            self.resolve_hold(world, verdict);
         }
     }
 

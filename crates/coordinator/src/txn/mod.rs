@@ -179,13 +179,14 @@ impl Transaction {
     }
 
     /// What the transaction sees at `key` without asking a shard.
-    pub fn known(&self, key: &Key) -> Option<&Option<Value>> {
-        self.writes.get(key).or_else(|| self.held.get(key))
+    pub fn known(&self, key: &Key) -> Option<Option<Value>> {
+        self.writes.get(key).or_else(|| self.held.get(key)).map(|value| self.with_delta(key, value.clone()))
     }
 
-    /// Whether its snapshot has used up a quarter of the history window by `at`.
+    /// Whether its snapshot needs a pin by `at`. A timestamp can be old already when it is given.
     pub fn is_old(&self, world: &World, at: Micros) -> bool {
-        self.start_ts != Timestamp::NONE && at - self.started_at >= (world.router.map.history_ms / 4).saturating_mul(MS)
+        let age = (at - self.started_at).max(world.router.age_of(self.start_ts) + (at - world.now()));
+        self.start_ts != Timestamp::NONE && age >= world.pin_age()
     }
 
     pub fn set_start_ts(&mut self, world: &World, at: Timestamp) {

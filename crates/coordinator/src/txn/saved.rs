@@ -2,12 +2,10 @@
 //!
 //! Invariant: a transaction that is saved and restored goes on as it would have.
 //!
-//! [`Transaction::save`] names every field, so that a new one does not compile until it is saved or left out.
+//! The resumer may be of a later build, so the layout may change only at its end. [`Transaction::save`] names every field, so that a new one does not compile until it is saved or left out.
 
 use super::counters::Counter;
-use super::identity::Identity;
 use super::read_set::ReadSet;
-use super::votes::Votes;
 use super::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
@@ -22,15 +20,14 @@ struct Saved<'a> {
     start_ts: Timestamp,
     pinned: bool,
     reads: Cow<'a, ReadSet>,
-    held: Cow<'a, FxHashMap<Key, Option<Value>>>,
+    held: FxHashMap<Key, Option<Value>>,
     locked_bytes: usize,
     writes: Cow<'a, BTreeMap<Key, Option<Value>>>,
     write_bytes: usize,
     unheld_writes: usize,
     counters: Cow<'a, BTreeMap<Key, Counter>>,
     met_holder: bool,
-    secondaries: Cow<'a, [GroupId]>,
-    votes: Cow<'a, Votes>,
+    secondaries: Vec<GroupId>,
 }
 
 impl Transaction {
@@ -41,7 +38,6 @@ impl Transaction {
             pinned,
             ref reads,
             ref held,
-            locked_bytes,
             ref writes,
             write_bytes,
             unheld_writes,
@@ -49,6 +45,7 @@ impl Transaction {
             met_holder,
             ref identity,
             // These belong to the owner, or are known to the record.
+            locked_bytes: _,
             handle: _,
             options: _,
             phase: _,
@@ -63,24 +60,12 @@ impl Transaction {
             frozen: _,
             stop_at: _,
         } = self;
-        let Identity {
-            secondaries,
-            votes,
-            // The record has the first two. The rest belong to the owner, or to a commit.
-            txn: _,
-            seq: _,
-            cluster: _,
-            reading: _,
-            opened: _,
-            refused: _,
-            patient: _,
-            carried: _,
-            releases: _,
-            commit_sent: _,
-            verdict: _,
-            since: _,
-        } = identity.as_ref().expect("it is established");
-        let (reads, held, writes) = (Cow::Borrowed(reads), Cow::Borrowed(held), Cow::Borrowed(writes));
+        // Nothing reads the stored value of a row that is written.
+        let kept =
+            |(key, value): (&Key, &Option<Value>)| (key.clone(), value.clone().filter(|_| !writes.contains_key(key)));
+        let held: FxHashMap<_, _> = held.iter().map(kept).collect();
+        let locked_bytes = held.values().flatten().map(Value::len).sum();
+        let (reads, writes) = (Cow::Borrowed(reads), Cow::Borrowed(writes));
         let saved = Saved {
             start_ts,
             pinned,
@@ -92,8 +77,7 @@ impl Transaction {
             unheld_writes,
             counters: Cow::Borrowed(counters),
             met_holder,
-            secondaries: secondaries.into(),
-            votes: Cow::Borrowed(votes),
+            secondaries: identity.as_ref().expect("it is established").all_secondaries(),
         };
         postcard::to_stdvec(&saved).expect("writing to memory cannot fail").into()
     }
@@ -113,17 +97,15 @@ impl Transaction {
             counters,
             met_holder,
             secondaries,
-            votes,
         } = postcard::from_bytes(saved).map_err(unreadable)?;
         // Whoever detached it chose these bytes, and a gateway would act on them with its own certificate.
         let permissions = self.options.permissions();
         permissions.write(writes.keys().chain(held.keys()).chain(counters.keys()).chain(reads.keys.keys()))?;
         reads.ranges.iter().try_for_each(|range| permissions.read_range(&range.start, range.end.as_deref()))?;
         (self.phase, self.start_ts, self.pinned, self.met_holder) = (Phase::Established, start_ts, pinned, met_holder);
-        (self.reads, self.held, self.writes) = (reads.into_owned(), held.into_owned(), writes.into_owned());
+        (self.reads, self.held, self.writes) = (reads.into_owned(), held, writes.into_owned());
         (self.write_bytes, self.unheld_writes, self.counters) = (write_bytes, unheld_writes, counters.into_owned());
-        self.identity().secondaries = secondaries.into_owned();
-        self.identity().votes = votes.into_owned();
+        self.identity().resumes.as_mut().expect("it has resumed a hold").secondaries = secondaries;
         self.set_locked_bytes(world, locked_bytes);
         world.read_set_bytes += self.reads.bytes;
         Ok(())

@@ -3,9 +3,8 @@
 //! Invariant: a shard has a floor here only if every key that it has granted is a vote, none with a higher floor.
 
 use leasehold_proto::*;
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Votes {
     /// `None` once the shard has granted a plain lock.
     floors: Vec<(GroupId, Option<Timestamp>)>,

@@ -1,8 +1,9 @@
 //! The meta group: timestamps, the cluster map and the GC safe point.
 //!
-//! Only the map and the oracle's bound are replicated. The rest is rebuilt by each leader from what
+//! Only the map, the oracle's bound and the consumers' bookmarks are replicated. The rest is rebuilt by each leader from what
 //! the shards and coordinators keep telling it.
 
+mod consumers;
 mod oracle;
 pub(crate) mod placement;
 mod planner;
@@ -15,6 +16,7 @@ use crate::format;
 use crate::machine::*;
 use crate::retention::Retention;
 use crate::rows::{Put, StoreError};
+use consumers::{Bookmarks, Consumers};
 use leasehold_proto::*;
 use oracle::Oracle;
 use repair::Repair;
@@ -32,9 +34,11 @@ struct MetaState {
     /// No tick at or above this has been issued.
     bound: u64,
     clock: LeaseTime,
-    /// The term of the last repair that `bound` has made up for. It follows the rest in a checkpoint.
+    /// The term of the last repair that `bound` has made up for. From here on, fields follow the rest in a checkpoint.
     #[serde(skip)]
     repaired: u64,
+    #[serde(skip)]
+    bookmarks: Bookmarks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +46,7 @@ enum Effect {
     Bound(u64),
     Map(Box<ClusterMap>),
     Repaired(u64),
+    Consumer(consumers::Update),
 }
 
 struct Leader {
@@ -54,6 +59,7 @@ struct Leader {
     repair: Option<Repair>,
     repaired: u64,
     safe_point: SafePoint,
+    consumers: Consumers,
     effects: Vec<Effect>,
     batch: Batch,
 }
@@ -65,7 +71,10 @@ pub struct Meta {
 
 impl Meta {
     pub fn new(map: ClusterMap) -> Meta {
-        Meta { applied: MetaState { map, bound: 1, clock: 0, repaired: 0 }, leader: None }
+        Meta {
+            applied: MetaState { map, bound: 1, clock: 0, repaired: 0, bookmarks: Bookmarks::default() },
+            leader: None,
+        }
     }
 
     pub fn map(&self) -> &ClusterMap {
@@ -82,6 +91,11 @@ impl Meta {
         if let Some(leader) = &mut self.leader {
             leader.change_map(|map| placement::moved(map, done));
         }
+    }
+
+    /// For the leader: some node is short of disk.
+    pub(crate) fn disk_nearly_full(&mut self, micros: u64) {
+        self.leader.iter_mut().for_each(|leader| leader.consumers.disk_nearly_full(micros / 1000));
     }
 
     /// For the leader: starts the moves that are due.
@@ -141,6 +155,7 @@ impl Machine for Meta {
                 Effect::Bound(bound) => self.applied.bound = self.applied.bound.max(bound),
                 Effect::Map(map) if map.is_valid() => self.applied.map = *map,
                 Effect::Repaired(term) => self.applied.repaired = term,
+                Effect::Consumer(update) => self.applied.bookmarks.apply(update),
                 Effect::Map(_) => return Err(format::malformed("the cluster map is not valid")),
             }
         }
@@ -148,15 +163,20 @@ impl Machine for Meta {
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        format::encode(&(&self.applied, self.applied.repaired)).into()
+        format::encode(&(&self.applied, self.applied.repaired, &self.applied.bookmarks)).into()
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
         self.follow();
-        let (state, rest) = postcard::take_from_bytes(format::body(checkpoint)?).map_err(format::malformed)?;
-        // One from disk format 1 or 2 ends here.
-        let repaired = if rest.is_empty() { 0 } else { postcard::from_bytes(rest).map_err(format::malformed)? };
-        self.applied = MetaState { repaired, ..state };
+        let mut rest = format::body(checkpoint)?;
+        self.applied = format::take(&mut rest)?;
+        // One from disk format 1 or 2 ends here, and one from format 3 after the next field.
+        if !rest.is_empty() {
+            self.applied.repaired = format::take(&mut rest)?;
+        }
+        if !rest.is_empty() {
+            self.applied.bookmarks = format::take(&mut rest)?;
+        }
         Ok(())
     }
 
@@ -168,9 +188,10 @@ impl Machine for Meta {
         None
     }
 
-    fn activity(&self, _: LeaseTime) -> Activity {
-        let oldest_snapshot = self.leader.as_ref().and_then(|leader| leader.safe_point.oldest.clone());
-        Activity { oldest_snapshot, ..Activity::default() }
+    fn activity(&self, now: LeaseTime) -> Activity {
+        let Some(leader) = &self.leader else { return Activity::default() };
+        let (oldest_snapshot, consumers) = (leader.safe_point.oldest.clone(), leader.consumers.list(now));
+        Activity { oldest_snapshot, consumers, ..Activity::default() }
     }
 
     fn waiting(&self) -> Option<String> {
@@ -185,6 +206,7 @@ impl Machine for Meta {
             repair: None,
             repaired: self.applied.repaired,
             safe_point: SafePoint::new(cx.micros / 1000),
+            consumers: Consumers::new(self.applied.bookmarks.clone(), self.applied.map.history_ms, cx.now),
             effects: Vec::new(),
             batch: Batch::default(),
         });
@@ -201,6 +223,10 @@ impl Machine for Meta {
                 Some(at) => Response::Timestamp(at),
                 None => return Ok(()),
             },
+            Request::OracleClock => match leader.timestamp(cx) {
+                Some(at) => Response::OracleClock { at, steady_after: leader.oracle.steady_after() },
+                None => return Ok(()),
+            },
             Request::SkipPast(past) if past > FURTHEST_SKIP => {
                 Response::Invalid(format!("{past} is too high a timestamp"))
             }
@@ -209,6 +235,14 @@ impl Machine for Meta {
                 Response::Done
             }
             Request::Pin(pins) => leader.safe_point.pin(pins, cx.micros / 1000),
+            Request::Subscribe(who, step) => match leader.timestamp(cx) {
+                Some(latest) => leader.consumers.subscribe(*who, step, latest, cx.now),
+                None => return Ok(()),
+            },
+            Request::Command(ref command) if let Command::DropConsumer { name } = &**command => {
+                leader.consumers.drop_all_parts(name.clone(), cx.now);
+                Response::Done
+            }
             Request::Command(command) => leader
                 .change_map(|map| placement::command(map, *command))
                 .map_or_else(Response::Invalid, |()| Response::Done),
@@ -228,15 +262,19 @@ impl Machine for Meta {
         let Some(leader) = &mut self.leader else { return Ok(()) };
         let shards = self.applied.map.shards.len();
         match message {
-            GroupMessage::Pins { from, pins, unresolved } if (from as usize) < shards => {
+            GroupMessage::Pins { from, pins, unresolved, safe_point } if (from as usize) < shards => {
+                leader.consumers.collected_below(safe_point);
                 leader.safe_point.report(from, pins, unresolved, cx.micros / 1000);
                 let Some(latest) = leader.timestamp(cx) else { return Ok(()) };
-                if let Some(retention) = leader.safe_point.retention(&self.applied.map, latest, cx.micros / 1000) {
-                    leader.batch.after_commit.push(Output::Group(
-                        from,
-                        Route::Leader,
-                        GroupMessage::Retain(retention, leader.safe_point.unresolved(from)),
-                    ));
+                let (map, window_end) = (&self.applied.map, leader.consumers.window_end(latest, cx.now));
+                if let Some(retention) = leader.safe_point.retention(map, latest, window_end, cx.micros / 1000) {
+                    leader.consumers.collected_below(retention.safe_point);
+                    let retain = match leader.safe_point.unresolved(from) {
+                        txns if txns.len() <= limits::MAX_ITEMS => GroupMessage::Retain(retention, txns),
+                        // Too many to name, so all verdicts are kept.
+                        _ => GroupMessage::Retain(Retention { verdicts: Timestamp::NONE, ..retention }, Vec::new()),
+                    };
+                    leader.batch.after_commit.push(Output::Group(from, Route::Leader, retain));
                 }
             }
             GroupMessage::AdvanceOracle(past) => leader.oracle.advance(past),
@@ -277,6 +315,7 @@ impl Machine for Meta {
     fn flush(&mut self, cx: &Context) -> Result<Batch> {
         let Some(leader) = &mut self.leader else { return Ok(Batch::default()) };
         leader.oracle.end_round();
+        leader.effects.extend(leader.consumers.take_updates().into_iter().map(Effect::Consumer));
         let effects = std::mem::take(&mut leader.effects);
         let entry = (!effects.is_empty()).then(|| format::encode(&(cx.now, effects)));
         Ok(Batch { entry, ..std::mem::take(&mut leader.batch) })

@@ -12,6 +12,9 @@ use leasehold_proto::Timestamp;
 /// left, so that no timestamp waits for the log.
 const RESERVE_MICROS: u64 = 1_000_000;
 
+/// A timestamp that shards' elections have pushed this far ahead of the clock no longer tells the time.
+const STEADY_MICROS: u64 = 1_000_000;
+
 pub struct Oracle {
     /// A tick, and the monotonic time at which the oracle's clock showed it.
     began: (u64, u64),
@@ -20,11 +23,18 @@ pub struct Oracle {
     /// `last` has been issued in this round. Nobody has heard of it yet, so it serves the whole round.
     unsent: bool,
     bound: u64,
+    /// Since this timestamp the clock has not been set, and none has been far ahead of it.
+    steady_after: Timestamp,
 }
 
 impl Oracle {
     pub fn new(bound: u64, micros: u64) -> Oracle {
-        Oracle { began: (bound, micros), last: Timestamp::from_tick(bound.saturating_sub(1)), unsent: false, bound }
+        let last = Timestamp::from_tick(bound.saturating_sub(1));
+        Oracle { began: (bound, micros), last, unsent: false, bound, steady_after: last.last_step() }
+    }
+
+    pub fn steady_after(&self) -> Timestamp {
+        self.steady_after
     }
 
     /// Timestamps go on above `past`, as close together as they can be until the clock has caught up.
@@ -37,7 +47,7 @@ impl Oracle {
     /// As [`Oracle::advance`], and the clock goes on from there too.
     pub fn set_forward(&mut self, past: Timestamp, micros: u64) {
         self.advance(past);
-        self.began = (self.clock(micros).max(past.tick()), micros);
+        (self.began, self.steady_after) = ((self.clock(micros).max(past.tick()), micros), self.last);
     }
 
     fn clock(&self, micros: u64) -> u64 {
@@ -49,6 +59,9 @@ impl Oracle {
         if !std::mem::replace(&mut self.unsent, true) {
             self.last =
                 Timestamp(self.last.max(Timestamp::from_tick(self.clock(micros))).last_step().0.saturating_add(1));
+        }
+        if self.last.tick() > self.clock(micros).saturating_add(STEADY_MICROS) {
+            self.steady_after = self.last;
         }
         (self.last, self.reserve(micros))
     }
@@ -85,6 +98,22 @@ mod tests {
         let (last, _) = issue(&mut oracle, 9_499_900);
         assert!(first.last_step() < second && second < last && none.is_none());
         assert!(Oracle::new(bound.unwrap(), 5).issue(5).0 > last.last_step());
+    }
+
+    #[test]
+    fn it_is_steady_until_it_is_replaced_set_forward_or_pushed_far_ahead() {
+        let mut oracle = Oracle::new(1, 0);
+        let (first, bound) = issue(&mut oracle, 0);
+        assert!(Oracle::new(bound.unwrap(), 0).steady_after() >= first);
+        oracle.advance(Timestamp::from_tick(500_000));
+        issue(&mut oracle, 0);
+        assert!(oracle.steady_after() < first);
+        oracle.advance(Timestamp::from_tick(1_500_000));
+        issue(&mut oracle, 100_000);
+        let (caught_up, _) = issue(&mut oracle, 9_000_000);
+        assert!((first..caught_up).contains(&oracle.steady_after()));
+        oracle.set_forward(Timestamp::from_tick(9_100_000), 9_000_000);
+        assert!(oracle.steady_after() >= caught_up);
     }
 
     #[test]

@@ -43,7 +43,7 @@ pub fn command(map: &mut ClusterMap, command: Command) -> Result<(), String> {
             }
             map.nodes.retain(|info| info.id != node);
         }
-        Command::Init(_) | Command::AcceptRisk { .. } => return Err("that command is for a node".into()),
+        _ => return Err("that command does not change the map".into()),
     }
     Ok(())
 }

@@ -144,7 +144,8 @@ pub fn plan(map: &mut ClusterMap, health: &Health) {
 
 /// Each change lowers the sum of the nodes' squared counts, or keeps it and lowers the zones'. So this ends.
 fn spread_leaders(map: &mut ClusterMap, health: &Health, hosts: &Hosts) {
-    let (mut by_node, mut by_zone) = (FxHashMap::<NodeId, i64>::default(), vec![0; map.nodes.len() + 1]);
+    let handicaps = map.meta.iter().map(|&id| (id, map.handicap(id, map.shards.len()) as i64));
+    let (mut by_node, mut by_zone) = (FxHashMap::from_iter(handicaps), vec![0; map.nodes.len() + 1]);
     // Adds to the shards that a node should lead. Returns them, and those that its zone should.
     let mut lead = |id: NodeId, more: i64| {
         let (node, zone) = (by_node.entry(id).or_default(), &mut by_zone[hosts.by_id[&id].zone]);
@@ -207,6 +208,25 @@ mod tests {
             assert!((9..=11).contains(&map.shards.iter().filter(|replicas| replicas[0] == node).count()));
         }
         assert!(map.shards.iter().all(|replicas| replicas.iter().all(|&node| map.zone_clashes(node, replicas) == 0)));
+    }
+
+    #[test]
+    fn a_new_cluster_needs_no_change() {
+        for (nodes, zones, shards) in [(3, 3, 12), (6, 3, 60), (15, 15, 4), (15, 15, 24), (15, 5, 60), (183, 3, 60)] {
+            let zones: Vec<_> = (0..nodes).map(|node| format!("z{}", node % zones)).collect();
+            let first = cluster(&zones.iter().map(String::as_str).collect::<Vec<_>>(), shards);
+            let mut map = first.clone();
+            plan(&mut map, &Health::default());
+            assert!(map == first, "{nodes} nodes and {shards} shards: {:?}", map.moves);
+        }
+    }
+
+    #[test]
+    fn leaders_leave_the_oracles_node_once_there_is_room() {
+        let mut map = cluster(&[""; 3], 3);
+        (0..2).for_each(|_| add(&mut map, ""));
+        settle(&mut map, &Health::default());
+        assert!(map.shards.iter().all(|replicas| replicas[0] != map.meta[0]), "{:?} {:?}", map.shards, map.meta);
     }
 
     #[test]

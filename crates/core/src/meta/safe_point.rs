@@ -1,6 +1,6 @@
 //! Works out how much history may go.
 //!
-//! Invariant: nothing goes that a lock, a record or a live snapshot needs.
+//! Invariant: nothing goes that a lock, a record, a live snapshot or a [consumer](super::consumers) needs.
 //!
 //! The safe point moves only once every shard has reported to this leader or is taken for silent, and once this
 //! leader has led for as long as a pin lasts, so that it has heard from every live coordinator that has one.
@@ -75,19 +75,32 @@ impl SafePoint {
         }
     }
 
-    pub fn retention(&mut self, map: &ClusterMap, latest: Timestamp, now_ms: u64) -> Option<Retention> {
+    /// The history window is measured back from `window_end`.
+    pub fn retention(
+        &mut self,
+        map: &ClusterMap,
+        latest: Timestamp,
+        window_end: Timestamp,
+        now_ms: u64,
+    ) -> Option<Retention> {
         if now_ms >= self.summary.good_until {
             let mut unresolved = BTreeMap::<GroupId, Vec<TxnId>>::new();
             for txn in self.shards.values().flat_map(|report| &report.unresolved) {
                 unresolved.entry(txn.primary).or_default().push(txn.id);
             }
-            let retention = self.summarize(map, latest, now_ms);
+            let retention = self.summarize(map, latest, window_end, now_ms);
             self.summary = Summary { good_until: now_ms + SUMMARY_MS, retention, unresolved };
         }
         self.summary.retention.clone()
     }
 
-    fn summarize(&mut self, map: &ClusterMap, latest: Timestamp, now_ms: u64) -> Option<Retention> {
+    fn summarize(
+        &mut self,
+        map: &ClusterMap,
+        latest: Timestamp,
+        window_end: Timestamp,
+        now_ms: u64,
+    ) -> Option<Retention> {
         self.coordinators.retain(|_, (_, lapses)| *lapses > now_ms);
         let of_coordinators = || self.coordinators.values().map(|(pins, _)| pins);
         let all = || self.shards.values().map(|report| &report.pins).chain(of_coordinators());
@@ -101,7 +114,7 @@ impl SafePoint {
         if now_ms < self.leading_since + if all_reported { PIN_MS } else { SILENT_MS } {
             return None;
         }
-        let window = Timestamp::from_tick(latest.tick().checked_sub(map.history_ms.saturating_mul(1000))?);
+        let window = Timestamp::from_tick(window_end.tick().checked_sub(map.history_ms.saturating_mul(1000))?);
         let Pins { snapshots, from, .. } = Pins::of(all().flat_map(|pins| &pins.snapshots).map(|&at| (at, 0, "")));
         let live = self.shards.values().filter(|report| now_ms < report.silent_at).map(|report| &report.pins);
         let safe_point = live.chain(of_coordinators()).filter_map(|pins| pins.from).chain(from).fold(window, Ord::min);
@@ -130,7 +143,8 @@ mod tests {
             safe_point.pin(pins(sequence, sequence), PIN_MS);
             safe_point.report(0, pins(sequence, 10 + sequence), Vec::new(), PIN_MS);
         }
-        let retention = safe_point.retention(&map, Timestamp::from_tick(9_000_000), PIN_MS).unwrap();
+        let latest = Timestamp::from_tick(9_000_000);
+        let retention = safe_point.retention(&map, latest, latest, PIN_MS).unwrap();
         assert_eq!(retention.snapshots, [2, 12].map(Timestamp));
     }
 }

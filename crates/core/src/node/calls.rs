@@ -2,14 +2,32 @@
 
 use super::io::Helpers;
 use super::oracle_client::Waiter;
-use super::reactors::Order;
 use super::transport::message::{Part, Work};
-use super::{Mail, Node};
+use super::{Mail, Node, PeerMessage};
 use crate::machine::{Caller, ReplyTo};
-use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 
+impl PeerMessage {
+    /// The group of the first call that it relays, and where the replies go.
+    pub fn relayed_for(&self) -> Option<(GroupId, ReplyTo)> {
+        self.parts.iter().find_map(|part| match part {
+            Part::ForLeader { group, work: Work::Call(from, _), .. } => Some((*group, *from)),
+            _ => None,
+        })
+    }
+}
+
 impl Node {
+    /// The name under which all nodes know a client's connection to this one.
+    pub fn caller(&self, connection: u64) -> Caller {
+        self.io.caller(connection)
+    }
+
+    /// The driver holds this call back for a while, so its coordinator must not be told that it was lost.
+    pub fn expect_call(&mut self, group: GroupId, from: ReplyTo) {
+        self.replicas.get_mut(&group).into_iter().for_each(|replica| replica.exec.front.expect(from));
+    }
+
     /// A client's call. `connection` is below `1 << 32`, and not used again while the node runs.
     pub fn call(&mut self, micros: u64, connection: u64, call: Call) {
         self.advance(micros);
@@ -39,10 +57,15 @@ impl Node {
             _ if self.io.map.replicas(group).is_empty() => Response::Invalid(format!("there is no shard {group}")),
             Request::Command(_) if group != META => Response::Invalid("that command is for the meta group".into()),
             Request::Probe => Response::Leader { leader: self.leader_of(group), epoch: self.io.map.epoch },
-            Request::Heartbeat(beat) if self.replicas.contains_key(&group) => {
+            // One that is to be relayed goes with the calls. If that fails, the next comes to every replica.
+            Request::Heartbeat(beat) if !relay && self.replicas.contains_key(&group) => {
                 self.io.traffic.heartbeats += 1;
                 let (replica, io) = self.wake(group).expect("the replica exists");
                 return replica.exec.heartbeat(io, &mut replica.raft, from, beat);
+            }
+            // A node without a replica may be long out of touch. Its refusal names its map, which silence would not.
+            Request::Check { .. } if !self.replicas.contains_key(&group) => {
+                Response::NotLeader { leader: self.leader_of(group), epoch: self.io.map.epoch }
             }
             request => return self.for_leader(group, group, u8::from(relay), Work::Call(from, request)),
         };
@@ -52,9 +75,9 @@ impl Node {
     /// Runs `deliver`, and refuses whatever new work that brings. Only a shard can tell what is new: a waiter
     /// repeats its first call for as long as it is in line.
     pub fn refusing_new_work(&mut self, deliver: impl FnOnce(&mut Node)) {
-        let shed = std::mem::replace(&mut self.io.shed, Shed::ALL);
+        self.io.refusing = true;
         deliver(self);
-        self.io.shed = shed;
+        self.io.refusing = false;
     }
 
     pub fn leads(&self, group: GroupId) -> bool {
@@ -65,14 +88,13 @@ impl Node {
     pub fn closed(&mut self, micros: u64, connection: u64) {
         self.advance(micros);
         let caller = self.io.caller(connection);
-        let relays = (caller.connection, NodeId::MIN)..=(caller.connection, NodeId::MAX);
-        for (connection, leader) in self.relayed.extract_if(relays, |_| true) {
-            self.io.send(leader, Part::Closed { connection });
-        }
+        self.relay.closed(&mut self.io, caller);
         self.disconnected(caller);
     }
 
     pub(super) fn disconnected(&mut self, caller: Caller) {
+        self.io.outputs.disconnected.push(caller);
+        self.io.reservations.forget(caller);
         for (&group, replica) in self.replicas.iter_mut().filter(|(_, replica)| replica.raft.is_leader()) {
             replica.exec.disconnected(&mut self.io, &mut replica.raft, caller);
             self.woken.push(group);
@@ -90,17 +112,29 @@ impl Node {
         }
         match (leader.filter(|_| hops > 0), work) {
             (Some(leader), work) => {
-                if let Work::Call(ReplyTo { caller, .. }, _) = work
-                    && caller.node == self.io.id
-                {
-                    self.relayed.insert((caller.connection, leader));
+                let caller = if let Work::Call(from, _) = &work { Some(from.caller) } else { None };
+                let part = Part::ForLeader { group, hops: hops - 1, work };
+                match caller.filter(|caller| caller.node == self.io.id) {
+                    Some(caller) => self.relay.pass_on(caller, group, leader, part),
+                    None => self.io.send_for(sender, leader, part),
                 }
-                self.io.send_for(sender, leader, Part::ForLeader { group, hops: hops - 1, work });
             }
             (None, Work::Call(from, _)) => {
                 self.reply(from, group, Response::NotLeader { leader, epoch: self.io.map.epoch });
             }
             (None, _) => {}
+        }
+    }
+
+    pub(super) fn grant_reservations(&mut self) {
+        while let Some((group, to)) = self.io.reservations.next(self.io.now) {
+            match self.replicas.get_mut(&group).filter(|replica| replica.raft.is_leader()) {
+                Some(replica) => {
+                    let header = (group, replica.exec.term_and_clock(&self.io, &replica.raft));
+                    replica.exec.front.reply(&mut self.io, to, header, Response::Reserved);
+                }
+                None => self.io.reservations.give_back(to),
+            }
         }
     }
 
@@ -112,11 +146,9 @@ impl Node {
 
     pub(super) fn ask_oracle(&mut self) {
         let Some(request) = self.io.oracle.request(self.io.now) else { return };
-        if !self.io.place.is_first() {
-            return self.io.order(0, Order::AskTimestamp { reactor: self.reactor(), id: request.id });
-        }
         if let Some(combiner) = request.combiner {
-            return self.send_for_oracle(combiner, Part::AskTimestamp { id: request.id });
+            return self
+                .send_for_oracle(combiner, Part::AskTimestamp { reactor: self.reactor() as u8, id: request.id });
         }
         self.io.traffic.oracle_requests += 1;
         let (own, id) = (self.io.id, request.id);
@@ -154,8 +186,7 @@ impl Node {
             self.io.issued.raise(self.io.map.cluster, at);
             match waiter {
                 Waiter::Call(to) => self.reply(to, META, Response::Timestamp(at)),
-                Waiter::Node { node, id } => self.io.send(node, Part::Timestamp { id, at }),
-                Waiter::Reactor { reactor, id } => self.io.order(reactor, Order::Timestamp { id, at }),
+                Waiter::Reactor { node, reactor, id } => self.io.send(node, Part::Timestamp { reactor, id, at }),
                 Waiter::Shard { group, term, ticket } => {
                     if let Some((replica, io)) = self.wake(group).filter(|(replica, _)| replica.raft.term() == term) {
                         replica

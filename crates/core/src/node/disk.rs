@@ -8,7 +8,7 @@
 use crate::machine::Checkpoint;
 use crate::retention::Retention;
 use crate::rows::{Put, Rows, StoreError};
-use leasehold_proto::{Bytes, GroupId, NodeId};
+use leasehold_proto::{Bytes, GroupId, LeaseTime, NodeId};
 use serde::{Deserialize, Serialize};
 use std::sync::mpsc::Receiver;
 use std::task::Poll;
@@ -29,6 +29,17 @@ pub struct Position {
     pub lineage: u64,
     /// Grows by one with each write.
     pub sequence: u64,
+}
+
+/// What a replica's lease clock was last set to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClockSetting {
+    /// Zero if it has no reading.
+    pub ms: LeaseTime,
+    /// Of the last leader known to have served by this clock.
+    pub term: u64,
+    /// When, on the machine's clock.
+    pub at_micros: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -109,12 +120,21 @@ pub trait Disk: Send {
     /// marker may remain.
     fn set_marker(&mut self, cluster: u64, node: NodeId, position: Position);
 
+    /// What [`Disk::set_lease_clock`] was last given for this replica, unless the machine has booted since.
+    fn lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId) -> Option<ClockSetting>;
+
+    /// Keeps `setting` beside the marker.
+    fn set_lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId, setting: ClockSetting);
+
     /// Opens the store, or creates an empty one. Its rows hold every write made before its checkpoint,
     /// and any of the later ones.
     fn open(&mut self, id: StoreId) -> Result<Opened, StoreError>;
 
     /// Deletes a store that is not open, in the background. The node never uses its id again.
     fn destroy(&mut self, id: StoreId);
+
+    /// Whether history must be given up to keep the node running.
+    fn is_nearly_full(&self) -> bool;
 
     /// For a [`StoreError::Fatal`]: no file changes any more, no sync is reported, and the driver stops the node before it
     /// sends the outputs of this round.
@@ -151,7 +171,7 @@ pub trait Store: Rows + Send {
     /// Called at every tick. The store may drop what this does not keep.
     fn set_retention(&mut self, retention: &Retention);
 
-    /// The bytes of writes that wait for the disk beyond the usual. The node refuses new work above
+    /// The bytes of writes that wait for the disk beyond the usual. The node begins to refuse new work at
     /// 32 MiB, and stops applying above 128 MiB.
     fn backlog(&self) -> usize;
 }

@@ -20,6 +20,10 @@ const MAP_INTERVAL: u64 = 200 * MS;
 /// So that a thousand neighbours do not hold the oracle up.
 const GREETINGS_IN_TICK: usize = 32;
 
+/// About this many nodes a second send their map to a silent node with a meta replica, or are sent its map. It may be
+/// silent because it is swamped.
+const MAPS_IN_SECOND: usize = 64;
+
 /// A new leader tells the nodes that have sent its own node work for a leader within this time.
 const CONTACT_LIFE: u64 = 10_000 * MS;
 
@@ -100,6 +104,10 @@ impl Node {
         let (now, own) = (self.io.now, self.io.id);
         self.greetings.contacts.retain(|_, at| now < *at + CONTACT_LIFE);
         self.io.send(own, Part::Leaders(self.led_here()));
+        if self.replicas.values().any(|replica| replica.raft.is_leader()) {
+            let crowded = self.io.map.is_crowded(own, |group| self.leader_of(group));
+            self.replicas.values_mut().for_each(|replica| replica.raft.set_crowded(crowded));
+        }
         if !self.io.place.is_first() {
             return;
         }
@@ -132,7 +140,14 @@ impl Node {
             let to = neighbours[*next % neighbours.len()];
             (*next, *due) = (*next % neighbours.len() + 1, *due - 1);
             let is_behind = |peer: &Peer| peer.epoch < self.io.map.epoch && (leads_meta || peer.epoch == 0);
-            if peers.get(&to).is_some_and(|peer| peer.has_fallen_silent() || is_behind(peer)) {
+            let ClusterMap { nodes, meta, .. } = &*self.io.map;
+            let turns =
+                if meta.contains(&own) == meta.contains(&to) { 1 } else { nodes.len().div_ceil(MAPS_IN_SECOND) };
+            let has_turn = |peer: &Peer| (own + to + peer.silent_secs).is_multiple_of(turns as u64);
+            if peers
+                .get(&to)
+                .is_some_and(|peer| if peer.has_fallen_silent() { has_turn(peer) } else { is_behind(peer) })
+            {
                 self.offer_map(to);
             }
             self.io.send(to, Part::Leaders(led.clone()));

@@ -54,7 +54,7 @@ impl Node {
         let (first, mut replicas) = (&mut reactors[0], Vec::new());
         let mut orphans = recovered.stores;
         for replica in recovered.replicas {
-            let (mut record, _): (ReplicaRecord, _) = record::decode(&replica.record)?;
+            let mut record = ReplicaRecord::decode(&replica.record)?;
             record.recovery = record.recovery.max(recovery);
             orphans.retain(|store| (store.group, Some(store.generation)) != (replica.group, record.generation));
             replicas.push((replica.group, record, replica.last_index));
@@ -86,6 +86,7 @@ impl Node {
             now: micros,
             waking_until: 0,
             throttle,
+            reservations: super::reservations::Reservations::new(),
             tuning: config.tuning,
             disk,
             wal: Wal::new(),
@@ -100,7 +101,8 @@ impl Node {
             alarms: Vec::new(),
             traffic: Traffic::default(),
             leaving: false,
-            shed: Default::default(),
+            admission: Default::default(),
+            refusing: false,
             next_transfer_at: 0,
         };
         Node {
@@ -112,7 +114,7 @@ impl Node {
             woken: Vec::new(),
             leaders: Default::default(),
             greetings: Default::default(),
-            relayed: Default::default(),
+            relay: Default::default(),
             after_sync: Default::default(),
             orphans: Vec::new(),
             maps: Default::default(),
@@ -203,13 +205,16 @@ impl Node {
         self.orphans.extend(orphans.into_iter().map(|store| (0, store)));
         replicas.into_iter().for_each(|(group, record, last_index)| self.add_replica(group, record, last_index));
         self.io.transport.follow_map(&self.io.map);
-        self.io.oracle.follow_map(id, &self.io.map, self.io.tuning.oracle_askers);
+        self.io.oracle.follow_map(id, self.io.place, &self.io.map, self.io.tuning.oracle_askers);
         let place = self.io.place;
         for group in self.io.map.groups().filter(|&group| id != 0 && place.owns(group)) {
             let listed = self.io.map.replicas(group).contains(&self.io.id);
             if listed && !self.replicas.contains_key(&group) {
                 self.add_replica(group, ReplicaRecord::empty(), None);
-            } else if !listed && let Some(replica) = self.replicas.remove(&group) {
+            } else if !listed
+                && !self.replicas.get(&group).is_some_and(|replica| replica.raft.is_member_after(&self.io))
+                && let Some(replica) = self.replicas.remove(&group)
+            {
                 let write = self.io.wal.add(Change::Remove(group));
                 self.orphans.extend(replica.close(&mut self.io).into_iter().map(|store| (write, store)));
                 self.io.tell(group, "the replica has moved to another node");

@@ -1,22 +1,26 @@
 //! What the replicas of one reactor share: the node's identity and disk, the links, and the output of this round.
 
+use super::admission::Admission;
 use super::issued::KnownIssued;
 use super::oracle_client::{Asker, OracleClient};
 use super::reactors::Place;
+use super::reservations::Reservations;
 use super::shared_disk::SharedDisk;
 use super::snapshot::Throttle;
-use super::transport::Transport;
 use super::transport::message::{Leadership, Part, Work};
+use super::transport::{Transport, encoded_size};
 use super::wal::Wal;
 use super::{Event, Outputs, Tuning};
 use crate::machine::{Caller, ReplyTo};
 use crate::timing::MS;
-use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::collections::VecDeque;
 use std::sync::Arc;
+
+/// What any message is taken to cost a link. One may be full of packets as well as of bytes.
+const PACKET_BYTES: usize = 1_500;
 
 pub(super) struct Io {
     /// Zero, with an empty map, while the node is in no cluster.
@@ -36,14 +40,16 @@ pub(super) struct Io {
     pub next_transfer_at: u64,
     /// The node is shutting down.
     pub leaving: bool,
-    /// What to refuse because the driver has more input than it can keep up with.
-    pub shed: Shed,
+    pub admission: Admission,
+    /// The call in hand has been refused by the driver, if it is new work.
+    pub refusing: bool,
 
     pub rng: SmallRng,
     pub disk: SharedDisk,
     pub wal: Wal,
     pub transport: Transport,
     pub throttle: Throttle,
+    pub reservations: Reservations,
     pub oracle: OracleClient,
     pub issued: KnownIssued,
 
@@ -113,13 +119,29 @@ impl Io {
         } else if let Some(asker) = Asker::of(connection)
             && let Notice::Reply(Reply { id, term, response: Response::Timestamp(at), .. }) = notice
         {
-            if asker.witnessed { self.oracle.issued(id, term, at) } else { self.oracle.confirmed(id, at) }
+            if asker.witnessed {
+                self.oracle.issued(self.now, id, term, at)
+            } else {
+                self.oracle.confirmed(self.now, id, at)
+            }
         }
     }
 
-    pub fn reply(&mut self, to: ReplyTo, group: GroupId, (term, clock): (u64, LeaseTime), response: Response) {
+    pub fn reply(&mut self, to: ReplyTo, group: GroupId, term_and_clock: (u64, LeaseTime), response: Response) {
+        self.reply_with(to, group, term_and_clock, None, response);
+    }
+
+    /// `ways` are for a leader to give.
+    pub fn reply_with(
+        &mut self,
+        to: ReplyTo,
+        group: GroupId,
+        (term, clock): (u64, LeaseTime),
+        ways: Option<Ways>,
+        response: Response,
+    ) {
         if to.id != 0 {
-            let reply = Reply { id: to.id, group, term, clock, issued: self.issued.proof(), response };
+            let reply = Reply { id: to.id, group, term, clock, issued: self.issued.proof(), ways, response };
             self.notify(group, to.caller, Notice::Reply(reply));
         }
     }
@@ -145,9 +167,16 @@ impl Io {
         let before = outputs.peers.len();
         self.transport.flush(self.now, self.id, &self.map, self.issued.proof(), &mut outputs.peers);
         self.traffic.peer_messages_sent += (outputs.peers.len() - before) as u64;
+        let to_peers = outputs.peers[before..].iter().map(|(_, message)| encoded_size(&message.parts));
+        let to_clients = self.outputs.notices.iter().map(|(_, notice)| match notice {
+            Notice::Reply(reply) => reply.response.large_read().unwrap_or(0) as usize,
+            _ => 0,
+        });
+        self.transport.meter.add(self.now, to_peers.chain(to_clients).map(|bytes| bytes + PACKET_BYTES).sum());
         outputs.notices.append(&mut self.outputs.notices);
         outputs.broadcasts.append(&mut self.outputs.broadcasts);
         outputs.mail.append(&mut self.outputs.mail);
+        outputs.disconnected.append(&mut self.outputs.disconnected);
         outputs.events.append(&mut self.outputs.events);
     }
 }

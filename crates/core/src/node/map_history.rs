@@ -94,7 +94,7 @@ mod tests {
         let old = ClusterMap::new(1, nodes, 1, 3, 0).unwrap();
         let mut new = ClusterMap { epoch: 3, ..old.clone() };
         let add = Command::AddNode { address: "new:1".into(), zone: "z".into() };
-        for change in [add, Command::RemoveNode { node: 7 }, Command::Drain { node: 2 }] {
+        for change in [add, Command::RemoveNode { node: 4 }, Command::Drain { node: 2 }] {
             command(&mut new, change).unwrap();
         }
         new.meta.push(8);

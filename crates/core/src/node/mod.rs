@@ -8,11 +8,14 @@
 //! |---|---|
 //! | [`raft`] | A replica's log, term and vote; elections, leader transfer, ReadIndex and recovery |
 //! | [`exec`] | A replica's machine, store and lease clock; a leader's answers |
+//! | [`relay`] | Clients' calls on their way through a follower |
+//! | [`reservations`] | When a large call or answer may be on its way |
 //! | [`snapshot`] | Snapshots on their way out and in |
 //! | [`transport`] | Messages, the table of whom the node can reach, and the way round a link that is down |
 //! | [`reactors`] | Which of the node's threads has which group, and the mail between them |
 //! | [`wal`] | The node's writes to the log that its replicas share |
 
+mod admission;
 mod calls;
 mod config;
 pub mod disk;
@@ -28,10 +31,13 @@ mod peers;
 mod raft;
 mod reactors;
 mod record;
+mod relay;
 mod replica;
+mod reservations;
 mod shared_disk;
 mod snapshot;
 mod transport;
+mod upgrade;
 mod wal;
 
 pub use config::{Config, Tuning};
@@ -39,6 +45,7 @@ pub use disk::Disk;
 pub use output::{Event, Outputs};
 pub use reactors::Mail;
 pub use transport::message::PeerMessage;
+pub use upgrade::recorded_peers;
 
 use crate::machine::ReplyTo;
 use crate::timing::{HEARTBEAT, MS, TICK};
@@ -49,7 +56,7 @@ use leasehold_proto::*;
 use replica::Replica;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use transport::Leaders;
-use transport::message::Part;
+use transport::message::{Part, Work};
 
 /// A node whose tick is this late has stood still, and gives its peers as long to be heard again.
 const WAKING: u64 = 120 * MS;
@@ -62,7 +69,8 @@ const MAX_PASSES: usize = 4;
 
 /// The part of a node that one reactor runs.
 ///
-/// Every `micros` is a reading of the node's monotonic clock, taken after the input arrived.
+/// Every `micros` is a reading of the machine's monotonic clock, taken after the input arrived. That clock must run on
+/// from one start of the node to the next, until the machine boots.
 pub struct Node {
     address: String,
     zone: String,
@@ -73,8 +81,7 @@ pub struct Node {
     woken: Vec<GroupId>,
     leaders: Leaders,
     greetings: greetings::Greetings,
-    /// The connections that have had calls relayed, and where to.
-    relayed: BTreeSet<(u64, NodeId)>,
+    relay: relay::Relay,
     /// Commands that are done once a log write is.
     after_sync: VecDeque<(u64, ReplyTo)>,
     /// Stores that no record names, and the log write that said so.
@@ -89,6 +96,11 @@ impl Node {
     /// The cluster and this node's number in it, once it is in one.
     pub fn identity(&self) -> Option<(u64, NodeId)> {
         self.map().map(|map| (map.cluster, self.io.id))
+    }
+
+    /// Drawn anew at each start.
+    pub fn start_id(&self) -> u64 {
+        self.io.start
     }
 
     pub fn map(&self) -> Option<&ClusterMap> {
@@ -128,8 +140,10 @@ impl Node {
                 break;
             }
         }
+        self.grant_reservations();
+        let batch_due = self.relay.flush(&mut self.io);
         self.io.finish_round(outputs);
-        let next = self.io.alarms.iter().map(|(at, _)| *at).fold(self.next_tick, u64::min);
+        let next = self.io.alarms.iter().map(|(at, _)| *at).fold(self.next_tick.min(batch_due), u64::min);
         if self.is_settled() { next } else { now }
     }
 
@@ -150,9 +164,15 @@ impl Node {
         }
     }
 
-    /// Says which new transactions and reads to refuse, while input is arriving faster than the driver can handle it.
-    pub fn set_shed(&mut self, shed: Shed) {
-        self.io.shed = shed;
+    /// After each round: for how many microseconds its calls had waited for the driver.
+    pub fn waited(&mut self, micros: u64, wait: u64) {
+        self.advance(micros);
+        self.io.admission.waited(self.io.now, wait);
+    }
+
+    /// The share of new work that this wait has it refuse.
+    pub fn shed(&self) -> Shed {
+        self.io.admission.shed([])
     }
 
     /// The driver has been unable to run for so many microseconds, though it had work or a timer was due.
@@ -201,6 +221,7 @@ impl Node {
         if heartbeat {
             self.next_heartbeat = now + HEARTBEAT - TICK / 2;
         }
+        self.io.reservations.tick(now);
         self.io.throttle.recount(self.replicas.values().map(|replica| replica.sender.count()).sum());
         if self.io.transport.tick(now) {
             let fellows = self.replicas.values().flat_map(|replica| replica.raft.others(&self.io));
@@ -214,6 +235,9 @@ impl Node {
             self.next_greeting = now + GREETING;
             self.begin_greetings();
             self.destroy_orphans();
+            if self.io.id != 0 && self.io.place.is_first() && self.io.disk.is_nearly_full() {
+                self.io.unrouted.push((META, META, Work::DiskNearlyFull));
+            }
         }
         self.greet();
     }

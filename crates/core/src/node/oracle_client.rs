@@ -3,31 +3,36 @@
 //! Invariant: a waiter gets a timestamp from a request that was sent after it began to wait.
 //!
 //! Requests are numbered, and a waiter remembers the next number. An answer serves everybody who
-//! waits for that request or an earlier one, so a lost request is made up for by any later one.
+//! waits for that request or an earlier one, so a lost request is made up for by any later one. Only a repeat takes every
+//! way, and a slow oracle gets longer to answer, so that it is not sent more than a quick one.
 //!
 //! A timestamp is good if no later leader had been elected when it was asked for. Rather than have the
 //! leader confirm that, which takes a second round trip, the node asks a *witness* for its term at
 //! the same time. The leader and the witness are a majority, so a later leader would have needed one of
 //! their votes. A node with a meta follower is its own witness.
 //!
-//! Where many nodes lead shards, a fixed number of them are *combiners*. The others ask one of those as a client would,
-//! which costs them a round trip more, and keeps the oracle's load from growing with the cluster.
+//! A *combiner* asks for others too. A node's first reactor is that for its others. Where many nodes lead shards, a fixed
+//! number of them are combiners for the rest, which costs those a round trip more, and keeps the oracle's load from
+//! growing with the cluster.
 
+use super::reactors::Place;
 use crate::machine::ReplyTo;
 use crate::timing::MS;
 use leasehold_proto::{ClusterMap, GroupId, NodeId, Timestamp};
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 /// With up to this many nodes each may have two requests unanswered. With more, one, to spare the leader.
 const FEW_NODES: usize = 16;
-const RETRY: u64 = 40 * MS;
+/// A request is repeated after three of the usual round trips, within these bounds.
+const PATIENCE: RangeInclusive<u64> = 40 * MS..=150 * MS;
+/// Once every way has been tried, repeats come twice as far apart each time, up to this much for each shard. So all
+/// leaders together send an oracle that is away no more in a large cluster than in a small one.
+const BACK_OFF_PER_SHARD: u64 = 3 * MS;
 const MAX_CALLS: usize = 100_000;
 
 /// While no combiner answers, one request in this many goes to the meta group itself.
 const TRIES_FOR_DETOUR: u64 = 4;
-
-/// After a retry, requests take every way to the leader for this long, since a link may be cut.
-const DETOUR: u64 = 1_000 * MS;
 
 /// Stands for a node's own request where a client's connection would.
 #[derive(Clone, Copy)]
@@ -49,14 +54,10 @@ impl Asker {
 
 pub(super) enum Waiter {
     Call(ReplyTo),
-    /// Another reactor of this node, with the number of its own request.
+    /// One that this is a combiner for, with the number of its own request.
     Reactor {
-        reactor: usize,
-        id: u64,
-    },
-    /// A node that this one is a combiner for, likewise.
-    Node {
         node: NodeId,
+        reactor: u8,
         id: u64,
     },
     Shard {
@@ -70,8 +71,9 @@ impl Waiter {
     /// Whether an answer to this one serves the `older` too.
     fn replaces(&self, older: &Waiter) -> bool {
         match (self, older) {
-            (Waiter::Reactor { reactor: new, .. }, Waiter::Reactor { reactor: old, .. }) => new == old,
-            (Waiter::Node { node: new, .. }, Waiter::Node { node: old, .. }) => new == old,
+            (Waiter::Reactor { node, reactor, .. }, Waiter::Reactor { node: old, reactor: its, .. }) => {
+                (node, reactor) == (old, its)
+            }
             (Waiter::Shard { group: new, .. }, Waiter::Shard { group: old, .. }) => new == old,
             _ => false,
         }
@@ -82,7 +84,7 @@ pub(super) struct Request {
     pub id: u64,
     /// The node to ask in place of the meta group.
     pub combiner: Option<NodeId>,
-    /// It should go to every replica.
+    /// It repeats one that had no answer, and so should go to every replica.
     pub detour: bool,
     /// Grows with each retry, so that another witness is tried.
     pub turn: usize,
@@ -98,13 +100,16 @@ struct Halves {
 
 #[derive(Default)]
 pub(super) struct OracleClient {
+    own: NodeId,
     next: u64,
     /// The highest request that has been answered.
     answered: u64,
-    sent_at: u64,
-    detour_until: u64,
+    /// Of the last requests, by their number's parity.
+    sent_at: [u64; 2],
+    /// A moving average.
+    round_trip: u64,
     retries: usize,
-    /// For the last requests, by their number's parity.
+    /// By parity too.
     halves: [Halves; 2],
     /// The last request may have gone to a leader that is no more.
     lost: bool,
@@ -115,6 +120,7 @@ pub(super) struct OracleClient {
     /// Those that this node may ask, its first choice first. Empty if it asks the meta group.
     combiners: Vec<NodeId>,
     is_one_of_few: bool,
+    longest_back_off: u64,
     served: Vec<(Waiter, Timestamp)>,
 }
 
@@ -128,13 +134,17 @@ impl OracleClient {
         self.calls >= MAX_CALLS || self.waiters.len() >= 2 * MAX_CALLS
     }
 
-    pub fn follow_map(&mut self, own: NodeId, map: &ClusterMap, most_askers: usize) {
+    pub fn follow_map(&mut self, own: NodeId, place: Place, map: &ClusterMap, most_askers: usize) {
+        (self.own, self.combiners) = (own, Vec::new());
+        self.longest_back_off = map.shards.len() as u64 * BACK_OFF_PER_SHARD;
+        if !place.is_first() {
+            return self.combiners.push(own);
+        }
         let leaders = map.shards.iter().map(|replicas| replicas[0]).filter(|id| !map.meta.contains(id));
         let mut askers = Vec::from_iter(BTreeSet::from_iter(leaders));
         let is_crowded = askers.len() > most_askers;
         askers.truncate(most_askers);
         self.is_one_of_few = map.nodes.len() <= FEW_NODES;
-        self.combiners.clear();
         if is_crowded && !askers.contains(&own) && !map.meta.contains(&own) {
             askers.rotate_left(own as usize % most_askers);
             self.combiners = askers;
@@ -142,7 +152,7 @@ impl OracleClient {
     }
 
     pub fn wait(&mut self, waiter: Waiter) {
-        if let Waiter::Node { .. } = waiter {
+        if matches!(waiter, Waiter::Reactor { node, .. } if node != self.own) {
             self.combines_until = self.next;
         }
         if let Waiter::Call(_) = waiter {
@@ -159,19 +169,20 @@ impl OracleClient {
         let in_flight = self.next - 1 - self.answered;
         // Nodes with different maps must not ask each other in a circle.
         let is_combined = !self.combiners.is_empty() && self.combines_until <= self.answered;
-        let retry = in_flight > 0 && now >= self.sent_at + if is_combined { 2 * RETRY } else { RETRY };
+        let patience = (3 * self.round_trip).clamp(*PATIENCE.start() << u8::from(is_combined), *PATIENCE.end());
+        let back_off = (patience << in_flight.saturating_sub(TRIES_FOR_DETOUR).min(8)).min(self.longest_back_off);
+        let retry = in_flight > 0 && now >= self.sent_at[(self.next - 1) as usize % 2] + patience.max(back_off);
         let has_room = in_flight < if self.is_one_of_few || is_combined { 2 } else { 1 };
         if !(retry || self.lost || *newest == self.next && has_room) {
             return None;
         }
         self.halves[self.next as usize % 2] = Halves::default();
-        (self.next, self.sent_at, self.lost) = (self.next + 1, now, false);
-        if retry {
-            (self.detour_until, self.retries) = (now + DETOUR, self.retries + 1);
-        }
-        let combiner = (is_combined && in_flight % TRIES_FOR_DETOUR != TRIES_FOR_DETOUR - 1)
-            .then(|| self.combiners[self.retries % self.combiners.len()]);
-        Some(Request { id: self.next - 1, combiner, detour: now < self.detour_until, turn: self.retries })
+        self.sent_at[self.next as usize % 2] = now;
+        (self.next, self.lost) = (self.next + 1, false);
+        self.retries += usize::from(retry);
+        let combiner = is_combined.then(|| self.combiners[self.retries % self.combiners.len()]);
+        let combiner = combiner.filter(|&it| it == self.own || in_flight % TRIES_FOR_DETOUR != TRIES_FOR_DETOUR - 1);
+        Some(Request { id: self.next - 1, combiner, detour: retry, turn: self.retries })
     }
 
     /// Moves on to the next combiner or witness.
@@ -183,15 +194,15 @@ impl OracleClient {
         self.lost = true;
     }
 
-    pub fn issued(&mut self, id: u64, term: u64, at: Timestamp) {
-        self.complete(id, |halves| halves.issued = Some((term, at)));
+    pub fn issued(&mut self, now: u64, id: u64, term: u64, at: Timestamp) {
+        self.complete(now, id, |halves| halves.issued = Some((term, at)));
     }
 
-    pub fn witnessed(&mut self, id: u64, term: u64) {
-        self.complete(id, |halves| halves.witness_term = Some(term));
+    pub fn witnessed(&mut self, now: u64, id: u64, term: u64) {
+        self.complete(now, id, |halves| halves.witness_term = Some(term));
     }
 
-    fn complete(&mut self, id: u64, add: impl FnOnce(&mut Halves)) {
+    fn complete(&mut self, now: u64, id: u64, add: impl FnOnce(&mut Halves)) {
         if !(self.next.saturating_sub(2)..self.next).contains(&id) {
             return;
         }
@@ -200,15 +211,17 @@ impl OracleClient {
         if let Halves { issued: Some((term, at)), witness_term: Some(witness_term) } = *halves
             && witness_term <= term
         {
-            self.confirmed(id, at);
+            self.confirmed(now, id, at);
         }
     }
 
-    pub fn confirmed(&mut self, id: u64, at: Timestamp) {
+    pub fn confirmed(&mut self, now: u64, id: u64, at: Timestamp) {
         if id <= self.answered || id >= self.next {
             return;
         }
         self.answered = id;
+        let took = if id + 2 < self.next { u64::MAX } else { now - self.sent_at[id as usize % 2] };
+        self.round_trip = (7 * self.round_trip + took.min(*PATIENCE.end())) / 8;
         while let Some((_, waiter)) = self.waiters.pop_front_if(|(request, _)| *request <= id) {
             self.calls -= usize::from(matches!(waiter, Waiter::Call(_)));
             self.served.push((waiter, at));
@@ -221,5 +234,54 @@ impl OracleClient {
 
     pub fn has_served(&self) -> bool {
         !self.served.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The requests, and those that took every way, of a node that always has a waiter. Request `n` takes `took(n)` ms.
+    fn requests_in_ten_seconds(took: impl Fn(u64) -> u64) -> (u64, u64) {
+        let (mut client, mut answers, mut counts) = (OracleClient::new(0), BTreeSet::new(), (0, 0));
+        for now in (0..10_000).map(|ms| ms * MS) {
+            client.wait(Waiter::Shard { group: 0, term: 1, ticket: now });
+            for (_, id) in answers.extract_if(..=(now, u64::MAX), |_| true) {
+                client.confirmed(now, id, Timestamp::from_tick(now));
+            }
+            if let Some(Request { id, detour, .. }) = client.request(now) {
+                answers.insert((now + took(id) * MS, id));
+                counts = (counts.0 + 1, counts.1 + u64::from(detour));
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn an_oracle_that_is_away_is_asked_no_more_in_a_large_cluster_and_its_successor_at_once() {
+        for shards in [12, 60, 200, 1_000] {
+            let nodes = (0..shards + 3).map(|at| (format!("n{at}:1"), String::new())).collect();
+            let (map, mut client) = (ClusterMap::new(1, nodes, shards, 3, 60_000).unwrap(), OracleClient::new(0));
+            client.follow_map(1, Place { number: 0, reactors: 1 }, &map, usize::MAX);
+            client.wait(Waiter::Shard { group: 0, term: 1, ticket: 1 });
+            let asked = (0..70_000).filter(|ms| client.request(ms * MS).is_some() && *ms >= 10_000).count();
+            assert!((250..=350).contains(&(asked * shards as usize / 60)), "{asked} a minute with {shards} shards");
+            client.leader_changed();
+            assert!(client.request(70_000 * MS).is_some());
+        }
+    }
+
+    #[test]
+    fn one_late_answer_costs_one_request_by_every_way() {
+        let (requests, detours) = requests_in_ten_seconds(|id| if id % 100 == 0 { 60 } else { 5 });
+        assert_eq!(detours, requests / 100);
+    }
+
+    #[test]
+    fn a_slow_oracle_is_soon_asked_only_by_the_usual_way() {
+        for took in [45, 80, 140] {
+            let (requests, detours) = requests_in_ten_seconds(|_| took);
+            assert!(detours <= 5 && requests <= 10_000 / took + 6, "at {took} ms: {detours} of {requests}");
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! What a node hands to its driver after a round.
 
 use super::{Mail, PeerMessage};
+use crate::machine::Caller;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{AbortReason, GroupId, META, NodeId, Notice, TxnId};
 use std::fmt;
@@ -17,6 +18,8 @@ pub struct Outputs {
     pub peers: Vec<(Lane, PeerMessage)>,
     /// For the node's other reactors.
     pub mail: Vec<(usize, Mail)>,
+    /// Clients that have gone, here or at a node that relayed for them. The driver must drop any call of theirs that it holds.
+    pub disconnected: Vec<Caller>,
     pub events: Vec<Event>,
 }
 
@@ -56,6 +59,10 @@ pub enum Event {
         group: GroupId,
         error: String,
     },
+    /// A peer has shown that the replica's disk is old.
+    Superseded {
+        group: GroupId,
+    },
     /// A step in a replica's recovery, or in a change of its group's members.
     Replica {
         group: GroupId,
@@ -76,6 +83,9 @@ impl fmt::Display for Event {
                 write!(f, "{}: transaction {txn} {label:?} was rolled back: {reason:?}", name(group))
             }
             Event::Damaged { group, error } => write!(f, "{}: the replica is damaged: {error}", name(group)),
+            Event::Superseded { group } => {
+                write!(f, "{}: the node has run from another copy of its folder since, so this one is old", name(group))
+            }
             Event::Replica { group, what } => write!(f, "{}: {what}", name(group)),
         }
     }

@@ -96,8 +96,8 @@ impl Node {
                 }
                 self.for_leader(group, group, hops.min(MAX_HOPS), work);
             }
-            Part::AskTimestamp { id } => self.io.oracle.wait(Waiter::Node { node: from, id }),
-            Part::Timestamp { id, at } => self.io.oracle.confirmed(id, at),
+            Part::AskTimestamp { reactor, id } => self.io.oracle.wait(Waiter::Reactor { node: from, reactor, id }),
+            Part::Timestamp { id, at, .. } => self.io.oracle.confirmed(self.io.now, id, at),
             Part::Notice { connection, notice } => {
                 self.io.notify(META, Caller { node: self.io.id, connection }, notice)
             }
@@ -106,9 +106,13 @@ impl Node {
                     self.io.send(from, Part::Term { id, term });
                 }
             }
-            Part::Term { id, term } => self.io.oracle.witnessed(id, term),
+            Part::Term { id, term } => self.io.oracle.witnessed(self.io.now, id, term),
             Part::Closed { connection } => self.disconnected(Caller { node: from, connection }),
-            Part::Padding(_) | Part::Ping => {}
+            Part::Trial { reactor, sent_at, padding } => {
+                self.io.send(from, Part::Tried { reactor, sent_at, bytes: padding.len() as u32 });
+            }
+            Part::Tried { sent_at, bytes, .. } => self.io.transport.tried(self.io.now, from, sent_at, bytes),
+            Part::Padding(_) | Part::Ping | Part::Piece { .. } | Part::PieceAck { .. } => {}
         }
     }
 

@@ -9,8 +9,8 @@
 use super::Node;
 use super::disk::{Change, StoreId};
 use super::io::Io;
-use super::oracle_client::{Asker, Waiter};
-use super::record::{self, ReplicaRecord};
+use super::oracle_client::Asker;
+use super::record::ReplicaRecord;
 use super::transport::Delivery;
 use super::transport::message::{Part, PeerMessage};
 use crate::machine::ReplyTo;
@@ -49,14 +49,6 @@ pub(super) enum Order {
         from: ReplyTo,
         group: Option<GroupId>,
         found: bool,
-    },
-    AskTimestamp {
-        reactor: usize,
-        id: u64,
-    },
-    Timestamp {
-        id: u64,
-        at: Timestamp,
     },
 }
 
@@ -106,8 +98,12 @@ impl Place {
             Part::Replica { group, .. } | Part::ForLeader { group, .. } => Some(reactor_of(*group, self.reactors)),
             Part::Notice { connection, .. } if Asker::of(*connection).is_some() => Some(0),
             Part::Map { .. } | Part::MapDeltas(_) | Part::AskTerm { .. } | Part::Term { .. } => Some(0),
-            Part::AskTimestamp { .. } | Part::Timestamp { .. } => Some(0),
-            Part::Notice { .. } | Part::Padding(_) | Part::Ping => Some(self.number),
+            Part::AskTimestamp { .. } => Some(0),
+            Part::Timestamp { reactor, .. } | Part::Tried { reactor, .. } => {
+                Some(usize::from(*reactor) % self.reactors)
+            }
+            Part::Notice { .. } | Part::Padding(_) | Part::Ping | Part::Trial { .. } => Some(self.number),
+            Part::Piece { .. } | Part::PieceAck { .. } => Some(self.number),
             Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Closed { .. } => None,
         }
     }
@@ -146,8 +142,6 @@ impl Node {
                 self.pass_status(to, status);
             }
             Order::AcceptRisk { from, group, found } => self.accept_risk(from, group, found),
-            Order::AskTimestamp { reactor, id } => self.io.oracle.wait(Waiter::Reactor { reactor, id }),
-            Order::Timestamp { id, at } => self.io.oracle.confirmed(id, at),
         }
     }
 
@@ -164,7 +158,7 @@ impl Node {
                 continue;
             }
             for (group, record, _) in &share.replicas {
-                self.io.wal.add(Change::Replica(*group, record::encode(record).into()));
+                self.io.wal.add(Change::Replica(*group, record.encode()));
             }
             self.io.order(number, Order::Follow(share.into()));
         }
@@ -189,7 +183,8 @@ impl Node {
         self.receive(delivery);
     }
 
-    pub(super) fn pass_status(&mut self, to: ReplyTo, status: Box<NodeStatus>) {
+    pub(super) fn pass_status(&mut self, to: ReplyTo, mut status: Box<NodeStatus>) {
+        status.fit_in_reply();
         match self.io.place.next() {
             Some(next) => self.io.order(next, Order::Status(to, status)),
             None => self.io.reply(to, META, (0, 0), Response::Status(status)),

@@ -1,5 +1,6 @@
 //! The bytes that a node keeps on its disk. Each kind starts with the format's version.
 
+use super::raft::Known;
 use super::transport::message::MAX_NUMBER;
 use crate::format;
 use crate::rows::StoreError;
@@ -92,9 +93,23 @@ pub(super) struct ReplicaRecord {
     pub members: Members,
     /// Later ones in the log.
     pub proposed: Vec<Members>,
+    /// Its own and its peers'. They follow the rest, to the end of the bytes.
+    #[serde(skip)]
+    pub incarnations: Known,
 }
 
 impl ReplicaRecord {
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = encode(self);
+        self.incarnations.iter().for_each(|known| format::append(known, &mut bytes));
+        bytes.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<ReplicaRecord, StoreError> {
+        let (record, rest) = decode(bytes)?;
+        Ok(ReplicaRecord { incarnations: format::sequence(rest).collect::<Result<_, _>>()?, ..record })
+    }
+
     pub fn founding(voters: &[NodeId]) -> ReplicaRecord {
         let LogEnd { term, index } = LogEnd::FOUNDING;
         ReplicaRecord {
@@ -116,6 +131,7 @@ impl ReplicaRecord {
             terms: vec![LogEnd::default()],
             members: Members::default(),
             proposed: Vec::new(),
+            incarnations: Vec::new(),
         }
     }
 }

@@ -41,16 +41,25 @@ impl Replica {
 
     /// `fresh`: the message is known to have been sent a moment ago.
     pub fn receive(&mut self, io: &mut Io, from: NodeId, term: u64, gossip: Gossip, fresh: bool, body: Body) {
+        if !self.raft.hear_incarnations(io, from, &gossip.incarnations, &body) {
+            return self.react(io);
+        }
         self.exec.hear_clock(io.now, gossip.clock, fresh);
         self.raft.hear_gossip(io, gossip.members, gossip.risked);
         let rest = match body {
             _ if term >= MAX_NUMBER => None,
-            Body::LeaseHeartbeat(_) => Some(body),
+            Body::LeaseHeartbeat(_) | Body::Ways { .. } | Body::Load { .. } => Some(body),
             _ => self.raft.receive(io, from, term, gossip.in_doubt, body),
         };
+        if let Some(congestion) = gossip.congestion.filter(|_| term == self.raft.term()) {
+            self.raft.hear_congestion(io, from, congestion);
+        }
         self.react(io);
         match rest {
             Some(Body::LeaseHeartbeat(forwarded)) => self.exec.hear_forwarded(io.now, *forwarded),
+            Some(body @ (Body::Ways { .. } | Body::Load { .. })) => {
+                self.exec.front.hear(io, &mut self.raft, from, body)
+            }
             Some(Body::Chunk { transfer, number, chunk }) => {
                 self.receiver.receive(io, &mut self.raft, from, transfer, number, chunk);
             }
@@ -105,6 +114,7 @@ impl Replica {
         self.react(io);
         self.raft.finish_round(io);
         self.react(io);
+        self.exec.save_clock(io, self.raft.group);
         self.send_messages(io);
     }
 
@@ -114,7 +124,7 @@ impl Replica {
             match action {
                 Action::TookOffice(first_entry) => {
                     self.receiver.abandon(io);
-                    self.exec.take_office(first_entry);
+                    self.exec.take_office(io.now, first_entry);
                 }
                 Action::BeganTransfer => self.exec.stop_serving(io, &mut self.raft),
                 Action::LeftOffice => {
@@ -136,11 +146,14 @@ impl Replica {
     fn send_messages(&mut self, io: &mut Io) {
         let (group, members) = (self.raft.group, self.raft.members());
         let members = LogEnd { term: members.term, index: members.index };
-        let (in_doubt, risked) = (self.raft.is_in_doubt(io), self.raft.risked());
-        let gossip = Gossip { clock: self.exec.reading(io.now), in_doubt, risked, members };
-        for Outgoing { to, term, body } in self.raft.outbox.drain(..) {
+        let (in_doubt, congestion, risked) = (self.raft.is_in_doubt(io), self.raft.congestion(), self.raft.risked());
+        let (clock, mut outbox) = (self.exec.reading(io.now), std::mem::take(&mut self.raft.outbox));
+        for Outgoing { to, term, body } in outbox.drain(..) {
+            let incarnations = self.raft.incarnations_for(io, to);
+            let gossip = Gossip { clock, in_doubt, congestion, risked, members, incarnations };
             io.send_for(group, to, Part::Replica { group, term, gossip, body });
         }
+        self.raft.outbox = outbox;
     }
 
     pub fn status(&self, io: &Io) -> ReplicaStatus {

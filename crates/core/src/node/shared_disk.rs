@@ -2,7 +2,7 @@
 //!
 //! Invariant: the WAL has their writes in the order in which they were made, and the synced-position marker only advances.
 
-use super::disk::{Change, Disk, Entry, LogWrite, Opened, Position, StoreId};
+use super::disk::{Change, ClockSetting, Disk, Entry, LogWrite, Opened, Position, StoreId};
 use crate::rows::StoreError;
 use leasehold_proto::{GroupId, NodeId};
 use std::sync::mpsc::Receiver;
@@ -39,6 +39,14 @@ impl SharedDisk {
         }
     }
 
+    pub fn lease_clock(&self, (cluster, node): (u64, NodeId), group: GroupId) -> Option<ClockSetting> {
+        self.lock().disk.lease_clock(cluster, node, group)
+    }
+
+    pub fn set_lease_clock(&self, (cluster, node): (u64, NodeId), group: GroupId, setting: ClockSetting) {
+        self.lock().disk.set_lease_clock(cluster, node, group, setting);
+    }
+
     pub fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
         self.lock().disk.entries(group, low, high, max_bytes)
     }
@@ -53,6 +61,10 @@ impl SharedDisk {
 
     pub fn destroy(&self, id: StoreId) {
         self.lock().disk.destroy(id);
+    }
+
+    pub fn is_nearly_full(&self) -> bool {
+        self.lock().disk.is_nearly_full()
     }
 
     pub fn stop(&self, why: &str) {

@@ -6,11 +6,12 @@
 //! in the sockets of a leader that was stalled. So a new or stalled leader allows a short grace, during which overdue
 //! transactions are neither expired nor served. A heartbeat counts only if some replica received it before the deadline.
 
-use super::Result;
-use super::check_txn_status::TxnStatus;
-use super::effect::Effect;
-use super::leader::Leader;
-use super::sweep::Sweep;
+use super::outbox::Outbox;
+use super::status::Questions;
+use super::table::effect::Effect;
+use super::table::state::State;
+use super::table::sweep::Sweep;
+use super::table::{LockTable, Slot};
 use crate::machine::{Context, ReplyTo};
 use crate::timing::{GRACE, MS};
 use leasehold_proto::limits::heartbeat_interval_ms;
@@ -25,6 +26,7 @@ const RENEWAL_ENTRY_MS: u64 = 100;
 /// Deadlines are swept no more often than this.
 const SWEEP_MS: u64 = 20;
 
+#[derive(Default)]
 pub struct Leases {
     last_tick: LeaseTime,
     grace_until: LeaseTime,
@@ -32,36 +34,11 @@ pub struct Leases {
     next_sweep: LeaseTime,
     last_sweep: LeaseTime,
     sweep: Sweep,
+    /// What the sweep has found, and has yet to be expired.
+    overdue: Vec<TxnId>,
     renewals: Vec<Effect<'static>>,
     answers: Vec<(ReplyTo, Response)>,
     last_turn: Option<u64>,
-}
-
-impl Leases {
-    pub fn new(now: LeaseTime) -> Leases {
-        Leases {
-            last_tick: now,
-            grace_until: now + GRACE_MS,
-            next_sweep: now,
-            last_sweep: now,
-            sweep: Sweep::default(),
-            renewals: Vec::new(),
-            answers: Vec::new(),
-            last_turn: None,
-        }
-    }
-
-    pub fn expect(&mut self, deadline: LeaseTime) {
-        self.next_sweep = self.next_sweep.min(deadline);
-    }
-
-    pub fn is_sweeping(&self, now: LeaseTime) -> bool {
-        self.sweep.is_running() && !self.in_grace(now)
-    }
-
-    pub fn in_grace(&self, now: LeaseTime) -> bool {
-        now < self.grace_until || now > self.last_tick + STALL_MS
-    }
 }
 
 /// When a lease starts for a message that echoed `reading`. Being delayed buys it no time.
@@ -74,17 +51,56 @@ pub fn is_stale(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> bool {
     arrived.saturating_sub(reading) > 2 * heartbeat_interval_ms(lease_ms)
 }
 
-impl Leader {
-    pub fn heartbeat(&mut self, cx: &Context, from: ReplyTo, beat: Heartbeat, arrived: LeaseTime) -> Result {
-        let arrived = arrived.min(cx.now);
-        self.counters.heartbeats += 1;
+impl Leases {
+    pub fn new(now: LeaseTime) -> Leases {
+        Leases { last_tick: now, grace_until: now + GRACE_MS, ..Leases::default() }
+    }
+
+    pub fn expect(&mut self, deadline: LeaseTime) {
+        self.next_sweep = self.next_sweep.min(deadline);
+    }
+
+    pub fn is_sweeping(&self, now: LeaseTime) -> bool {
+        (self.sweep.is_running() || !self.overdue.is_empty()) && !self.in_grace(now)
+    }
+
+    pub fn in_grace(&self, now: LeaseTime) -> bool {
+        now < self.grace_until || now > self.last_tick + STALL_MS
+    }
+
+    /// Whose expiry must be logged before anything is said of `txn`: its own, or that of its resumer.
+    pub fn expired(&self, state: &State, txn: TxnId, now: LeaseTime) -> Option<(TxnId, AbortReason)> {
+        let Slot { lease: Some(lease), state: holder } = state.table.slot(txn)? else { return None };
+        if now <= lease.deadline || self.in_grace(now) {
+            return None;
+        }
+        // A hold outlives its time only while it is resumed.
+        if let Some(resumer) = state.holds.resumer_of(txn) {
+            return self.expired(state, resumer, now);
+        }
+        let at_limit = holder.record.as_ref()?.hold_until == Some(lease.deadline);
+        Some((txn, if at_limit { AbortReason::MaxHold } else { AbortReason::Expired }))
+    }
+
+    /// Returns the listed transactions that it could not renew.
+    pub fn renew(
+        &mut self,
+        table: &mut LockTable,
+        guests: &mut Questions,
+        beat: &Heartbeat,
+        arrived: LeaseTime,
+    ) -> Vec<TxnId> {
         let (mut renewed, mut others) = (BTreeMap::<(u64, LeaseTime), Vec<u64>>::new(), Vec::new());
         for (cap, txn) in beat.listed() {
-            let Some(lease) = self.state.table.lease_mut(txn).filter(|lease| arrived <= lease.deadline) else {
+            let from = |lease_ms| counts_from(lease_ms, beat.reading, arrived).min(cap);
+            if guests.named(txn, from) {
+                continue;
+            }
+            let Some(lease) = table.lease_mut(txn).filter(|lease| arrived <= lease.deadline) else {
                 others.push(txn);
                 continue;
             };
-            let from = counts_from(lease.ms, beat.reading, arrived).min(cap);
+            let from = from(lease.ms);
             // Followers pass on copies. A copy's answer follows the entry of the first.
             if lease.renew(from) {
                 renewed.entry((txn.coordinator, from)).or_default().push(txn.number);
@@ -92,69 +108,59 @@ impl Leader {
         }
         let effects =
             renewed.into_iter().map(|((coordinator, from), numbers)| Effect::Renew { coordinator, numbers, from });
-        self.leases.renewals.extend(effects);
-        let (mut ended, mut in_doubt) = (Vec::new(), false);
-        for txn in others {
-            match self.check_txn_status(cx, txn)? {
-                TxnStatus::Decided(verdict) => ended.push((txn, verdict)),
-                TxnStatus::Overdue => in_doubt = true,
-                TxnStatus::Open { .. } | TxnStatus::Unknown => {}
-            }
-        }
-        // While a fate is open no answer would be true. The coordinator sends another heartbeat.
-        if !in_doubt {
-            self.leases.answers.push((from, Response::Renewed { ended }));
-        }
-        Ok(())
+        self.renewals.extend(effects);
+        others
+    }
+
+    /// Once the renewals so far are durable.
+    pub fn answer(&mut self, to: ReplyTo, ended: Vec<(TxnId, Verdict)>) {
+        self.answers.push((to, Response::Renewed { ended }));
     }
 
     /// Renewals wait for their turn, which comes for all of a node's shards at once. So the answers to
-    /// one coordinator share a packet.
-    pub fn log_renewals(&mut self, cx: &Context) {
-        if !self.leases.renewals.is_empty() {
-            let turn = Some(cx.micros / (RENEWAL_ENTRY_MS * 1_000));
-            if turn == self.leases.last_turn {
-                return;
-            }
-            self.leases.last_turn = turn;
-            self.counters.renewal_entries += u64::from(!self.out.has_entry());
-            self.log_renewals_now();
+    /// one coordinator share a packet. Returns whether they have begun an entry.
+    pub fn log_in_turn(&mut self, cx: &Context, out: &mut Outbox) -> bool {
+        let (turn, entries) = (Some(cx.micros / (RENEWAL_ENTRY_MS * 1_000)), out.entries());
+        if self.renewals.is_empty() || std::mem::replace(&mut self.last_turn, turn) != turn {
+            self.log_now(out);
+            self.answers.drain(..).for_each(|(to, answer)| out.reply(to, answer));
         }
-        self.leases.answers.drain(..).for_each(|(to, answer)| self.out.reply(to, answer));
+        out.entries() > entries
     }
 
     /// The speculative state has had them since they arrived.
-    pub fn log_renewals_now(&mut self) {
-        self.leases.renewals.drain(..).for_each(|effect| self.out.log(None, &effect));
+    pub fn log_now(&mut self, out: &mut Outbox) {
+        self.renewals.drain(..).for_each(|effect| out.entry().add(&effect));
     }
 
-    pub fn tick_leases(&mut self, cx: &Context) -> Result {
-        let leases = &mut self.leases;
+    pub fn tick(&mut self, now: LeaseTime) {
         // A leader that keeps stalling gets one grace, not one after another.
-        if cx.now > leases.last_tick + STALL_MS && leases.last_tick >= leases.grace_until {
-            leases.grace_until = cx.now + GRACE_MS;
+        if now > self.last_tick + STALL_MS && self.last_tick >= self.grace_until {
+            self.grace_until = now + GRACE_MS;
         }
-        leases.last_tick = cx.now;
-        if leases.in_grace(cx.now) {
-            return Ok(());
+        self.last_tick = now;
+        if !self.in_grace(now) && now > self.next_sweep.max(self.last_sweep + SWEEP_MS) && !self.sweep.is_running() {
+            (self.last_sweep, self.next_sweep) = (now, LeaseTime::MAX);
+            self.sweep.begin();
         }
-        if cx.now > leases.next_sweep.max(leases.last_sweep + SWEEP_MS) && !leases.sweep.is_running() {
-            (leases.last_sweep, leases.next_sweep) = (cx.now, LeaseTime::MAX);
-            leases.sweep.begin();
-        }
-        self.serve_deferred(cx)
     }
 
-    pub fn expiry_step(&mut self, cx: &Context) -> Result {
-        if !self.leases.is_sweeping(cx.now) {
-            return Ok(());
+    /// The next overdue transactions, up to `most`.
+    pub fn sweep_step(&mut self, table: &LockTable, now: LeaseTime, most: usize) -> Vec<TxnId> {
+        if !self.is_sweeping(now) {
+            return Vec::new();
         }
-        let (Leases { sweep, next_sweep, .. }, mut overdue) = (&mut self.leases, Vec::new());
-        sweep.step(self.state.table.txns(), |slot| match slot.lease {
-            Some(lease) if cx.now > lease.deadline => overdue.push(slot.state.txn.id),
-            Some(lease) => *next_sweep = lease.deadline.min(*next_sweep),
-            None => {}
-        });
-        overdue.into_iter().try_for_each(|txn| self.check_txn_status(cx, txn).map(drop))
+        if self.overdue.is_empty() {
+            self.sweep.step(table.txns(), |slot| match slot.lease {
+                Some(lease) if now > lease.deadline => self.overdue.push(slot.state.txn.id),
+                Some(lease) => self.next_sweep = lease.deadline.min(self.next_sweep),
+                None => {}
+            });
+        }
+        let next = Vec::from_iter(self.overdue.drain(..most.min(self.overdue.len())));
+        // A noted heartbeat may have saved one meanwhile.
+        let deadlines = next.iter().filter_map(|&txn| Some(table.slot(txn)?.lease?.deadline));
+        deadlines.filter(|&deadline| now <= deadline).for_each(|deadline| self.expect(deadline));
+        next
     }
 }

@@ -1,65 +1,49 @@
 //! One shard: its rows, their locks, and the records of the transactions whose primary it is.
 //!
-//! A handoff, from the inside. Ann holds a seat here, and Bob stands in its queue ([`lock`], [`wait_queue`]).
-//! Ann's heartbeats stop. Her primary sees the lease run out and logs her rollback ([`lease`]). If that
-//! is another shard, this one has been watching it for Bob's sake ([`watch`]). The verdict clears her
-//! locks, and the same log entry grants the seat to Bob ([`resolve`]).
+//! | Part | Job |
+//! |---|---|
+//! | [`table`] | The replicated state in memory, and the effects that the log is made of |
+//! | [`mvcc`] | The rows' versions in the state store |
+//! | [`actions`] | One for each request. It reads those two, and gives effects with an answer or with what to wait for |
+//! | [`waits`] | Everything that a request may wait for |
+//! | [`leader`] | Runs the actions against a speculative copy of the state, which is ahead of the log |
 //!
-//! Every replica keeps the applied [`State`]. A leader also keeps a speculative copy, which runs ahead of the log.
+//! A handoff, from the inside. Ann holds a seat here, and Bob stands in its queue. Ann's heartbeats stop. Her primary sees
+//! the [lease] run out and logs her rollback. If that is another shard, this one has been watching it for Bob's sake.
+//! The verdict clears her locks, and the same log entry grants the seat to Bob.
 
-mod awaited;
-mod budget;
-mod carried;
-mod ceiling;
-mod change_log;
-mod check_txn_status;
-mod checkpoint;
-mod commit;
-mod counter;
-mod deadlock;
-mod detach;
-mod early;
-pub(crate) mod effect;
-mod feed;
-mod flush_hint;
+mod actions;
 mod history;
-mod inspect;
+mod inquiries;
 mod leader;
 mod lease;
-mod lock;
-mod oracle_queue;
+pub(crate) mod mvcc;
+mod oldest;
+mod oracle;
 mod outbox;
-mod overlay;
-mod prewrite;
-mod push;
-mod read;
-mod release;
-mod resolve;
-mod rollback;
-pub(crate) mod state;
-mod sweep;
-mod table;
+mod status;
+pub(crate) mod table;
 #[cfg(test)]
 mod tests;
-mod validate;
-pub(crate) mod versions;
-mod vote;
-mod wait_queue;
-mod watch;
+mod timestamps;
+mod waits;
+mod withdrawn;
 
 use crate::format::{self, Stored};
 use crate::machine::*;
 use crate::migrate;
 use crate::retention::Retention;
 use crate::rows::{Put, StoreError};
-use budget::Charge;
-pub use budget::LockBudget;
-pub use deadlock::Probe;
 use leader::Leader;
 use leasehold_proto::*;
-use state::State;
-use versions::Puts;
-pub use versions::verdict_in;
+use mvcc::versions::Puts;
+pub use mvcc::versions::verdict_in;
+pub use status::{Question, Status};
+use table::budget::Charge;
+pub use table::budget::LockBudget;
+use table::state::State;
+use table::{checkpoint, effect};
+pub use waits::deadlock::Probe;
 
 type Result<T = ()> = std::result::Result<T, StoreError>;
 
@@ -109,13 +93,15 @@ impl Shard {
         self.garbage.retain_mut(|garbage| garbage.nth(GARBAGE_STEP).is_some());
     }
 
-    /// Runs one step of the leader, then hands on the rows that it freed and breaks the cycles that it closed.
     fn step(&mut self, cx: &Context, step: impl FnOnce(&mut Leader) -> Result) -> Result {
-        let Some(leader) = &mut self.leader else { return Ok(()) };
-        step(leader)?;
-        leader.hand_off(cx)?;
-        leader.probe_new_waits(cx.now);
-        leader.hand_off(cx)
+        self.leader.as_mut().map_or(Ok(()), |leader| step(leader).and_then(|()| leader.settle(cx)))
+    }
+
+    fn step_surely(&mut self, cx: &Context, step: impl FnOnce(&mut Leader)) -> Result {
+        self.step(cx, |leader| {
+            step(leader);
+            Ok(())
+        })
     }
 }
 
@@ -126,17 +112,14 @@ impl Machine for Shard {
             Stored::Current(body) => {
                 let (clock, mut effects) = effect::decode(body)?;
                 effects.try_for_each(|effect| effect.map(|effect| self.applied.apply(&effect, &mut self.puts)))?;
-                match &mut self.leader {
-                    Some(leader) => leader.out.entry_applied(),
-                    None => self.applied.table.index_if_large(),
-                }
                 clock
             }
         };
         self.applied.header.clock = self.applied.header.clock.max(clock);
         self.applied.header.change_log.end_record(&mut self.puts);
-        if let Some(leader) = &mut self.leader {
-            leader.state.header.change_log = self.applied.header.change_log;
+        match &mut self.leader {
+            Some(leader) => leader.entry_applied(self.applied.header.change_log),
+            None => self.applied.table.index_if_large(),
         }
         puts.extend(self.puts.drain());
         self.charge.set(self.applied.memory());
@@ -150,7 +133,7 @@ impl Machine for Shard {
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
         self.follow();
-        let empty = State::new(self.applied.table.txns().step_bytes);
+        let empty = State::new(self.applied.table.step_bytes());
         self.applied = match format::stored(checkpoint)? {
             Stored::V1(body) => migrate::shard_checkpoint(empty, body)?,
             Stored::Current(body) => checkpoint::read(empty, body)?,
@@ -176,20 +159,25 @@ impl Machine for Shard {
 
     fn lead(&mut self, cx: &Context) {
         self.follow();
-        let charge = Charge::new(self.charge.budget.clone());
+        let charge = self.charge.sibling();
         self.leader = Some(Box::new(Leader::new(cx, self.id, self.applied.fork(), self.counters, charge)));
     }
 
     fn follow(&mut self) {
         if let Some(leader) = self.leader.take() {
-            self.counters = leader.counters;
-            self.garbage.push(Box::new(leader.state.into_garbage()));
+            let state;
+            (state, self.counters) = leader.end();
+            self.garbage.push(Box::new(state.into_garbage()));
             self.free_some_garbage();
         }
     }
 
     fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result {
         self.step(cx, |leader| leader.request(cx, from, request))
+    }
+
+    fn is_part_of_handoff(&self, request: &Request) -> bool {
+        matches!((&self.leader, request), (Some(leader), Request::Lock(lock)) if leader.is_part_of_handoff(lock))
     }
 
     fn heartbeat(&mut self, cx: &Context, from: ReplyTo, beat: Heartbeat, arrived: LeaseTime) -> Result {
@@ -201,35 +189,26 @@ impl Machine for Shard {
     }
 
     fn oracle_answered(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
-        self.step(cx, |leader| leader.oracle_answered(cx, ticket, at))
+        self.step_surely(cx, |leader| leader.oracle_answered(cx, ticket, at))
     }
 
     fn tick(&mut self, cx: &Context) -> Result {
-        self.step(cx, |leader| leader.tick(cx))
+        self.step_surely(cx, |leader| leader.tick(cx))
     }
 
     fn leader_changed(&mut self, group: GroupId) {
-        if let Some(leader) = &mut self.leader {
-            leader.watch_again(group);
-            leader.probe_again(group);
-        }
+        self.leader.iter_mut().for_each(|leader| leader.leader_changed(group));
     }
 
     fn disconnected(&mut self, cx: &Context, caller: Caller) -> Result {
-        self.step(cx, |leader| {
-            leader.queues.leave_all(caller);
-            leader.oracle.forget(caller);
-            Ok(())
-        })
+        self.step_surely(cx, |leader| leader.disconnected(caller))
     }
 
     fn flush(&mut self, cx: &Context) -> Result<Batch> {
-        self.step(cx, |leader| leader.background_step(cx))?;
-        self.step(cx, Leader::send_verdicts)?;
-        Ok(self.leader.as_mut().map(|leader| leader.flush(cx)).unwrap_or_default())
+        self.leader.as_mut().map_or(Ok(Batch::default()), |leader| leader.flush(cx))
     }
 
-    fn flush_immediate(&mut self, _: &Context) -> Result<Batch> {
-        Ok(self.leader.as_mut().map(|leader| leader.flush_immediate()).unwrap_or_default())
+    fn flush_immediate(&mut self, cx: &Context) -> Result<Batch> {
+        self.leader.as_mut().map_or(Ok(Batch::default()), |leader| leader.flush_immediate(cx))
     }
 }

@@ -6,9 +6,9 @@
 //! An entry costs a sync on every replica, and delays whatever comes just after it. So effects that nobody is in a
 //! hurry for, such as another primary's verdict, wait for the next entry that is wanted, or for the next tick.
 
-use super::effect::{Effect, Entry};
+use super::table::effect::Entry;
 use crate::machine::{Output, ReplyTo};
-use leasehold_proto::{Granted, Response, TxnId, limits::CHUNK_BYTES};
+use leasehold_proto::{Granted, Response, limits::CHUNK_BYTES};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A small request can ask for a large answer. Past this many bytes of values in one round, reads and
@@ -19,8 +19,6 @@ const MAX_VALUE_BYTES_A_ROUND: usize = 32 << 20;
 pub struct Draft {
     pub entry: Option<Entry>,
     pub after_commit: Vec<Output>,
-    /// The overlay's count of writes once the entry's effects were applied.
-    pub writes: u64,
 }
 
 #[derive(Default)]
@@ -29,29 +27,25 @@ pub struct Outbox {
     open: Draft,
     /// The open draft is to go with the next flush.
     hurried: bool,
-    pub immediate: Vec<Output>,
+    immediate: Vec<Output>,
     value_bytes: usize,
+    /// The next entry is likely to be as large as the last, and to have as many answers.
+    entry_bytes: usize,
+    /// How many entries have been begun, and how many applied.
     entries: u64,
-    /// For each entry that has been begun and not applied: the overlay's count of writes up to its end.
-    unapplied: VecDeque<u64>,
-    applied_writes: u64,
+    applied: u64,
     /// By the number of the entry that each waits for.
     after_entry: BTreeMap<u64, Vec<Output>>,
 }
 
 impl Outbox {
-    /// `txn` is the transaction that the effect changes, if it is a change.
-    pub fn log(&mut self, txn: Option<TxnId>, effect: &Effect) {
+    /// The entry to add the next effect to.
+    pub fn entry(&mut self) -> &mut Entry {
         if self.open.entry.as_ref().is_some_and(|entry| entry.size() >= CHUNK_BYTES) {
             self.full.push_back(std::mem::take(&mut self.open));
         }
-        if self.open.entry.is_none() {
-            self.entries += 1;
-            self.unapplied.push_back(self.unapplied.back().copied().unwrap_or(0));
-        }
-        let entry = self.open.entry.get_or_insert_with(Entry::new);
-        txn.into_iter().for_each(|txn| entry.select(txn));
-        entry.add(effect);
+        self.entries += u64::from(self.open.entry.is_none());
+        self.open.entry.get_or_insert_with(|| Entry::new((self.entry_bytes * 5 / 4).clamp(1 << 10, 64 << 10)))
     }
 
     /// Whole entries wait to be taken.
@@ -59,30 +53,15 @@ impl Outbox {
         !self.full.is_empty()
     }
 
-    pub fn wrote(&mut self, writes: u64) {
-        self.open.writes = writes;
-        self.unapplied.back_mut().into_iter().for_each(|count| *count = writes);
-    }
-
     /// The number of the last entry that has been applied.
     pub fn applied(&self) -> u64 {
-        self.entries - self.unapplied.len() as u64
-    }
-
-    /// Once the entry of this number is applied, the overlay's write of that number is too.
-    pub fn entry_of_write(&self, write: u64) -> u64 {
-        let later = self.unapplied.partition_point(|&count| count < write);
-        if write <= self.applied_writes { 0 } else { self.applied() + 1 + later as u64 }
+        self.applied
     }
 
     /// The first of this leader's unapplied entries has committed.
     pub fn entry_applied(&mut self) {
-        self.applied_writes = self.applied_writes.max(self.unapplied.pop_front().unwrap_or(0));
-        self.immediate.extend(self.after_entry.remove(&self.applied()).into_iter().flatten());
-    }
-
-    pub fn has_entry(&self) -> bool {
-        self.open.entry.is_some()
+        self.applied = self.entries.min(self.applied + 1);
+        self.immediate.extend(self.after_entry.remove(&self.applied).into_iter().flatten());
     }
 
     /// How many entries have been begun, which is the number of the one that has the last effect.
@@ -97,7 +76,7 @@ impl Outbox {
     }
 
     pub fn hurry(&mut self) {
-        self.hurried = self.has_entry() || !self.open.after_commit.is_empty();
+        self.hurried = self.open.entry.is_some() || !self.open.after_commit.is_empty();
     }
 
     pub fn wants_flush(&self) -> bool {
@@ -112,6 +91,11 @@ impl Outbox {
     pub fn send(&mut self, output: Output) {
         self.open.after_commit.push(output);
         self.hurry();
+    }
+
+    /// For what would be harmless from a deposed leader.
+    pub fn send_now(&mut self, outputs: impl IntoIterator<Item = Output>) {
+        self.immediate.extend(outputs);
     }
 
     /// For an answer that may wait a tick.
@@ -129,7 +113,7 @@ impl Outbox {
     /// For an answer that is true once the entry of this number has committed, even if another replica leads by then.
     pub fn reply_after(&mut self, entry: u64, to: ReplyTo, response: Response) {
         self.value_bytes += value_bytes(&response);
-        if entry <= self.applied() {
+        if entry <= self.applied {
             self.reply_now(to, response);
         } else if to.id != 0 {
             self.after_entry.entry(entry).or_default().push(Output::Reply(to, response));
@@ -139,18 +123,23 @@ impl Outbox {
         }
     }
 
-    /// For an answer that would be harmless from a deposed leader.
     pub fn reply_now(&mut self, to: ReplyTo, response: Response) {
-        if to.id != 0 {
-            self.immediate.push(Output::Reply(to, response));
-        }
+        self.send_now((to.id != 0).then_some(Output::Reply(to, response)));
+    }
+
+    pub fn take_immediate(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.immediate)
     }
 
     pub fn take(&mut self) -> Draft {
         self.value_bytes = 0;
         match self.full.pop_front() {
             Some(draft) => draft,
-            None if std::mem::take(&mut self.hurried) => std::mem::take(&mut self.open),
+            None if std::mem::take(&mut self.hurried) => {
+                self.entry_bytes = self.open.entry.as_ref().map_or(self.entry_bytes, Entry::size);
+                let after_commit = Vec::with_capacity(self.open.after_commit.len().min(256));
+                std::mem::replace(&mut self.open, Draft { entry: None, after_commit })
+            }
             None => Draft::default(),
         }
     }

@@ -1,11 +1,15 @@
 //! What a shard's work costs, counted in messages and log entries. The simulator checks the promises.
 
+mod backlogs;
 mod counters;
+mod deadlocks;
 mod edges;
 mod large;
+mod lines;
 mod version_1;
 mod votes;
 
+use super::status::Need;
 use super::*;
 use crate::rows::{Rows, Space};
 use leasehold_proto::shed::Shed;
@@ -16,6 +20,7 @@ struct Memory {
     /// Each key's versions, oldest first.
     entries: BTreeMap<(Space, Bytes), Vec<Bytes>>,
     index: u64,
+    lookups: std::cell::Cell<usize>,
 }
 
 impl Memory {
@@ -27,6 +32,7 @@ impl Memory {
 
 impl Rows for Memory {
     fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
+        self.lookups.update(|count| count + 1);
         let mut versions = self.entries.get(&(space, Bytes::copy_from_slice(key))).into_iter().flatten();
         Ok(versions.rfind(|value| space.version(value) <= at).cloned())
     }
@@ -65,6 +71,10 @@ fn txn(number: u64, primary: GroupId) -> Txn {
     Txn { id: TxnId { coordinator: 1, number }, primary, lease_ms: 5_000 }
 }
 
+fn in_line(holding: Holding) -> Wait {
+    Wait::InLine { holding, within_ms: 30_000 }
+}
+
 fn reply_to(id: u64) -> ReplyTo {
     ReplyTo { caller: Caller { node: 1, connection: 1 }, id }
 }
@@ -82,7 +92,21 @@ fn only_reply(rig: &mut Rig) -> Response {
     response.clone()
 }
 
+/// What shard 1 is asked.
+fn asked(outputs: &[Output]) -> Vec<(Route, TxnId, Need)> {
+    let questions = outputs.iter().filter_map(|output| match output {
+        Output::Group(1, _, GroupMessage::Question(question)) => Some(question),
+        _ => None,
+    });
+    questions.flat_map(|it| it.txns.iter().map(|&(txn, need)| (it.route, txn, need))).collect()
+}
+
 impl Rig {
+    /// From shard 1.
+    fn answer(&mut self, txns: Vec<(TxnId, Status)>) {
+        self.with(|shard, cx| shard.message(cx, GroupMessage::Answer { from: 1, txns })).unwrap();
+    }
+
     fn new() -> Rig {
         let mut map = ClusterMap::new(1, vec![("a:1".to_string(), String::new())], 2, 1, 600_000).unwrap();
         map.slots.fill(0);
@@ -108,6 +132,7 @@ impl Rig {
             rows: &self.rows,
             map: &self.map,
             shed: Shed::NONE,
+            page_bytes: limits::CHUNK_BYTES,
             issued: self.timestamp(),
             risked: 0,
         };
@@ -156,26 +181,35 @@ impl Rig {
         self.with(|shard, cx| shard.request(cx, reply_to(id), request)).unwrap();
     }
 
-    fn lock(&mut self, txn: Txn, expect: Expect) {
+    /// A transaction's first request, which opens its record if this is its primary.
+    fn lock_request(&self, txn: Txn, keys: Vec<(Key, Expect)>, wait: Wait) -> Lock {
         let open = (txn.primary == 0).then(|| Open { reading: self.now, ..Open::default() });
-        let (keys, wait) = (vec![(SEAT, expect)], Wait::InLine(Holding::Nothing));
-        let lock = Lock { txn, seq: 1, open, start_ts: self.timestamp(), pinned: false, keys, wait, yielding: false };
+        let (start_ts, terms) = (self.timestamp(), Terms::default());
+        Lock { txn, seq: 1, open, start_ts, pinned: false, keys, wait, yielding: false, terms }
+    }
+
+    fn lock(&mut self, txn: Txn, expect: Expect) {
+        let lock = self.lock_request(txn, vec![(SEAT, expect)], in_line(Holding::Nothing));
         self.send(txn.id.number, Request::Lock(lock));
+    }
+
+    fn prewrite(&mut self, txn: Txn, writes: Vec<Mutation>) {
+        let prewrite = Prewrite { terms: Terms::default(), txn, start_ts: self.timestamp(), writes };
+        self.send(txn.id.number, Request::Prewrite(prewrite));
+    }
+
+    fn resolve(&mut self, txn: Txn, verdict: Verdict, carried: Option<Vec<Mutation>>) {
+        self.send(0, Request::Resolve { txn: txn.id, verdict, carried });
+    }
+
+    fn commit_request(&self, txn: Txn, writes: Vec<Mutation>, one_shot: bool) -> Commit {
+        let (start_ts, min_commit) = (self.timestamp(), Timestamp::NONE);
+        Commit { txn, start_ts, min_commit, writes, carried: vec![], patience_ms: 0, others: vec![], one_shot }
     }
 
     fn commit(&mut self, txn: Txn, value: Option<&'static str>, one_shot: bool) {
         let writes = vec![Mutation { key: SEAT, value: value.map(Value::from), delta: None, held: !one_shot }];
-        let commit = Commit {
-            txn,
-            start_ts: self.timestamp(),
-            min_commit: Timestamp::NONE,
-            writes,
-            carried: vec![],
-            awaits: vec![],
-            others: Vec::new(),
-            one_shot,
-        };
-        self.send(txn.id.number, Request::Commit(commit));
+        self.send(txn.id.number, Request::Commit(self.commit_request(txn, writes, one_shot)));
     }
 
     fn timestamp(&self) -> Timestamp {
@@ -211,14 +245,11 @@ fn a_thousand_waiters_cost_one_watch_and_the_first_gets_the_row() {
     let holder = txn(1, 1);
     rig.lock(holder, Expect::Any);
     (2..=1001).for_each(|buyer| rig.lock(txn(buyer, 0), Expect::Any));
-    let mut watches = rig.advance(200);
-    watches.retain(|output| matches!(output, Output::Group(1, ..)));
-    let watch = GroupMessage::Watch { from: 0, txns: vec![holder.id], route: Route::Leader };
-    assert_eq!(watches, [Output::Group(1, Route::Leader, watch)]);
+    assert_eq!(asked(&rig.advance(200)), [(Route::Leader, holder.id, Need::Verdict)]);
 
     let before = rig.entries;
     let verdict = Verdict::RolledBack { reason: AbortReason::Expired, floor: rig.timestamp() };
-    rig.with(|shard, cx| shard.message(cx, GroupMessage::Verdicts(vec![(holder.id, verdict, vec![])]))).unwrap();
+    rig.answer(vec![(holder.id, Status::Decided(verdict, vec![]))]);
     assert!(matches!(replies(&rig.settle())[..], [(2, Response::Granted(_))]));
     assert_eq!(rig.entries - before, 1);
 }
@@ -234,8 +265,7 @@ fn a_coordinator_hears_once_that_its_prewrite_is_awaited_whoever_came_first() {
         if waiter_first {
             rig.lock(txn(2, 0), Expect::Any);
         }
-        let writes = vec![Mutation { key: SEAT, value: None, delta: None, held: true }];
-        rig.send(1, Request::Prewrite(Prewrite { txn: holder, start_ts: rig.timestamp(), writes }));
+        rig.prewrite(holder, vec![Mutation { key: SEAT, value: None, delta: None, held: true }]);
         assert_eq!(awaited(&mut rig), usize::from(waiter_first));
         (3..9).for_each(|id| rig.send(id, Request::Get(Get { at: Timestamp::NONE, keys: vec![SEAT] })));
         assert_eq!(awaited(&mut rig), usize::from(!waiter_first));
@@ -297,8 +327,7 @@ fn a_lease_ends_where_its_last_renewal_put_it_even_after_a_restore() {
         assert_eq!(rig.shard.applied.table.totals().memory.total(), 0, "nothing is left behind");
         (rig.now - opened) / 1_000
     };
-    const NONE: Heartbeat =
-        Heartbeat { coordinator: 1, reading: 0, numbers: Vec::new(), capped: Vec::new(), resumed: Vec::new() };
+    const NONE: Heartbeat = Heartbeat { coordinator: 1, reading: 0, numbers: Vec::new(), capped: Vec::new() };
     assert_eq!(expired_after(|reading| Heartbeat { reading, numbers: vec![2], ..NONE }), 5);
     assert_eq!(expired_after(|reading| Heartbeat { reading, numbers: vec![1], ..NONE }), 8);
     assert_eq!(expired_after(|reading| Heartbeat { reading, capped: vec![(reading - 2_000, vec![1])], ..NONE }), 6);

@@ -1,4 +1,4 @@
-//! One accepted connection: who is on it, and what they may say.
+//! One connection: who is on it, and what they may say.
 //!
 //! Invariant: nothing reaches the node before a matching hello, a peer's message only under a node's certificate, and
 //! a client's call only if its certificate allows it.
@@ -7,9 +7,9 @@ use super::PAUSE_BYTES;
 use crate::frames::Limit;
 use crate::intake::Intake;
 use crate::link::Link;
-use crate::mailbox::Letter;
-use crate::mailed_calls::{MailedCall, Outstanding};
+use crate::mailbox::Mailbox;
 use crate::stopwatch::Stopwatch;
+use leasehold_proto::wire::Lane;
 use leasehold_proto::{Call, NodeId, Notice, Reply, Response};
 use std::collections::VecDeque;
 use std::io;
@@ -34,11 +34,25 @@ pub enum Class {
     Stranger,
 }
 
+impl Class {
+    pub fn of_peer(lane: Lane) -> Class {
+        match lane {
+            Lane::Pulse => Class::PeerPulse,
+            Lane::Liveness => Class::Liveness,
+            Lane::Work | Lane::Bulk => Class::Peer,
+        }
+    }
+}
+
 pub struct Connection {
     pub link: Link,
     pub from: SocketAddr,
     pub kind: Kind,
     pub class: Class,
+    /// This node dialled it, so it has no seat in the room.
+    pub dialled: bool,
+    /// The lane and the start in its hello, if that came from a reactor with this one's number.
+    pub offer: Option<(Lane, u64)>,
     /// When the oldest bytes in the socket came, as far as the loop has seen.
     pub readable_since: u64,
     /// The same for the bytes that were read last.
@@ -47,8 +61,9 @@ pub struct Connection {
     pub ready: bool,
     /// It is in `Callers::dirty`.
     pub dirty: bool,
-    outstanding: Outstanding,
-    /// It waits for its replies to drain, or for other reactors to serve its calls.
+    /// The reactor to which one of its calls was last mailed.
+    mailed_to: Option<usize>,
+    /// It waits for its replies to drain, or for another reactor to take its calls.
     pub paused: bool,
     /// It has sent something since the last sweep.
     pub heard: bool,
@@ -64,11 +79,13 @@ impl Connection {
             from,
             kind,
             class,
+            dialled: false,
+            offer: None,
             readable_since: now,
             arrived: now,
             ready: false,
             dirty: false,
-            outstanding: Outstanding::default(),
+            mailed_to: None,
             paused: false,
             heard: false,
             counted: 0,
@@ -76,14 +93,7 @@ impl Connection {
     }
 
     /// Hands the node the next frame that has been read, if there is a whole one.
-    pub fn deliver(
-        &mut self,
-        id: u64,
-        now: u64,
-        intake: &mut Intake,
-        stopwatch: &mut Stopwatch,
-        letters: &mut Vec<(usize, Letter)>,
-    ) -> io::Result<bool> {
+    pub fn deliver(&mut self, id: u64, now: u64, intake: &mut Intake, stopwatch: &mut Stopwatch) -> io::Result<bool> {
         match self.kind {
             Kind::Stranger { .. } => return Ok(false),
             Kind::Peer(_) => {
@@ -91,7 +101,6 @@ impl Connection {
                 intake.peer(now, message);
             }
             Kind::Client => {
-                let unread = self.link.buffered();
                 let Some(mut call) = self.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
                 if let Err(why) = self.link.access().admit(&mut call.request) {
                     self.forbid(&call, why);
@@ -99,14 +108,8 @@ impl Connection {
                 }
                 call.request.sent_from(self.from);
                 stopwatch.start(id, &call, now);
-                match intake.node.other_reactor_for(&call) {
-                    None => intake.call(now, id, call),
-                    Some(reactor) => {
-                        let _charge = self.outstanding.charge(unread - self.link.buffered());
-                        let mailed = MailedCall { connection: id, call, arrived: self.arrived, _charge };
-                        letters.push((reactor, Letter::Call(mailed)));
-                    }
-                }
+                self.mailed_to = intake.node.other_reactor_for(&call).or(self.mailed_to);
+                intake.call(now, id, call);
             }
         }
         Ok(true)
@@ -120,13 +123,20 @@ impl Connection {
             term: 0,
             clock: 0,
             issued: Default::default(),
+            ways: None,
             response,
         }));
     }
 
     /// Whether it should not be read from.
-    pub fn is_backed_up(&self) -> bool {
-        self.link.unsent() > PAUSE_BYTES || self.outstanding.bytes() > PAUSE_BYTES
+    pub fn is_backed_up(&mut self, mailboxes: &[Mailbox]) -> bool {
+        self.mailed_to.take_if(|reactor| !mailboxes[*reactor].is_crowded());
+        self.unsent() > PAUSE_BYTES || self.mailed_to.is_some() && self.class == Class::Client
+    }
+
+    /// What waits for a peer has a bound of its own. Two that stopped reading because of it would wait for each other.
+    fn unsent(&self) -> usize {
+        if let Kind::Peer(_) = self.kind { 0 } else { self.link.unsent() }
     }
 
     pub fn mark_ready(&mut self, id: u64, ready: &mut [VecDeque<u64>]) {
@@ -142,7 +152,7 @@ impl Connection {
     }
 
     pub fn recount(&mut self, total: &mut usize) {
-        let now = self.link.buffered() + self.outstanding.bytes();
+        let now = self.link.buffered() - self.link.unsent() + self.unsent();
         *total = *total - std::mem::replace(&mut self.counted, now) + now;
     }
 }

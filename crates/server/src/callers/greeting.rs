@@ -18,6 +18,7 @@ pub struct Seat {
     pub kind: Kind,
     pub class: Class,
     pub reactor: usize,
+    pub offer: Option<(Lane, u64)>,
 }
 
 pub struct Greeter<'a>(pub &'a Shared);
@@ -29,7 +30,9 @@ impl Greeter<'_> {
         let Some(theirs) = link.take_hello(settings.tls.as_ref()).transpose() else { return Ok(None) };
         let seat = theirs.and_then(|theirs| {
             let (kind, class) = self.seat(id, &theirs, link.access().role, node)?;
-            Ok(Seat { kind, class, reactor: usize::from(theirs.reactor) % settings.reactors })
+            let reactor = usize::from(theirs.reactor) % settings.reactors;
+            let offer = (reactor == usize::from(theirs.reactor)).then_some((theirs.lane, theirs.start));
+            Ok(Seat { kind, class, reactor, offer })
         });
         link.push(&Hello {
             refusal: seat.as_ref().err().cloned(),
@@ -54,12 +57,7 @@ impl Greeter<'_> {
         }
         if let Some(peer) = theirs.node {
             self.0.room().seat_peer(id);
-            let class = match theirs.lane {
-                Lane::Pulse => Class::PeerPulse,
-                Lane::Liveness => Class::Liveness,
-                Lane::Work | Lane::Bulk => Class::Peer,
-            };
-            return Ok((Kind::Peer(peer), class));
+            return Ok((Kind::Peer(peer), Class::of_peer(theirs.lane)));
         }
         let purpose = match theirs.purpose {
             Purpose::Operator if role < Role::Operator => Purpose::Application,

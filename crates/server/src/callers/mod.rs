@@ -1,4 +1,4 @@
-//! The accepted connections that one reactor serves, from clients and from other nodes.
+//! The connections that one reactor reads: those that it has accepted, and those to other nodes once they have answered.
 //!
 //! Invariant: no connection can take more than its turn of the loop's time, or an unbounded share of its memory.
 //!
@@ -8,6 +8,7 @@
 
 mod connection;
 mod greeting;
+mod peer_links;
 mod room;
 
 use crate::clock::Clock;
@@ -48,7 +49,7 @@ const ROUND_MICROS: u64 = 2_000;
 /// How long one connection may be served before the next in line.
 const TURN_MICROS: u64 = 500;
 const READ_BYTES: usize = 256 << 10;
-/// A client is not read from while this much waits to be sent to it, or to be served for it by other reactors.
+/// A client is not read from while this much waits to be sent to it.
 const PAUSE_BYTES: usize = 4 << 20;
 /// Past this, its reads are refused instead of answered.
 const REFUSE_BYTES: usize = 32 << 20;
@@ -64,10 +65,12 @@ pub struct Callers {
     next_id: u64,
     /// For each class, the connections that may have input.
     ready: [VecDeque<u64>; 6],
+    /// More calls may have come back from the read-ahead than the last round served.
+    is_resuming: bool,
     dirty: Vec<u64>,
     buffered: usize,
-    /// Clients' turns, and the sum of their waits.
-    waits: (u64, u64),
+    /// For each class, its turns and the sum of their waits.
+    waits: [(u64, u64); 6],
     scratch: Vec<u8>,
     /// For reactors, this one too. Its reactor posts them at the end of the round.
     pub letters: Vec<(usize, Letter)>,
@@ -84,9 +87,10 @@ impl Callers {
             connections: FxHashMap::default(),
             next_id: FIRST_TOKEN * reactors as u64 + reactor as u64,
             ready: Default::default(),
+            is_resuming: false,
             dirty: Vec::new(),
             buffered: 0,
-            waits: (0, 0),
+            waits: Default::default(),
             scratch: vec![0; READ_BYTES],
             letters: Vec::new(),
             stopwatch: Stopwatch::new(shared.histograms.clone()),
@@ -104,18 +108,21 @@ impl Callers {
 
     /// Whether another round is due without waiting for a socket.
     pub fn has_work(&self) -> bool {
-        !self.letters.is_empty() || self.ready.iter().any(|queue| !queue.is_empty())
+        self.is_resuming || !self.letters.is_empty() || self.ready.iter().any(|queue| !queue.is_empty())
     }
 
     /// For a call that another reactor has read.
     pub fn note_wait(&mut self, micros: u64) {
-        self.waits = (self.waits.0 + 1, self.waits.1 + micros);
+        let (turns, total) = &mut self.waits[Class::Client as usize];
+        (*turns, *total) = (*turns + 1, *total + micros);
     }
 
-    /// How long the calls that were served since this was last asked had waited, on average over the turns.
+    /// How long the work that was served since this was last asked had waited, on average over the turns. Peers count
+    /// too, since they relay calls.
     pub fn take_wait(&mut self) -> u64 {
-        let (turns, total) = std::mem::take(&mut self.waits);
-        total / turns.max(1)
+        let waits = std::mem::take(&mut self.waits);
+        let mean = |class: Class| waits[class as usize].1 / waits[class as usize].0.max(1);
+        mean(Class::Client).max(mean(Class::Peer))
     }
 
     /// Takes in some new connections, and says whether more may wait.
@@ -160,9 +167,14 @@ impl Callers {
 
     /// Gives the node this round's input.
     pub fn serve(&mut self, intake: &mut Intake) {
-        while intake.resume(self.clock.now()) {}
+        let deadline = self.clock.now() + ROUND_MICROS;
+        self.is_resuming = false;
+        while !self.is_resuming && intake.resume(self.clock.now()) {
+            self.is_resuming = self.clock.now() > deadline;
+        }
         for class in 0..self.ready.len() {
-            if self.ready[class].is_empty() {
+            // Calls that have been read ahead came first.
+            if self.ready[class].is_empty() || self.is_resuming && class == Class::Client as usize {
                 continue;
             }
             let deadline = self.clock.now() + ROUND_MICROS;
@@ -218,13 +230,13 @@ impl Callers {
             connection.dirty = false;
             let flushed = connection.link.flush();
             connection.recount(&mut self.buffered);
-            if connection.paused && !connection.is_backed_up() {
+            if connection.paused && !connection.is_backed_up(&self.shared.mailboxes) {
                 // It has waited for itself, and not for the loop.
                 let now = self.clock.now();
                 (connection.paused, connection.readable_since, connection.arrived) = (false, now, now);
                 connection.mark_ready(id, &mut self.ready);
             } else if connection.paused && connection.link.unsent() == 0 {
-                // No event will say when the other reactors have caught up.
+                // No event will say when the other reactor has caught up.
                 connection.mark_dirty(id, &mut self.dirty);
             }
             if let Err(error) = flushed {
@@ -245,7 +257,7 @@ impl Callers {
         let mut unwanted = Vec::new();
         for (&id, connection) in &mut self.connections {
             match (connection.kind, std::mem::take(&mut connection.heard)) {
-                // No data goes back to a peer for its acknowledgements to ride on.
+                // Acknowledgements wait for data to ride on.
                 (Kind::Peer(_), true) => connection.link.acknowledge_lazily(),
                 (Kind::Stranger { since }, _) if now > since + HELLO_MICROS => {
                     unwanted.push((id, invalid("it never said hello".to_owned())));
@@ -262,7 +274,7 @@ impl Callers {
     }
 
     /// Takes over a connection that has said hello.
-    pub fn adopt(&mut self, mut connection: Connection) {
+    pub fn adopt(&mut self, mut connection: Connection) -> u64 {
         let id = self.new_id();
         let registered = connection.link.register(&self.registry, Token(id as usize));
         connection.mark_ready(id, &mut self.ready);
@@ -270,6 +282,7 @@ impl Callers {
         if let Err(error) = registered {
             self.close(id, &error);
         }
+        id
     }
 
     fn new_id(&mut self) -> u64 {
@@ -285,14 +298,15 @@ impl Callers {
     fn greet(&mut self, id: u64, node: &Node) -> io::Result<()> {
         let connection = self.connections.get_mut(&id).expect("it is its turn");
         connection.link.fill(&mut self.scratch)?;
-        let Some(Seat { kind, class, reactor }) = Greeter(&self.shared).greet(id, &mut connection.link, node)? else {
+        let Some(Seat { kind, class, reactor, offer }) = Greeter(&self.shared).greet(id, &mut connection.link, node)?
+        else {
             if connection.link.readable() {
                 connection.mark_ready(id, &mut self.ready);
             }
             connection.mark_dirty(id, &mut self.dirty);
             return Ok(());
         };
-        (connection.kind, connection.class) = (kind, class);
+        (connection.kind, connection.class, connection.offer) = (kind, class, offer);
         if kind == Kind::Client {
             SockRef::from(connection.link.socket()).set_tcp_user_timeout(Some(STALL))?;
         }
@@ -326,7 +340,7 @@ impl Callers {
         if connection.class == Class::Stranger {
             return self.greet(id, &intake.node);
         }
-        connection.paused = connection.is_backed_up();
+        connection.paused = connection.is_backed_up(&self.shared.mailboxes);
         if connection.paused {
             connection.mark_dirty(id, &mut self.dirty);
             return Ok(());
@@ -334,7 +348,7 @@ impl Callers {
         let (start, mut filled, mut served) = (self.clock.now(), false, false);
         let mut now = start;
         let unfinished = loop {
-            if connection.deliver(id, now, intake, &mut self.stopwatch, &mut self.letters)? {
+            if connection.deliver(id, now, intake, &mut self.stopwatch)? {
                 (served, now) = (true, self.clock.now());
                 if now > start + TURN_MICROS {
                     break true;
@@ -343,11 +357,16 @@ impl Callers {
                 break connection.link.readable();
             } else {
                 (filled, connection.heard, now) = (true, true, self.clock.now());
-                connection.arrived = std::mem::replace(&mut connection.readable_since, now);
+                connection.arrived = connection.readable_since;
+                // What a client has left in its socket delays only itself. A peer's is the calls of many.
+                if connection.class != Class::Peer {
+                    connection.readable_since = now;
+                }
             }
         };
-        if connection.class == Class::Client && served {
-            self.waits = (self.waits.0 + 1, self.waits.1 + now - connection.arrived);
+        if served {
+            let (turns, total) = &mut self.waits[connection.class as usize];
+            (*turns, *total) = (*turns + 1, *total + now - connection.arrived);
         }
         if unfinished {
             connection.mark_ready(id, &mut self.ready);
@@ -366,7 +385,9 @@ impl Callers {
     fn close(&mut self, id: u64, error: &io::Error) {
         let Some(mut connection) = self.connections.remove(&id) else { return };
         self.buffered -= connection.counted;
-        self.shared.room().leave(id, matches!(connection.kind, Kind::Peer(_)));
+        if !connection.dialled {
+            self.shared.room().leave(id, matches!(connection.kind, Kind::Peer(_)));
+        }
         if error.kind() == ErrorKind::InvalidData {
             limited!(warn, from = %connection.from, %error, "closed a connection");
         }

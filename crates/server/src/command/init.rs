@@ -35,13 +35,14 @@ pub struct Args {
     #[arg(long, default_value = "30s")]
     pub wait: flags::Time,
     /// Folder with an operator's certificate
-    #[arg(long, env = TLS_VARIABLE, value_name = "DIR")]
+    #[arg(long, env = TLS_VARIABLE, value_name = "DIR", value_parser = leasehold_flags::optional_path())]
     pub tls: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     ensure!((MIN_HISTORY..=MAX_HISTORY).contains(&*args.history), "--history must be between a second and a year");
-    let (tls, routes) = (args.tls.as_ref().map(Tls::load).transpose()?, Routes::from_env()?);
+    let (tls, routes) =
+        (args.tls.as_ref().filter(|dir| !dir.as_os_str().is_empty()).map(Tls::load).transpose()?, Routes::from_env()?);
     let map_of = |nodes| {
         ClusterMap::new(
             rand::random_range(1..=u64::MAX),

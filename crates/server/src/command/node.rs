@@ -3,13 +3,12 @@
 use crate::metrics::Endpoints;
 use crate::reactor::Reactor;
 use crate::shared::{Settings, Shared};
-use crate::{http, logging, security};
+use crate::{cores, http, logging, security, upgrade};
 use anyhow::{Context, Result, ensure};
 use leasehold_core::node::{Config, Node, Tuning};
 use leasehold_core::shard::{LockBudget, TableTuning};
 use leasehold_flags as flags;
 use leasehold_net::{Role, Routes, Tls};
-use leasehold_proto::wire::{MAX_REACTORS, REACTORS_WITH_FRONT};
 use leasehold_store::DataFolder;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use socket2::{Domain, Socket, Type};
@@ -21,8 +20,6 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// The rest is for the WAL, compaction and the kernel's networking.
-const CORES_FOR_EACH_REACTOR: usize = 7;
 const MAX_CONNECTIONS: u64 = 70_000;
 
 /// Run one storage node until SIGTERM
@@ -44,7 +41,7 @@ pub struct Args {
     #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = flags::size(flags::MIB, 16..=1 << 24))]
     pub memory_mib: u64,
     /// Cores that it may count on. They decide how many threads serve its shards [default: the machine's]
-    #[arg(long)]
+    #[arg(long, overrides_with = "cores")]
     pub cores: Option<NonZeroUsize>,
     /// How long another node may be silent before its replicas are rebuilt elsewhere
     #[arg(long, default_value_t = flags::Time(Duration::from_millis(Tuning::default().dead_after_ms)))]
@@ -58,6 +55,9 @@ pub struct Args {
     #[arg(long, default_value_t = Tuning::default().checkpoint_bytes >> 10, value_name = "KIB")]
     #[arg(value_parser = flags::size(flags::KIB, 1..=1 << 30))]
     pub checkpoint_kib: u64,
+    /// For tests: leaders send coordinators to their followers at random
+    #[arg(long, hide = true)]
+    pub shuffle_coordinators: bool,
     /// Serve /metrics, /health and /ready over HTTP on this IP address and port
     #[arg(long, value_name = "ADDRESS", value_parser = flags::listen_address)]
     pub metrics: Option<SocketAddr>,
@@ -75,6 +75,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     );
     ensure!(*args.dead_after >= Duration::from_secs(1), "--dead-after must be at least a second");
 
+    upgrade::check_peers(&args.dir, tls.as_ref())?;
     let listener = listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
     let bound = listener.local_addr()?;
     let address = args.advertise.clone().unwrap_or_else(|| bound.to_string());
@@ -84,7 +85,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     grow_descriptor_table(&listener, 2 * connections);
     let _log = logging::start();
     security::watch(tls.clone())?;
-    let reactors = reactors(args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get());
+    let reactors = cores::reactors(args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get());
     let (routes, buffer_bytes) = (Routes::from_env()?, (memory_bytes / 4).max(128 << 20));
     let (shared, polls) = Shared::new(Settings {
         reactors,
@@ -126,9 +127,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The first stays on the main thread, and so keeps a real-time priority that new threads do not inherit.
+/// The first stays on the main thread.
 fn run_all(shared: &Shared, mut reactors: Vec<Reactor>) {
-    let run = |reactor: Reactor| reactor.run().unwrap_or_else(|error| shared.fail(format!("{error:#}")));
+    let run = |reactor: Reactor| {
+        cores::settle_in();
+        reactor.run().unwrap_or_else(|error| shared.fail(format!("{error:#}")));
+    };
     std::thread::scope(|scope| {
         for reactor in reactors.drain(1..) {
             let thread = std::thread::Builder::new().name("reactor".to_owned());
@@ -140,12 +144,6 @@ fn run_all(shared: &Shared, mut reactors: Vec<Reactor>) {
     });
 }
 
-fn reactors(cores: usize) -> usize {
-    // A power of two shares no factor with three, the period in which shards' leaders go round the nodes.
-    let for_shards = 1 << (cores / CORES_FOR_EACH_REACTOR).clamp(1, MAX_REACTORS).ilog2();
-    for_shards + usize::from(for_shards + 1 >= REACTORS_WITH_FRONT)
-}
-
 fn config(args: &Args, address: &str, reactors: usize) -> Config {
     let tuning = Tuning {
         dead_after_ms: args.dead_after.as_millis().min(u32::MAX.into()) as u64,
@@ -153,6 +151,7 @@ fn config(args: &Args, address: &str, reactors: usize) -> Config {
         checkpoint_bytes: args.checkpoint_kib << 10,
         retained_bytes: args.checkpoint_kib << 11,
         lock_table: TableTuning { budget: LockBudget::of((args.memory_mib << 20) as usize), ..TableTuning::default() },
+        shuffles_coordinators: args.shuffle_coordinators,
         ..Tuning::default()
     };
     Config {

@@ -8,10 +8,10 @@ use crate::history::{History, number};
 use crate::time::At;
 
 pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
-    for txn in history.txns.iter().filter(|txn| !txn.is_handed_on()) {
+    for txn in &history.txns {
         for (key, from) in txn.reservations.iter().filter(|(_, from)| *from < history.held_until(txn)) {
             findings.tally.count("judged: reservations");
-            let others = history.txns.iter().filter(|other| !other.is_handed_on() && !std::ptr::eq(*other, txn));
+            let others = history.txns.iter().filter(|other| other.family() != txn.family());
             for other in others {
                 let until = history.held_until(txn).min(history.held_until(other));
                 if let Some((_, since)) =

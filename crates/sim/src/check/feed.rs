@@ -12,7 +12,7 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
             let in_range = |key: &&Key| *key >= start && end.as_ref().is_none_or(|end| *key < end);
             BTreeSet::from_iter(txn.writes.keys().chain(txn.deltas.keys()).filter(in_range).cloned())
         };
-        let committed = history.txns.iter().filter(|txn| !txn.is_handed_on());
+        let committed = history.txns.iter();
         let mut expected: Vec<_> = committed
             .filter_map(|txn| Some((history.committed_at(txn)?, *txn.identities.last()?, txn)))
             .filter(|&(at, (_, primary), _)| *after < at && at <= *through && primary as usize % parts == *index)

@@ -136,7 +136,8 @@ impl Run<'_> {
         let (from, due) = (at.saturating_sub(SECOND), at + TRANSFER);
         let mut failures = self.timeline.failures(shard, from, due + LAST_LOOK);
         let settled = failures.next().is_none_or(|failure| failure + ELECTION <= due) && failures.next().is_none();
-        if settled && self.timeline.majority(shard, from, due + LAST_LOOK) {
+        let filled = |node| self.timeline.began(Trouble::Filled(node), due.saturating_sub(ELECTION), due).count() > 0;
+        if settled && !self.timeline.hosts(shard).any(filled) && self.timeline.majority(shard, from, due + LAST_LOOK) {
             findings.tally.count("judged: leaders");
             if answered > due + LAST_LOOK {
                 let evidence = format!("shard {shard} had a majority but no leader from {} to {}", At(at), At(due));

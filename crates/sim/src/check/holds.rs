@@ -8,25 +8,34 @@ use crate::time::{At, MS, Micros, SECOND};
 use crate::trouble::{Timeline, Trouble};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::{AbortReason, GroupId, TxnId, Verdict};
+use std::collections::BTreeSet;
 
+#[derive(Clone, Copy)]
 struct Hold<'a> {
     history: &'a History,
     timeline: &'a Timeline,
     txn: &'a TxnRecord,
+    /// The hold's, also for a resumer.
     id: TxnId,
     primary: GroupId,
 }
 
 pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
     for txn in &history.txns {
-        let Some(&(id, primary)) = txn.identities.last() else { continue };
+        let (Some(&(own, primary)), Some(id)) = (txn.identities.last(), txn.family()) else { continue };
         let hold = Hold { history, timeline, txn, id, primary };
-        if let Some(detach @ &Detach { answered: Some(answered), .. }) = txn.detach.as_ref() {
-            hold.has_one_resumer(detach, answered, findings);
-            hold.is_kept(detach, findings);
-            hold.is_freed(detach, answered, findings);
+        if let Some(detach) = txn.detach.as_ref().filter(|_| txn.is_handed_on() || history.detached_again(txn)) {
+            hold.has_one_resumer(detach, findings);
+            hold.can_commit(detach, findings);
+            if !hold.resumers(detach).any(|resumer| history.detached_again(resumer)) {
+                hold.is_kept(detach, findings);
+                hold.is_freed(detach, findings);
+            }
         } else if let Some(detach) = &txn.detach {
-            hold.is_freed_unanswered(detach, findings);
+            Hold { id: own, ..hold }.is_freed_unanswered(detach, findings);
+        }
+        if txn.hold.is_none() {
+            hold.commits_with_one_resumer(findings);
         }
         hold.ends_as_asked(findings);
         hold.is_listed(findings);
@@ -50,14 +59,25 @@ impl Hold<'_> {
         CLOCK_ERROR + time / 500
     }
 
-    fn has_one_resumer(&self, detach: &Detach, answered: Micros, findings: &mut Findings) {
-        if let [first, second, ..] = detach.resumers[..] {
-            let evidence = format!("{} was resumed as t{first} and as t{second}", self.id);
-            findings.broken(Promise::Exclusion, evidence);
-        }
-        for resumer in detach.resumers.iter().map(|&resumer| &self.history.txns[resumer]) {
-            findings.tally.count("judged: resumes");
-            let end = answered + detach.ttl;
+    fn resumers(&self, detach: &Detach) -> impl Iterator<Item = &TxnRecord> {
+        detach.resumers.iter().map(|&resumer| &self.history.txns[resumer])
+    }
+
+    fn verdict(&self) -> Option<(Verdict, Micros)> {
+        self.history.verdicts.get(&self.id).copied()
+    }
+
+    /// One at a time, and none once the time is up.
+    fn has_one_resumer(&self, detach: &Detach, findings: &mut Findings) {
+        let precedes = |one: &TxnRecord, other: &TxnRecord| Some(self.history.undecided_until(one)) <= other.resumed;
+        for (index, resumer) in self.resumers(detach).enumerate() {
+            findings.tally.count(if index == 0 { "judged: resumes" } else { "judged: resumes after a give-back" });
+            let mut earlier = self.resumers(detach).take(index);
+            if let Some(rival) = earlier.find(|rival| !precedes(rival, resumer) && !precedes(resumer, rival)) {
+                let evidence = format!("{} was resumed by {} and {} at once", self.id, name(rival), name(resumer));
+                findings.broken(Promise::Exclusion, evidence);
+            }
+            let end = detach.answered.expect("it has given a handle") + detach.ttl;
             if resumer.began > end + Self::error(detach.ttl) && self.kept_time(detach.asked, resumer.began) {
                 let evidence =
                     format!("{} was detached until {}, and resumed after {}", self.id, At(end), At(resumer.began));
@@ -66,40 +86,71 @@ impl Hold<'_> {
         }
     }
 
-    /// The resumes that reached a node between these two moments.
-    fn resumes(&self, from: Micros, until: Micros) -> impl Iterator<Item = Micros> {
-        let arrivals = self.history.resumes_arrived.get(&self.id).into_iter().flatten().copied();
-        arrivals.filter(move |arrived| (from..=until).contains(arrived))
+    fn commits_with_one_resumer(&self, findings: &mut Findings) {
+        let Some(arrivals) = self.history.resumes_arrived.get(&self.id) else { return };
+        let commit =
+            |id| self.history.verdicts.get(&id).map(|it| it.0).filter(|it| matches!(it, Verdict::Committed(_)));
+        let resumers = BTreeSet::from_iter(arrivals.iter().map(|&(resumer, _)| resumer));
+        let commits = Vec::from_iter(resumers.into_iter().filter_map(commit));
+        if commits != Vec::from_iter(commit(self.id)) {
+            let evidence = format!("{} has {:?}, and its resumers {commits:?}", self.id, self.verdict());
+            findings.broken(Promise::OneOutcome, evidence);
+        }
     }
 
-    fn is_kept(&self, detach: &Detach, findings: &mut Findings) {
-        let Some((Verdict::RolledBack { reason: AbortReason::Expired, .. }, decided)) = self.history.verdict(self.txn)
-        else {
-            return;
+    /// Nobody keeps a resumer from committing the rows and the deltas that were detached.
+    fn can_commit(&self, detach: &Detach, findings: &mut Findings) {
+        let adds_nothing = |it: &&TxnRecord| {
+            it.deltas == self.txn.deltas && it.writes.keys().all(|key| self.txn.writes.contains_key(key))
         };
-        if self.resumes(detach.asked, decided).count() > 0 || !self.kept_time(detach.asked, decided) {
-            return;
+        for resumer in self.resumers(detach).filter(adds_nothing).filter(|resumer| resumer.detach.is_none()) {
+            findings.tally.count("judged: holds that must commit");
+            let after_commit = resumer.errors.iter().filter(|(_, when)| resumer.let_go.is_some_and(|it| it < *when));
+            for (error, _) in after_commit {
+                if ["conflict", "locked", "lock_timeout", "deadlock", "insufficient"].contains(&error.kind()) {
+                    findings.broken(Promise::Kept, format!("{} was detached, and could not commit: {error}", self.id));
+                }
+            }
         }
-        findings.tally.count("judged: detached holds kept");
+    }
+
+    /// Whatever becomes of its resumers.
+    fn is_kept(&self, detach: &Detach, findings: &mut Findings) {
+        let Some((Verdict::RolledBack { reason, .. }, decided)) = self.verdict() else { return };
         let early = heartbeat_interval_ms(self.txn.lease_ms) * MS + Self::error(detach.ttl);
-        if decided + early < detach.asked + detach.ttl {
-            let evidence = format!(
-                "{} was detached until {}, yet expired at {}",
-                self.id,
-                At(detach.asked + detach.ttl),
-                At(decided)
-            );
+        let is_lost = match reason {
+            AbortReason::Expired if self.kept_time(detach.asked, decided) => {
+                findings.tally.count("judged: detached holds kept");
+                decided + early < detach.asked + detach.ttl
+            }
+            AbortReason::Expired | AbortReason::Aborted | AbortReason::MaxHold => false,
+            _ => !self.history.ends_asked.contains(&self.id),
+        };
+        if is_lost {
+            let (end, decided) = (At(detach.asked + detach.ttl), At(decided));
+            let evidence = format!("{} was detached until {end}, yet ended as {reason:?} at {decided}", self.id);
             findings.broken(Promise::Kept, evidence);
         }
     }
 
-    /// A resumer that won and never heard so has had one lease. One that heard is judged as any owner is.
-    fn is_freed(&self, detach: &Detach, answered: Micros, findings: &mut Findings) {
-        let lapses = self.resumes(detach.asked, Micros::MAX).map(|arrived| (arrived, lease(self.txn)));
-        let (from, time) = lapses.fold((answered, detach.ttl), extended);
+    /// It lasts as long as a resumer has it. One that never heard so has had one lease, and any other is judged as an owner.
+    fn is_freed(&self, detach: &Detach, findings: &mut Findings) {
+        let Some(answered) = detach.answered.or(self.history.verdict(self.txn).map(|it| it.1)) else { return };
+        let (mut from, mut time) = (answered, detach.ttl);
+        let arrivals = self.history.resumes_arrived.get(&self.id).into_iter().flatten();
+        for &(resumer, arrived) in arrivals.filter(|(_, arrived)| *arrived >= detach.asked) {
+            (from, time) = match self.history.txns.iter().find(|it| it.identities.iter().any(|it| it.0 == resumer)) {
+                None => extended((from, time), (arrived, lease(self.txn))),
+                Some(owner) => match self.history.verdict(owner) {
+                    None => return,
+                    Some((_, decided)) if decided > from + time => (decided, 0),
+                    Some(_) => (from, time),
+                },
+            };
+        }
         let due = from + time + HANDOFF;
         let promised = |shard| promised(self.timeline, [self.primary, shard], from, time);
-        if !detach.resumers.is_empty() || !promised(self.primary) {
+        if !promised(self.primary) {
             return;
         }
         findings.tally.count("judged: detached holds freed");
@@ -109,10 +160,10 @@ impl Hold<'_> {
         let strays = |shard| {
             let mut asked =
                 self.history.asked.get(&(self.id, shard)).into_iter().flat_map(|rows| rows.values().flatten());
-            asked.any(|&arrived| arrived >= self.history.undecided_until(self.txn))
+            asked.any(|&arrived| arrived >= self.history.durable_from(self.id))
         };
         let mut seen = late.filter(|look| !strays(look.shard)).flat_map(|look| look.locks.iter().flatten());
-        if self.history.verdict(self.txn).is_none_or(|(_, decided)| decided > due)
+        if self.verdict().is_none_or(|(_, decided)| decided > due)
             || seen.any(|lock| lock.holder == self.id && held(&lock.key))
         {
             findings.broken(Promise::Freed, format!("{} was detached, and had not gone by {}", self.id, At(due)));
@@ -146,7 +197,8 @@ impl Hold<'_> {
         let unasked = match verdict {
             Verdict::RolledBack { reason: AbortReason::Aborted, .. } => {
                 findings.tally.count("judged: aborts");
-                !self.history.aborts_arrived.contains(&id)
+                let resumers = self.history.resumes_arrived.get(&id).into_iter().flatten().map(|it| it.0);
+                !resumers.chain([id]).any(|id| self.history.aborts_arrived.contains(&id))
             }
             Verdict::RolledBack { reason: AbortReason::MaxHold, .. } if self.txn.resumed.is_none() => {
                 findings.tally.count("judged: holds past their limit");
@@ -172,10 +224,9 @@ impl Hold<'_> {
     /// A listing of a shard's held keys has each that was held all the while.
     fn is_listed(&self, findings: &mut Findings) {
         let until = self.history.held_until(self.txn);
-        for listing in
-            self.history.listings.iter().filter(|listing| listing.answered < until && !self.txn.is_handed_on())
-        {
-            let asked = self.history.asked.get(&(self.id, listing.shard));
+        let Some(&(own, _)) = self.txn.identities.last() else { return };
+        for listing in self.history.listings.iter().filter(|listing| listing.answered < until) {
+            let asked = self.history.asked.get(&(own, listing.shard));
             let here = |key| asked.is_some_and(|rows| rows.contains_key(key));
             for (key, _) in self.txn.locks.iter().filter(|(key, granted)| *granted < listing.asked && here(key)) {
                 findings.tally.count("judged: listings");

@@ -40,10 +40,17 @@ impl Run<'_> {
         // A commit that fails for another reason stops renewing, and may hear no verdict for a while.
         let failed_otherwise = txn.let_go.is_some_and(|called| {
             let mut errors = txn.errors.iter().filter(|(_, when)| called < decided && called < *when);
-            errors.any(|(error, _)| *error != Error::RolledBack(AbortReason::Expired))
+            errors.any(|(error, _)| ![Error::RolledBack(AbortReason::Expired), Error::given_back()].contains(error))
         });
         let abandoned = failed_otherwise
             || txn.ended.into_iter().chain(txn.detach.as_ref().map(|it| it.asked)).any(|when| when < decided);
+        let expired = matches!(verdict, Verdict::RolledBack { reason: AbortReason::Expired, .. });
+        // Whatever restarts, a lease lasts its length. The lock that began it counts from up to an interval before it was sent.
+        let earliest = txn.began + lease(txn) - heartbeat_interval_ms(txn.lease_ms) * MS - CLOCK_ERROR;
+        let timely = self.timeline.never(Trouble::Noise, 0, decided) && self.timeline.clocks_ran(primary, 0, decided);
+        if expired && !abandoned && decided < earliest && timely && self.timeline.kept_clocks(primary, decided) {
+            findings.broken(Promise::Kept, format!("the lease of {} ended early, at {}", name(txn), At(decided)));
+        }
         if abandoned || !self.timeline.reached(txn.app, primary, from, decided) {
             return;
         }

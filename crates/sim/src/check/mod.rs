@@ -1,16 +1,20 @@
 //! Judges a finished run against the promises. Nothing here shares logic with the store.
 
 mod counters;
+mod deadlocks;
 mod feed;
 mod freed;
 mod holds;
 mod leases;
+mod order;
 mod outcomes;
 mod service;
 mod snapshots;
+mod strays;
 mod versions;
 
 pub use freed::{ELECTION, HANDOFF, LAST_LOOK, TRANSFER};
+pub use strays::GIVEN_BACK;
 
 use crate::history::{History, TxnRecord};
 use crate::time::{At, MS, Micros};
@@ -84,10 +88,13 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     let versions = versions::Versions::new(history);
     snapshots::check(history, &versions, findings);
     counters::check(history, &versions, findings);
+    order::check(history, timeline, findings);
     feed::check(history, &versions, findings);
     freed::check(history, timeline, findings);
+    strays::check(history, timeline, findings);
     leases::check(history, timeline, findings);
     holds::check(history, timeline, findings);
+    deadlocks::check(history, timeline, findings);
     service::check(history, timeline, findings);
 }
 

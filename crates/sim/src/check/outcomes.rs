@@ -22,7 +22,10 @@ pub fn check(history: &History, findings: &mut Findings) {
 }
 
 fn told_the_verdict(history: &History, txn: &TxnRecord, findings: &mut Findings) {
-    let committed = history.committed_at(txn);
+    let committed = history.verdict(txn).and_then(|(verdict, _)| match verdict {
+        Verdict::Committed(at) => Some(at),
+        Verdict::RolledBack { .. } => None,
+    });
     if let (Some(when), Some((id, _))) = (txn.acknowledged(), txn.identities.last())
         && when < history.undecided_until(txn)
     {
@@ -45,9 +48,9 @@ fn told_the_verdict(history: &History, txn: &TxnRecord, findings: &mut Findings)
 /// A holder has its row from when it hears so.
 fn one_holder(history: &History, findings: &mut Findings) {
     let mut tenures: BTreeMap<&Key, Vec<(Micros, Micros, &TxnRecord)>> = BTreeMap::new();
-    for txn in history.txns.iter().filter(|txn| !txn.is_handed_on()) {
+    for txn in &history.txns {
         let until = history.held_until(txn);
-        for (key, from) in txn.locks.iter().filter(|(_, from)| *from < until) {
+        for (key, from) in txn.own_locks().filter(|(_, from)| *from < until) {
             tenures.entry(key).or_default().push((*from, until, txn));
         }
     }

@@ -27,6 +27,8 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                     && timeline.began(Trouble::Jump(txn.app), from, *when).count() == 0
             };
             let groundless = match error {
+                // Whether it had to keep its lease is judged with the leases.
+                _ if *error == Error::given_back() => txn.resumed.is_none(),
                 Error::Unavailable(_) | Error::Unknown { .. } => undisturbed(),
                 Error::Overloaded => timeline.never(Trouble::Overload, from, *when) && undisturbed(),
                 // A transaction that lives and reaches the cluster holds its history.

@@ -23,7 +23,7 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
     let acknowledged = acknowledgements(history);
     for txn in &history.txns {
         txn.refusals.iter().for_each(|refusal| refused_rightly(history, versions, txn, refusal, findings));
-        if let Some(committed) = history.committed_at(txn).filter(|_| !txn.is_handed_on()) {
+        if let Some(committed) = history.committed_at(txn) {
             wrote_past_nobody(versions, txn, committed, findings);
         }
         let Some(start) = txn.start_ts() else { continue };

@@ -22,8 +22,7 @@ pub struct MemoryDisk(Arc<Mutex<Medium>>);
 pub struct Medium {
     pub folder: Folder,
     unsynced: VecDeque<LogWrite>,
-    /// Stands for the file on tmpfs.
-    pub marker: Option<(u64, NodeId, Position)>,
+    pub tmpfs: Tmpfs,
     /// The entries that have been written, until the simulator takes them.
     pub written: Vec<(GroupId, Entry)>,
     /// Those that have become durable, and the verdicts that have been applied, likewise.
@@ -32,12 +31,20 @@ pub struct Medium {
     /// The most that a store's writes take to become visible.
     store_lag: Micros,
     pub stores_stalled: bool,
+    pub is_nearly_full: bool,
     /// What [`Disk::stop`] was given, until the process has gone.
     pub stopped: Option<String>,
     /// Entries that have been read for [`Disk::entries_later`], and when they are handed over.
     reads: Vec<(Micros, SyncSender<Vec<Entry>>, Vec<Entry>)>,
     now: Micros,
     rng: SmallRng,
+}
+
+/// What outlives a node's process, but not its machine's boot.
+#[derive(Clone, Default)]
+pub struct Tmpfs {
+    marker: Option<(u64, NodeId, Position)>,
+    clocks: BTreeMap<(u64, NodeId, GroupId), ClockSetting>,
 }
 
 /// A node's data folder. A clone of it is a backup.
@@ -141,12 +148,13 @@ impl MemoryDisk {
         MemoryDisk(Arc::new(Mutex::new(Medium {
             folder: Folder::default(),
             unsynced: VecDeque::new(),
-            marker: None,
+            tmpfs: Tmpfs::default(),
             written: Vec::new(),
             synced: Vec::new(),
             applied: Vec::new(),
             store_lag,
             stores_stalled: false,
+            is_nearly_full: false,
             stopped: None,
             reads: Vec::new(),
             now: 0,
@@ -203,11 +211,19 @@ impl Disk for MemoryDisk {
     }
 
     fn marker(&mut self, cluster: u64, node: NodeId) -> Option<Position> {
-        self.medium().marker.filter(|marker| (marker.0, marker.1) == (cluster, node)).map(|marker| marker.2)
+        self.medium().tmpfs.marker.filter(|marker| (marker.0, marker.1) == (cluster, node)).map(|marker| marker.2)
     }
 
     fn set_marker(&mut self, cluster: u64, node: NodeId, position: Position) {
-        self.medium().marker = Some((cluster, node, position));
+        self.medium().tmpfs.marker = Some((cluster, node, position));
+    }
+
+    fn lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId) -> Option<ClockSetting> {
+        self.medium().tmpfs.clocks.get(&(cluster, node, group)).copied()
+    }
+
+    fn set_lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId, setting: ClockSetting) {
+        self.medium().tmpfs.clocks.insert((cluster, node, group), setting);
     }
 
     fn open(&mut self, id: StoreId) -> Result<Opened, StoreError> {
@@ -221,6 +237,10 @@ impl Disk for MemoryDisk {
         if medium.stopped.is_none() {
             medium.folder.stores.remove(&id);
         }
+    }
+
+    fn is_nearly_full(&self) -> bool {
+        self.medium().is_nearly_full
     }
 
     fn stop(&mut self, why: &str) {

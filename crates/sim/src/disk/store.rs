@@ -172,7 +172,14 @@ impl Store for MemoryStore {
         let written = |(_, index, job): &(Micros, u64, Job)| matches!(job, Job::Write(_)).then_some(*index);
         let written = self.with(|files, _| files.open.jobs.iter().filter_map(written).max()).unwrap_or(0);
         let store = MemoryStore { disk: self.disk.clone(), id: self.id };
-        Box::new(MemoryExport { store, written, batch_bytes, spaces: &Space::ALL, resume: Vec::new() })
+        Box::new(MemoryExport {
+            store,
+            written,
+            batch_bytes,
+            spaces: &Space::ALL,
+            resume: Vec::new(),
+            read: Vec::new(),
+        })
     }
 
     fn checkpoint(&mut self, index: u64, blob: Checkpoint) {
@@ -223,6 +230,8 @@ struct MemoryExport {
     /// The spaces that are left, and where the scan of the first goes on.
     spaces: &'static [Space],
     resume: Vec<u8>,
+    /// A batch may end between two versions of a row. These are left.
+    read: Vec<Put>,
 }
 
 impl Export for MemoryExport {
@@ -230,7 +239,9 @@ impl Export for MemoryExport {
         if self.store.visible() < self.written {
             return Poll::Pending;
         }
-        while let Some((&space, later)) = self.spaces.split_first() {
+        while self.read.is_empty()
+            && let Some((&space, later)) = self.spaces.split_first()
+        {
             let (mut puts, mut bytes) = (Vec::new(), 0);
             self.store.scan(space, &self.resume, None, &mut |key, _| {
                 let versions = self.store.with(|files, _| files.open.rows.0[space as usize][key].clone());
@@ -244,10 +255,15 @@ impl Export for MemoryExport {
                 Some(last) => self.resume = [&last.key[..], &[0]].concat(),
                 None => (self.spaces, self.resume) = (later, Vec::new()),
             }
-            if !puts.is_empty() {
-                return Poll::Ready(Ok(Some(puts)));
-            }
+            self.read = puts;
         }
-        Poll::Ready(Ok(None))
+        let mut bytes = 0;
+        let has_room = |put: &&Put| {
+            let before = bytes;
+            bytes += put.key.len() + put.value.len();
+            before < self.batch_bytes
+        };
+        let count = self.read.iter().take_while(has_room).count();
+        Poll::Ready(Ok((count > 0).then(|| self.read.drain(..count).collect())))
     }
 }

@@ -8,19 +8,19 @@
 //! | `take N of KEY..` | Skips locked rows |
 //! | `add N to KEY`, `take N from KEY` | Change a counter |
 //! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes |
-//! | `commit`, `rollback`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
+//! | `commit`, `rollback`, `give back`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
-//! | `detach 30s`, `resume bob`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret |
+//! | `detach 30s`, `resume bob [attempt:2]`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret. Attempts share a nonce |
 //! | `abort bob`, `held SHARD` | |
-//! | `follow [from bob]` | Consumes the change feed from the beginning, or from Bob's first snapshot |
+//! | `follow [from bob] [as NAME]` | Consumes the change feed from the beginning, or from Bob's first snapshot |
 //! | `stop at STEP`, `go on` | `STEP` is a [`Step`] |
 
 use super::Story;
 use super::words::{self, Words, key, plain};
 use crate::time::{MS, SECOND};
-use crate::world::{Subscription, TxnIndex, World};
+use crate::world::{Habits, TxnIndex, World};
 use leasehold_coordinator::{Answer, Committed, Error, FEED_PAUSE, HoldHandle, Op, Options, Outcome, Step, Token};
-use leasehold_proto::{AbortReason, Expect, Key, Request, Response, Timestamp, TxnId, Value, Verdict};
+use leasehold_proto::{AbortReason, Expect, Key, Nonce, Request, Response, Timestamp, TxnId, Value, Verdict};
 use rustc_hash::FxHashMap;
 
 pub(super) struct Character {
@@ -92,6 +92,7 @@ impl Story {
             ["delete", name] => return self.world.write(txn, key(name), None),
             ["commit"] => Op::Commit { wait },
             ["rollback"] => Op::Rollback,
+            ["give", "back"] => Op::GiveBack,
             ["cancel"] => return self.world.cancel(txn),
             ["forget"] => return self.world.abandon(txn),
             ["token"] => Op::Token,
@@ -100,14 +101,11 @@ impl Story {
                 let token = self.cast[other].token.expect("a token");
                 if ask == "settle" { Op::Settle(token) } else { Op::Outcome(token) }
             }
-            ["detach", ttl] => Op::Detach { ttl: words::duration(ttl), secret: 1 + txn as u128 },
+            ["detach", ttl] => Op::Detach { ttl: words::duration(ttl), secret: 1 + txn as u128, wait },
             [verb @ ("resume" | "guess"), other] => {
                 let other = self.character(other);
-                let mut handle = self.cast[other].handle.expect("a handle").to_string();
-                if verb == "guess" {
-                    handle.replace_range(handle.len() - 32.., &"0".repeat(32));
-                }
-                Op::Resume(handle.parse().expect("a handle"))
+                let handle = self.cast[other].handle.expect("a handle");
+                Op::Resume(if verb == "guess" { handle.with_secret(0) } else { handle })
             }
             ["abort", other] => {
                 let other = self.character(other);
@@ -141,6 +139,8 @@ impl Story {
         let mut options = Options { pinned: words.plain.contains(&"pinned"), ..Options::default() };
         options.lease_ms = words.duration("lease").map_or(options.lease_ms, |lease| (lease / MS) as u32);
         options.max_hold_ms = words.duration("hold").map(|hold| hold / MS);
+        let attempt = words.number("attempt");
+        options.nonce = attempt.map(|attempt| Nonce { random: 7, attempt });
         if let [.., "as", "of", other] = words.plain[..] {
             options.start_ts = self.first_read_of(other);
         }
@@ -151,11 +151,15 @@ impl Story {
 
     fn follow(&mut self, app: usize, words: &[&str]) {
         let after = match words {
-            ["from", other] => self.first_read_of(other),
+            ["from", other, ..] => self.first_read_of(other),
             _ => Timestamp::NONE,
         };
-        let subscription = Subscription { range: (Key::new(), None), part: (0, 1), app: Some(app), pause: FEED_PAUSE };
-        self.world.subscribe(subscription, after);
+        let name = if let [.., "as", name] = *words { Some(name.to_owned()) } else { None };
+        let (range, page) = ((Key::new(), None), usize::MAX);
+        self.world.subscribe(
+            Habits { range, part: (0, 1), name, app: Some(app), pause: FEED_PAUSE, page, restless_until: 0 },
+            after,
+        );
     }
 
     fn first_read_of(&mut self, who: &str) -> Timestamp {
@@ -182,7 +186,7 @@ impl Story {
         if let Ok(Answer::Token(token)) | Err(Error::Unknown { token }) = result {
             character.token = Some(token);
         }
-        if matches!(op, Op::Commit { .. } | Op::Rollback) {
+        if matches!(op, Op::Commit { .. } | Op::Rollback | Op::GiveBack) {
             character.txn.take_if(|current| *current == txn);
             self.world.end(txn);
         }
@@ -201,6 +205,8 @@ impl Story {
             (Op::Commit { .. }, Ok(_)) => "committed".into(),
             (Op::Take { key, amount, .. }, Ok(_)) => format!("has {amount} from {}", plain(&key)),
             (Op::Rollback, Ok(_)) => "rolled back".into(),
+            (Op::GiveBack, Ok(_)) => "gave it back".into(),
+            (_, Err(error)) if error == Error::given_back() => "is told to resume again".into(),
             (_, Ok(Answer::Outcome(Outcome::Committed(_)))) => "learns that it committed".into(),
             (_, Ok(Answer::Outcome(Outcome::RolledBack(why)))) => format!("learns that it {}", words::rolled_back(why)),
             (_, Ok(Answer::Outcome(Outcome::Undecided))) => "learns that it is undecided".into(),

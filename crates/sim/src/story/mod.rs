@@ -3,8 +3,8 @@
 //! A script is blocks of commands, each followed by `---`, its output and an empty line. The cluster
 //! has the shards `seat`, `account` and `order`, and `meta`. Each has three nodes of its own, such as
 //! `seat1` to `seat3`, and the first leads at the start. A key's first word is its shard, as a tag in `seat/A1` and without one in `account.ann`.
-//! Every
-//! character has a coordinator, which never checks a lease itself, and one transaction at a time.
+//! Unless a script says `own machines`, each shard's leader shares a zone with a follower of each other, so a failover makes
+//! the load uneven. Every character has a coordinator, which never checks a lease itself, and one transaction at a time.
 //! After each command 50 ms pass, unless it ends in `&`.
 //!
 //! The commands are listed in [`cast`], [`cost`], [`stage`] and [`operator`]. The checks that judge a seed also
@@ -49,13 +49,17 @@ pub fn tell(script: &str, trace: bool) -> Telling {
     if script.lines().any(|line| line == "short logs") {
         setup.tuning = Tuning { checkpoint_bytes: 200, retained_bytes: 0, snapshot_chunk_bytes: 256, ..setup.tuning };
     }
+    if script.lines().any(|line| line == "small slices") {
+        setup.tuning.lock_table.step_bytes = 256;
+    }
+    setup.tuning.shuffles_coordinators = script.lines().any(|line| line == "shuffled coordinators");
     if script.lines().any(|line| line == "instant disks") {
         setup.sync = (1, 1);
     }
     if let Some(time) = script.lines().find_map(|line| line.strip_prefix("dead after ")) {
         setup.tuning.dead_after_ms = words::duration(time) / MS;
     }
-    let mut story = Story::new(setup, trace);
+    let mut story = Story::new(setup, script.lines().any(|line| line == "own machines"), trace);
     let (mut retold, mut lines) = (String::new(), script.lines());
     while let Some(line) = lines.next() {
         retold += &format!("{line}\n");
@@ -76,10 +80,13 @@ pub fn tell(script: &str, trace: bool) -> Telling {
 }
 
 impl Story {
-    fn new(setup: Setup, trace: bool) -> Story {
+    fn new(setup: Setup, own_machines: bool, trace: bool) -> Story {
         let mut map = setup.map();
         map.shards = vec![vec![1, 2, 3], vec![4, 5, 6], vec![7, 8, 9]];
         map.meta = vec![10, 11, 12];
+        for (at, node) in map.nodes.iter_mut().enumerate().take(if own_machines { 0 } else { 9 }) {
+            node.zone = format!("machine{}", (at + at / 3) % 3);
+        }
         (0..).zip(SHARDS).for_each(|(shard, tag)| map.slots[slot(tag.as_bytes())] = shard);
         let world = World::new(0, setup, map, trace);
         let mut story =

@@ -2,7 +2,8 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `add spare`, `drain NODE` | The first spare is `spare1`, node 13 |
+//! | `add spare`, `drain NODE`, `accept risk at NODE` | The first spare is `spare1`, node 13 |
+//! | `fill NODE` | Its disk is nearly full |
 //! | `stop NODE` | It transfers its groups, as at SIGTERM |
 //! | `await NODE WORDS..` | Lets time pass until the node logs these words |
 //! | `leaders GROUP` | Who has led it, in order |
@@ -26,6 +27,14 @@ impl Story {
             ["drain", who] => {
                 let node = self.node(who);
                 self.command(Command::Drain { node });
+            }
+            ["accept", "risk", "at", who] => {
+                let node = self.node(who);
+                self.world.ask(node, 0, META, Request::Command(Command::AcceptRisk { group: None }.into()));
+            }
+            ["fill", who] => {
+                let node = self.node(who);
+                self.world.fill_disk(node);
             }
             ["stop", who] => {
                 let node = self.node(who);

@@ -4,12 +4,16 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s`, `short logs`, `dead after 2s` | The last three set the cluster up |
+//! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s`, `short logs`, `small slices`, `dead after 2s` | The last four set the cluster up |
+//! | `shuffled coordinators` | Leaders send coordinators to their followers at random |
 //! | `pause WHO`, `suspend WHO`, `stall [stores of] WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
+//! | `overload WHO` | Until `resume`, it refuses all the new work that it may |
 //! | `kill WHO`, `power off WHO`, `restart WHO` | |
 //! | `back up WHO`, `wipe WHO`, `restore WHO` | The last two kill it, and leave an empty or the old disk |
+//! | `move WHO`, `move back WHO` | Each kills it. It restarts on a copy on a new machine, or on what it left on the last |
+//! | `reimage WHO` | Like `restore`, and its machine boots |
 //! | `cut WHO [from WHO..]`, `deafen ..`, `mute ..`, `heal WHO` | Both ways, inward, or outward |
-//! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk` or `network` |
+//! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, or `leaders` for the processor while it leads |
 //! | `reset WHO` | Its peers see its connections close |
 //! | `jump ann 1h` | Moves her clock |
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
@@ -64,17 +68,26 @@ impl Story {
 
     pub(super) fn direct(&mut self, words: &Words) {
         match words.plain[..] {
-            ["history", _] | ["short", "logs"] | ["instant", "disks"] | ["dead", "after", _] => {}
+            ["history", _]
+            | ["short", "logs"]
+            | ["small", "slices"]
+            | ["instant", "disks"]
+            | ["shuffled", "coordinators"]
+            | ["own", "machines"]
+            | ["dead", "after", _] => {}
             ["advance", time] => self.advance(words::duration(time)),
             [verb @ ("pause" | "suspend"), who] => {
                 self.strike(who, |host| Fault::Pause { host, suspend: verb != "pause" })
             }
+            ["overload", who] => self.strike(who, |host| Fault::Overload(node(host))),
             ["stall", who] => self.strike(who, |host| Fault::StallLog(node(host))),
             ["stall", "stores", "of", who] => self.strike(who, |host| Fault::StallStores(node(host))),
             ["slow", part, "of", who] => {
                 let sickness = match part {
                     "processor" => Sickness::SlowProcessor,
+                    "leaders" => Sickness::SlowWhenBusy,
                     "disk" => Sickness::SlowDisk,
+                    "link" => Sickness::Congested { bytes: 20_000, foreign: 600 * MS, until: crate::time::NEVER },
                     "network" => Sickness::SlowNetwork,
                     _ => panic!("a node has no {part}"),
                 };
@@ -87,6 +100,9 @@ impl Story {
             ["power", "off", who] => self.crash(who, true, None),
             ["wipe", who] => self.crash(who, false, Some(Damage::Empty)),
             ["restore", who] => self.crash(who, false, Some(Damage::Old)),
+            ["reimage", who] => self.crash(who, true, Some(Damage::Old)),
+            ["move", who] => self.crash(who, false, Some(Damage::Moved)),
+            ["move", "back", who] => self.crash(who, false, Some(Damage::MovedBack)),
             ["back", "up", who] => self.hosts(who).into_iter().for_each(|host| self.world.back_up(node(host))),
             [verb @ ("cut" | "deafen" | "mute"), who, ref rest @ ..] => self.cut(verb, who, rest),
             [verb @ ("resume" | "restart" | "heal"), who] => {

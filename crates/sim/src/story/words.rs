@@ -18,6 +18,10 @@ impl<'a> Words<'a> {
         Words { plain: words.filter(|word| !word.contains(':')).collect(), options }
     }
 
+    pub fn number(&self, option: &str) -> Option<u32> {
+        self.options.iter().find(|(name, _)| *name == option).map(|(_, text)| text.parse().expect("a number"))
+    }
+
     pub fn duration(&self, option: &str) -> Option<Micros> {
         self.options.iter().find(|(name, _)| *name == option).map(|(_, text)| duration(text))
     }
@@ -68,6 +72,7 @@ pub fn rolled_back(reason: AbortReason) -> String {
         AbortReason::Conflict => "write conflict",
         AbortReason::Aborted => "aborted",
         AbortReason::MaxHold => "held too long",
+        AbortReason::Detached => "detached again",
         AbortReason::Blocked => "a row was locked",
     };
     format!("rolled back ({why})")

@@ -3,8 +3,9 @@
 use super::Run;
 use crate::check::{HANDOFF, Promise};
 use crate::time::{MS, Micros, SECOND};
+use crate::world::{Damage, Fault};
 use leasehold_coordinator::{Op, Options};
-use leasehold_proto::{Expect, Key};
+use leasehold_proto::{Command, Expect, GroupId, Key, META, NodeId, ReplicaStatus, Request};
 
 type Step = Result<(), String>;
 
@@ -23,6 +24,7 @@ impl Run {
         self.await_that("the faults end", 20 * SECOND, |run| {
             run.terminating == 0 && run.faults.iter().all(Option::is_none)
         })?;
+        self.attend_to_disks()?;
         self.await_whole()?;
         self.await_that("every transaction ends", 60 * SECOND, |run| run.is_idle())?;
         // A request that the network has delayed for 6 s may yet take a lock.
@@ -34,6 +36,48 @@ impl Run {
             run.world.feeds_have_passed(last.unwrap_or_default())
         })?;
         self.await_that("replicas hold the same rows", 15 * SECOND, |run| run.world.replicas_agree())
+    }
+
+    /// Where two disks are in doubt, an operator puts back a folder that was mislaid, and accepts the risk. At most one disk
+    /// of a group then lacks anything, so that loses nothing.
+    fn attend_to_disks(&mut self) -> Step {
+        // One for each node, and as many again for groups that found out only then.
+        for _ in 0..2 * self.mix.setup.nodes {
+            if !self.may_need_operator() {
+                break;
+            }
+            self.await_that("the disks are good, or one asks for an operator", 15 * SECOND, |run| {
+                !run.may_need_operator() || run.waiting_for_operator().is_some()
+            })?;
+            // It may yet go on by itself.
+            self.run_until(self.world.now + 3 * SECOND);
+            let Some((node, groups)) = self.waiting_for_operator() else { continue };
+            if let Some(node) = self.mislaid.take() {
+                self.strike(Fault::Crash { node, power: false, damage: Some(Damage::Undone) }, 0);
+                continue;
+            }
+            for group in groups {
+                self.world.findings.tally.count("risks accepted");
+                let command = Command::AcceptRisk { group: Some(group) };
+                self.world.ask(node, 0, META, Request::Command(command.into()));
+            }
+            self.run_until(self.world.now + SECOND);
+        }
+        Ok(())
+    }
+
+    fn may_need_operator(&self) -> bool {
+        self.world.map.groups().any(|group| self.world.may_need_operator(group))
+    }
+
+    /// A group that asks without cause gets no help, so the run fails unless it goes on by itself.
+    fn waiting_for_operator(&self) -> Option<(NodeId, Vec<GroupId>)> {
+        let asks = |it: &ReplicaStatus| {
+            it.waiting.as_ref().is_some_and(|why| why.contains("operator")) && self.world.may_need_operator(it.group)
+        };
+        let groups =
+            |node| Some(Vec::from_iter(self.world.status(node)?.replicas.into_iter().filter(asks).map(|it| it.group)));
+        self.world.nodes().find_map(|node| Some((node, groups(node).filter(|groups| !groups.is_empty())?)))
     }
 
     pub(super) fn await_whole(&mut self) -> Step {

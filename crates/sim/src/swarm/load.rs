@@ -3,7 +3,7 @@
 use super::mix::pick;
 use super::plan::{Action, Planner};
 use super::{Cue, Run};
-use crate::check::HANDOFF;
+use crate::check::{GIVEN_BACK, HANDOFF};
 use crate::time::{MS, SECOND};
 use crate::world::TxnIndex;
 use leasehold_coordinator::{Answer, Error, Op, Step};
@@ -42,6 +42,16 @@ impl Run {
         self.cues.push(self.world.now + after, Cue::Work { worker, turn: self.workers[worker].turn });
     }
 
+    /// Ends the naps in the middle of transactions, so that some commit as the oracle fails, and others late in its election.
+    pub(super) fn hurry_workers(&mut self) {
+        for index in 0..self.workers.len() {
+            if let Worker { txn: Some(_), running: None, .. } = self.workers[index] {
+                let after = pick(&mut self.world.rng, &[0, 260 * MS]) + self.world.rng.random_range(0..20 * MS);
+                self.cue_worker(index, after);
+            }
+        }
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.workers.iter().all(|worker| worker.txn.is_none() || !self.world.is_alive(worker.app))
     }
@@ -57,7 +67,8 @@ impl Run {
         let Some(txn) = worker.txn else { return self.begin(index) };
         if let Some(op) = worker.running.take() {
             self.world.cancel(txn);
-            if matches!(op, Op::Commit { .. } | Op::Rollback | Op::Resume(_)) {
+            self.cues.push(self.world.now + GIVEN_BACK, Cue::Inspect);
+            if matches!(op, Op::Commit { .. } | Op::Rollback | Op::GiveBack | Op::Resume(_)) {
                 worker.steps.clear();
             }
         }
@@ -134,6 +145,9 @@ impl Run {
 
     pub(super) fn answered(&mut self, txn: TxnIndex, result: Result<Answer, Error>) {
         let Some(&index) = self.owners.get(&txn) else { return self.audit_answer = Some(result) };
+        if matches!(result, Err(Error::Locked { .. } | Error::Unexpected { .. })) && self.world.rng.random_ratio(1, 8) {
+            self.cues.push(self.world.now + GIVEN_BACK, Cue::Inspect);
+        }
         let worker = &mut self.workers[index];
         match (worker.running.take().expect("an operation under way"), result) {
             (Op::Commit { .. }, Ok(_)) => {

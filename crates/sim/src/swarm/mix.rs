@@ -22,7 +22,7 @@ pub enum Shape {
     Slow,
     /// Leaders change all the time, while copies of half of all messages arrive up to 3 s late.
     Echoing,
-    /// Half of the faults of nodes are a slow processor, disk or network, or the loss of large packets.
+    /// Half of the faults of nodes are a slow processor, disk or network, a congested link, or the loss of large packets.
     Sick,
     /// A small, stormy or echoing run in which most rows hold numbers and most transactions add to them or take from them.
     Counting,
@@ -143,6 +143,7 @@ impl Mix {
         let large_value = if rng.random_ratio(1, 60) { pick(rng, &[0.1, 0.4]) } else { 0.0 };
         let mut tuning = Tuning {
             dead_after_ms: if operated && rng.random() { 2_000 } else { 300_000 },
+            shuffles_coordinators: rng.random(),
             oracle_askers: pick(rng, &[1, 2, 64]),
             checkpoint_bytes: pick(rng, &[200, 2_000, 20_000, 64 << 20]),
             checkpoint_ms: pick(rng, &[1_000, 300_000]),
@@ -163,7 +164,8 @@ impl Mix {
             latency: pick(rng, &[(50, 200), (200, 2 * MS), (100, 5 * MS)]),
             sync: pick(rng, &[(100, 400), (300, 3 * MS), (MS, 12 * MS)]),
             store_lag: pick(rng, &[0, 0, MS, 20 * MS]),
-            reactors: leasehold_proto::wire::REACTORS_WITH_FRONT as u64,
+            row_read: pick(rng, &[0, 0, 5 * MS]),
+            reactors: 5,
             round: pick(rng, &[0, 100, 2 * MS]),
             drift: pick(rng, &[0, 100, 1_000]),
         };

@@ -13,9 +13,9 @@ pub use mix::Shape;
 use crate::check::{ELECTION, Findings, HANDOFF, LAST_LOOK, Promise, TRANSFER};
 use crate::time::{MS, Micros, Queue, SECOND};
 use crate::trouble::Trouble;
-use crate::world::{Fault, Happening, Subscription, TxnIndex, World};
-use leasehold_coordinator::{Answer, Error, FEED_PAUSE};
-use leasehold_proto::{Key, NodeId, Timestamp, prefix_end};
+use crate::world::{Fault, Habits, Happening, TxnIndex, World};
+use leasehold_coordinator::{Answer, Error, FEED_PAUSE, Op, Options};
+use leasehold_proto::{Key, META, NodeId, Request, Timestamp, prefix_end};
 use mix::Mix;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -65,6 +65,8 @@ struct Run {
     faults: Vec<Option<Fault>>,
     /// Nodes that are transferring leaders, and have yet to be ended.
     terminating: usize,
+    /// The second of two nodes whose disks are bad.
+    mislaid: Option<NodeId>,
     /// Strikes the next transaction that reaches a drawn step of the protocol.
     ambush: Option<nemesis::AppFault>,
     /// No new fault or transaction begins.
@@ -86,6 +88,7 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
         gossip: plan::Gossip::default(),
         faults: Vec::new(),
         terminating: 0,
+        mislaid: None,
         ambush: None,
         calm: false,
         audit_answer: None,
@@ -108,8 +111,8 @@ impl Run {
             return self.world.findings.broken(Promise::Recovery, evidence);
         }
         (0..self.mix.spares).for_each(|_| _ = self.world.add_machine());
-        (0..self.mix.apps).for_each(|_| self.add_app());
         self.subscribe();
+        (0..self.mix.apps).for_each(|_| self.add_app());
         let Mix { node_faults, app_faults, noisy, operated, .. } = &self.mix;
         let tracks = [
             (!node_faults.is_empty(), Cue::NodeFault),
@@ -125,7 +128,8 @@ impl Run {
         self.world.judge();
     }
 
-    /// A third of the runs have consumers of the change feed, which share one range among them.
+    /// A third of the runs have consumers of the change feed, which share one range among them. Half of those clusters
+    /// are old: timestamps are past 2^53, and history is being collected.
     fn subscribe(&mut self) {
         let rng = &mut self.world.rng;
         if !rng.random_ratio(1, 3) {
@@ -140,10 +144,38 @@ impl Run {
         };
         let parts = rng.random_range(1..=self.world.map.shards.len().min(2));
         let pause = [FEED_PAUSE, 300 * MS, 2 * SECOND][rng.random_range(0..3)];
+        // The smallest pages take a round trip for each item of the change log, which a distant consumer has no time for.
+        let least = if self.mix.setup.latency.1 > 10 * MS { 2_000 } else { 1 };
+        let page = mix::pick(rng, &[1, 200, 2_000, 20_000, usize::MAX]).max(least);
+        let name = rng.random::<bool>().then(|| "outbox".to_owned());
+        let after = if rng.random() { self.age() } else { Timestamp::NONE };
+        let restless_until = self.world.now + self.mix.length;
         for index in 0..parts {
-            let subscription = Subscription { range: range.clone(), part: (index, parts), app: None, pause };
-            self.world.subscribe(subscription, Timestamp::NONE);
+            let (range, name) = (range.clone(), name.clone());
+            self.world
+                .subscribe(Habits { range, part: (index, parts), name, app: None, pause, page, restless_until }, after);
         }
+    }
+
+    /// Returns a new timestamp.
+    fn age(&mut self) -> Timestamp {
+        let app = self.world.add_app(SECOND, true);
+        let ask = |run: &mut Run, op: Op| loop {
+            let txn = run.world.begin(app, Options::default());
+            run.world.submit(txn, op.clone());
+            while run.audit_answer.is_none() {
+                run.run_until(run.world.now + 10 * MS);
+            }
+            run.world.end(txn);
+            if let Some(Ok(answer)) = run.audit_answer.take() {
+                return answer;
+            }
+        };
+        ask(self, Op::Raw { group: META, request: Request::SkipPast(Timestamp(1 << 53)) });
+        self.run_until(self.world.now + 9 * SECOND);
+        let Answer::Timestamp(now) = ask(self, Op::StartTs) else { unreachable!("it asked for one") };
+        self.world.kill_app(app, true);
+        now
     }
 
     fn run_until(&mut self, limit: Micros) {
@@ -189,7 +221,7 @@ impl Run {
                     let after = [HANDOFF / 2, HANDOFF * 3 / 4, HANDOFF - LAST_LOOK, HANDOFF, HANDOFF + SECOND];
                     ends.flat_map(|end| after.map(|after| end + after)).collect()
                 }
-                Trouble::Node(_) => vec![from + ELECTION - TRANSFER, from + SECOND + 1],
+                Trouble::Node(_) | Trouble::LostWork(..) => vec![from + ELECTION - TRANSFER, from + SECOND + 1],
                 _ => continue,
             };
             moments.into_iter().for_each(|at| self.cues.push(at.max(self.world.now), Cue::Inspect));

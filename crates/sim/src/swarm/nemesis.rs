@@ -7,7 +7,7 @@ use crate::net::{Cut, Host, Noise};
 use crate::time::{MS, Micros, SECOND};
 use crate::trouble::Trouble;
 use crate::world::{Damage, Fault, Sickness, TxnIndex, Way};
-use leasehold_proto::{GroupId, NodeId};
+use leasehold_proto::{GroupId, META, NodeId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -20,6 +20,8 @@ pub enum NodeFault {
     /// Two or three replicas of a group die together.
     Blackout,
     BadDisk,
+    /// Its folder is copied to another machine, or it goes back to the one that it left.
+    Move,
     /// A store goes bad while the node runs.
     Rot,
     Pause,
@@ -36,12 +38,12 @@ pub enum NodeFault {
     Overload,
     /// Two shards cannot reach each other for longer than history is kept.
     Estrange,
-    /// It is slow, or loses large packets. Only [`super::Shape::Sick`] has this.
+    /// It is slow, is congested, or loses large packets. Only [`super::Shape::Sick`] has this.
     Sick,
 }
 
 impl NodeFault {
-    pub const ALL: [NodeFault; 15] = {
+    pub const ALL: [NodeFault; 16] = {
         use NodeFault::*;
         [
             Kill,
@@ -49,6 +51,7 @@ impl NodeFault {
             PowerLoss,
             Blackout,
             BadDisk,
+            Move,
             Rot,
             Pause,
             Clock,
@@ -90,7 +93,12 @@ impl Run {
     }
 
     pub(super) fn strike(&mut self, fault: Fault, lasting: Micros) {
+        let oracle =
+            self.world.leader(META).filter(|&node| !self.world.timeline.has(Trouble::Node(node), self.world.now));
         self.world.inflict(&fault);
+        if oracle.is_some_and(|node| self.world.timeline.has(Trouble::Node(node), self.world.now)) {
+            self.hurry_workers();
+        }
         self.cues.push(self.world.now + lasting, Cue::Relieve(self.faults.len()));
         self.faults.push(Some(fault));
     }
@@ -134,9 +142,21 @@ impl Run {
         }
         let longest = pick(&mut self.world.rng, &[50 * MS, 600 * MS, 2 * SECOND, self.mix.length / 3]);
         let (lasting, host, power) = (self.within(longest), Host::Node(node), self.world.rng.random());
+        self.mislaid.take_if(|_| !self.world.has_bad_disk());
         let nodes = self.world.nodes().map(Host::Node);
         let fault = match pick(&mut self.world.rng, &self.mix.node_faults) {
             NodeFault::Blackout if self.mix.overlapping => return self.blackout(&replicas, longest),
+            NodeFault::BadDisk if !self.world.has_bad_disk() && self.mix.overlapping && lasting % 4 == 0 => {
+                return self.two_bad_disks(node, &replicas, longest);
+            }
+            NodeFault::Move if !self.world.has_bad_disk() => {
+                let back = self.world.has_moved(node) && self.world.rng.random_ratio(3, 4);
+                Fault::Crash {
+                    node,
+                    power: back && power,
+                    damage: Some(if back { Damage::MovedBack } else { Damage::Moved }),
+                }
+            }
             NodeFault::BadDisk if !self.world.has_bad_disk() => {
                 Fault::Crash { node, power, damage: Some(pick(&mut self.world.rng, &Damage::ALL)) }
             }
@@ -148,7 +168,7 @@ impl Run {
                 return self.cues.push(self.world.now + patience, Cue::Terminate(node, lasting));
             }
             NodeFault::PowerLoss => Fault::Crash { node, power: true, damage: None },
-            NodeFault::Kill | NodeFault::Blackout | NodeFault::BadDisk | NodeFault::Rot => {
+            NodeFault::Kill | NodeFault::Blackout | NodeFault::BadDisk | NodeFault::Move | NodeFault::Rot => {
                 Fault::Crash { node, power: false, damage: None }
             }
             NodeFault::Pause => Fault::Pause { host, suspend: false },
@@ -165,8 +185,12 @@ impl Run {
             }
             NodeFault::Sick => {
                 use Sickness::*;
-                let kinds = [SlowProcessor, SlowDisk, SlowNetwork, LosesPacketsOver(200), LosesPacketsOver(500)];
-                let (sickness, lasting) = (pick(&mut self.world.rng, &kinds), self.within(8 * SECOND));
+                let kinds =
+                    [SlowProcessor, SlowWhenBusy, SlowDisk, SlowNetwork, LosesPacketsOver(200), LosesPacketsOver(500)];
+                let (bytes, foreign) = (2_000 << self.within(7), self.within(1) * self.within(400 * MS));
+                let lasting = self.within(8 * SECOND);
+                let congested = Congested { bytes, foreign, until: self.world.now + lasting };
+                let sickness = pick(&mut self.world.rng, &[&kinds[..], &[congested; 3]].concat());
                 return self.strike(Fault::Sick(node, sickness), lasting);
             }
             NodeFault::Overload => Fault::Overload(node),
@@ -201,6 +225,20 @@ impl Run {
                 self.strike(Fault::Crash { node, power, damage: None }, lasting);
             }
         }
+    }
+
+    /// One is empty, so the groups that have both must wait until the finale finds the other's folder.
+    fn two_bad_disks(&mut self, first: NodeId, replicas: &[NodeId], longest: Micros) {
+        let others = replicas.iter().copied().filter(|&node| node != first && self.world.status(node).is_some());
+        let others: Vec<_> = others.collect();
+        let Some(second) = others.into_iter().choose(&mut self.world.rng) else { return };
+        let damage = pick(&mut self.world.rng, &[Damage::Empty, Damage::Old, Damage::OldLog, Damage::MovedBack]);
+        for (node, damage) in [(first, Damage::Empty), (second, damage)] {
+            let (power, lasting) = (self.world.rng.random(), self.within(longest));
+            self.strike(Fault::Crash { node, power, damage: Some(damage) }, lasting);
+        }
+        self.world.findings.tally.count("fault: two bad disks");
+        self.mislaid = Some(second);
     }
 
     pub(super) fn noise(&mut self) {

@@ -3,7 +3,7 @@
 use super::mix::{Mix, pick};
 use crate::time::{MS, Micros, SECOND};
 use leasehold_coordinator::{HoldHandle, Op, Options, Token};
-use leasehold_proto::{Expect, Key, Request, Timestamp, Value};
+use leasehold_proto::{Expect, Key, Nonce, Request, Timestamp, Value};
 use rand::seq::IndexedRandom;
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -120,7 +120,12 @@ impl Planner<'_> {
                 vec![self.read(), self.read()]
             }
             Kind::Inquirer => self.inquiry().into_iter().collect(),
-            Kind::Webhook => return (options, self.webhook().into()),
+            Kind::Webhook => {
+                // Some are taken for repeats of each other.
+                let attempt = self.rng.random_range(0..12);
+                options.nonce = (attempt < 3).then_some(Nonce { random: 7, attempt });
+                return (options, self.webhook().into());
+            }
             Kind::Operator => vec![self.operation()],
             Kind::Erratic => {
                 let count = self.rng.random_range(1..8);
@@ -147,7 +152,18 @@ impl Planner<'_> {
         steps.extend((0..self.rng.random_range(0..3)).map(|_| self.anything()).collect::<Vec<_>>());
         if is_first || self.rng.random_ratio(1, 4) {
             let (ttl, secret) = (pick(self.rng, &[50 * MS, SECOND, 4 * SECOND]), self.rng.random());
-            steps.extend([self.hold(), self.run(Op::Detach { ttl, secret })]);
+            let detach = Op::Detach { ttl, secret, wait: self.wait() };
+            steps.extend([self.hold(), self.run(detach)]);
+        }
+        // A resumer that fails leaves the hold to the next.
+        match self.rng.random_range(0..8) {
+            0 => return steps.into_iter().chain([Action::WriteHeld, self.run(Op::GiveBack)]).collect(),
+            1 => return steps.into_iter().chain([self.finish()]).collect(),
+            2 => {
+                let commit = Action::Impatiently(Op::Commit { wait: 0 }, self.rng.random_range(0..2 * MS));
+                return steps.into_iter().chain([Action::WriteHeld, self.write(), commit]).collect();
+            }
+            _ => {}
         }
         steps.extend([self.hold(), Action::WriteHeld, self.finish()]);
         steps

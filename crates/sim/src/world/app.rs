@@ -4,9 +4,9 @@ use super::links::{Connection, Message, on_node};
 use super::{Happening, Process, TxnIndex, World};
 use crate::net::Host;
 use crate::trouble::Trouble;
-use leasehold_coordinator::{Config, Coordinator, Handle, Output};
+use leasehold_coordinator::{Config, Coordinator, Handle, Output, Stats};
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{NodeId, TxnId};
+use leasehold_proto::{NodeId, Request, TxnId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -53,6 +53,11 @@ impl World {
         0..self.apps.len()
     }
 
+    /// Of all living coordinators.
+    pub fn stats(&self) -> Stats {
+        self.apps.iter().filter_map(|app| Some(app.coordinator.as_ref()?.stats())).sum()
+    }
+
     pub fn is_alive(&self, app: usize) -> bool {
         self.apps[app].coordinator.is_some()
     }
@@ -82,7 +87,7 @@ impl World {
                 }
                 Message::Closed(connection) if current == Some(connection) => {
                     app.connections.remove(&(node, packet.lane));
-                    coordinator.disconnected(now, node);
+                    coordinator.disconnected(now, node, packet.lane);
                 }
                 _ => {}
             }
@@ -97,6 +102,9 @@ impl World {
         while let Some(output) = self.apps[app].coordinator.as_mut().and_then(Coordinator::poll) {
             match output {
                 Output::Send { node, lane, call } => {
+                    if call.relay && matches!(call.request, Request::Commit(_)) {
+                        self.findings.tally.count("commits sent through a follower");
+                    }
                     let connection = self.dial(app, node, lane);
                     self.send(Host::App(app), Host::Node(node), lane, Message::Call(connection, call));
                 }
@@ -104,8 +112,11 @@ impl World {
                     Some(&txn) => self.done(txn, result),
                     None => self.consumer_heard(app, handle, result),
                 },
+                Output::FeedNews => self.tell_consumers(),
                 Output::Stopped { handle, .. } => {
-                    self.happenings.push_back(Happening::Stopped(self.apps[app].txns[&handle]));
+                    let txn = self.apps[app].txns[&handle];
+                    self.stops_waiting(txn);
+                    self.happenings.push_back(Happening::Stopped(txn));
                 }
             }
         }

@@ -1,128 +1,294 @@
 //! Drives consumers of the change feed as the client library does, and records what they are given.
+//!
+//! `TooOld` is excused only for a consumer without a name, whose cursor is older than the history window, and whom the
+//! meta group has not heard for a whole window.
 
 use super::{Event, Happening, World};
+use crate::check::Promise;
 use crate::history::FeedRecord;
-use crate::time::Micros;
-use leasehold_coordinator::{Answer, Cursor, Error, Feed, Handle, Op, Options};
-use leasehold_proto::{GroupId, Key, Timestamp};
+use crate::time::{MS, Micros, SECOND};
+use leasehold_coordinator::{Answer, Committed, Cursor, Error, FEED_IDLE, Feed, Handle, Op, Options, Subscription};
+use leasehold_proto::{
+    DEFAULT_KEEP_MS, GroupId, Key, META, NodeId, PIN_MS, Ranges, Request, Response, Subscriber, Timestamp,
+};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 /// What a consumer asks for, and how it behaves.
 #[derive(Clone, Debug)]
-pub struct Subscription {
+pub struct Habits {
     pub range: (Key, Option<Key>),
     pub part: (usize, usize),
+    pub name: Option<String>,
     /// The application that it runs in. Without one it wanders, and now and then starts again from a saved cursor.
     pub app: Option<usize>,
     pub pause: Micros,
+    pub page: usize,
+    /// Until then a named one starts again too. It may go back to its bookmark, or stay away for longer than the window.
+    pub restless_until: Micros,
 }
 
-pub(super) struct Consumer {
-    subscription: Subscription,
-    /// `None` once it has failed for good.
-    feed: Option<Feed>,
-    /// Its place in [`crate::history::History::feeds`].
-    record: usize,
+enum Stage {
+    /// A named one asks for its bookmark.
+    Opening(Option<Cursor>),
+    Following(Box<(Feed, Subscription)>),
+    /// It has been told `TooOld`, and asks the oracle how old this is.
+    Refused(Timestamp),
+    Ended,
+}
+
+/// A consumer's calls to the shards and those that keep its history go on side by side.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Task {
+    Read,
+    Keep,
+}
+
+#[derive(Default)]
+struct Calls {
     app: usize,
-    calls: Vec<(Handle, GroupId)>,
+    open: Vec<(Handle, GroupId)>,
+    sent_at: Micros,
     unanswered: usize,
     failed: bool,
 }
 
+pub(super) struct Consumer {
+    habits: Habits,
+    who: Subscriber,
+    stage: Stage,
+    /// Its place in [`crate::history::History::feeds`].
+    record: usize,
+    calls: [Calls; 2],
+    /// Where it last began.
+    saved: Cursor,
+    /// The meta group has promised to keep its history until then.
+    kept_until: Micros,
+    /// It waits for news, or else until then.
+    idle_until: Micros,
+    /// Since it last called the shards.
+    has_news: bool,
+}
+
 impl World {
-    pub fn subscribe(&mut self, subscription: Subscription, after: Timestamp) {
-        let Subscription { range, part, .. } = subscription.clone();
-        let feed = Some(self.feed(&subscription, Cursor::after(self.map.cluster, after)));
+    pub fn subscribe(&mut self, habits: Habits, after: Timestamp) {
+        let (Habits { range, part, name, .. }, index) = (habits.clone(), self.consumers.len());
+        let who = Subscriber {
+            named: name.is_some(),
+            name: name.unwrap_or(format!("watch-{index}")),
+            part: (part.0 as u32, part.1 as u32),
+            start: range.0.clone(),
+            end: range.1.clone(),
+            keep_ms: DEFAULT_KEEP_MS,
+        };
         let record = self.history.feeds.len();
         self.history.feeds.push(FeedRecord { range, part, after, through: after, commits: Vec::new() });
-        self.queue.push(self.now, Event::Consume(self.consumers.len()));
-        let calls = Vec::new();
-        self.consumers.push(Consumer { subscription, feed, record, app: 0, calls, unanswered: 0, failed: false });
+        let (stage, calls, saved) = (Stage::Ended, Default::default(), Cursor::after(self.map.cluster, after));
+        self.consumers.push(Consumer {
+            habits,
+            who,
+            stage,
+            record,
+            calls,
+            saved,
+            kept_until: 0,
+            idle_until: 0,
+            has_news: false,
+        });
+        self.start_consumer(index, Some(saved));
+        [Task::Read, Task::Keep].into_iter().for_each(|task| self.queue.push(self.now, Event::Consume(index, task)));
     }
 
     /// Whether every consumer that has not fallen behind the history has been given all commits up to `at`.
     pub fn feeds_have_passed(&self, at: Timestamp) -> bool {
-        self.consumers.iter().all(|it| it.feed.is_none() || self.history.feeds[it.record].through >= at)
+        self.consumers.iter().all(|it| matches!(it.stage, Stage::Ended) || self.history.feeds[it.record].through >= at)
     }
 
-    fn feed(&self, subscription: &Subscription, cursor: Cursor) -> Feed {
-        Feed::new(&self.map, subscription.range.clone(), cursor, subscription.part).expect("a part that exists")
+    /// From now on the cluster owes consumers only the history window.
+    pub fn fill_disk(&mut self, node: NodeId) {
+        self.server(node).disk.medium().is_nearly_full = true;
+        self.consumers.iter_mut().for_each(|consumer| consumer.kept_until = 0);
     }
 
-    pub(super) fn consume(&mut self, index: usize) {
-        let (app, calls) = (self.consumers[index].app, std::mem::take(&mut self.consumers[index].calls));
-        for (handle, _) in calls.into_iter().filter(|_| self.is_alive(app)).collect::<Vec<_>>() {
+    fn start_consumer(&mut self, index: usize, from: Option<Cursor>) {
+        let Consumer { who, stage, .. } = &mut self.consumers[index];
+        match from.filter(|_| !who.named) {
+            Some(cursor) => {
+                let subscription = Subscription::new(&self.map, who.clone(), cursor, self.now);
+                self.follow(index, subscription.expect("a part that exists"));
+            }
+            None => *stage = Stage::Opening(from),
+        }
+    }
+
+    fn follow(&mut self, index: usize, subscription: Subscription) {
+        let Consumer { habits, who, stage, record, saved, .. } = &mut self.consumers[index];
+        let (cursor, record) = (subscription.cursor(), &mut self.history.feeds[*record]);
+        // What it had not acknowledged comes again.
+        *saved = if let Stage::Opening(Some(from)) = *stage { from } else { cursor };
+        record.commits.retain(|committed| committed.cursor.place() <= saved.place());
+        record.through = cursor.complete_through();
+        let feed = Feed::new(&self.map, Ranges(vec![habits.range.clone()]), who.part, cursor);
+        let feed = feed.expect("a part that exists").with_page(habits.page);
+        *stage = Stage::Following(Box::new((feed, subscription)));
+    }
+
+    pub(super) fn consume(&mut self, index: usize, task: Task) {
+        let Consumer { idle_until, has_news, habits, .. } = &mut self.consumers[index];
+        if task == Task::Read && !*has_news && self.now < *idle_until {
+            return self.queue.push(self.now + habits.pause, Event::Consume(index, task));
+        } else if task == Task::Read {
+            *idle_until = 0;
+        }
+        let Calls { app, open, failed, .. } = std::mem::take(&mut self.consumers[index].calls[task as usize]);
+        for (handle, _) in open.into_iter().filter(|_| self.is_alive(app)).collect::<Vec<_>>() {
             self.coordinate(app, |coordinator, now| coordinator.end(now, handle));
         }
-        let Consumer { subscription, feed: Some(feed), failed, .. } = &mut self.consumers[index] else { return };
-        let (pause, own_app) = (subscription.pause, subscription.app);
-        if std::mem::take(failed) {
-            return self.queue.push(self.now + pause, Event::Consume(index));
-        }
-        if let Some(batch) = feed.take() {
-            let pause = if feed.is_current() { pause } else { 0 };
-            self.hand_to_consumer(index, batch);
-            return self.queue.push(self.now + pause, Event::Consume(index));
-        }
-        let calls = feed.calls();
+        let Habits { pause, app: own_app, .. } = self.consumers[index].habits;
         let running = self.apps().filter(|&app| own_app.is_none_or(|own| own == app));
         let running: Vec<_> = running.filter(|&app| self.is_alive(app) && !self.is_paused(app)).collect();
-        let Some(app) = running.into_iter().choose(&mut self.rng) else {
-            return self.queue.push(self.now + pause, Event::Consume(index));
+        let Some(app) = running.into_iter().choose(&mut self.rng).filter(|_| !failed) else {
+            return self.queue.push(self.now + pause.min(100 * MS), Event::Consume(index, task));
         };
-        (self.consumers[index].app, self.consumers[index].unanswered) = (app, calls.len());
+        let Consumer { who, stage, .. } = &mut self.consumers[index];
+        let calls = match (task, stage) {
+            (_, Stage::Ended) => return,
+            (Task::Read, Stage::Opening(from)) => {
+                vec![(META, Subscription::open(&self.map, who, *from).expect("a part that exists"))]
+            }
+            (Task::Read, Stage::Refused(_)) => vec![(META, Request::Timestamp)],
+            (Task::Read, Stage::Following(following)) => match following.0.take() {
+                Some(batch) => return self.hand_to_consumer(index, app, batch),
+                None => following.0.calls(),
+            },
+            (Task::Keep, Stage::Following(following)) => {
+                Vec::from_iter(following.1.call(self.now).map(|it| (META, it)))
+            }
+            (Task::Keep, _) => Vec::new(),
+        };
+        if calls.is_empty() {
+            return self.queue.push(self.now + 100 * MS, Event::Consume(index, task));
+        }
+        self.consumers[index].has_news &= task == Task::Keep;
+        self.consumers[index].calls[task as usize] =
+            Calls { app, sent_at: self.now, unanswered: calls.len(), ..Calls::default() };
         for (group, request) in calls {
             let handle = self.coordinate(app, |it, _| it.begin(Options::default())).expect("valid options");
-            self.consumers[index].calls.push((handle, group));
+            self.consumers[index].calls[task as usize].open.push((handle, group));
             self.coordinate(app, |coordinator, now| coordinator.submit(now, handle, Op::Raw { group, request }));
         }
     }
 
-    fn hand_to_consumer(&mut self, index: usize, mut batch: Vec<leasehold_coordinator::Committed>) {
-        let Consumer { subscription, feed, record, app, .. } = &self.consumers[index];
-        let (mut cursor, record, app) = (feed.as_ref().expect("it has given a batch").cursor(), *record, *app);
-        if subscription.app.is_none() && !batch.is_empty() && self.rng.random_ratio(1, 4) {
+    fn hand_to_consumer(&mut self, index: usize, app: usize, mut batch: Vec<Committed>) {
+        let Consumer { habits, who, stage: Stage::Following(following), record, saved, idle_until, .. } =
+            &mut self.consumers[index]
+        else {
+            unreachable!("it has given a batch")
+        };
+        let ((feed, subscription), record) = (&mut **following, &mut self.history.feeds[*record]);
+        let (mut cursor, mut pause) = (feed.cursor(), 0);
+        if feed.is_current() {
+            pause = habits.pause;
+            subscription.reached_present(self.now);
+        }
+        *idle_until = if feed.is_idle() { self.now + FEED_IDLE } else { 0 };
+        let odds = if batch.is_empty() { 40 } else { 4 };
+        let is_restless = habits.app.is_none() && (!who.named || self.now < habits.restless_until);
+        let restarts = is_restless && self.rng.random_ratio(1, odds);
+        if restarts && !batch.is_empty() {
             batch.truncate(self.rng.random_range(1..=batch.len()));
             cursor = batch[batch.len() - 1].cursor.to_string().parse().expect("a cursor reads back");
-            self.consumers[index].feed = Some(self.feed(subscription, cursor));
         }
         self.happenings.extend(batch.iter().map(|committed| Happening::Fed(app, Ok(committed.clone()))));
-        self.history.feeds[record].commits.extend(batch);
-        self.history.feeds[record].through = cursor.complete_through();
+        subscription.handled(cursor, batch.last().map(|committed| committed.cursor)).expect("this cluster's cursors");
+        record.commits.extend(batch);
+        record.through = cursor.complete_through();
+        if restarts && who.named {
+            // It may have saved only its last commit's cursor, or nothing. Each is as late as the one before.
+            let last = record.commits.last().map(|it| it.cursor);
+            // Whatever it has handled within the window may be asked for again.
+            let age = cursor.complete_through().tick() - saved.complete_through().tick();
+            let earlier = (age < self.map.history_ms * MS / 2).then_some(*saved);
+            let from = [Some(cursor), last, earlier, None][self.rng.random_range(0..4)];
+            let from = from.map(|from| if from.place() < saved.place() { *saved } else { from });
+            pause = if self.rng.random_ratio(1, 20) { 10 * SECOND } else { pause };
+            self.start_consumer(index, from);
+        } else if restarts {
+            self.start_consumer(index, Some(cursor));
+        }
+        self.queue.push(self.now + pause, Event::Consume(index, Task::Read));
     }
 
     /// The answer to a call that is no transaction's.
     pub(super) fn consumer_heard(&mut self, app: usize, handle: Handle, result: Result<Answer, Error>) {
-        let asked =
-            |consumer: &Consumer| consumer.calls.iter().find(|(it, _)| (consumer.app, *it) == (app, handle)).copied();
-        let mut all = self.consumers.iter().enumerate();
-        let (index, (_, shard)) = all.find_map(|(index, it)| Some((index, asked(it)?))).expect("a consumer's call");
-        let consumer = &mut self.consumers[index];
-        let heard = match (result, &mut consumer.feed) {
-            (Ok(Answer::Reply(reply)), Some(feed)) => feed.answer(shard, reply.response),
-            (result, _) => result.map(drop),
+        let all = (0..self.consumers.len()).flat_map(|index| [(index, Task::Read), (index, Task::Keep)]);
+        let asked = |(index, task): (usize, Task)| {
+            let calls = &self.consumers[index].calls[task as usize];
+            calls.open.iter().find(|(it, _)| (calls.app, *it) == (app, handle)).map(|&(_, shard)| (index, task, shard))
         };
+        let (index, task, shard) = all.filter_map(asked).next().expect("a consumer's call");
+        let heard = result.and_then(|answer| match answer {
+            Answer::Reply(reply) => self.consumer_replied(index, task, shard, reply.response),
+            _ => unreachable!("its calls are raw"),
+        });
+        let consumer = &mut self.consumers[index];
         match heard {
             Ok(()) => {}
-            Err(error) if error.is_transient() => consumer.failed = true,
+            Err(error) if error.is_transient() || task == Task::Keep => consumer.calls[task as usize].failed = true,
             Err(error) => {
                 assert_eq!(error, Error::TooOld);
-                self.findings.tally.count("feed: too old");
-                self.happenings.extend(consumer.feed.take().map(|_| Happening::Fed(app, Err(error))));
+                consumer.stage = Stage::Refused(self.history.feeds[consumer.record].through);
+                if self.now < consumer.kept_until {
+                    self.findings.broken(Promise::Feed, format!("{} lost history that was kept", consumer.who.name));
+                }
             }
         }
-        consumer.unanswered -= 1;
-        if consumer.unanswered == 0 {
-            self.queue.push(self.now, Event::Consume(index));
+        let calls = &mut consumer.calls[task as usize];
+        calls.unanswered -= 1;
+        if calls.unanswered == 0 {
+            self.queue.push(self.now, Event::Consume(index, task));
         }
+    }
+
+    fn consumer_replied(&mut self, index: usize, task: Task, shard: GroupId, response: Response) -> Result<(), Error> {
+        let Consumer { who, stage, calls, kept_until, .. } = &mut self.consumers[index];
+        let Calls { app, sent_at, .. } = calls[task as usize];
+        if let Response::Bookmark(..) = response {
+            // Clocks drift.
+            let lasts = self.map.history_ms.max(PIN_MS) * MS * 99 / 100;
+            *kept_until = if who.named { Micros::MAX } else { sent_at + lasts };
+        }
+        match (task, &mut *stage, response) {
+            (Task::Read, &mut Stage::Opening(from), response) => {
+                let subscription = Subscription::opened(&self.map, who.clone(), from, response, self.now)?;
+                self.follow(index, subscription);
+            }
+            (Task::Read, Stage::Following(following), response) => following.0.answer(shard, response)?,
+            (Task::Keep, Stage::Following(following), response) => following.1.answer(response)?,
+            (Task::Read, &mut Stage::Refused(at), Response::Timestamp(now)) => {
+                if now.tick() - at.tick() < self.map.history_ms * MS {
+                    self.findings.broken(Promise::Feed, format!("{at} was too old for {} before {now}", who.name));
+                }
+                *stage = Stage::Ended;
+                self.findings.tally.count("feed: too old");
+                self.happenings.push_back(Happening::Fed(app, Err(Error::TooOld)));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn tell_consumers(&mut self) {
+        self.consumers.iter_mut().for_each(|consumer| consumer.has_news = true);
     }
 
     /// The calls of a killed application are never answered.
     pub(super) fn orphan_consumers(&mut self, app: usize) {
-        for (index, consumer) in self.consumers.iter_mut().enumerate().filter(|(_, consumer)| consumer.app == app) {
-            if std::mem::take(&mut consumer.unanswered) > 0 {
-                self.queue.push(self.now, Event::Consume(index));
+        for (index, consumer) in self.consumers.iter_mut().enumerate() {
+            for (calls, task) in consumer.calls.iter_mut().zip([Task::Read, Task::Keep]) {
+                if calls.app == app && std::mem::take(&mut calls.unanswered) > 0 {
+                    self.queue.push(self.now, Event::Consume(index, task));
+                }
             }
         }
     }

@@ -1,18 +1,16 @@
 //! What can go wrong. Each fault enters the timeline as it strikes, so the checks know of all of them.
 
 use super::links::{Message, on_app, on_node};
-use super::{Sickness, World};
-use crate::disk::Folder;
+use super::{Damage, Sickness, World};
 use crate::net::{Cut, Host, Noise};
 use crate::time::Micros;
 use crate::trouble::{RECOVERY, Spell, Trouble};
-use leasehold_proto::shed::Shed;
 use leasehold_proto::{NodeId, wire::Lane};
 
 /// Lasts from [`World::inflict`] to [`World::relieve`].
 #[derive(Clone, Debug)]
 pub enum Fault {
-    /// The node dies, and starts again. A loss of power also takes the marker on tmpfs, and closes no connection.
+    /// The node dies, and starts again. A loss of power also takes its tmpfs and its clock, and closes no connection.
     Crash {
         node: NodeId,
         power: bool,
@@ -47,28 +45,11 @@ pub enum Way {
     In,
 }
 
-/// What happens to a node's data folder while it is down. "Old" is as of [`World::back_up`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Damage {
-    Empty,
-    Old,
-    LostLog,
-    OldLog,
-    LostStores,
-    OldStores,
-    BadStore,
-}
-
-impl Damage {
-    pub const ALL: [Damage; 7] = {
-        use Damage::*;
-        [Empty, Old, LostLog, OldLog, LostStores, OldStores, BadStore]
-    };
-}
-
 impl Fault {
     fn kind(&self) -> &'static str {
         match self {
+            Fault::Crash { damage: Some(Damage::Moved), .. } => "fault: folder moved",
+            Fault::Crash { damage: Some(Damage::MovedBack), .. } => "fault: folder moved back",
             Fault::Crash { damage: Some(_), .. } => "fault: bad disk",
             Fault::Crash { power: true, .. } => "fault: power loss",
             Fault::Crash { .. } => "fault: node killed",
@@ -146,9 +127,7 @@ impl World {
             Fault::StallLog(node) => self.server(node).stalls += 1,
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = true,
             Fault::Sick(node, sickness) => self.sicken(node, sickness),
-            Fault::Overload(node) => {
-                self.server(node).node.iter_mut().for_each(|it| it.each(|it| it.set_shed(Shed::ALL)))
-            }
+            Fault::Overload(node) => self.server(node).call_wait = crate::time::SECOND,
             Fault::Noise(noise) => self.net.noise = noise,
         }
     }
@@ -192,9 +171,7 @@ impl World {
             }
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = false,
             Fault::Sick(node, sickness) => self.cure(node, sickness),
-            Fault::Overload(node) => {
-                self.server(node).node.iter_mut().for_each(|it| it.each(|it| it.set_shed(Shed::NONE)))
-            }
+            Fault::Overload(node) => self.server(node).call_wait = 0,
             Fault::Noise(_) => self.net.noise = Noise::default(),
         }
     }
@@ -211,22 +188,8 @@ impl World {
         assert!(server.node.take().is_some(), "n{node} is down already");
         (server.life, server.powered, server.syncing, server.synced) = (server.life + 1, !power, false, None);
         server.process.inbox.clear();
-        server.bad_disk |= damage.is_some();
-        let mut medium = server.disk.medium();
-        medium.crash();
-        medium.marker.take_if(|_| power);
-        match damage {
-            None => {}
-            Some(Damage::Empty) => medium.folder = Folder::default(),
-            Some(Damage::Old) => medium.folder = server.backup.clone(),
-            Some(Damage::LostLog) => medium.folder.log = Default::default(),
-            Some(Damage::OldLog) => medium.folder.log = server.backup.log.clone(),
-            Some(Damage::LostStores) => medium.folder.stores.clear(),
-            Some(Damage::OldStores) => medium.folder.stores = server.backup.stores.clone(),
-            Some(Damage::BadStore) => medium.damage_a_store(),
-        }
-        drop(medium);
-        for connection in std::mem::take(&mut server.clients).into_iter().filter(|_| !power) {
+        self.stop_machine(node, power, damage);
+        for connection in std::mem::take(&mut self.server(node).clients).into_iter().filter(|_| !power) {
             self.hang_up(connection, on_app);
         }
         if !power {
@@ -253,28 +216,6 @@ impl World {
         self.findings.tally.count("fault: node terminated");
         self.timeline.add(Trouble::Node(node), Spell { from: self.now, until: self.now + RECOVERY });
         self.server(node).node.as_mut().expect("it runs").each(leasehold_core::node::Node::transfer_leaders);
-    }
-
-    /// Copies the node's folder as a crash would leave it.
-    pub fn back_up(&mut self, node: NodeId) {
-        let server = self.server(node);
-        server.backup = server.disk.medium().folder.clone();
-    }
-
-    /// One of a running node's stores goes bad.
-    pub fn damage_store(&mut self, node: NodeId) {
-        self.note(format_args!("! a store of n{node} goes bad"));
-        self.findings.tally.count("fault: bad disk");
-        self.timeline.begin(Trouble::Node(node), self.now);
-        self.mend(node);
-        let server = self.server(node);
-        server.bad_disk = true;
-        server.disk.medium().damage_a_store();
-    }
-
-    /// Whether some disk has lost data and not yet caught up. A second would be past the promises.
-    pub fn has_bad_disk(&self) -> bool {
-        self.servers.iter().any(|server| server.bad_disk)
     }
 
     pub fn jump_clock(&mut self, host: Host, by: Micros) {

@@ -3,7 +3,7 @@
 use super::{TxnIndex, World};
 use crate::history::{Detach, TxnRecord};
 use crate::time::{Micros, NEVER};
-use leasehold_coordinator::{Answer, Error, HoldHandle};
+use leasehold_coordinator::{Answer, Error, HoldHandle, Lease};
 
 impl World {
     /// From here until it is known to have worked, the owner counts as letting go.
@@ -15,31 +15,35 @@ impl World {
         }
     }
 
-    pub(super) fn detach_answered(&mut self, txn: TxnIndex, asked: Micros, result: &Result<Answer, Error>) {
+    /// The hold has each row that it writes, and a share in each counter.
+    pub(super) fn detach_answered(&mut self, txn: TxnIndex, lease: Lease, result: &Result<Answer, Error>) {
         let record = &mut self.history.txns[txn];
         let Some(detach) = record.detach.as_mut().filter(|detach| detach.answered.is_none()) else { return };
         match *result {
             Ok(Answer::Detached(handle)) => {
                 (detach.answered, detach.handle, record.let_go) = (Some(self.now), Some(handle), None);
+                let unlocked = record.writes.keys().filter(|key| record.locks.iter().all(|(held, _)| held != *key));
+                record.locks.extend(Vec::from_iter(unlocked.map(|key| (key.clone(), self.now))));
+                record.reservations.extend(record.deltas.keys().map(|key| (key.clone(), self.now)));
             }
-            Err(Error::Invalid(_)) if detach.asked == asked => (record.detach, record.let_go) = (None, None),
+            Err(_) if lease != Lease::Lost => (record.detach, record.let_go) = (None, None),
             _ => {}
         }
     }
 
-    pub(super) fn resume_asked(&mut self, txn: TxnIndex) {
+    pub(super) fn resume_asked(&mut self, txn: TxnIndex, handle: HoldHandle) {
         let record = &mut self.history.txns[txn];
         (record.resumed, record.historic, record.max_hold) = (Some(NEVER), true, None);
+        record.hold = Some(handle.txn);
     }
 
-    /// The resumer takes over all that the old owner had, so that its reads and its commit are judged as one transaction's.
+    /// The resumer starts with all that the old owner had, so that its reads and its commit are judged as one transaction's.
     pub(super) fn resumed(&mut self, txn: TxnIndex, handle: HoldHandle) {
         let gave_it = |old: &&mut TxnRecord| old.detach.as_ref().is_some_and(|detach| detach.handle == Some(handle));
         let old = self.history.txns.iter_mut().rfind(gave_it).expect("a handle of no transaction");
         old.detach.iter_mut().for_each(|detach| detach.resumers.push(txn));
-        let (writes, reads, locks) = (std::mem::take(&mut old.writes), old.reads.clone(), old.locks.clone());
-        let (deltas, added_to, reservations) =
-            (std::mem::take(&mut old.deltas), old.added_to.clone(), old.reservations.clone());
+        let (writes, reads, locks) = (old.writes.clone(), old.reads.clone(), old.locks.clone());
+        let (deltas, added_to, reservations) = (old.deltas.clone(), old.added_to.clone(), old.reservations.clone());
         let TxnRecord { lease_ms, historic, pinned, max_hold, .. } = *old;
         let new = &mut self.history.txns[txn];
         let resumed = Some(self.now);

@@ -1,10 +1,12 @@
 //! Carries messages, and keeps the connections between coordinators and nodes.
 
+use super::capacity::Interface;
 use super::{Event, World};
 use crate::net::{Cut, Host};
-use crate::time::MS;
+use crate::time::{MS, Micros};
 use crate::trouble::Trouble;
 use leasehold_core::node::PeerMessage;
+use leasehold_proto::frames::Size;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Call, NodeId, Notice};
 use rand::Rng;
@@ -29,6 +31,18 @@ pub enum Message {
     Closed(usize),
 }
 
+impl Message {
+    /// With the most that its receiver takes.
+    pub(super) fn size(&self) -> (Size, Size) {
+        match self {
+            Message::Peer(message) => (Size::of(message), Size::PEER),
+            Message::Call(_, call) => (Size::of(call), Size::CALL),
+            Message::Notice(_, notice) => (Size::of(notice), Size::NOTICE),
+            Message::PeerClosed(_) | Message::Closed(_) => Default::default(),
+        }
+    }
+}
+
 /// Picks the packets that a story keeps for later.
 pub struct Filter {
     pub picks: Box<dyn Fn(&Packet) -> bool>,
@@ -50,6 +64,10 @@ pub(super) struct Connection {
 #[derive(Default)]
 pub(super) struct Links {
     pub connections: Vec<Connection>,
+    /// Of the machines that have a limit.
+    pub interfaces: FxHashMap<Host, Interface>,
+    /// When a process that woke reads each of its connections' backlogs.
+    turns: FxHashMap<(Host, Host, Lane), Micros>,
     /// Waiting behind a cut.
     held: Vec<Packet>,
     filters: Vec<Filter>,
@@ -58,8 +76,11 @@ pub(super) struct Links {
 
 impl World {
     pub(super) fn send(&mut self, from: Host, to: Host, lane: Lane, message: Message) {
+        let (size, limit) = message.size();
+        assert!(size.is_within(limit), "{from} sends {to} a message that its receiver would refuse");
         let packet = Box::new(Packet { from, to, lane, message });
-        let [first, copy] = self.net.arrivals(&mut self.rng, self.now, (from, to, lane));
+        let leaves = self.pass(from, &packet, self.now).max(self.pass_congestion(&packet));
+        let [first, copy] = self.net.arrivals(&mut self.rng, leaves, (from, to, lane));
         if let Some(at) = copy {
             let mut copy = packet.clone();
             if let Message::Call(_, call) = &mut copy.message {
@@ -68,6 +89,7 @@ impl World {
             self.queue.push(at, Event::Arrive(copy));
         }
         match first {
+            Some(at) if self.links.interfaces.contains_key(&to) => self.queue.push(at, Event::Reach(packet, self.now)),
             Some(at) => self.queue.push(at, Event::Arrive(packet)),
             None => self.note_packet("lost", &packet),
         }
@@ -101,8 +123,11 @@ impl World {
             Host::Node(node) => self.accept(node, &packet),
             Host::App(app) => self.is_alive(app),
         };
-        if listening {
-            self.hand_to_process(packet);
+        // As in TCP, nothing overtakes its own connection's backlog.
+        match self.links.turns.get(&(packet.from, packet.to, packet.lane)) {
+            _ if !listening => {}
+            Some(&turn) if turn >= self.now => self.queue.push(turn, Event::Read(Box::new(packet))),
+            _ => self.hand_to_process(packet),
         }
     }
 
@@ -118,6 +143,7 @@ impl World {
         let mut turns = FxHashMap::default();
         for packet in std::mem::take(&mut self.process(host).inbox) {
             let turn = *turns.entry((packet.from, packet.lane)).or_insert_with(|| self.rng.random_range(0..5 * MS));
+            self.links.turns.insert((packet.from, host, packet.lane), self.now + turn);
             self.queue.push(self.now + turn, Event::Read(Box::new(packet)));
         }
     }

@@ -6,19 +6,24 @@
 //! inflicts faults, and the world records everything for the checks.
 
 mod app;
+mod capacity;
+mod cold_rows;
 mod consumer;
 mod fault;
 mod handing_on;
 mod links;
+mod machine;
 mod reactors;
 mod server;
 mod session;
 mod sickness;
 mod witness;
 
-pub use consumer::Subscription;
-pub use fault::{Damage, Fault, Way};
+pub use capacity::Capacity;
+pub use consumer::Habits;
+pub use fault::{Fault, Way};
 pub use links::{Filter, Message, Packet};
+pub use machine::Damage;
 pub use server::address;
 pub use session::TxnIndex;
 pub use sickness::Sickness;
@@ -52,6 +57,8 @@ pub struct Setup {
     pub sync: (Micros, Micros),
     /// The most that a store's writes take to become visible.
     pub store_lag: Micros,
+    /// The most that a call waits for its rows to come from the disk.
+    pub row_read: Micros,
     /// Each start of a node draws its number of reactors, up to this, so peers seldom have the same.
     pub reactors: u64,
     /// The most that a process takes to notice input, which decides how much one round handles.
@@ -70,6 +77,7 @@ impl Default for Setup {
             latency: (500, 500),
             sync: (MS, MS),
             store_lag: 0,
+            row_read: 0,
             reactors: 1,
             round: 0,
             drift: 0,
@@ -99,12 +107,14 @@ pub enum Happening {
 }
 
 enum Event {
+    /// A packet, sent at this time, joins the queue of a machine that has a limit.
+    Reach(Box<Packet>, Micros),
     Arrive(Box<Packet>),
     /// A process reads a packet that came while it was paused.
     Read(Box<Packet>),
     Wake(Host),
     Inspect(usize),
-    Consume(usize),
+    Consume(usize, consumer::Task),
     /// Ends a node's sync of the writes up to `sequence`, unless it has restarted since.
     Synced {
         node: NodeId,
@@ -196,9 +206,13 @@ impl World {
             (self.now, self.events) = (at, self.events + 1);
             assert!(self.events < self.setup.nodes * EVENTS_PER_NODE, "messages multiply without end");
             match event {
+                Event::Reach(packet, sent_at) => {
+                    let passed = self.pass(packet.to, &packet, sent_at);
+                    self.queue.push(passed, Event::Arrive(packet));
+                }
                 Event::Arrive(packet) => self.arrive(*packet),
                 Event::Inspect(inspection) => self.ask_for_locks(inspection),
-                Event::Consume(consumer) => self.consume(consumer),
+                Event::Consume(consumer, task) => self.consume(consumer, task),
                 Event::Read(packet) => self.hand_to_process(*packet),
                 Event::Wake(host) => self.run(host),
                 Event::Synced { node, life, sequence } => self.synced(node, life, sequence),
@@ -210,7 +224,10 @@ impl World {
     /// Ends the run, and checks its record.
     pub fn judge(&mut self) {
         self.history.inspections.retain(|it| it.locks.is_some() || it.at + 500 * MS <= self.now);
-        (0..self.sessions.len()).for_each(|txn| self.note_identity(txn));
+        for txn in 0..self.sessions.len() {
+            self.note_identity(txn);
+            self.stops_waiting(txn);
+        }
         self.nodes().for_each(|node| self.tally_node(node));
         check::judge(&self.history, &self.timeline, &mut self.findings);
     }

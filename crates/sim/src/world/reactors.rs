@@ -10,6 +10,10 @@ impl Reactors {
         Reactors(reactors.into_iter().map(|reactor| (reactor, Vec::new())).collect())
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn map(&self) -> Option<&ClusterMap> {
         self.0[0].0.map()
     }

@@ -1,11 +1,13 @@
 //! Drives each [`Node`] as the server does: all the input, one poll, then the outputs and a sync.
 
+use super::cold_rows::ColdRows;
 use super::links::{Message, Packet, on_app};
+use super::machine::Copies;
 use super::reactors::Reactors;
 use super::{Event, Happening, Process, World};
-use crate::disk::{Folder, MemoryDisk};
+use crate::disk::MemoryDisk;
 use crate::net::Host;
-use crate::time::{MS, Micros, SECOND};
+use crate::time::{MS, Micros};
 use crate::trouble::{RECOVERY, Trouble};
 use leasehold_core::node::{self, Config, Node, Outputs};
 use leasehold_proto::wire::Lane;
@@ -22,22 +24,23 @@ pub(super) struct Server {
     pub process: Process,
     pub node: Option<Reactors>,
     pub disk: MemoryDisk,
-    pub backup: Folder,
+    pub copies: Copies,
     /// Counts its crashes.
     pub life: u32,
     /// A machine without power refuses no connection: it says nothing.
     pub powered: bool,
     pub clients: Vec<usize>,
+    cold_rows: ColdRows,
     /// How many stalls of the log are in force.
     pub stalls: u32,
+    /// How long it tells its admission control that calls wait.
+    pub call_wait: Micros,
     pub syncing: bool,
     /// A sync that has ended, and that the node has not heard of.
     pub synced: Option<u64>,
     /// How many spells of trouble end once all its replicas are full members again.
     mending: u32,
-    mending_since: Micros,
-    /// Its disk has lost data, and it has not caught up.
-    pub bad_disk: bool,
+    pub(super) mending_since: Micros,
 }
 
 pub fn address(node: NodeId) -> String {
@@ -85,19 +88,20 @@ impl World {
     /// Starts an empty node that is in no cluster. Returns the number that it should get.
     pub fn add_machine(&mut self) -> NodeId {
         let server = Server {
-            process: Process::new(self.clock(SECOND)),
+            process: Process::new(self.boot_clock()),
             node: None,
             disk: MemoryDisk::new(self.rng.random(), self.setup.store_lag),
-            backup: Folder::default(),
+            copies: Copies::default(),
             life: 0,
             powered: true,
             clients: Vec::new(),
+            cold_rows: ColdRows::default(),
             stalls: 0,
+            call_wait: 0,
             syncing: false,
             synced: None,
             mending: 0,
             mending_since: 0,
-            bad_disk: false,
         };
         self.servers.push(server);
         let node = self.servers.len() as NodeId;
@@ -106,17 +110,19 @@ impl World {
     }
 
     pub(super) fn start_node(&mut self, id: NodeId) {
-        let (now, drift, tuning) = (self.now, self.setup.drift, self.setup.tuning.clone());
-        let speed = self.rng.random_range(SECOND - drift..=SECOND + drift);
-        let clock = self.clock(speed);
+        let (now, tuning) = (self.now, self.setup.tuning.clone());
         let seed: u64 = self.rng.random();
         let reactors = 1 + (seed % self.setup.reactors) as usize;
         let config = Config { address: address(id), zone: String::new(), seed, reactors, tuning };
         let server = self.server(id);
+        if server.process.suspensions > 0 {
+            // Or the clock would run backwards when the suspension ends.
+            server.process.clock.stand_still(server.process.suspended_at, now);
+        }
         server.disk.medium().advance(now);
-        let node = Node::start(config, Box::new(server.disk.clone()), clock.read(now));
+        let node = Node::start(config, Box::new(server.disk.clone()), server.process.clock.read(now));
         server.node = Some(Reactors::new(node.unwrap_or_else(|error| panic!("n{id} cannot start: {error}"))));
-        (server.process.clock, server.powered) = (clock, true);
+        (server.powered, server.cold_rows) = (true, ColdRows::default());
         self.wake_soon(Host::Node(id));
     }
 
@@ -140,6 +146,7 @@ impl World {
         } else if open && !std::mem::replace(&mut connection.accepted, true) {
             server.clients.push(number);
         } else if !open && server.powered {
+            self.history.misdirected.push((connection.app, self.now));
             self.hang_up(number, on_app);
         }
         open
@@ -155,6 +162,10 @@ impl World {
         if let Some(sequence) = server.synced.take() {
             node.each(|reactor| reactor.synced(micros, sequence));
         }
+        while let Some((connection, call)) = server.cold_rows.pop(now) {
+            self.history.note_request(now, call.group, &call.request);
+            node.of_connection(connection).call(micros, connection as u64, call);
+        }
         for packet in server.process.inbox.drain(..) {
             match packet.message {
                 Message::Peer(message) => {
@@ -162,22 +173,30 @@ impl World {
                     node.peer(micros, message);
                 }
                 Message::PeerClosed(peer) => node.each(|reactor| reactor.peer_closed(micros, peer)),
+                Message::Call(connection, call) if self.setup.row_read > 0 && ColdRows::holds(&call) => {
+                    server.cold_rows.hold(now + self.rng.random_range(0..self.setup.row_read), connection, call);
+                }
                 Message::Call(connection, call) => {
                     self.history.note_request(now, call.group, &call.request);
                     node.of_connection(connection).call(micros, connection as u64, call);
                 }
-                Message::Closed(connection) => node.each(|reactor| reactor.closed(micros, connection as u64)),
+                Message::Closed(connection) => {
+                    server.cold_rows.forget(connection);
+                    node.each(|reactor| reactor.closed(micros, connection as u64));
+                }
                 Message::Notice(..) => unreachable!("only nodes send notices"),
             }
         }
         let mut outputs = Outputs::default();
         let deadline = node.poll(micros, &mut outputs);
+        node.each(|reactor| reactor.waited(micros, server.call_wait.max(self.sick.hold_up(id))));
         assert_eq!(server.disk.medium().stopped, None, "node {id} could not read what a node of this build wrote");
-        let deadline = server.process.clock.when(deadline);
+        let deadline = server.process.clock.when(deadline).min(server.cold_rows.next_due());
         self.witness_writes(id);
         self.send_outputs(id, outputs);
         self.start_sync(id);
         self.check_mended(id);
+        self.note_load(id);
         // A round takes some time, so that a node that never rests cannot stop the clock.
         self.wake(Host::Node(id), deadline.max(now + 20));
     }
@@ -192,6 +211,7 @@ impl World {
                     self.findings.tally.count("leases expired")
                 }
                 node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
+                node::Event::Superseded { group } => self.superseded(id, group),
                 node::Event::Map { .. } => {
                     let map =
                         self.servers[id as usize - 1].node.as_ref().and_then(Reactors::map).expect("it has a map");
@@ -267,14 +287,15 @@ impl World {
     pub(super) fn mend(&mut self, node: NodeId) {
         let now = self.now;
         let server = self.server(node);
-        (server.mending, server.mending_since) = (server.mending + 1, now);
+        (server.mending, server.mending_since) = (server.mending + 1, now.max(server.mending_since));
     }
 
     fn check_mended(&mut self, node: NodeId) {
         let Server { mending, mending_since, .. } = *self.server(node);
         if mending > 0 && self.now >= mending_since + NEWS && self.is_whole(node) {
             self.note(format_args!("n{node} # is whole"));
-            self.server(node).bad_disk = false;
+            let copies = &mut self.server(node).copies;
+            (copies.bad, copies.doubted) = (false, false);
             for _ in 0..std::mem::take(&mut self.server(node).mending) {
                 self.timeline.end(Trouble::Node(node), self.now - NEWS + RECOVERY);
             }

@@ -1,10 +1,10 @@
 //! Runs a driver's operations, and records what the application saw.
 
 use super::{Happening, World};
-use crate::history::{Listing, Read, Refusal, Seen, Told, TxnRecord};
-use crate::time::{MS, Micros};
+use crate::history::{Asked, Listing, LockWait, Read, Refusal, Seen, Told, TxnRecord};
+use crate::time::{MS, Micros, NEVER};
 use leasehold_coordinator::{Answer, Error, Handle, Op, Options, Outcome, PAGE_BYTES, Status, Step};
-use leasehold_proto::{Key, Request, Response, Timestamp, TxnId, Value, Verdict};
+use leasehold_proto::{AbortReason, Key, Request, Response, Timestamp, TxnId, Value, Verdict};
 
 /// A transaction's place in [`crate::history::History::txns`].
 pub type TxnIndex = usize;
@@ -13,6 +13,8 @@ pub(super) struct Session {
     app: usize,
     handle: Handle,
     running: Option<(Op, Micros)>,
+    /// The running operation's place in [`crate::history::History::waits`].
+    wait: Option<usize>,
 }
 
 impl World {
@@ -21,7 +23,7 @@ impl World {
         let pinned = options.pinned;
         let handle = self.coordinate(app, |coordinator, _| coordinator.begin(options)).expect("valid options");
         let txn = self.sessions.len();
-        self.sessions.push(Session { app, handle, running: None });
+        self.sessions.push(Session { app, handle, running: None, wait: None });
         self.apps[app].txns.insert(handle, txn);
         let lease_ms = self.txn_status(txn).expect("it has just begun").lease_ms;
         self.history.txns.push(TxnRecord {
@@ -58,16 +60,69 @@ impl World {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} starts {op:?}"));
         match op {
-            Op::Commit { .. } | Op::Rollback => self.lets_go(txn),
+            Op::Commit { .. } | Op::Rollback | Op::GiveBack => self.lets_go(txn),
+            Op::Settle(token) => self.history.ends_asked.extend([token.hold.unwrap_or(token.txn)]),
             Op::Detach { ttl, .. } => self.detach_asked(txn, ttl),
-            Op::Resume(_) => self.resume_asked(txn),
+            Op::Resume(handle) => self.resume_asked(txn, handle),
             _ => {}
         }
+        if let Op::Commit { .. } = op {
+            self.history.txns[txn].commit_began.get_or_insert(self.now);
+        }
         if let Op::Rollback = op {
+            self.history.ends_asked.extend(self.txn_status(txn).and_then(|status| status.hold));
+        }
+        if let Op::Rollback | Op::GiveBack = op {
             self.history.txns[txn].ended.get_or_insert(self.now);
         }
+        self.stops_waiting(txn);
+        if let Op::Lock { wait: 1.., .. } | Op::Take { wait: 1.., .. } | Op::Commit { wait: 1.. } = op {
+            self.sessions[txn].wait = Some(self.history.waits.len());
+            self.history.waits.push(LockWait { txn, identity: None, from: self.now, until: self.now });
+        }
         self.sessions[txn].running = Some((op.clone(), self.now));
-        self.coordinate(app, |coordinator, now| coordinator.submit(now, handle, op));
+        self.coordinate(app, |coordinator, now| coordinator.submit(now, handle, op.clone()));
+        self.note_wait(txn);
+        self.note_asked(txn, op);
+    }
+
+    fn note_asked(&mut self, txn: TxnIndex, op: Op) {
+        let identity = self.txn_status(txn).and_then(|status| status.identity);
+        let record = &mut self.history.txns[txn];
+        let mut keys: Vec<_> = match op {
+            Op::Lock { keys, .. } | Op::SkipLocked { keys, .. } => keys.into_iter().map(|(key, _)| key).collect(),
+            Op::Take { key, .. } => vec![key],
+            Op::Commit { .. } | Op::Detach { .. } => {
+                return record
+                    .asked
+                    .retain(|it| !record.writes.contains_key(&it.key) && !record.deltas.contains_key(&it.key));
+            }
+            _ => return,
+        };
+        record.asked.retain(|asked| !keys.contains(&asked.key));
+        keys.retain(|key| record.locks.iter().chain(&record.reservations).all(|(held, _)| held != key));
+        let (Some(identity), true) = (identity, self.sessions[txn].running.is_some()) else { return };
+        let asked = |key| Asked { key, identity: identity.id, began: self.now, given_up: NEVER };
+        record.asked.extend(keys.into_iter().map(asked));
+    }
+
+    /// The running call has ended, with whatever it has been told that it holds.
+    fn gives_up(&mut self, txn: TxnIndex) {
+        let TxnRecord { asked, locks, reservations, .. } = &mut self.history.txns[txn];
+        asked.retain(|asked| locks.iter().chain(&*reservations).all(|(held, _)| *held != asked.key));
+        asked.iter_mut().for_each(|asked| asked.given_up = asked.given_up.min(self.now));
+    }
+
+    fn note_wait(&mut self, txn: TxnIndex) {
+        let Some(wait) = self.sessions[txn].wait else { return };
+        let identity = self.txn_status(txn).and_then(|status| status.identity).map(|it| it.id);
+        let wait = &mut self.history.waits[wait];
+        (wait.identity, wait.until) = (identity.or(wait.identity), self.now);
+    }
+
+    pub(super) fn stops_waiting(&mut self, txn: TxnIndex) {
+        self.note_wait(txn);
+        self.sessions[txn].wait = None;
     }
 
     /// Has the lease renewed only up to a sign of life that is this old.
@@ -81,6 +136,8 @@ impl World {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} cancels"));
         self.sessions[txn].running = None;
+        self.gives_up(txn);
+        self.stops_waiting(txn);
         self.coordinate(app, |coordinator, now| coordinator.cancel(now, handle));
     }
 
@@ -97,6 +154,7 @@ impl World {
 
     /// Once it has detached, it has nothing to let go of.
     fn lets_go(&mut self, txn: TxnIndex) {
+        self.stops_waiting(txn);
         let record = &mut self.history.txns[txn];
         if record.detach.as_ref().is_none_or(|detach| detach.answered.is_none()) {
             record.let_go.get_or_insert(self.now);
@@ -142,21 +200,31 @@ impl World {
         let status = self.txn_status(txn).expect("an answer for a forgotten handle");
         self.note(format_args!("c{app} t{txn} hears {result:?} {status:?}"));
         self.note_identity(txn);
+        self.stops_waiting(txn);
         self.findings.tally.count(result.as_ref().map_or_else(Error::kind, |_| "ok"));
         let TxnRecord { writes, deltas, locks, prompt_calls, .. } = &mut self.history.txns[txn];
         let may_wait = match op {
             Op::Lock { wait, .. } | Op::Take { wait, .. } => wait > 0,
-            Op::Commit { wait } => {
+            Op::Commit { wait } | Op::Detach { wait, .. } => {
                 wait > 0 && writes.keys().chain(deltas.keys()).any(|key| locks.iter().all(|(held, _)| held != key))
             }
             _ => false,
         };
         prompt_calls.extend((!may_wait).then_some((started, self.now)));
+        let ends_hold = matches!((&op, &result), (Op::Rollback, Ok(_)) | (_, Err(Error::RolledBack(_))));
         match (op, &result) {
             (Op::Outcome(token) | Op::Settle(token), Ok(Answer::Outcome(outcome))) => {
-                self.heard_of(token.txn, *outcome)
+                let asked = self.history.verdicts.get(&token.txn).map(|(verdict, _)| *verdict);
+                let went_on = matches!(asked, Some(Verdict::RolledBack { reason: AbortReason::Detached, .. }));
+                self.heard_of(token.hold.filter(|_| went_on).unwrap_or(token.txn), *outcome)
             }
-            (Op::Detach { .. }, _) => self.detach_answered(txn, started, &result),
+            (op @ Op::Detach { .. }, _) => {
+                // Its locks may have moved the start timestamp.
+                if result.is_ok() {
+                    record(&mut self.history.txns[txn], self.now, status.start_ts, op, &result);
+                }
+                self.detach_answered(txn, status.lease, &result);
+            }
             (Op::Resume(handle), Ok(_)) => self.resumed(txn, handle),
             (Op::Resume(handle), &Err(Error::Committed { at })) => self.heard_of(handle.txn, Outcome::Committed(at)),
             (Op::Resume(handle), &Err(Error::RolledBack(why))) => self.heard_of(handle.txn, Outcome::RolledBack(why)),
@@ -176,6 +244,10 @@ impl World {
             (Op::Outcome(_) | Op::Settle(_), _) => {}
             (op, result) => record(&mut self.history.txns[txn], self.now, status.start_ts, op, result),
         }
+        if let Some(hold) = status.hold.filter(|_| ends_hold) {
+            self.heard_of(hold, Outcome::RolledBack(AbortReason::Requested));
+        }
+        self.gives_up(txn);
         self.happenings.push_back(Happening::Done(txn, result));
     }
 
@@ -185,9 +257,14 @@ impl World {
             Outcome::RolledBack(_) => Told::RolledBack,
             Outcome::Undecided => return,
         };
-        let mut txns = self.history.txns.iter_mut().rev();
-        let subject = txns.find(|it| !it.is_handed_on() && it.identities.iter().any(|(id, _)| *id == txn));
-        subject.expect("a token of no transaction").told.push((told, self.now));
+        // Of a hold's owners, one at most has committed.
+        let history = &self.history;
+        let is_subject = |it: &TxnRecord| it.hold == Some(txn) || it.identities.iter().any(|(id, _)| *id == txn);
+        let subjects = || (0..history.txns.len()).rev().filter(|&index| is_subject(&history.txns[index]));
+        let committer = subjects().find(|&index| history.committed_at(&history.txns[index]).is_some());
+        let first_owner = || subjects().find(|&index| history.txns[index].hold != Some(txn));
+        let subject = committer.or_else(first_owner).expect("a token of no transaction");
+        self.history.txns[subject].told.push((told, self.now));
     }
 }
 
@@ -239,15 +316,23 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
             txn.count(key, -(amount as i64));
         }
         (Op::Commit { .. }, Ok(Answer::Timestamp(committed))) => {
-            seen.extend((!txn.reads.is_empty()).then_some(Seen::Nothing));
             txn.told.push((Told::Committed(*committed), now));
+            txn.commit_returned.get_or_insert(now);
         }
         (Op::Commit { .. }, Err(Error::Unknown { .. })) => _ = txn.ended.get_or_insert(now),
-        (Op::Commit { .. } | Op::Rollback, _) | (_, Err(Error::RolledBack(_))) => {
+        (_, Err(error)) if *error == Error::given_back() => {
+            txn.told.push((Told::RolledBack, now));
+            txn.ended.get_or_insert(now);
+        }
+        (Op::Commit { .. } | Op::Rollback | Op::GiveBack, _) | (_, Err(Error::RolledBack(_))) => {
             txn.told.push((Told::RolledBack, now));
             txn.ended.get_or_insert(now);
         }
         _ => {}
+    }
+    // A call that returns no row may move the start timestamp too, and the earlier reads must hold there.
+    if seen.is_empty() && result.is_ok() && txn.start_ts().is_some_and(|start| start != at) {
+        seen.push(Seen::Nothing);
     }
     // With no timestamp it has read only its own writes, or nothing.
     let reads = seen.into_iter().map(|seen| Read { at, seen, own: txn.writes.clone(), own_deltas: txn.deltas.clone() });

@@ -2,11 +2,12 @@
 
 use super::World;
 use super::links::{Message, Packet};
+use super::reactors::Reactors;
 use crate::net::Host;
 use crate::time::{MS, Micros, SECOND};
 use crate::trouble::{Spell, Trouble};
-use leasehold_proto::NodeId;
 use leasehold_proto::wire::{self, Lane};
+use leasehold_proto::{GroupId, NodeId, Role};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// What a slow disk adds to a sync, and a slow network to all that a node sends.
@@ -18,33 +19,64 @@ const SLICE: Micros = 50 * MS;
 /// A connection delivers nothing behind a packet that is lost for good. After this long its sender replaces it.
 const JAM: Micros = SECOND;
 
+/// A leader whose messages wait this long has failed.
+const LONG_QUEUE: Micros = 150 * MS;
+
+/// The most that a congested link queues. Work waits for longer, in its own connections.
+const LINK_QUEUE: Micros = 300 * MS;
+const CONNECTION_QUEUE: Micros = 5 * SECOND;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sickness {
     SlowProcessor,
+    /// Likewise, but only while it leads a group.
+    SlowWhenBusy,
     SlowDisk,
     SlowNetwork,
+    /// What it sends waits for a link of so many bytes a second, on which others' traffic builds a queue of its own.
+    Congested {
+        bytes: u64,
+        foreign: Micros,
+        /// What still waits then leaves at once.
+        until: Micros,
+    },
     /// Its links to other nodes lose the messages of more than so many bytes.
     LosesPacketsOver(usize),
+}
+
+/// Of a congested node.
+struct Queue {
+    since: Micros,
+    /// When it will have sent all that it has been given.
+    busy_until: Micros,
+    has_filled: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Sick {
     nodes: Vec<(NodeId, Sickness)>,
+    /// Those that are slow when busy, and lead.
+    busy: FxHashSet<NodeId>,
+    queues: FxHashMap<NodeId, Queue>,
     jammed_until: FxHashMap<(Host, Host, Lane), Micros>,
     /// By sender, receiver and reactor.
     lost_work: FxHashSet<(Host, Host, u8)>,
 }
 
 impl Sick {
+    fn is_slow(&self, node: NodeId) -> bool {
+        self.nodes.contains(&(node, Sickness::SlowProcessor)) || self.busy.contains(&node)
+    }
+
     /// The first moment from `at` on at which the host runs.
     pub fn next_runnable(&self, host: Host, at: Micros) -> Micros {
-        let slow = matches!(host, Host::Node(node) if self.nodes.contains(&(node, Sickness::SlowProcessor)));
+        let slow = matches!(host, Host::Node(node) if self.is_slow(node));
         if slow && at / SLICE % 2 == 1 { (at / SLICE + 1) * SLICE } else { at }
     }
 
     /// What the node's driver measures.
     pub fn hold_up(&self, node: NodeId) -> Micros {
-        if self.nodes.contains(&(node, Sickness::SlowProcessor)) { SLICE } else { 0 }
+        if self.is_slow(node) { SLICE } else { 0 }
     }
 
     pub fn sync_delay(&self, node: NodeId) -> Micros {
@@ -69,7 +101,42 @@ impl World {
                 self.sick.jammed_until.retain(|(from, to, _), _| ![*from, *to].contains(&Host::Node(node)));
                 self.sick.lost_work.retain(|(from, to, _)| ![*from, *to].contains(&Host::Node(node)));
             }
+            Sickness::Congested { foreign, until, .. } => {
+                // If it is cured early, it is not well before its queues are empty.
+                let drained = self.sick.queues.remove(&node).map_or(0, |queue| queue.busy_until + foreign);
+                let since = &mut self.server(node).mending_since;
+                *since = drained.min(until).max(*since);
+            }
+            Sickness::SlowWhenBusy => _ = self.sick.busy.remove(&node),
             Sickness::SlowProcessor | Sickness::SlowDisk => {}
+        }
+    }
+
+    /// When a packet that is sent now gets past its sender's congestion.
+    pub(super) fn pass_congestion(&mut self, packet: &Packet) -> Micros {
+        let now = self.now;
+        let congestion = self.sick.nodes.iter().find_map(|&(node, sickness)| match sickness {
+            Sickness::Congested { bytes, foreign, until } if packet.from == Host::Node(node) => {
+                Some((node, bytes, foreign, until))
+            }
+            _ => None,
+        });
+        let Some((node, bytes, foreign, until)) = congestion else { return now };
+        let queue = self.sick.queues.entry(node).or_insert(Queue { since: now, busy_until: now, has_filled: false });
+        let takes = packet.message.size().0.bytes as u64 * SECOND / bytes;
+        queue.busy_until = (now.max(queue.busy_until) + takes).min(now + CONNECTION_QUEUE);
+        let leaves = until.min(queue.busy_until + foreign.min(now - queue.since));
+        if leaves >= now + LONG_QUEUE && !std::mem::replace(&mut queue.has_filled, true) {
+            self.timeline.add(Trouble::Filled(node), Spell { from: now, until: now });
+        }
+        if packet.lane == Lane::Pulse { leaves.min(now + LINK_QUEUE) } else { leaves }
+    }
+
+    /// After each of a node's rounds.
+    pub(super) fn note_load(&mut self, node: NodeId) {
+        if self.sick.nodes.contains(&(node, Sickness::SlowWhenBusy)) {
+            let leads = self.status(node).is_some_and(|it| it.replicas.iter().any(|it| it.role == Role::Leader));
+            _ = if leads { self.sick.busy.insert(node) } else { self.sick.busy.remove(&node) };
         }
     }
 
@@ -90,9 +157,14 @@ impl World {
             }
             self.sick.jammed_until.insert(connection, now + JAM);
         }
-        // Nothing has failed before a reactor's link first loses work, so the time for a failover counts from then.
+        // Nothing has failed before a reactor's link first loses work, so the time for its groups' failover counts from then.
         if packet.lane == Lane::Work && self.sick.lost_work.insert((packet.from, packet.to, message.reactor)) {
-            self.timeline.add(Trouble::Node(node), Spell { from: now, until: now });
+            let reactors = self.server(message.from).node.as_ref().map_or(1, Reactors::count);
+            let is_its =
+                |group: &GroupId| wire::reactor_of(*group, reactors) == usize::from(message.reactor) % reactors;
+            for group in self.map.groups().filter(is_its) {
+                self.timeline.add(Trouble::LostWork(node, group), Spell { from: now, until: now });
+            }
         }
         true
     }

@@ -16,7 +16,7 @@ measure under 30 ann: commit
 ---
 ann: holds seat/A1=free
 ann: committed
-3.5 round trips, 6 messages, and under 30 between nodes
+4 round trips, 8 messages, and under 30 between nodes
 
 # A sale from one counter is two durable rounds.
 measure under 13 ann: take 1 from account/left

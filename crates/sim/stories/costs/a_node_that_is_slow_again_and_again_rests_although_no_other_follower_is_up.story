@@ -3,4 +3,4 @@ kill seat3
 6 times: slow processor of seat1; advance 3s; heal seat1; advance 5s
 leaders seat
 ---
-seat: led by seat1, then seat2, then seat1, then seat2, then seat1, then seat2, then seat1
+seat: led by seat1, then seat2

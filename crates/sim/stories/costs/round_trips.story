@@ -31,7 +31,7 @@ measure under 21 ann: commit
 ann: holds seat/A2=free account.ann=paid
 2 round trips, 4 messages, and under 13 between nodes
 ann: committed
-3.5 round trips, 5 messages, and under 21 between nodes
+4 round trips, 6 messages, and under 21 between nodes
 
 # A seat map with its timestamp, and a read at a known one.
 ann: scan seat

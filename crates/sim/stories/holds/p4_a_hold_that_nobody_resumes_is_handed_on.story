@@ -7,7 +7,7 @@ advance 1200ms
 ann: detach 3s
 deliver
 bob: lock seat/A1
-advance 2800ms
+advance 3100ms
 ---
 ann: holds seat/A1=free
 ann: holds account/ann=free

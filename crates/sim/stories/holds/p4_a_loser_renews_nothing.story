@@ -1,6 +1,6 @@
 # Her request to resume is held up, and meanwhile her coordinator must not renew what is Bob's.
 ann: lock seat/A1
-ann: detach 5m
+ann: detach 3s
 bob: resume ann
 kill bob
 hold cat's resume to seat
@@ -11,5 +11,6 @@ locks
 ann: holds seat/A1=free
 ann: detached
 bob: resumed
+verdict: bob rolled back (lease expired)
 verdict: ann rolled back (lease expired)
 no locks

@@ -13,6 +13,7 @@ bob: resumed
 advance 1s
 bob: commit
 ---
+verdict: bob rolled back (held too long)
 verdict: ann rolled back (held too long)
 cat: holds seat/A1=free
 bob: rolled back (held too long)

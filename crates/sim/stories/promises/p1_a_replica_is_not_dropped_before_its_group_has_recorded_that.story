@@ -6,6 +6,7 @@ stall seat1 &
 stall seat3 &
 stall spare1 &
 advance 200ms
+status seat &
 power off seat1 &
 power off seat3 &
 power off spare1 &
@@ -23,4 +24,5 @@ ann: put seat/A1 ann
 ann: commit
 advance 1s
 ---
+seat1 is a member, seat2 is a member, seat3 is a member
 ann: committed

@@ -14,17 +14,25 @@ verdict: ann rolled back (lease expired)
 bob: holds seat/A1=free
 bob: committed
 
-# A copy of her request locks the seat again. She still cannot commit what she read before.
+# Once the shard has forgotten her, a copy of her request locks the seat again.
+# She cannot reach her primary, so the seat's shard must refuse her write by itself.
+advance 4s
 deliver
-locks
+cut ann from order
 resume ann &
 ann: put seat/A1 ann &
 ann: commit
+locks
+---
+seat/A1: held by ann
+
+# It did: the row is held, and not prewritten.
+advance 500ms
+heal ann
 advance 6s
 cat: get seat/A1
 locks
 ---
-seat/A1: held by ann
 ann: rolled back (lease expired)
 cat: reads seat/A1=bob
 no locks

@@ -1,4 +1,4 @@
-# Ann gives up on a seat and commits without it. Her delayed request then locks it.
+# Ann gives up on a seat and commits without it. Her delayed request locks it, once the shard has forgotten that.
 ann: lock order/7
 hold ann's lock to seat
 ann: lock seat/A1
@@ -8,6 +8,7 @@ ann: put order/7 ann
 ann: commit
 bob: put seat/A1 bob
 bob: commit
+advance 4s
 deliver
 locks
 ---

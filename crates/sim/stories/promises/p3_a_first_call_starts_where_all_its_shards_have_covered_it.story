@@ -11,6 +11,7 @@ bob: lock account/1
 advance 7s
 bob: put account/1 bob
 bob: commit
+advance 200ms
 ---
 bob: reads order/7=free
 ann: holds seat/A1=free account/1=free

@@ -11,6 +11,7 @@ ann: put account/1 ann
 ann: commit
 cat: put account/2 cat
 cat: commit
+advance 200ms
 ---
 ann: holds account/1=free
 bob: holds seat/A1=free account/2=free

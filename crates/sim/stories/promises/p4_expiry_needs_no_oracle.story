@@ -14,5 +14,6 @@ bob: holds seat/A1=free
 advance 10s
 bob: put seat/A1 bob
 bob: commit
+advance 200ms
 ---
 bob: committed

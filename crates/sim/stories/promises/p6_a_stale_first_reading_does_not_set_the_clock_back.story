@@ -1,13 +1,13 @@
-# seat3 restarts, and is paused before it has a reading of the lease clock. Beats pile up in its socket.
+# seat3 boots, and is paused before it has a reading of the lease clock. Beats pile up in its socket.
 ann: lock seat/A1
 pause ann
-kill seat3
+power off seat3
 restart seat3 &
 advance 200us
 pause seat3
 advance 1s
-kill seat1
-kill seat2
+power off seat1
+power off seat2
 advance 12s
 ---
 ann: holds seat/A1=free

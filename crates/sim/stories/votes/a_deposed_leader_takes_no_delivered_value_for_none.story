@@ -12,7 +12,7 @@ bob: get account.ann
 cut account1 from account2 account3 meta &
 suspend account1 &
 heal account &
-advance 3s
+advance 7s
 ---
 ann: holds order/7=free account.ann=free
 ann: stops

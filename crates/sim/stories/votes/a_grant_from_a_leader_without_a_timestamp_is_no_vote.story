@@ -1,5 +1,6 @@
 # Bob reads the account at its old leader. The new one cannot reach the oracle, so it does not know how high that was.
 ann: lock order/7
+advance 500ms
 bob: get account.ann &
 advance 10ms
 cut meta &
@@ -8,6 +9,7 @@ advance 1s
 ann: lock account.ann
 ann: put account.ann paid
 ann: commit
+advance 3s
 ---
 ann: holds order/7=free
 bob: reads account.ann=free

@@ -1,9 +1,10 @@
+ann: begin lease:1m
 ann: lock order/7 account.ann
 ann: put account.ann paid
 ann: stop at BeforeResolve
 ann: commit
 kill ann
-advance 1s
+advance 6s
 bob: get account.ann
 ---
 ann: holds order/7=free account.ann=free

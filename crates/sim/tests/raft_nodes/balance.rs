@@ -1,4 +1,4 @@
-//! When the lead goes back to the replica that the map prefers, which is node 1's.
+//! When the lead goes back to the map's first replica, which is node 1's.
 
 use crate::cluster::{Cluster, SHARD};
 use leasehold_proto::{Command, Response};
@@ -26,7 +26,7 @@ fn load(cluster: &mut Cluster, ms: u64) -> usize {
 
 #[test]
 fn a_replica_that_is_few_entries_but_a_long_time_behind_is_left_to_catch_up() {
-    let mut cluster = returned(Cluster::new(20));
+    let mut cluster = returned(Cluster::with_shards(20, 3));
     cluster.congested = Some((1, 400));
     assert_eq!(load(&mut cluster, 30_000), 0);
     assert_eq!(cluster.leader(SHARD), Some(2));
@@ -38,7 +38,7 @@ fn a_replica_that_is_few_entries_but_a_long_time_behind_is_left_to_catch_up() {
 
 #[test]
 fn a_replica_that_falls_silent_begins_its_probation_again() {
-    let mut cluster = returned(Cluster::new(23));
+    let mut cluster = returned(Cluster::with_shards(23, 3));
     load(&mut cluster, 1_000);
     let paused = cluster.host(1).node.take();
     load(&mut cluster, 1_000);
@@ -58,17 +58,17 @@ fn a_node_gives_its_groups_back_one_at_a_time() {
 }
 
 #[test]
-fn a_replica_that_keeps_losing_the_lead_gets_it_less_and_less_often() {
-    let mut cluster = returned(Cluster::new(22));
-    let waits = [(); 6].map(|()| {
-        let waited = cluster.wait_for(60_000, |cluster| cluster.leader(SHARD) == Some(1));
+fn a_replica_that_loses_the_lead_twice_rests() {
+    let mut cluster = returned(Cluster::with_shards(22, 3));
+    for _ in 0..2 {
+        cluster.wait_for(6_000, |cluster| cluster.leader(SHARD) == Some(1));
         let paused = cluster.host(1).node.take();
         cluster.pass(500);
         cluster.host(1).node = paused;
         cluster.wait_for(100, |cluster| cluster.leader(SHARD) == Some(2));
-        waited.div_ceil(1_000)
-    });
-    assert_eq!(waits, [2, 5, 10, 20, 40, 40]);
+    }
+    cluster.pass(20_000);
+    assert_eq!(cluster.leader(SHARD), Some(2));
 
     // A move does not wait that long.
     cluster.add_node();

@@ -221,7 +221,7 @@ impl Cluster {
             min_commit: Timestamp::NONE,
             writes,
             carried: vec![],
-            awaits: vec![],
+            patience_ms: 0,
             others: Vec::new(),
             one_shot: true,
         })

@@ -43,7 +43,6 @@ fn stir(cluster: &mut Cluster) {
         12..100 => cluster.writing(&format!("row{}", cluster.now_ms)),
         100..130 => Request::Get(Get { at: Timestamp::NONE, keys: vec![Bytes::from("row")] }),
         130..150 => Request::Heartbeat(Heartbeat {
-            resumed: Vec::new(),
             coordinator: 1,
             reading: 1,
             numbers: vec![1, 2],

@@ -1,5 +1,6 @@
 //! What nodes promise each other, apart from any coordinator.
 
+mod backlog;
 mod balance;
 mod cluster;
 mod garbled;
@@ -38,6 +39,70 @@ fn any_failed_leader_is_replaced_within_700_ms() {
     let log = worst_failover(|cluster, old, _| cluster.host(old).log_stalled = true);
     let store = worst_failover(|cluster, old, _| cluster.host(old).disk.medium().stores_stalled = true);
     println!("at worst, in ms: killed {killed}, mute {mute}, deaf {deaf}, stalled log {log}, stalled store {store}");
+}
+
+#[test]
+fn work_that_comes_after_its_leader_has_resigned_puts_off_no_election() {
+    let worst = worst_failover(|cluster, old, others| {
+        let write = cluster.writing("late");
+        cluster.send(old, SHARD, write);
+        let mut late = Vec::new();
+        for _ in 0..10 {
+            cluster.step();
+            late.extend(cluster.in_flight.extract_if(.., |message| message.from == old));
+        }
+        cluster.cuts.extend(others.map(|from| (from, old)));
+        cluster.wait_for(400, |cluster| cluster.said("shard 0: stopped leading") > 0);
+        // The word comes a second time, through a helper.
+        for _ in 0..2 {
+            cluster.in_flight.extend(late.clone());
+            cluster.step();
+        }
+    });
+    assert!(worst < 100, "{worst} ms");
+}
+
+#[test]
+fn two_who_stand_at_once_for_a_congested_leader_do_not_wait_for_its_vote() {
+    // The follower that is named has the first turn, so they tie only if it hears the leader that much later.
+    for (named_lags_by, seed) in (90..=110).zip(0..) {
+        let mut cluster = Cluster::new(seed);
+        cluster.pass(2_000);
+        let old = cluster.leader(SHARD).unwrap();
+        let (named, began) = (if old == 1 { 2 } else { 1 }, cluster.now_ms);
+        let (mut queue, mut stood_at) = (Vec::new(), None);
+        let mut congest = |cluster: &mut Cluster| {
+            let now = cluster.now_ms;
+            // Its own vote takes over a tick to sync.
+            stood_at = stood_at.or((cluster.replica(named, SHARD).unwrap().role == Role::Candidate).then_some(now));
+            cluster.host(named).log_stalled = stood_at.is_some_and(|at| now < at + 15);
+            let wait = |to| ((now - began) / 2).min(200) + if to == named { named_lags_by.min(now - began) } else { 0 };
+            queue.extend(cluster.in_flight.extract_if(.., |it| it.from == old).map(|it| (now + wait(it.to), it)));
+            cluster.in_flight.extend(queue.extract_if(.., |(due, _)| *due <= now).map(|(_, message)| message));
+            cluster.leader(SHARD)
+        };
+        cluster.wait_for(1_500, |cluster| congest(cluster) != Some(old));
+        cluster.wait_for(50, |cluster| congest(cluster).is_some());
+    }
+}
+
+#[test]
+fn starved_nodes_give_an_election_the_time_that_it_takes_them() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed);
+        let slow_round = |cluster: &mut Cluster, nodes: &[NodeId]| {
+            cluster.now_ms += 110;
+            nodes.iter().for_each(|&id| cluster.node(id).held_up(100_000));
+            cluster.step();
+        };
+        (0..20).for_each(|_| slow_round(&mut cluster, &[1, 2, 3]));
+        let old = cluster.leader(SHARD).unwrap();
+        let (term, others) = (cluster.replica(old, SHARD).unwrap().term, [old % 3 + 1, (old + 1) % 3 + 1]);
+        cluster.kill(old);
+        (0..18).for_each(|_| slow_round(&mut cluster, &others));
+        let new = cluster.leader(SHARD).and_then(|id| cluster.replica(id, SHARD));
+        assert_eq!(new.map(|it| it.term), Some(term + 1), "seed {seed}");
+    }
 }
 
 #[test]
@@ -252,8 +317,9 @@ fn a_disk_with_no_time_for_new_work_still_keeps_a_waiter_in_line() {
             start_ts: Timestamp::NONE,
             pinned: false,
             keys: vec![(seat.clone(), Expect::Any)],
-            wait: Wait::InLine(Holding::Nothing),
+            wait: Wait::InLine { holding: Holding::Nothing, within_ms: 30_000 },
             yielding: false,
+            terms: Terms::default(),
         })
     };
     cluster.call(leader, SHARD, Request::Probe);
@@ -269,4 +335,42 @@ fn a_disk_with_no_time_for_new_work_still_keeps_a_waiter_in_line() {
     cluster.pass(20);
     assert!(matches!(cluster.replies[&100], Response::Queued { .. }));
     assert_eq!(cluster.replies[&101], Response::Overloaded);
+}
+
+#[test]
+fn admitted_work_passes_the_newcomers_of_a_reactor_that_is_behind() {
+    let mut cluster = Cluster::new(12);
+    cluster.pass(300);
+    let leader = cluster.leader(SHARD).unwrap();
+    cluster.call(leader, SHARD, Request::Probe);
+    let reading = cluster.reading;
+    let lock = |number, key: &str| Lock {
+        txn: Txn { id: TxnId { coordinator: 1, number }, primary: SHARD, lease_ms: 5_000 },
+        seq: 1,
+        open: Some(Open { reading, ..Open::default() }),
+        start_ts: Timestamp::NONE,
+        pinned: false,
+        keys: vec![(key.to_owned().into(), Expect::Any)],
+        wait: Wait::No,
+        yielding: false,
+        terms: Terms::default(),
+    };
+    let Some(Response::Granted(first)) = cluster.call(leader, SHARD, Request::Lock(lock(1, "account"))) else {
+        panic!()
+    };
+    for _ in 0..10 {
+        cluster.pass(10);
+        let micros = cluster.now_ms * 1_000;
+        cluster.node(leader).waited(micros, 80_000);
+    }
+
+    let newcomers = (100..400).map(|number| lock(number, &format!("seat/{number}")));
+    let admitted = Lock { seq: 2, open: None, start_ts: first.start_ts.max(first.fresh), ..lock(1, "seat/100") };
+    let micros = cluster.now_ms * 1_000;
+    for (id, lock) in (100..).zip(newcomers.chain([admitted])) {
+        cluster.node(leader).call(micros, 1, Call::new(id, SHARD, Request::Lock(lock)));
+    }
+    cluster.pass(50);
+    assert!(matches!(cluster.replies[&100], Response::Blocked { .. }));
+    assert!((101..=400).all(|id| matches!(cluster.replies[&id], Response::Granted(_))));
 }

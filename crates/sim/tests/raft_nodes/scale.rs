@@ -63,8 +63,9 @@ fn a_node_hears_as_little_in_a_large_cluster_as_in_a_small_one() {
         println!("{nodes} nodes, bytes and senders: {idle:?} in 3 s at rest, {repair:?} in 9 s of a repair");
         [idle, repair]
     });
+    // Two others for each of its three groups, the meta group, a node that it asks for timestamps, and a move.
     for ((small_bytes, _), (large_bytes, large_senders)) in small.into_iter().zip(large) {
-        assert!(large_bytes < small_bytes * 5 / 4 && large_senders <= 3 * 2 + 3, "{small:?} against {large:?}");
+        assert!(large_bytes < small_bytes * 5 / 4 && large_senders <= 3 * 2 + 3 + 2, "{small:?} against {large:?}");
     }
 }
 

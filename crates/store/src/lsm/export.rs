@@ -4,17 +4,17 @@
 //!
 //! The thread starts after a flush, so it needs the tables alone. It reads past the block cache, which stays with the
 //! rows that transactions use, and it keeps a few batches ahead of the event loop. Tables that are compacted meanwhile
-//! stay on the disk until it has passed them.
+//! stay on the disk until it has passed them, and value files until it has passed the rows.
 
 use super::run::Merge;
-use super::scheduler::{Scheduler, Task};
+use super::scheduler::Scheduler;
+use super::values::ValueReader;
 use crate::error::Result;
 use crate::os;
 use bytes::BytesMut;
 use leasehold_core::node::disk::Export;
 use leasehold_core::rows::{Put, Space, StoreError};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use std::task::Poll;
 
@@ -39,10 +39,7 @@ pub fn pair(batch_bytes: usize) -> (Reader, Batches) {
 impl Reader {
     pub fn start(self, scheduler: Arc<Scheduler>) -> Result<()> {
         let run = move || {
-            scheduler.exports.fetch_add(1, SeqCst);
-            let end = scheduler.reporter.check(self.read(&scheduler));
-            scheduler.exports.fetch_sub(1, SeqCst);
-            scheduler.submit(Task::Compact);
+            let end = scheduler.reporter.check(scheduler.holding_files(|| self.read(&scheduler)));
             let _ = self.batches.send(end.map(|()| None));
         };
         os::spawn_in_background("export", run).map(drop)
@@ -51,9 +48,11 @@ impl Reader {
     /// Also returns once nobody wants the batches.
     fn read(&self, scheduler: &Scheduler) -> Result<()> {
         for space in Space::ALL {
-            let mut rows = scheduler.version().stream(space)?;
+            let version = scheduler.tree.version();
+            let (mut rows, mut values) = (version.stream(space)?, ValueReader::new(version.values.clone()));
+            drop(version);
             while rows.key().is_some() {
-                if self.batches.send(Ok(Some(self.batch(space, &mut rows)?))).is_err() {
+                if self.batches.send(Ok(Some(self.batch(space, &mut rows, &mut values)?))).is_err() {
                     return Ok(());
                 }
             }
@@ -62,7 +61,7 @@ impl Reader {
     }
 
     /// Its rows share one buffer, so the loop has little to free.
-    fn batch(&self, space: Space, rows: &mut Merge) -> Result<Vec<Put>> {
+    fn batch(&self, space: Space, rows: &mut Merge, values: &mut ValueReader) -> Result<Vec<Put>> {
         let (mut buffer, mut puts, mut bytes) = (BytesMut::with_capacity(self.batch_bytes), Vec::new(), 0);
         let mut copy = |part: &[u8]| {
             buffer.extend_from_slice(part);
@@ -71,8 +70,9 @@ impl Reader {
         while bytes < self.batch_bytes
             && let Some(entry) = rows.advance()?
         {
-            bytes += entry.bytes() as usize;
-            puts.push(Put { space, key: copy(entry.key()), value: copy(&entry.value) });
+            let value = values.value(&entry)?;
+            bytes += entry.key().len() + value.len();
+            puts.push(Put { space, key: copy(entry.key()), value: copy(value) });
         }
         Ok(puts)
     }

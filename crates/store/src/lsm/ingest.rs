@@ -10,6 +10,8 @@ use super::part::Part;
 use super::run::Run;
 use super::scheduler::Scheduler;
 use super::table::{Entry, Lineage, Residence};
+use super::value_writer::Tail;
+use super::values::ValueFiles;
 use super::writer::{RunWriter, Site};
 use crate::error::Result;
 use crate::os;
@@ -21,17 +23,22 @@ use std::sync::mpsc::Receiver;
 use std::thread::JoinHandle;
 
 /// Gives what [`Filling::finish`] does, once the batches have ended.
-pub type Ingesting = JoinHandle<Result<(Runs, u64)>>;
+pub type Ingesting = JoinHandle<Result<Filled>>;
+
+pub struct Filled {
+    pub runs: Runs,
+    pub values: ValueFiles,
+}
 
 pub fn bytes(puts: &[Put]) -> usize {
     puts.iter().map(|put| put.key.len() + put.value.len()).sum()
 }
 
-pub fn start(site: Site, scheduler: Arc<Scheduler>, batches: Receiver<Vec<Put>>) -> Result<Ingesting> {
+pub fn start(scheduler: Arc<Scheduler>, batches: Receiver<Vec<Put>>) -> Result<Ingesting> {
     os::spawn_in_background("ingest", move || {
         let wanted = batches.iter().take_while(|_| !scheduler.closed.load(SeqCst));
         let mut puts = wanted.inspect(|puts| _ = scheduler.ingesting.fetch_sub(bytes(puts), SeqCst)).flatten();
-        let mut filling = Filling::new(&site, 0);
+        let mut filling = Filling::new(&scheduler.tree.site);
         let added = puts.try_for_each(|put| filling.add(put.space, &put.key, &put.value));
         let runs = added.and_then(|()| filling.finish()).inspect_err(|fault| scheduler.fail(fault.clone()))?;
         if scheduler.closed.load(SeqCst) {
@@ -43,19 +50,18 @@ pub fn start(site: Site, scheduler: Arc<Scheduler>, batches: Receiver<Vec<Put>>)
 }
 
 pub struct Filling {
-    /// Of the last table begun.
-    number: u64,
     parts: [(RunWriter, Run); 3],
+    values: ValueFiles,
     space: Space,
     lineage: Lineage,
 }
 
 impl Filling {
-    /// Its tables get numbers above `number`.
-    pub fn new(site: &Site, number: u64) -> Filling {
+    pub fn new(site: &Site) -> Filling {
         let site = &Site { pacer: None, ..site.clone() };
-        let parts = Part::ALL.map(|part| (RunWriter::new(site, part, Residence::Cached, &[]), Run::default()));
-        Filling { number, parts, space: Space::ALL[0], lineage: Lineage::default() }
+        let parts =
+            Part::ALL.map(|part| (RunWriter::new(site, part, Residence::Cached, Tail::default()), Run::default()));
+        Filling { parts, values: ValueFiles::new(), space: Space::ALL[0], lineage: Lineage::default() }
     }
 
     pub fn add(&mut self, space: Space, key: &[u8], value: &[u8]) -> Result<()> {
@@ -68,14 +74,21 @@ impl Filling {
         if key.len() >= usize::from(u16::MAX) || (self.space, last) >= (space, Some((key, Reverse(version)))) {
             return Err(StoreError::Damaged("its keys are out of order or too long".into()));
         }
-        let (writer, run) = &mut self.parts[Part::of(space, key) as usize];
-        writer.add(self.lineage.follow(Entry::new(key, version, value)), &mut self.number)?;
-        if writer.is_full() { writer.end_tables(run) } else { Ok(()) }
+        let part = Part::of(space, key);
+        let (writer, _) = &mut self.parts[part as usize];
+        writer.add(self.lineage.follow(Entry::new(key, version, value)))?;
+        if writer.is_full() { self.end_tables(part) } else { Ok(()) }
     }
 
-    /// Returns the runs, and the number of the last table.
-    pub fn finish(mut self) -> Result<(Runs, u64)> {
-        self.parts.iter_mut().try_for_each(|(writer, run)| writer.end_tables(run))?;
-        Ok((self.parts.map(|(_, run)| Vec::from_iter(Some(run).filter(|run| run.bytes() > 0))), self.number))
+    pub fn finish(mut self) -> Result<Filled> {
+        Part::ALL.into_iter().try_for_each(|part| self.end_tables(part))?;
+        let runs = self.parts.map(|(_, run)| Vec::from_iter(Some(run).filter(|run| run.bytes() > 0)));
+        Ok(Filled { runs, values: self.values })
+    }
+
+    fn end_tables(&mut self, part: Part) -> Result<()> {
+        let (writer, run) = &mut self.parts[part as usize];
+        self.values.extend(writer.end_tables(run)?.map(|extent| (extent.file.number, extent)));
+        Ok(())
     }
 }

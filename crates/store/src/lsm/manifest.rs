@@ -1,5 +1,6 @@
-//! The file that says which tables and which checkpoint make up a store.
+//! The file that says which tables and which checkpoint make up a store. Its value files are those that the tables list.
 
+use super::hash_index::UNINDEXED;
 use super::run::Run;
 use super::table::{Summary, Table};
 use crate::error::Result;
@@ -18,14 +19,14 @@ pub struct Manifest<Listed = ListedRun> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct ListedRun<Line = Summary> {
+pub struct ListedRun {
     pub from: Vec<u8>,
-    pub newest: Vec<Line>,
-    pub older: Vec<Line>,
+    pub newest: Vec<Summary>,
+    pub older: Vec<Summary>,
 }
 
 pub fn path(folder: &Path) -> PathBuf {
-    folder.join("manifest-3")
+    folder.join("manifest-4")
 }
 
 impl Manifest {
@@ -45,7 +46,7 @@ impl<Listed: Into<ListedRun>> Manifest<Listed> {
         let mut runs = Runs::default();
         for (runs, listed) in runs.iter_mut().zip(self.parts) {
             for ListedRun { from, newest, older } in listed.into_iter().map(Into::into) {
-                runs.push(Run { from, newest: tables(newest)?, older: tables(older)? });
+                runs.push(Run { from, newest: tables(newest)?, older: tables(older)?, stamp: UNINDEXED });
             }
         }
         Ok(runs)

@@ -98,10 +98,16 @@ type Ordered = BTreeMap<Slice, Slot>;
 /// Writes go by their places among the slots.
 #[derive(Default)]
 struct Hashed {
-    /// Each key's hash, and its last write.
-    last: HashTable<(u64, u32)>,
-    /// For each write, the one before it to the same key.
-    previous: Vec<Option<u32>>,
+    keys: HashTable<HashedKey>,
+    /// For the keys that have had several writes, all but the last. Their versions rise.
+    histories: Vec<Vec<u32>>,
+    indexed: u32,
+}
+
+struct HashedKey {
+    hash: u32,
+    last: u32,
+    history: Option<u32>,
 }
 
 #[derive(Default)]
@@ -129,18 +135,28 @@ impl Memtable {
     /// The highest version that is not above `at`.
     pub fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Option<&[u8]> {
         let entry = |place: u32| self.writes.entry(self.writes.slots[place as usize]);
-        let is = |key, hash| move |&(other, place): &(u64, u32)| other == hash && entry(place).0 == key;
-        let index = self.by_hash.updated(&self.writes.slots, |index, slot| {
-            let (key, place) = (self.writes.entry(slot).0, index.previous.len() as u32);
-            let hash = self.hasher.hash_one(key);
-            let (_, last) =
-                index.last.entry(hash, is(key, hash), |&(hash, _)| hash).or_insert((hash, place)).into_mut();
-            index.previous.push(Some(std::mem::replace(last, place)).filter(|&previous| previous != place));
+        let is = |key, hash| move |found: &HashedKey| found.hash == hash as u32 && entry(found.last).0 == key;
+        // The table takes its buckets from the low bits of a hash, and its tags from the high ones.
+        let spread = |hash: u32| u64::from(hash) << 32 | u64::from(hash);
+        let hash = |key: &[u8]| spread(self.hasher.hash_one(key) as u32);
+        let index = self.by_hash.updated(&self.writes.slots, |Hashed { keys, histories, indexed }, slot| {
+            let (key, place) = (self.writes.entry(slot).0, std::mem::replace(indexed, *indexed + 1));
+            let hash = hash(key);
+            let first = HashedKey { hash: hash as u32, last: place, history: None };
+            let found = keys.entry(hash, is(key, hash), |found| spread(found.hash)).or_insert(first).into_mut();
+            if found.last != place {
+                let history = *found.history.get_or_insert(histories.len() as u32) as usize;
+                histories.resize_with(histories.len().max(history + 1), Vec::new);
+                histories[history].push(std::mem::replace(&mut found.last, place));
+            }
         });
-        let hash = self.hasher.hash_one(key);
-        let last = index.last.find(hash, is(key, hash)).map(|&(_, place)| place);
-        let places = std::iter::successors(last, |&place| index.previous[place as usize]);
-        places.map(|place| entry(place).1).find(|value| space.version(value) <= at)
+        let found = index.keys.find(hash(key), is(key, hash(key)))?;
+        let is_visible = |place: &u32| space.version(entry(*place).1) <= at;
+        if is_visible(&found.last) {
+            return Some(entry(found.last).1);
+        }
+        let history = &index.histories[found.history? as usize];
+        history[..history.partition_point(is_visible)].last().map(|&place| entry(place).1)
     }
 
     /// Something that has all the keys of `start..end` in order, unless there are none.

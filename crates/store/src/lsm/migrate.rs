@@ -1,5 +1,5 @@
-//! Reads the stores of earlier formats. One of format 2 needs only a new manifest. One of format 1 is rewritten: it kept
-//! the newest versions, the replaced ones and the verdicts apart.
+//! Reads the stores of earlier formats. One of format 2 or 3 needs only a new manifest. One of format 1 is rewritten: it kept
+//! the newest versions, the replaced ones and the verdicts apart. Large values leave old tables as those are compacted.
 //!
 //! Invariant: the old files stay as they are until a new manifest is durable, so a crash only repeats the work.
 
@@ -10,10 +10,12 @@ use super::table::{Entry, Summary, Table};
 use super::writer::Site;
 use crate::error::{At, Result, damaged};
 use crate::file;
+use bytes::Bytes;
 use leasehold_core::rows::{EXPIRES, HEADER_BYTES, REPLACES, Space, header};
 use leasehold_proto::Timestamp;
 use serde::Deserialize;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
 
 /// Each table has its number, size and footer's checksum, and then four figures for choosing compactions.
 #[derive(Deserialize)]
@@ -27,11 +29,18 @@ impl From<OldRun> for ListedRun {
     }
 }
 
-/// Format 2 had the first nine figures of a [`Summary`].
-impl From<ListedRun<[u64; 9]>> for ListedRun {
-    fn from(ListedRun { from, newest, older }: ListedRun<[u64; 9]>) -> ListedRun {
-        let line = |[number, bytes, footer_sum, entries, expiring, replacing, replaced_bytes, first, last]: [u64;
-                        9]| Summary {
+/// The first nine figures of a [`Summary`].
+#[derive(Deserialize)]
+struct LineV2([u64; 9]);
+
+/// With the first version, and the first and the last key.
+#[derive(Deserialize)]
+struct LineV3(LineV2, Timestamp, Bytes, Bytes);
+
+impl From<LineV2> for Summary {
+    fn from(LineV2(figures): LineV2) -> Summary {
+        let [number, bytes, footer_sum, entries, expiring, replacing, replaced_bytes, first, last] = figures;
+        Summary {
             number,
             bytes,
             footer_sum,
@@ -42,29 +51,48 @@ impl From<ListedRun<[u64; 9]>> for ListedRun {
             first_expiry: Timestamp(first),
             last_expiry: Timestamp(last),
             ..Summary::default()
-        };
-        ListedRun { from, newest: newest.into_iter().map(line).collect(), older: older.into_iter().map(line).collect() }
+        }
+    }
+}
+
+impl From<LineV3> for Summary {
+    fn from(LineV3(figures, first_version, first_key, last_key): LineV3) -> Summary {
+        Summary { first_version, first_key, last_key, ..figures.into() }
+    }
+}
+
+/// A run of format 2 or 3.
+#[derive(Deserialize)]
+struct RunOf<Line>(Vec<u8>, Vec<Line>, Vec<Line>);
+
+impl<Line: Into<Summary>> From<RunOf<Line>> for ListedRun {
+    fn from(RunOf(from, newest, older): RunOf<Line>) -> ListedRun {
+        let [newest, older] = [newest, older].map(|lines| lines.into_iter().map(Into::into).collect());
+        ListedRun { from, newest, older }
     }
 }
 
 /// Does nothing to a store of the current format.
 pub fn upgrade(site: &Site) -> Result<()> {
-    let [first, second, current] =
-        [site.folder.join("manifest"), site.folder.join("manifest-2"), manifest::path(&site.folder)];
-    let exists = |path: &PathBuf| path.try_exists().reading(path);
-    if exists(&current)? {
-        Ok(())
+    let [first, second, third] = ["manifest", "manifest-2", "manifest-3"].map(|name| site.folder.join(name));
+    let (current, exists) = (manifest::path(&site.folder), |path: &PathBuf| path.try_exists().reading(path));
+    let manifest = if exists(&current)? {
+        return Ok(());
+    } else if exists(&third)? {
+        let old: Manifest<RunOf<LineV3>> = file::read(&third)?;
+        Manifest::new(old.last_number, old.checkpoint, &old.runs(|line| Ok(Table::new(site, line)))?)
     } else if exists(&second)? {
-        let old: Manifest<ListedRun<[u64; 9]>> = file::read(&second)?;
-        file::write(&current, &Manifest::new(old.last_number, old.checkpoint, &old.runs(|line| open(site, line))?))
+        let old: Manifest<RunOf<LineV2>> = file::read(&second)?;
+        Manifest::new(old.last_number, old.checkpoint, &old.runs(|line| open(site, line))?)
     } else if exists(&first)? {
-        file::write(&current, &rewrite(site, file::read(&first)?)?)
+        rewrite(site, file::read(&first)?)?
     } else {
-        Err(damaged(&current, "it is missing"))
-    }
+        return Err(damaged(&current, "it is missing"));
+    };
+    file::write(&current, &manifest)
 }
 
-/// The old manifests did not have the tables' keys.
+/// The manifests of formats 1 and 2 did not have the tables' keys.
 fn open(site: &Site, line: Summary) -> Result<Table> {
     let mut table = Table::new(site, line);
     (table.summary.first_key, table.summary.last_key) = table.read_key_range()?;
@@ -74,14 +102,15 @@ fn open(site: &Site, line: Summary) -> Result<Table> {
 fn rewrite(site: &Site, old: Manifest<OldRun>) -> Result<Manifest> {
     let (folder, checkpoint) = (&site.folder, old.checkpoint);
     tracing::info!("rewriting {} in the current disk format", folder.display());
-    // An attempt that was interrupted has left tables with higher numbers.
+    // An attempt that was interrupted has left files with higher numbers.
     let is_litter =
         |path: &PathBuf| path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()) > Some(old.last_number);
     file::list(folder)?
         .into_iter()
         .filter(is_litter)
         .try_for_each(|path| std::fs::remove_file(&path).writing(&path))?;
-    let mut ingest = Filling::new(site, old.last_number);
+    site.last_number.store(old.last_number, SeqCst);
+    let mut ingest = Filling::new(site);
     let [rows, history, verdicts] = old.runs(|line| open(site, line))?;
     for (space, runs) in [(Space::Rows, rows), (Space::Verdicts, verdicts)] {
         let mut entries = Merge::new(runs.iter().flat_map(Run::stream))?;
@@ -92,8 +121,8 @@ fn rewrite(site: &Site, old: Manifest<OldRun>) -> Result<Manifest> {
             }
         }
     }
-    let (runs, number) = ingest.finish()?;
-    Ok(Manifest::new(number, checkpoint, &runs))
+    let runs = ingest.finish()?.runs;
+    Ok(Manifest::new(site.last_number.load(SeqCst), checkpoint, &runs))
 }
 
 /// The versions that came before a row, newest first.

@@ -1,10 +1,14 @@
 //! The replicas' state stores: log-structured merge trees with no WAL of their own.
 
+mod compactor;
 mod deletions;
 mod disk_waits;
 mod export;
 mod flush_plan;
+mod flusher;
 mod gaps;
+mod garbage;
+mod hash_index;
 mod ingest;
 mod manifest;
 mod memtable;
@@ -20,18 +24,18 @@ mod scheduler;
 mod store;
 mod table;
 mod tree;
+mod value_writer;
+mod values;
 mod version;
 mod workers;
 mod writer;
 
 use crate::error::{At, Result};
 use crate::report::Reporter;
-use crate::{Options, file, os};
+use crate::{Options, file};
 use flush_plan::{FlushPlan, Gauges};
 use leasehold_core::node::disk::{Opened, StoreId};
-use lsm_tree::{Cache, DescriptorTable};
-use pacer::Pacer;
-use scheduler::{Scheduler, Task};
+use scheduler::{Queues, Scheduler, Task};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -41,6 +45,7 @@ use table::Caches;
 use tree::Tree;
 use writer::Site;
 
+pub(crate) use pacer::Pacer;
 pub use read_ahead::{Held, ReadAhead, Ready};
 pub(crate) use workers::{Priority, Workers};
 
@@ -59,7 +64,8 @@ pub struct Stores {
     schedulers: Schedulers,
     reporter: Arc<Reporter>,
     pacer: Arc<Pacer>,
-    workers: Workers,
+    flushers: Workers,
+    compactors: Workers,
 }
 
 impl Stores {
@@ -68,21 +74,22 @@ impl Stores {
         folder: PathBuf,
         options: &Options,
         segment: Arc<AtomicU64>,
+        pacer: Arc<Pacer>,
         reporter: Arc<Reporter>,
     ) -> Result<Stores> {
         file::create_folder(&folder)?;
-        let blocks = Arc::new(Cache::with_capacity_bytes(options.memory_bytes as u64 / 2));
-        let files = Arc::new(DescriptorTable::new((os::open_file_limit() / 4).clamp(16, 1 << 16)));
-        let workers = Workers::start("store", options.background_threads.max(1), Priority::Low).writing(&folder)?;
+        let start = |name| Workers::start(name, options.background_threads.max(1), Priority::Low).writing(&folder);
+        let (flushers, compactors) = (start("flush")?, start("compact")?);
         let stores = Stores {
             folder,
             options: options.clone(),
-            caches: Arc::new(Caches { blocks, files }),
+            caches: Arc::new(Caches::new(options.memory_bytes / 2)),
             gauges: Arc::new(Gauges { memtable_bytes: 0.into(), segment }),
             schedulers: Schedulers::default(),
             reporter,
-            pacer: Arc::default(),
-            workers,
+            pacer,
+            flushers,
+            compactors,
         };
         for path in file::list(&stores.folder)?.iter().filter(|path| path.extension() == Some("old".as_ref())) {
             std::fs::remove_dir_all(path).writing(path)?;
@@ -110,11 +117,19 @@ impl Stores {
             caches: self.caches.clone(),
             table_bytes: self.options.table_bytes as u64,
             pacer: Some(self.pacer.clone()),
+            last_number: Arc::default(),
+            spares: Arc::default(),
         };
-        let mut tree = Tree::new(site);
-        let (checkpoint, task) = if tree.exists()? { (tree.load()?, Task::Compact) } else { (None, Task::Create) };
-        let scheduler = Arc::new(Scheduler::new(tree, self.workers.queue.clone(), self.reporter.clone()));
-        scheduler.submit(task);
+        let tree = Tree::new(site);
+        let exists = tree.exists()?;
+        let checkpoint = if exists { tree.load()? } else { None };
+        let queues = Queues { flushes: self.flushers.queue.clone(), compactions: self.compactors.queue.clone() };
+        let scheduler = Arc::new(Scheduler::new(tree, queues, self.reporter.clone()));
+        if exists {
+            scheduler.compact()
+        } else {
+            scheduler.submit(Task::Create)
+        }
         self.schedulers.lock().unwrap().insert(id, Arc::downgrade(&scheduler));
         self.share_memory();
         Ok(Opened {
@@ -131,7 +146,7 @@ impl Stores {
         let (scheduler, path, reporter) =
             (self.schedulers.lock().unwrap().remove(&id), self.path(id), self.reporter.clone());
         self.share_memory();
-        self.workers.queue.push(Box::new(move || {
+        self.compactors.queue.push(Box::new(move || {
             if let Some(scheduler) = scheduler.as_ref().and_then(Weak::upgrade) {
                 scheduler.wait_until_still();
             }
@@ -155,5 +170,13 @@ impl Stores {
 
     fn path(&self, id: StoreId) -> PathBuf {
         self.folder.join(format!("{}-{}", id.group, id.generation))
+    }
+}
+
+impl Drop for Stores {
+    /// Cuts the running compactions short.
+    fn drop(&mut self) {
+        let schedulers = self.schedulers.lock().unwrap();
+        schedulers.values().filter_map(Weak::upgrade).for_each(|store| store.closed.store(true, Ordering::SeqCst));
     }
 }

@@ -42,6 +42,16 @@ impl Part {
         }
     }
 
+    /// Whether a value of this size goes to a value file, where a scan needs a read for each.
+    pub fn keeps_apart(self, bytes: usize) -> bool {
+        match self {
+            Part::Plain => bytes >= 128,
+            Part::Tagged => bytes >= 2 << 10,
+            // They expire before they have been compacted much.
+            Part::Verdicts => false,
+        }
+    }
+
     pub fn space(self) -> Space {
         if self == Part::Verdicts { Space::Verdicts } else { Space::Rows }
     }

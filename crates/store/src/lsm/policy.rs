@@ -6,11 +6,9 @@
 //! A point read skips most runs by their filters, so tiers are wide. A scan seeks in every run, so scans earn compactions in
 //! narrower tiers, as large as the work that they have lost.
 
-use super::run::Run;
-use leasehold_proto::Timestamp;
 use std::ops::RangeInclusive;
 
-/// Past this many runs in one part, compaction goes before flushing, which holds writes back.
+/// Past this many runs in one part, compaction has fallen behind, and the store holds writes back.
 pub const MAX_RUNS: usize = 96;
 
 /// A seek in one run takes about as long as compacting this much.
@@ -18,6 +16,7 @@ pub const SEEK_BYTES: u64 = 1 << 10;
 
 const WIDTH: u64 = 8;
 const SCANNED_WIDTH: u64 = 4;
+const WINDOW_SHARE: u64 = 4;
 
 /// For runs of about a full memtable, which hold nearly all new bytes, and whose filters are in memory. Each store draws
 /// its own, or evenly loaded ones would all compact at the same moment.
@@ -25,8 +24,15 @@ pub const FLUSHED_WIDTHS: RangeInclusive<u64> = 16..=48;
 
 /// How many of the newest runs to compact, given their sizes, newest first.
 pub fn by_size(sizes: &[u64], table_bytes: u64, flushed_width: u64) -> Option<usize> {
-    let width = |size| if (table_bytes / 16..table_bytes).contains(&size) { flushed_width } else { WIDTH };
+    let width = |size| if (table_bytes / 64..table_bytes / 4).contains(&size) { flushed_width } else { WIDTH };
     full_tiers(sizes, width).last().or((sizes.len() > MAX_RUNS).then_some(MAX_RUNS / 2))
+}
+
+/// The same where every entry expires, oldest first. No run gets more than a share of the window, so each soon goes whole.
+pub fn by_age(sizes: &[u64], table_bytes: u64) -> Option<usize> {
+    let most = (sizes.iter().sum::<u64>() / WINDOW_SHARE).max(table_bytes / 16);
+    let fits = |&count: &usize| sizes[..count].iter().sum::<u64>() <= most;
+    full_tiers(sizes, |_| WIDTH).take_while(fits).last().or((sizes.len() > MAX_RUNS).then_some(MAX_RUNS / 2))
 }
 
 /// The same, if scans have `earned` as many bytes as those runs have.
@@ -41,19 +47,6 @@ fn full_tiers(sizes: &[u64], width: impl Fn(u64) -> u64) -> impl Iterator<Item =
         total += size;
         (count as u64 >= width(size) && total + size / 4 >= size * width(size)).then_some(count)
     })
-}
-
-/// Whether compacting every run would free a third of the entries, or of the bytes.
-pub fn much_garbage(runs: &[Run], safe_point: Timestamp, expiry: Timestamp) -> bool {
-    let (mut entries, mut bytes, mut freed_entries, mut freed_bytes) = (0, 0, 0, 0);
-    for table in runs.iter().flat_map(|run| &run.newest).map(|table| &table.summary) {
-        (entries, bytes) = (entries + table.entries, bytes + table.bytes);
-        if table.last_expiry < safe_point {
-            freed_entries += table.replacing + if table.last_expiry < expiry { table.expiring } else { 0 };
-            freed_bytes += table.replaced_bytes;
-        }
-    }
-    freed_entries * 3 > entries || freed_bytes * 3 > bytes
 }
 
 #[cfg(test)]
@@ -77,11 +70,32 @@ mod tests {
 
     #[test]
     fn runs_and_rewrites_stay_logarithmic() {
-        for flush_bytes in [10_000, 1 << 20, 3 << 20, 13 << 20] {
+        for flush_bytes in [10_000, 600_000, 1 << 20, 3 << 20, 7 << 20] {
             for width in [*FLUSHED_WIDTHS.start(), 32, *FLUSHED_WIDTHS.end()] {
                 let (most, rewrites) = grow(flush_bytes, |sizes| by_size(sizes, 32 << 20, width));
                 assert!(most < MAX_RUNS * 3 / 4 && rewrites < 4.0, "{flush_bytes}: {most} runs, {rewrites} rewrites");
             }
+        }
+    }
+
+    #[test]
+    fn what_expires_is_seldom_rewritten_and_not_kept_for_long() {
+        for (window, most_rewrites) in [(20, 0.0), (200, 1.5), (5_000, 3.5)] {
+            // Each run has its size and its last flush.
+            let (mut runs, mut rewritten, flushes) = (Vec::<(u64, u64)>::new(), 0, 4 * window);
+            for flush in 0..flushes {
+                runs.insert(0, (10_000 * (95 + flush * 7 % 11), flush));
+                runs.retain(|&(_, last)| last + window > flush);
+                while let Some(count) = by_age(&Vec::from_iter(runs.iter().map(|run| run.0)), 32 << 20) {
+                    let merged = runs.drain(..count).map(|run| run.0).sum();
+                    runs.insert(0, (merged, flush));
+                    rewritten += merged;
+                }
+                let kept = runs.iter().map(|run| run.0).sum::<u64>() / 1_000_000;
+                assert!(runs.len() <= MAX_RUNS && kept <= window * 4 / 3, "{window}: {kept} in {} runs", runs.len());
+            }
+            let rewrites = rewritten as f64 / 1e6 / flushes as f64;
+            assert!(rewrites <= most_rewrites, "{window}: {rewrites} rewrites");
         }
     }
 

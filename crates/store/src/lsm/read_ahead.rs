@@ -1,27 +1,30 @@
 //! Keeps a reactor from waiting for the disk when the data has outgrown memory.
 //!
-//! Invariant: this only delays or loses calls, as the network may, or has new work refused.
+//! Invariant: this only delays or loses calls, as the network may, or has new work refused. No call comes out after its
+//! connection has closed, or a dead waiter would join a line that it had just been taken out of.
 //!
 //! While rows are coming from the disk, a call first goes to a thread that reads its rows and throws
 //! them away. Many calls thus wait for the disk at once, and the reactor then finds their blocks cached.
-//! While the rows are in memory, a call passes straight through. New work that has stood in line for long is
-//! not read for, or a slow disk would spend itself on calls that have timed out.
+//! While the rows are in memory, a call passes straight through. The wait in line counts for admission control, and
+//! what that refuses is not read for.
 
 use super::miss_detector::MissDetector;
 use super::part::Part;
 use super::reorder::{Reorder, Ticket};
+use super::values::ValueReader;
 use super::workers::{Priority, Workers};
 use super::{Schedulers, disk_waits};
+use leasehold_core::machine::{Caller, ReplyTo};
 use leasehold_core::node::PeerMessage;
 use leasehold_core::rows::{NEWEST, ROWS_PER_STEP, Space, verdict_key};
 use leasehold_proto::limits::CHUNK_BYTES;
-use leasehold_proto::{Call, Commit, Get, GroupId, Key, Lock, Prewrite, Request, Scan, Timestamp, TxnId};
-use std::sync::{Arc, Weak, mpsc};
+use leasehold_proto::shed::{self, Shed};
+use leasehold_proto::{Call, Commit, GroupId, Key, Lock, Prewrite, Request, TxnId};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::time::Instant;
 
 const THREADS: usize = 16;
-
-/// New work is given up once the threads have waited this long in all for the disk, while it stood in line.
-const PATIENCE_MICROS: u64 = THREADS as u64 * 300_000;
 
 /// Past these a call is not held, and the reactor reads for itself.
 const MAX_HELD_BYTES: usize = 32 << 20;
@@ -45,14 +48,6 @@ impl Held {
         }
     }
 
-    /// The calls of one sender stay in order, so that its waiters join their queues as they came.
-    fn line(&self) -> u64 {
-        match self {
-            Held::Call(connection, _) => *connection,
-            Held::Relayed(message) => !message.from,
-        }
-    }
-
     fn bytes(&self) -> usize {
         wire_bytes(self.request().1) + CALL_OVERHEAD
     }
@@ -60,21 +55,32 @@ impl Held {
 
 pub enum Ready {
     Read(Held),
-    /// The disk has no time for it.
+    /// Admission control refuses it.
     GivenUp(Held),
+}
+
+impl Ready {
+    fn bytes(&self) -> usize {
+        let (Ready::Read(held) | Ready::GivenUp(held)) = self;
+        held.bytes()
+    }
 }
 
 struct Shared {
     schedulers: Schedulers,
-    done: mpsc::Sender<(Ticket, Ready)>,
+    done: mpsc::Sender<(Ticket<Caller>, Ready)>,
     wake: Box<dyn Fn() + Send + Sync>,
+    shed: Mutex<Shed>,
+    /// For how many microseconds the call that a thread took up last had stood in line.
+    wait: AtomicU64,
 }
 
 /// Belongs to one reactor.
 pub struct ReadAhead {
     shared: Arc<Shared>,
-    done: mpsc::Receiver<(Ticket, Ready)>,
-    lines: Reorder<Ready>,
+    done: mpsc::Receiver<(Ticket<Caller>, Ready)>,
+    /// The calls of one connection stay in order, so that its waiters join their queues as they came.
+    lines: Reorder<Caller, Ready>,
     held_bytes: usize,
     misses: MissDetector,
     workers: Arc<Workers>,
@@ -93,7 +99,13 @@ impl ReadAhead {
     fn on(workers: Arc<Workers>, schedulers: Schedulers, wake: impl Fn() + Send + Sync + 'static) -> ReadAhead {
         let (sender, done) = mpsc::channel();
         ReadAhead {
-            shared: Arc::new(Shared { schedulers, done: sender, wake: Box::new(wake) }),
+            shared: Arc::new(Shared {
+                schedulers,
+                done: sender,
+                wake: Box::new(wake),
+                shed: Mutex::default(),
+                wait: 0.into(),
+            }),
             done,
             lines: Reorder::default(),
             held_bytes: 0,
@@ -103,29 +115,55 @@ impl ReadAhead {
     }
 
     /// Returns the call, or keeps it for [`ReadAhead::next_ready`]. `micros` is a monotonic clock.
-    pub fn admit(&mut self, micros: u64, connection: u64, call: Call) -> Option<Call> {
+    pub fn admit(&mut self, micros: u64, caller: Caller, connection: u64, call: Call) -> Option<Call> {
         if !(self.takes_more(micros) && is_worth_holding(&call.request)) {
             return Some(call);
         }
-        self.hold(Held::Call(connection, call));
+        self.hold(ReplyTo { caller, id: call.id }, Held::Call(connection, call));
         None
     }
 
-    /// The same for the calls in a peer's message whose groups this node `leads`.
-    pub fn admit_relayed(&mut self, micros: u64, message: &mut PeerMessage, leads: impl Fn(GroupId) -> bool) {
-        if self.takes_more(micros) {
-            let calls = message.split_off(|group, request| leads(group) && is_worth_holding(request));
-            calls.into_iter().for_each(|call| self.hold(Held::Relayed(call)));
+    /// The same for the calls in a peer's message whose groups this node `leads`. Returns those that it keeps.
+    pub fn admit_relayed(
+        &mut self,
+        micros: u64,
+        message: &mut PeerMessage,
+        leads: impl Fn(GroupId) -> bool,
+    ) -> Vec<(GroupId, ReplyTo)> {
+        if !self.takes_more(micros) {
+            return Vec::new();
         }
+        let calls = message.split_off(|group, request| leads(group) && is_worth_holding(request));
+        let keep = |call: PeerMessage| {
+            let (group, from) = call.relayed_for().expect("it was split off for its call");
+            self.hold(from, Held::Relayed(call));
+            (group, from)
+        };
+        calls.into_iter().map(keep).collect()
+    }
+
+    /// For how many microseconds calls now stand in line for the threads.
+    pub fn wait(&self) -> u64 {
+        if self.held_bytes > 0 { self.shared.wait.load(Relaxed) } else { 0 }
+    }
+
+    pub fn set_shed(&self, shed: Shed) {
+        *self.shared.shed.lock().unwrap() = shed;
+    }
+
+    /// Drops the calls of a connection that has closed.
+    pub fn forget(&mut self, caller: Caller) {
+        self.lines.abandon(caller, |dropped| self.held_bytes -= dropped.bytes());
     }
 
     pub fn next_ready(&mut self) -> Option<Ready> {
         if self.held_bytes > 0 {
-            self.done.try_iter().for_each(|(ticket, ready)| self.lines.finish(ticket, ready));
+            for (ticket, ready) in self.done.try_iter() {
+                self.lines.finish(ticket, ready, |dropped| self.held_bytes -= dropped.bytes());
+            }
         }
         let ready = self.lines.next_due()?;
-        let (Ready::Read(held) | Ready::GivenUp(held)) = &ready;
-        self.held_bytes -= held.bytes();
+        self.held_bytes -= ready.bytes();
         self.misses.note_return();
         Some(ready)
     }
@@ -134,13 +172,16 @@ impl ReadAhead {
         self.misses.is_cold(micros, disk_waits::total_micros()) && self.held_bytes < MAX_HELD_BYTES
     }
 
-    fn hold(&mut self, held: Held) {
+    fn hold(&mut self, from: ReplyTo, held: Held) {
+        if self.held_bytes == 0 {
+            self.shared.wait.store(0, Relaxed);
+        }
         self.held_bytes += held.bytes();
-        let ticket = self.lines.join(held.line());
-        let (shared, mut held, waited_before) = (self.shared.clone(), Some(held), disk_waits::total_micros());
+        let ticket = self.lines.join(from.caller);
+        let (shared, mut held, since) = (self.shared.clone(), Some(held), Instant::now());
         self.workers.queue.push(Box::new(move || {
-            let held = held.take().expect("the task runs once");
-            let ready = take_up(&shared.schedulers, held, disk_waits::total_micros() - waited_before);
+            shared.wait.store(since.elapsed().as_micros() as u64, Relaxed);
+            let ready = shared.take_up(from.id, held.take().expect("the task runs once"));
             let _ = shared.done.send((ticket, ready));
             (shared.wake)();
             false
@@ -148,22 +189,15 @@ impl ReadAhead {
     }
 }
 
-fn take_up(schedulers: &Schedulers, held: Held, waited: u64) -> Ready {
-    let (group, request) = held.request();
-    if waited > PATIENCE_MICROS && is_new_work(request) {
-        return Ready::GivenUp(held);
-    }
-    // The reactor meets any fault again, and deals with it.
-    let _ = disk_waits::timed(|| read(schedulers, group, request));
-    Ready::Read(held)
-}
-
-/// Not a commit: that may be a repeat of one that has landed.
-fn is_new_work(request: &Request) -> bool {
-    match request {
-        Request::Lock(lock) => lock.start_ts == Timestamp::NONE,
-        Request::Get(Get { at, .. }) | Request::Scan(Scan { at, .. }) => *at == Timestamp::NONE,
-        _ => false,
+impl Shared {
+    fn take_up(&self, id: u64, held: Held) -> Ready {
+        let ((group, request), shed) = (held.request(), *self.shed.lock().unwrap());
+        if shed::Priority::of_call(id, request).is_some_and(|priority| shed.refuses(priority)) {
+            return Ready::GivenUp(held);
+        }
+        // The reactor meets any fault again, and deals with it.
+        let _ = disk_waits::timed(|| read(&self.schedulers, group, request));
+        Ready::Read(held)
     }
 }
 
@@ -203,7 +237,7 @@ fn read(schedulers: &Schedulers, group: GroupId, request: &Request) -> crate::er
     let scheduler =
         stores.iter().filter(|(id, _)| id.group == group).find_map(|(_, scheduler)| Weak::upgrade(scheduler));
     drop(stores);
-    let Some(version) = scheduler.map(|scheduler| scheduler.version()) else { return Ok(()) };
+    let Some(version) = scheduler.map(|scheduler| scheduler.tree.version()) else { return Ok(()) };
     if let Some(txn) = newcomer(request) {
         version.get(Part::Verdicts, &verdict_key(txn), NEWEST)?;
     }
@@ -211,13 +245,13 @@ fn read(schedulers: &Schedulers, group: GroupId, request: &Request) -> crate::er
         let end = scan.end.as_deref();
         let mut rows = version.scan(Space::Rows, &scan.start, end, NEWEST)?;
         // A page, and the row that the next one starts at.
-        let mut bytes = 0;
+        let (mut values, mut bytes) = (ValueReader::new(version.values.clone()), 0);
         for _ in 0..=ROWS_PER_STEP.min(scan.limit as usize) {
             let Some(row) = rows.advance()?.filter(|row| end.is_none_or(|end| row.key() < end)) else { break };
-            if bytes >= CHUNK_BYTES as u64 {
+            if bytes >= CHUNK_BYTES {
                 break;
             }
-            bytes += row.bytes();
+            bytes += row.key().len() + values.value(&row)?.len();
         }
     }
     keys(request).into_iter().try_for_each(|key| version.get(Part::of(Space::Rows, key), key, NEWEST).map(drop))
@@ -226,6 +260,9 @@ fn read(schedulers: &Schedulers, group: GroupId, request: &Request) -> crate::er
 #[cfg(test)]
 mod tests {
     use super::*;
+    use leasehold_proto::{Get, Timestamp};
+
+    const ANN: Caller = Caller { node: 1, connection: 1 };
 
     fn get(id: u64, key_bytes: usize) -> Call {
         let request = Request::Get(Get { at: Timestamp::NONE, keys: vec![vec![0; key_bytes].into()] });
@@ -233,28 +270,50 @@ mod tests {
     }
 
     #[test]
-    fn only_new_work_is_given_up_and_only_after_long_waits_for_the_disk() {
-        let is_given_up =
-            |call, waited| matches!(take_up(&Schedulers::default(), Held::Call(1, call), waited), Ready::GivenUp(_));
+    fn only_new_work_is_given_up_and_only_when_admission_control_refuses_it() {
+        let ahead = ReadAhead::start(Schedulers::default(), || ()).unwrap();
+        let is_given_up = |call, shed| {
+            ahead.set_shed(shed);
+            matches!(ahead.shared.take_up(0, Held::Call(1, call)), Ready::GivenUp(_))
+        };
         let admitted = Call { request: Request::Get(Get { at: Timestamp(1), keys: Vec::new() }), ..get(0, 0) };
-        assert!(!is_given_up(get(0, 1), PATIENCE_MICROS));
-        assert!(is_given_up(get(0, 1), PATIENCE_MICROS + 1));
-        assert!(!is_given_up(admitted, u64::MAX));
+        assert!(!is_given_up(get(0, 1), Shed::NONE));
+        assert!(is_given_up(get(0, 1), Shed::ALL));
+        assert!(!is_given_up(admitted, Shed::ALL));
     }
 
     #[test]
     fn calls_are_held_within_bounds_and_all_come_back_in_order() {
         let (wake, woken) = mpsc::channel();
         let mut ahead = ReadAhead::start(Schedulers::default(), move || wake.send(()).unwrap()).unwrap();
-        assert!(ahead.admit(0, 1, get(0, MAX_CALL_BYTES)).is_some());
-        assert!(ahead.admit(0, 1, Call { request: Request::Probe, ..get(0, 0) }).is_some());
-        let held = (0..1_000).take_while(|&id| ahead.admit(0, 1, get(id, 63 << 10)).is_none()).count();
+        assert!(ahead.admit(0, ANN, 1, get(0, MAX_CALL_BYTES)).is_some());
+        assert!(ahead.admit(0, ANN, 1, Call { request: Request::Probe, ..get(0, 0) }).is_some());
+        let held = (0..1_000).take_while(|&id| ahead.admit(0, ANN, 1, get(id, 63 << 10)).is_none()).count();
         assert_eq!(held, MAX_HELD_BYTES / (64 << 10));
 
         woken.iter().take(held).for_each(drop);
         for id in 0..held as u64 {
             assert!(matches!(ahead.next_ready(), Some(Ready::Read(Held::Call(1, call))) if call == get(id, 63 << 10)));
         }
+        assert_eq!(ahead.held_bytes, 0);
+    }
+
+    #[test]
+    fn no_call_comes_back_once_its_connection_has_closed() {
+        let (wake, woken) = mpsc::channel();
+        let mut ahead = ReadAhead::start(Schedulers::default(), move || wake.send(()).unwrap()).unwrap();
+        for (id, connection) in [(1, 1), (2, 1), (3, 2), (4, 1)] {
+            assert!(ahead.admit(0, Caller { connection, ..ANN }, connection, get(id, 1)).is_none());
+        }
+        woken.iter().take(4).for_each(drop);
+        let first = ahead.next_ready();
+        assert!(ahead.admit(0, ANN, 1, get(5, 1)).is_none());
+        ahead.forget(ANN);
+        woken.recv().unwrap();
+        let rest = Vec::from_iter(std::iter::from_fn(|| ahead.next_ready()));
+        let is_others = |ready: &&Ready| matches!(ready, Ready::Read(Held::Call(2, _)));
+        assert!(rest.iter().all(|ready| is_others(&ready)));
+        assert_eq!(first.iter().chain(&rest).filter(is_others).count(), 1);
         assert_eq!(ahead.held_bytes, 0);
     }
 }

@@ -2,10 +2,11 @@
 //! newest first. So a scan never steps over old versions, and those can go without a compaction. A part is a list of runs,
 //! newest first, and a read takes the first that has a version for it.
 
+use super::hash_index::Stamp;
 use super::table::{Entries, Entry, Lineage, Probe, Table};
 use crate::error::{At, Result};
 use leasehold_proto::Timestamp;
-use lsm_tree::Slice;
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
@@ -15,6 +16,8 @@ pub struct Run {
     pub from: Vec<u8>,
     pub newest: Vec<Arc<Table>>,
     pub older: Vec<Arc<Table>>,
+    /// For the [`super::hash_index`], and so not kept through a restart.
+    pub stamp: Stamp,
 }
 
 /// The tables that have keys from `key` on.
@@ -23,9 +26,9 @@ fn tables_from<'a>(tables: &'a [Arc<Table>], key: &[u8]) -> &'a [Arc<Table>] {
 }
 
 /// The highest version that is not above `at`.
-pub fn get(runs: &[Run], key: &[u8], at: Timestamp) -> Result<Option<Slice>> {
-    let probe = Probe::new(key, at);
-    runs.iter().find_map(|run| run.get(key, &probe).transpose()).transpose()
+pub fn get<'a>(mut runs: impl Iterator<Item = &'a Run>, key: &[u8], at: Timestamp) -> Result<Option<Entry>> {
+    let probe = LazyCell::new(|| Probe::new(key, at));
+    runs.find_map(|run| run.get(key, &probe).transpose()).transpose()
 }
 
 impl Run {
@@ -39,10 +42,10 @@ impl Run {
 
     pub fn rest_from(&self, key: &[u8]) -> Run {
         let [newest, older] = [&self.newest, &self.older].map(|tables| tables_from(tables, key).to_vec());
-        Run { from: key.max(&self.from).to_vec(), newest, older }
+        Run { from: key.max(&self.from).to_vec(), newest, older, stamp: self.stamp }
     }
 
-    fn get(&self, key: &[u8], probe: &Probe) -> Result<Option<Slice>> {
+    fn get(&self, key: &[u8], probe: &Probe) -> Result<Option<Entry>> {
         let older = if probe.wants_newest() { &[][..] } else { &self.older };
         let holding = |tables| tables_from(tables, key).iter().take_while(|table| table.first_key() <= key);
         let mut tables = holding(&self.newest).chain(holding(older)).filter(|_| *self.from <= *key);

@@ -1,14 +1,16 @@
-//! Schedules one store's flushes and compactions, and publishes their tables to the event loop.
+//! Gives one store's flusher and compactors their turns on the node's threads.
 //!
-//! Invariant: the event loop never waits for the disk here. The locks that it takes are held only
-//! to move a pointer, and the tree has a lock of its own.
+//! Invariant: the event loop never waits here, and a flush never waits for a compaction. Each has threads of its own, and
+//! they share only the writing of the manifest.
 
+use super::compactor::Compactor;
 use super::export::Reader;
+use super::flusher::{Flusher, Sealed};
 use super::ingest;
-use super::memtable::{Memtable, Writes};
+use super::memtable::Memtable;
 use super::pacer::Pressures;
+use super::part::Part;
 use super::tree::Tree;
-use super::version::Version;
 use super::workers::Queue;
 use crate::error::Result;
 use crate::report::Reporter;
@@ -22,65 +24,75 @@ use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+/// For the flusher, which does them in order.
 pub enum Task {
     Create,
     /// With the checkpoint's log index and contents, if there is one.
-    Flush([Arc<Writes>; 3], Option<(u64, Checkpoint)>, Pressures),
+    Flush(Sealed, Option<(u64, Checkpoint)>, Pressures),
     Ingest(Receiver<Vec<Put>>),
     /// Follows a flush, and looks from each of these keys.
     FindGaps(Vec<Bytes>),
-    /// The bytes of compaction that scans have earned for each part.
-    Earned([u64; 3]),
     /// Follows a flush, so the tables hold every write that came before it.
     Export(Reader),
     /// Freeing a large index takes a while.
     Free(#[expect(dead_code, reason = "it is here to be dropped")] Vec<Memtable>),
-    /// Look for something to compact or drop.
-    Compact,
+}
+
+#[derive(Clone)]
+pub struct Queues {
+    pub flushes: Arc<Queue>,
+    pub compactions: Arc<Queue>,
 }
 
 pub struct Scheduler {
-    tree: Mutex<Tree>,
+    pub tree: Tree,
+    flusher: Mutex<Flusher>,
     /// The tasks, and whether a turn is queued or running for them.
     tasks: Mutex<(VecDeque<Task>, bool)>,
-    version: Mutex<Arc<Version>>,
-    queue: Arc<Queue>,
+    compactors: Mutex<[Compactor; 3]>,
+    /// How often the compactors have been called for since they last found nothing to do. They have a turn unless it is zero.
+    calls: AtomicU64,
+    queues: Queues,
     pub reporter: Arc<Reporter>,
-    /// How many flushes [`Scheduler::version`] includes.
+    /// How many flushes [`Tree::version`] includes.
     pub flushed: AtomicU64,
     pub checkpointed: AtomicU64,
     /// The size of the last checkpoint that it wrote.
     pub checkpoint_bytes: AtomicUsize,
+    /// The runs of the part that has most.
+    pub runs: AtomicUsize,
     pub retention: Mutex<Retention>,
+    /// For each part, the bytes of compaction that scans have earned since its last turn.
+    pub earned: [AtomicU64; 3],
     /// The bytes that wait to be ingested.
     pub ingesting: AtomicUsize,
-    /// How many exports are holding on to tables.
-    pub exports: AtomicU64,
+    /// How many are at [`Scheduler::holding_files`].
+    holders: AtomicU64,
     pub closed: AtomicBool,
     pub fault: OnceLock<StoreError>,
 }
 
 impl Scheduler {
-    pub fn new(tree: Tree, queue: Arc<Queue>, reporter: Arc<Reporter>) -> Scheduler {
+    pub fn new(tree: Tree, queues: Queues, reporter: Arc<Reporter>) -> Scheduler {
         Scheduler {
-            version: Mutex::new(Arc::new(tree.version().clone())),
-            tree: Mutex::new(tree),
+            tree,
+            flusher: Mutex::default(),
             tasks: Mutex::default(),
-            queue,
+            compactors: Mutex::new(Part::ALL.map(Compactor::new)),
+            calls: AtomicU64::new(0),
+            queues,
             reporter,
             flushed: AtomicU64::new(0),
             checkpointed: AtomicU64::new(0),
             checkpoint_bytes: AtomicUsize::new(0),
+            runs: AtomicUsize::new(0),
             retention: Mutex::default(),
+            earned: Default::default(),
             ingesting: AtomicUsize::new(0),
-            exports: AtomicU64::new(0),
+            holders: AtomicU64::new(0),
             closed: AtomicBool::new(false),
             fault: OnceLock::new(),
         }
-    }
-
-    pub fn version(&self) -> Arc<Version> {
-        self.version.lock().unwrap().clone()
     }
 
     pub fn submit(self: &Arc<Self>, task: Task) {
@@ -90,70 +102,94 @@ impl Scheduler {
         drop(tasks);
         if !running {
             let scheduler = self.clone();
-            self.queue.push(Box::new(move || scheduler.take_turn()));
+            self.queues.flushes.push(Box::new(move || scheduler.flush_turn()));
         }
+    }
+
+    /// Has the compactors look for something to merge or drop.
+    pub fn compact(self: &Arc<Self>) {
+        if self.calls.fetch_add(1, SeqCst) == 0 {
+            let scheduler = self.clone();
+            self.queues.compactions.push(Box::new(move || scheduler.compaction_turn()));
+        }
+    }
+
+    /// For work that keeps a version for long. The files that are replaced meanwhile go after it.
+    pub fn holding_files<T>(self: &Arc<Self>, work: impl FnOnce() -> T) -> T {
+        self.holders.fetch_add(1, SeqCst);
+        let result = work();
+        self.holders.fetch_sub(1, SeqCst);
+        self.compact();
+        result
     }
 
     /// Returns once a closed store has stopped touching its folder.
     pub fn wait_until_still(&self) {
         // A fault has been reported already.
-        let _ = self.tree.lock().unwrap().end_ingest();
+        let _ = self.flusher.lock().unwrap().ingesting.take().map(|thread| thread.join());
+        drop(self.compactors.lock());
     }
 
     pub fn fail(&self, fault: StoreError) {
         let _ = self.reporter.check::<()>(Err(self.fault.get_or_init(|| fault).clone()));
     }
 
-    fn take_turn(self: &Arc<Self>) -> bool {
-        let mut tree = self.tree.lock().unwrap();
-        let stopped = self.closed.load(SeqCst) || self.fault.get().is_some() || self.reporter.has_failed();
-        let more = !stopped
-            && self.work(&mut tree).unwrap_or_else(|fault| {
-                self.fail(fault);
-                false
-            });
-        let mut tasks = self.tasks.lock().unwrap();
-        if stopped {
-            tasks.0.clear();
+    /// `None` if the store has stopped, or does so now.
+    fn attempt<T>(&self, work: impl FnOnce() -> Result<T>) -> Option<T> {
+        if self.closed.load(SeqCst) || self.fault.get().is_some() || self.reporter.has_failed() {
+            return None;
         }
-        tasks.1 = more || !tasks.0.is_empty();
+        work().map_err(|fault| self.fail(fault)).ok()
+    }
+
+    fn flush_turn(self: &Arc<Self>) -> bool {
+        let mut flusher = self.flusher.lock().unwrap();
+        let task = self.tasks.lock().unwrap().0.pop_front().expect("a turn is queued for a task");
+        self.attempt(|| self.run(&mut flusher, task));
+        let mut tasks = self.tasks.lock().unwrap();
+        tasks.1 = !tasks.0.is_empty();
         tasks.1
     }
 
-    fn work(self: &Arc<Self>, tree: &mut Tree) -> Result<bool> {
-        let task = if tree.crowded() { None } else { self.tasks.lock().unwrap().0.pop_front() };
+    fn run(self: &Arc<Self>, flusher: &mut Flusher, task: Task) -> Result<()> {
         match task {
-            Some(Task::Create) => tree.create()?,
-            Some(Task::Flush(writes, checkpoint, pressures)) => {
+            Task::Create => self.tree.create()?,
+            Task::Flush(sealed, checkpoint, pressures) => {
                 drop(pressures.until_begun);
                 let (index, contents) = checkpoint.unzip();
                 let contents = contents.map(Checkpoint::into_bytes);
                 contents.iter().for_each(|bytes| self.checkpoint_bytes.store(bytes.len(), SeqCst));
-                tree.flush(&writes, contents)?;
-                self.publish(tree);
+                self.holding_files(|| flusher.flush(&self.tree, &sealed, contents).map(|()| self.count_runs()))?;
                 self.flushed.fetch_add(1, SeqCst);
                 self.checkpointed.fetch_max(index.unwrap_or(0), SeqCst);
             }
-            Some(Task::Ingest(batches)) => tree.begin_ingest(|site| ingest::start(site, self.clone(), batches))?,
-            Some(Task::FindGaps(starts)) => {
-                tree.find_gaps(starts)?;
-                self.publish(tree);
-            }
-            Some(Task::Earned(bytes)) => tree.earned.iter_mut().zip(bytes).for_each(|(earned, more)| *earned += more),
-            Some(Task::Export(reader)) => reader.start(self.clone())?,
-            Some(Task::Free(_) | Task::Compact) => {}
-            None => return Ok(tree.open_next_table()? || self.compact(tree)?),
+            Task::Ingest(batches) => flusher.ingesting = Some(ingest::start(self.clone(), batches)?),
+            Task::FindGaps(starts) => self.holding_files(|| flusher.find_gaps(&self.tree, starts))?,
+            Task::Export(reader) => reader.start(self.clone())?,
+            Task::Free(_) => {}
         }
-        Ok(true)
+        Ok(())
     }
 
-    fn compact(&self, tree: &mut Tree) -> Result<bool> {
-        let retention = self.retention.lock().unwrap().clone();
-        let changed = tree.compact(&retention)?;
-        if changed {
-            self.publish(tree);
+    fn compaction_turn(&self) -> bool {
+        let (mut compactors, calls) = (self.compactors.lock().unwrap(), self.calls.load(SeqCst));
+        self.attempt(|| self.compact_once(&mut compactors)) == Some(true) || self.calls.fetch_sub(calls, SeqCst) > calls
+    }
+
+    /// Returns whether there may be more to do.
+    fn compact_once(&self, compactors: &mut [Compactor; 3]) -> Result<bool> {
+        if self.tree.version().open_next_table()? {
+            return Ok(true);
         }
-        let in_use = tree.remove_retired()? && self.exports.load(SeqCst) == 0;
+        let (retention, mut changed) = (self.retention.lock().unwrap().clone(), false);
+        let runs = self.runs.load(SeqCst);
+        let _pressure = self.tree.site.pacer.as_ref().map(|pacer| pacer.compacting(runs));
+        for (compactor, earned) in compactors.iter_mut().zip(&self.earned) {
+            compactor.earned += earned.swap(0, SeqCst);
+            changed |= compactor.work(&self.tree, &retention, &self.closed)?;
+        }
+        self.count_runs();
+        let in_use = self.tree.remove_unused()? && self.holders.load(SeqCst) == 0;
         if in_use && !changed {
             // Only a read in progress can be using them.
             std::thread::sleep(Duration::from_millis(1));
@@ -161,8 +197,7 @@ impl Scheduler {
         Ok(changed || in_use)
     }
 
-    fn publish(&self, tree: &Tree) {
-        let version = Arc::new(tree.version().clone());
-        let _freed_after_unlocking = std::mem::replace(&mut *self.version.lock().unwrap(), version);
+    fn count_runs(&self) {
+        self.runs.store(self.tree.version().runs.iter().map(Vec::len).max().unwrap_or(0), SeqCst);
     }
 }

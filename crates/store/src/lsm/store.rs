@@ -5,11 +5,13 @@
 
 use super::deletions::Deletions;
 use super::flush_plan::FlushPlan;
+use super::flusher::Sealed;
 use super::memtable::Memtable;
 use super::pacer::Pacer;
 use super::part::Part;
-use super::policy::SEEK_BYTES;
+use super::policy::{MAX_RUNS, SEEK_BYTES};
 use super::scheduler::{Scheduler, Task};
+use super::values::ValueReader;
 use super::{disk_waits, export, ingest};
 use crate::error::Result;
 use bytes::Bytes;
@@ -27,6 +29,12 @@ use std::sync::mpsc::{Sender, channel};
 /// What scans have earned is passed on in amounts of this size.
 const EARNED_BYTES: u64 = 1 << 20;
 
+/// After a point read, this many flushes go into the hash index.
+const INDEXED_FLUSHES: u64 = 4;
+
+/// Each run over [`MAX_RUNS`] counts as this much backlog.
+const RUN_BYTES: usize = 1 << 20;
+
 pub struct TableStore {
     scheduler: Arc<Scheduler>,
     /// For each part, newest first. The first takes the writes, and the others are being flushed.
@@ -36,6 +44,8 @@ pub struct TableStore {
     /// The sizes of the flushes whose memtables are still here, oldest first.
     sealed_bytes: RefCell<VecDeque<usize>>,
     flushes: u64,
+    /// The flushes below this number go into the hash index.
+    indexed_until: Cell<u64>,
     visible: u64,
     safe_point: Timestamp,
     /// The first write since the last flush that deleted or replaced a row.
@@ -56,6 +66,7 @@ impl TableStore {
             pacer,
             sealed_bytes: RefCell::default(),
             flushes: 0,
+            indexed_until: Cell::new(0),
             visible: 0,
             safe_point: Timestamp::NONE,
             first_garbage: NEWEST,
@@ -74,8 +85,9 @@ impl TableStore {
         let (bytes, filled_in) = self.plan.flushed(checkpoint.is_some());
         let pressures = self.pacer.flushing(bytes, filled_in);
         self.sealed_bytes.get_mut().push_back(bytes);
+        let sealed = Sealed { writes, is_read: self.flushes < self.indexed_until.get() };
         self.flushes += 1;
-        self.scheduler.submit(Task::Flush(writes, checkpoint, pressures));
+        self.scheduler.submit(Task::Flush(sealed, checkpoint, pressures));
     }
 
     fn unfinished_flushes(&self) -> u64 {
@@ -94,7 +106,12 @@ impl TableStore {
     /// Starts the background work that makes scans quicker.
     fn serve_scans(&mut self) {
         if self.earned.get().iter().sum::<u64>() >= EARNED_BYTES {
-            self.scheduler.submit(Task::Earned(self.earned.take()));
+            self.scheduler
+                .earned
+                .iter()
+                .zip(self.earned.take())
+                .for_each(|(sum, more)| _ = sum.fetch_add(more, SeqCst));
+            self.scheduler.compact();
         }
         if self.unfinished_flushes() == 0
             && let Some(starts) = self.deletions.get_mut().take_due()
@@ -106,11 +123,11 @@ impl TableStore {
 
     fn try_get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
         let part = Part::of(space, key);
+        self.indexed_until.set(self.flushes + INDEXED_FLUSHES);
         if let Some(value) = self.memtables[part as usize].borrow().iter().find_map(|it| it.get(space, key, at)) {
             return Ok(Some(Bytes::copy_from_slice(value)));
         }
-        // A copy, so that a value that is kept does not keep its whole block.
-        Ok(self.scheduler.version().get(part, key, at)?.map(|value| Bytes::copy_from_slice(&value)))
+        self.scheduler.tree.version().get(part, key, at)
     }
 
     fn try_scan(
@@ -121,7 +138,7 @@ impl TableStore {
         at: Timestamp,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
-        let (parts, version) = (Part::of_range(space, start, end).iter(), self.scheduler.version());
+        let (parts, version) = (Part::of_range(space, start, end).iter(), self.scheduler.tree.version());
         let mut earned = self.earned.get();
         parts.clone().for_each(|&part| earned[part as usize] += version.runs[part as usize].len() as u64 * SEEK_BYTES);
         self.earned.set(earned);
@@ -129,7 +146,8 @@ impl TableStore {
         let ordered: Vec<_> =
             memtables.iter().flat_map(|it| it.iter()).filter_map(|memtable| memtable.ordered(start, end)).collect();
         let mut fresh: Vec<_> = ordered.iter().map(|writes| writes.from(start).peekable()).collect();
-        let mut stored = version.scan(space, start, end, at)?;
+        let (mut stored, mut values) = (version.scan(space, start, end, at)?, ValueReader::new(version.values.clone()));
+        let is_past = |key: &[u8]| end.is_some_and(|end| key >= end);
         loop {
             // Of equal keys this takes the first, which is the newest.
             let newest = fresh.iter_mut().filter_map(|entries| entries.peek().copied()).min_by_key(|&(key, _)| key);
@@ -145,12 +163,12 @@ impl TableStore {
                     (key, value)
                 }
                 None => {
-                    let Some(entry) = stored.advance()? else { return Ok(()) };
+                    let Some(entry) = stored.advance()?.filter(|entry| !is_past(entry.key())) else { return Ok(()) };
                     from_table = entry;
-                    (from_table.key(), &*from_table.value)
+                    (from_table.key(), values.value(&from_table)?)
                 }
             };
-            if end.is_some_and(|end| key >= end) || !visit(key, value) {
+            if is_past(key) || !visit(key, value) {
                 return Ok(());
             }
         }
@@ -266,14 +284,15 @@ impl Store for TableStore {
         if self.first_garbage < retention.safe_point {
             self.flush(None);
         }
-        self.scheduler.submit(Task::Compact);
+        self.scheduler.compact();
     }
 
-    /// Reads see every write, so this counts what waits behind the flush that is running.
+    /// Reads see every write, so this counts what waits behind the flush that is running, and for compaction.
     fn backlog(&self) -> usize {
         let waiting = self.unfinished_flushes().saturating_sub(1);
         let sealed: usize = self.sealed_bytes.borrow().iter().rev().take(waiting as usize).sum();
-        sealed + self.scheduler.ingesting.load(SeqCst)
+        let crowding = self.scheduler.runs.load(SeqCst).saturating_sub(MAX_RUNS) * RUN_BYTES;
+        sealed + crowding + self.scheduler.ingesting.load(SeqCst)
     }
 }
 

@@ -3,7 +3,9 @@
 //! Invariant: no byte of a table is used unchecked. Every block has a checksum. The footer, which
 //! the library parses before it checks, is first checked against the manifest.
 
+use super::hash_index::HashIndex;
 use super::part::Part;
+use super::values::Pointer;
 use super::writer::Site;
 use crate::error::{At, Result, damaged};
 use crate::os;
@@ -14,6 +16,7 @@ use lsm_tree::config::BloomConstructionPolicy;
 use lsm_tree::table::{Writer, filter::standard_bloom};
 use lsm_tree::{Cache, Checksum, DescriptorTable, InternalValue, Slice, ValueType};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -22,13 +25,31 @@ use std::sync::{Arc, OnceLock};
 
 const FOOTER_BYTES: u64 = 1024;
 
-/// A table goes to the disk in pieces of this size. A WAL sync may have to wait for one.
-const PIECE_BYTES: u64 = 256 << 10;
+/// Tables and values go to the disk in pieces of this size. A WAL sync may have to wait for one.
+pub const PIECE_BYTES: u64 = 256 << 10;
 
 /// What all the tables of a node share.
 pub struct Caches {
     pub blocks: Arc<Cache>,
     pub files: Arc<DescriptorTable>,
+    pub index: HashIndex,
+    last_id: AtomicU64,
+}
+
+impl Caches {
+    pub fn new(memory_bytes: usize) -> Caches {
+        Caches {
+            blocks: Arc::new(Cache::with_capacity_bytes(memory_bytes as u64 / 4 * 3)),
+            files: Arc::new(DescriptorTable::new((os::open_file_limit() / 4).clamp(16, 1 << 16))),
+            index: HashIndex::new(memory_bytes / 4),
+            last_id: AtomicU64::new(0),
+        }
+    }
+
+    /// Tells files with equal numbers apart.
+    pub fn new_id(&self) -> u64 {
+        self.last_id.fetch_add(1, Ordering::Relaxed)
+    }
 }
 
 /// A table's line in the manifest.
@@ -50,21 +71,30 @@ pub struct Summary {
     pub first_version: Timestamp,
     pub first_key: Bytes,
     pub last_key: Bytes,
+    /// How many bytes it points to in each value file.
+    pub values: BTreeMap<u64, u64>,
 }
 
 /// One version of a key.
+#[derive(Clone)]
 pub struct Entry {
     /// As [`stored_key`] makes it.
     stored_key: Slice,
     pub version: Timestamp,
+    /// It begins with the header, even if the rest is a [`Pointer`].
     pub value: Slice,
+    pub is_pointer: bool,
     /// The next version up, if it has come from the same source. [`Lineage`] fills this in.
     pub replaced: Option<Timestamp>,
 }
 
 impl Entry {
     pub fn new(key: &[u8], version: Timestamp, value: &[u8]) -> Entry {
-        Entry { stored_key: stored_key(key), version, value: Slice::new(value), replaced: None }
+        Entry { stored_key: stored_key(key), version, value: Slice::new(value), is_pointer: false, replaced: None }
+    }
+
+    pub fn holding(self, value: &[u8], is_pointer: bool) -> Entry {
+        Entry { value: Slice::new(value), is_pointer, ..self }
     }
 
     pub fn key(&self) -> &[u8] {
@@ -82,6 +112,7 @@ impl From<InternalValue> for Entry {
             stored_key: entry.key.user_key,
             version: Timestamp(entry.key.seqno),
             value: entry.value,
+            is_pointer: entry.key.value_type == ValueType::Indirection,
             replaced: None,
         }
     }
@@ -107,7 +138,6 @@ pub struct Table {
     pub summary: Summary,
     path: PathBuf,
     caches: Arc<Caches>,
-    /// Tells the blocks of tables with equal numbers apart in the caches.
     id: u64,
     opened: OnceLock<lsm_tree::Table>,
 }
@@ -151,7 +181,7 @@ impl Probe {
     }
 }
 
-pub fn path(folder: &Path, number: u64) -> PathBuf {
+fn path(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("{number}.table"))
 }
 
@@ -166,8 +196,7 @@ fn measure(path: &Path) -> Result<(u64, u64)> {
 
 impl Table {
     pub fn new(site: &Site, summary: Summary) -> Table {
-        static TABLES: AtomicU64 = AtomicU64::new(0);
-        let (path, id) = (path(&site.folder, summary.number), TABLES.fetch_add(1, Ordering::Relaxed));
+        let (path, id) = (path(&site.folder, summary.number), site.caches.new_id());
         Table { summary, path, caches: site.caches.clone(), id, opened: OnceLock::new() }
     }
 
@@ -207,8 +236,8 @@ impl Table {
         Ok((Bytes::copy_from_slice(plain_key(range.min())), Bytes::copy_from_slice(plain_key(range.max()))))
     }
 
-    pub fn get(&self, probe: &Probe) -> Result<Option<Slice>> {
-        Ok(self.open()?.get(&probe.stored, probe.below, probe.hash).reading(&self.path)?.map(|entry| entry.value))
+    pub fn get(&self, probe: &Probe) -> Result<Option<Entry>> {
+        Ok(self.open()?.get(&probe.stored, probe.below, probe.hash).reading(&self.path)?.map(Entry::from))
     }
 
     /// Reads through the block cache.
@@ -243,7 +272,8 @@ pub struct TableWriter {
 }
 
 impl TableWriter {
-    pub fn create(site: &Site, number: u64, part: Part, residence: Residence) -> Result<TableWriter> {
+    pub fn create(site: &Site, part: Part, residence: Residence) -> Result<TableWriter> {
+        let number = site.new_number();
         let path = path(&site.folder, number);
         let bits = match (part, residence) {
             // Heartbeats and watches look for absent verdicts too, and nobody reads ahead for those.
@@ -284,12 +314,16 @@ impl TableWriter {
             summary.first_expiry = summary.first_expiry.min(at);
             summary.last_expiry = summary.last_expiry.max(at);
         }
+        if let Some(pointer) = Pointer::of(&entry)? {
+            *summary.values.entry(pointer.file).or_default() += pointer.bytes as u64;
+        }
         if summary.bytes >= self.written_back + PIECE_BYTES {
             let piece = summary.bytes - std::mem::replace(&mut self.written_back, summary.bytes);
             self.site.pacer.iter().for_each(|pacer| pacer.wait(piece));
             os::write_back(&self.file).writing(&self.path)?;
         }
-        let entry = InternalValue::from_components(entry.stored_key, entry.value, entry.version.0, ValueType::Value);
+        let kind = if entry.is_pointer { ValueType::Indirection } else { ValueType::Value };
+        let entry = InternalValue::from_components(entry.stored_key, entry.value, entry.version.0, kind);
         self.writer.write(entry).writing(&self.path)
     }
 

@@ -4,12 +4,13 @@ use super::gaps::{Gap, Gaps, just_after};
 use super::manifest::Runs;
 use super::part::Part;
 use super::run::{self, Merge, Run};
-use super::table::Entry;
+use super::table::{Caches, Entry, Table};
+use super::values::{self, Extent, ValueFiles};
 use crate::error::Result;
 use bytes::Bytes;
 use leasehold_core::rows::{NEWEST, Space, expired};
 use leasehold_proto::Timestamp;
-use lsm_tree::Slice;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Fewer deletions in a row than this are quicker to step over than to seek past.
@@ -18,16 +19,49 @@ pub const MIN_GAP_ROWS: u64 = 64;
 /// One search for a gap ends after this many, since flushes wait for it.
 const MAX_GAP_ROWS: u64 = 2_000_000;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Version {
     pub runs: Runs,
+    /// Those that the runs point to.
+    pub values: Arc<ValueFiles>,
     /// Of [`Space::Rows`].
     pub gaps: Arc<Gaps>,
+    caches: Arc<Caches>,
+    /// For each part's keys in the hash index.
+    seeds: [u64; 3],
 }
 
 impl Version {
-    pub fn get(&self, part: Part, key: &[u8], at: Timestamp) -> Result<Option<Slice>> {
-        run::get(&self.runs[part as usize], key, at)
+    pub fn new(caches: Arc<Caches>) -> Version {
+        Version { runs: Runs::default(), values: Arc::default(), gaps: Arc::default(), caches, seeds: rand::random() }
+    }
+
+    pub fn seed(&self, part: Part) -> u64 {
+        self.seeds[part as usize]
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.runs.iter().flatten().flat_map(Run::tables)
+    }
+
+    /// Of the value files that its tables point to.
+    pub fn value_numbers(&self) -> BTreeSet<u64> {
+        self.tables().flat_map(|table| table.summary.values.keys().copied()).collect()
+    }
+
+    pub fn add_values(&mut self, extent: Extent) {
+        Arc::make_mut(&mut self.values).insert(extent.file.number, extent);
+    }
+
+    /// Opens one table that no read has opened yet. Returns whether there was one.
+    pub fn open_next_table(&self) -> Result<bool> {
+        self.tables().find(|table| !table.is_open()).map_or(Ok(false), |table| table.open().map(|_| true))
+    }
+
+    pub fn get(&self, part: Part, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
+        let bound = self.caches.index.bound(self.seed(part), key);
+        let runs = self.runs[part as usize].iter().filter(|run| run.stamp <= bound);
+        run::get(runs, key, at)?.map(|entry| values::read(&self.values, &entry)).transpose()
     }
 
     /// The newest version of each key from `start`. It may run past `end`, and may leave out rows that were deleted by `at`.

@@ -1,18 +1,24 @@
-//! Writes entries into the tables of a run.
+//! Writes entries into the tables of a run, and their large values into a value file.
 
 use super::pacer::Pacer;
 use super::part::Part;
 use super::run::{self, Run};
 use super::table::{Caches, Entry, Residence, TableWriter};
+use super::value_writer::{Spares, Tail, ValueWriter};
+use super::values::{Extent, Pointer, ValueFiles};
 use crate::error::Result;
 use leasehold_core::rows::{EXPIRES, NEWEST, REPLACES, header};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// How many replaced versions are looked up one by one.
 const SAMPLES: u64 = 8;
 
-/// Where a store's tables go.
+/// Tables end early once their new values are this many times the size of a table.
+const VALUE_TABLES: u64 = 8;
+
+/// Where a store's files go.
 #[derive(Clone)]
 pub struct Site {
     pub folder: PathBuf,
@@ -20,6 +26,15 @@ pub struct Site {
     pub table_bytes: u64,
     /// `None` for writes that are paced at their source, or that nothing is served beside.
     pub pacer: Option<Arc<Pacer>>,
+    /// Of the last file begun.
+    pub last_number: Arc<AtomicU64>,
+    pub spares: Arc<Spares>,
+}
+
+impl Site {
+    pub fn new_number(&self) -> u64 {
+        self.last_number.fetch_add(1, SeqCst) + 1
+    }
 }
 
 pub struct RunWriter {
@@ -32,27 +47,38 @@ pub struct RunWriter {
     replacing: [u64; 2],
     newest: Option<TableWriter>,
     older: Option<TableWriter>,
+    /// The store's, whose size decides that of the next.
+    files: Arc<ValueFiles>,
+    tail: Tail,
+    values: Option<ValueWriter>,
 }
 
 impl RunWriter {
-    pub fn new(site: &Site, part: Part, residence: Residence, below: &[Run]) -> RunWriter {
-        RunWriter {
-            site: site.clone(),
-            part,
-            residence,
-            below: below.to_vec(),
-            replacing: [0; 2],
-            newest: None,
-            older: None,
-        }
+    /// Its values go after `tail`.
+    pub fn new(site: &Site, part: Part, residence: Residence, tail: Tail) -> RunWriter {
+        let (below, replacing, newest, older, files, values) = Default::default();
+        RunWriter { site: site.clone(), part, residence, below, replacing, newest, older, files, tail, values }
+    }
+
+    /// For a store that is not empty.
+    pub fn above(self, below: &[Run], files: &Arc<ValueFiles>) -> RunWriter {
+        RunWriter { below: below.to_vec(), files: files.clone(), ..self }
     }
 
     pub fn is_full(&self) -> bool {
         self.newest.iter().chain(&self.older).map(TableWriter::bytes).sum::<u64>() >= self.site.table_bytes
+            || self.values.as_ref().is_some_and(|values| values.bytes() >= VALUE_TABLES * self.site.table_bytes)
     }
 
-    /// Entries must come in key order and then newest first, once each. `number` is that of the store's last file.
-    pub fn add(&mut self, entry: Entry, number: &mut u64) -> Result<()> {
+    /// Entries must come in key order and then newest first, once each.
+    pub fn add(&mut self, mut entry: Entry) -> Result<()> {
+        if !entry.is_pointer && self.part.keeps_apart(entry.value.len()) {
+            let values = match &mut self.values {
+                Some(values) => values,
+                none => none.insert(ValueWriter::open(&self.site, &self.tail, &self.files)?),
+            };
+            entry = values.add(entry)?;
+        }
         let (flags, at) = header(&entry.value).unwrap_or_default();
         let (writer, residence, expires, replaces) = match entry.replaced {
             Some(at) => (&mut self.older, Residence::Cached, Some(at), None),
@@ -65,10 +91,7 @@ impl RunWriter {
         };
         let writer = match writer {
             Some(writer) => writer,
-            none => {
-                *number += 1;
-                none.insert(TableWriter::create(&self.site, *number, self.part, residence)?)
-            }
+            none => none.insert(TableWriter::create(&self.site, self.part, residence)?),
         };
         writer.add(entry, expires, replaces)
     }
@@ -79,15 +102,22 @@ impl RunWriter {
         let count = &mut self.replacing[usize::from(is_deletion)];
         *count += 1;
         let stride = (*count / SAMPLES).next_power_of_two();
-        let found = if count.is_multiple_of(stride) { run::get(&self.below, key, NEWEST)? } else { None };
-        Ok(found.map_or(0, |value| (key.len() + value.len()) as u64 * stride))
+        let found = if count.is_multiple_of(stride) { run::get(self.below.iter(), key, NEWEST)? } else { None };
+        let Some(found) = found else { return Ok(0) };
+        Ok((found.bytes() + Pointer::of(&found)?.map_or(0, |pointer| pointer.bytes as u64)) * stride)
     }
 
-    /// Makes the tables so far durable, and puts them on the end of `run`.
-    pub fn end_tables(&mut self, run: &mut Run) -> Result<()> {
+    /// Makes the tables so far durable, and puts them on the end of `run`. Returns the file that took their new values.
+    pub fn end_tables(&mut self, run: &mut Run) -> Result<Option<Extent>> {
+        let (extent, tail) = self.values.take().map(ValueWriter::finish).transpose()?.unzip();
+        tail.into_iter().for_each(|tail| self.tail = tail);
         for (writer, tables) in [(self.newest.take(), &mut run.newest), (self.older.take(), &mut run.older)] {
             tables.extend(writer.map(|writer| writer.finish().map(Arc::new)).transpose()?);
         }
-        Ok(())
+        Ok(extent)
+    }
+
+    pub fn into_tail(self) -> Tail {
+        self.tail
     }
 }

@@ -5,11 +5,12 @@ mod record;
 mod recovery;
 mod recycler;
 mod segment;
+mod spacing;
 mod writer;
 
 use crate::Options;
 use crate::error::{At, Result, damaged, unknown};
-use crate::lsm::{Priority, Workers};
+use crate::lsm::{Pacer, Priority, Workers};
 use crate::report::Reporter;
 use index::{Chunk, Index};
 use leasehold_core::node::disk::{Entry, LogWrite, Recovered, RecoveredReplica};
@@ -17,6 +18,7 @@ use leasehold_core::rows::StoreError;
 use leasehold_proto::GroupId;
 use recovery::Found;
 use recycler::Recycler;
+use spacing::Spacing;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -24,6 +26,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use writer::{Message, Writer};
+
+pub use recovery::node_record;
 
 struct Shared {
     folder: PathBuf,
@@ -46,7 +50,12 @@ pub struct Wal {
 
 impl Wal {
     /// A damaged WAL is set aside, and an empty one takes its place.
-    pub fn open(folder: &Path, options: &Options, reporter: Arc<Reporter>) -> Result<(Wal, Recovered)> {
+    pub fn open(
+        folder: &Path,
+        options: &Options,
+        pacer: Arc<Pacer>,
+        reporter: Arc<Reporter>,
+    ) -> Result<(Wal, Recovered)> {
         let segment_bytes = options.segment_bytes.next_multiple_of(segment::BLOCK_BYTES).max(4 * segment::BLOCK_BYTES);
         let Found { index, files, tail, spares } = match recovery::recover(folder, segment_bytes) {
             Err(StoreError::Damaged(why)) => {
@@ -81,7 +90,8 @@ impl Wal {
         let ((messages, inbox), (prepared, ready), (nudge, nudges)) =
             (mpsc::channel(), mpsc::channel(), mpsc::sync_channel(1));
         spares.into_iter().for_each(|spare| drop(prepared.send(spare)));
-        let writer = Writer { shared: shared.clone(), tail, inbox, spares: ready, nudge };
+        let writer =
+            Writer { shared: shared.clone(), tail, inbox, spares: ready, nudge, pacer, spacing: Spacing::default() };
         let mut recycler = Recycler {
             shared: shared.clone(),
             segment_bytes,

@@ -12,6 +12,8 @@ use super::segment::{self, BLOCK_BYTES, Contents, Segment};
 use super::writer::Tail;
 use crate::error::{Result, damaged};
 use crate::file;
+use bytes::Bytes;
+use leasehold_core::rows::StoreError;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 
@@ -22,16 +24,53 @@ pub struct Found {
     pub spares: Vec<Segment>,
 }
 
+/// What reading alone finds.
+struct Log {
+    index: Index,
+    files: Range<u64>,
+    newest: Option<Head>,
+    /// The segment with the newest record, and where in it that record is.
+    written: Option<(Contents, Range<usize>)>,
+    spares: Vec<Contents>,
+}
+
 pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
     file::create_folder(folder)?;
-    let numbers = segment::list(folder)?;
-    let Some((&first, &last)) = numbers.first().zip(numbers.last()) else {
+    let Some(Log { index, files, newest, written, spares }) = read(folder)? else {
         let tail = Tail::empty(Segment::prepare(folder, 0, segment_bytes, None)?);
         return Ok(Found { index: Index::default(), files: 0..1, tail, spares: Vec::new() });
     };
+    let mut spares = spares.iter().map(Contents::open_for_writing).collect::<Result<Vec<_>>>()?;
+    let tail = match written {
+        None => Tail::empty(spares.remove(0)),
+        Some((contents, record)) => {
+            // The last record may have been read from memory, its sync having failed or not ended.
+            let block = record.start - record.start % BLOCK_BYTES;
+            let buffer = contents.data[block..record.end].to_vec();
+            let mut tail = Tail { segment: contents.open_for_writing()?, block, buffer, last: newest };
+            tail.sync(|_| ())?;
+            tail
+        }
+    };
+    // So may the newest segment's name.
+    file::sync_parent(&tail.segment.path)?;
+    Ok(Found { index, files, tail, spares })
+}
+
+/// Changes no file. A damaged WAL has no record.
+pub fn node_record(folder: &Path) -> Result<Option<Bytes>> {
+    match read(folder) {
+        Err(StoreError::Damaged(_)) => Ok(None),
+        log => Ok(log?.and_then(|log| log.index.node)),
+    }
+}
+
+/// `None` if there is no segment.
+fn read(folder: &Path) -> Result<Option<Log>> {
+    let numbers = segment::list(folder)?;
+    let Some((&first, &last)) = numbers.first().zip(numbers.last()) else { return Ok(None) };
     let mut index = Index::default();
     let mut newest: Option<Head> = None;
-    // The segment with the newest record, and where in it that record is.
     let mut written: Option<(Contents, Range<usize>)> = None;
     let mut spares = Vec::new();
     let needed = needed_segments(folder, first..=last)?;
@@ -57,23 +96,10 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
         })?;
         match start {
             Some(start) => written = Some((contents, start..end)),
-            None => spares.push(contents.open_for_writing()?),
+            None => spares.push(contents),
         }
     }
-    let tail = match written {
-        None => Tail::empty(spares.remove(0)),
-        Some((contents, record)) => {
-            // The last record may have been read from memory, its sync having failed or not ended.
-            let block = record.start - record.start % BLOCK_BYTES;
-            let buffer = contents.data[block..record.end].to_vec();
-            let mut tail = Tail { segment: contents.open_for_writing()?, block, buffer, last: newest };
-            tail.sync(|_| ())?;
-            tail
-        }
-    };
-    // So may the newest segment's name.
-    file::sync_parent(&tail.segment.path)?;
-    Ok(Found { index, files: first..last + 1, tail, spares })
+    Ok(Some(Log { index, files: first..last + 1, newest, written, spares }))
 }
 
 /// From the oldest that the newest record needs, to the one that has that record.

@@ -7,12 +7,15 @@
 use super::Shared;
 use super::record::{self, Builder, Entries, Head, Item};
 use super::segment::{BLOCK_BYTES, FIRST_RECORD, Segment};
+use super::spacing::Spacing;
 use crate::error::Result;
+use crate::lsm::Pacer;
 use leasehold_core::node::disk::{Change, LogWrite};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, SyncSender};
+use std::time::Instant;
 
 /// A batch takes no more writes once it has this much, and the buffers keep no more than this.
 const BATCH_BYTES: usize = 1 << 20;
@@ -67,6 +70,8 @@ pub struct Writer {
     pub spares: Receiver<Segment>,
     /// Tells the recycler that a spare was taken, or that a segment is no longer needed.
     pub nudge: SyncSender<()>,
+    pub pacer: Arc<Pacer>,
+    pub spacing: Spacing,
 }
 
 impl Writer {
@@ -91,7 +96,13 @@ impl Writer {
                 break;
             }
             if !writes.is_empty() || !moves.is_empty() {
+                let began = Instant::now();
                 self.commit(&writes, &moves)?;
+                let gap = self.spacing.after(began, bytes);
+                if bytes < BATCH_BYTES {
+                    self.pacer.synced(began.elapsed());
+                    std::thread::sleep(gap.saturating_sub(began.elapsed()));
+                }
             }
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Whatever stops a node, everything that it reported durable is there when it starts again.
 #![cfg(target_os = "linux")]
 
+mod collection;
 #[path = "../disk/harness.rs"]
 #[allow(dead_code)]
 mod harness;
@@ -8,6 +9,9 @@ mod harness;
 mod model;
 mod old_data;
 mod read_errors;
+#[path = "../disk/sales.rs"]
+#[allow(dead_code)]
+mod sales;
 mod system;
 
 use harness::*;

@@ -3,7 +3,8 @@
 use crate::harness::*;
 use crate::system::{Call, System};
 use leasehold_core::node::disk::{Disk, Opened};
-use leasehold_core::rows::{HEADER_BYTES, NEWEST, Space};
+use leasehold_core::retention::Retention;
+use leasehold_core::rows::{HEADER_BYTES, NEWEST, Put, Space};
 use leasehold_proto::Timestamp;
 use leasehold_store::Event;
 use std::fs::File;
@@ -45,28 +46,55 @@ fn check(root: &Path) {
 #[test]
 fn every_format_opens_and_opens_again() {
     let _alone = System::take();
-    for root in [1, 2].map(unpack) {
+    for root in [1, 2, 3].map(unpack) {
         check(root.path());
         check(root.path());
     }
 }
 
 #[test]
-fn an_upgrade_that_stops_at_any_sync_or_write_loses_nothing() {
+fn a_compaction_takes_large_values_out_of_old_tables() {
+    let _alone = System::take();
+    let root = unpack(3);
+    let mut node = Node::open(root.path());
+    let mut store = open_shard(&mut node).unwrap().store;
+    let filler = store.get(Space::Rows, b"filler", NEWEST).unwrap();
+    let mut index = 0;
+    eventually("there is a value file", || {
+        index += 1;
+        store.write(
+            index,
+            vec![Put { space: Space::Rows, key: format!("new/{index}").into(), value: vec![0; 99].into() }],
+        );
+        // Scans earn compactions.
+        scan(&*store, Space::Rows, b"new/0", Some(b"new/1")).unwrap();
+        store.set_retention(&Retention::default());
+        files(root.path()).iter().any(|(path, _)| path.extension() == Some("values".as_ref()))
+    });
+    checkpoint(&mut *store, index);
+    assert!(filler.is_some() && store.get(Space::Rows, b"filler", NEWEST).unwrap() == filler);
+    drop((store, node));
+    check(root.path());
+}
+
+/// Upgrades a folder once for each call of the kind that the thread makes, and fails that call. Neither the folder nor what
+/// a power cut would leave of it may lose anything. `run` says whether the node has stopped, which is counted.
+fn fail_each_call(thread: &'static str, format: u32, run: impl Fn(&mut Node, &Path) -> bool) -> [usize; 2] {
     let system = System::take();
-    for (call, error) in [(Call::Sync, libc::EIO), (Call::Write, libc::ENOSPC)] {
-        let mut refusals = 0;
+    [(Call::Sync, libc::EIO), (Call::Write, libc::ENOSPC)].map(|(call, error)| {
+        let mut stops = 0;
         for after in 0.. {
-            let root = unpack(1);
+            let root = unpack(format);
             system.watch_syncs();
             sync_tree(root.path());
-            system.fail_once(call, after, error);
+            system.fail_once_on(thread, call, after, error);
             if let Ok(mut node) = Node::try_open(root.path())
-                && open_shard(&mut node).is_none()
+                && run(&mut node, root.path())
             {
                 // A node that took this for damage would throw the store away.
-                assert!(node.events.try_iter().any(|event| matches!(event, Event::Failed(_))), "after {after}");
-                refusals += 1;
+                let mut events = std::iter::from_fn(|| node.events.recv_timeout(PATIENCE).ok());
+                assert!(events.any(|event| matches!(event, Event::Failed(_))), "after {after}");
+                stops += 1;
             }
             let (failed, durable, cut) = (System::has_failed(), system.durable_state(), tempfile::tempdir().unwrap());
             system.reset();
@@ -77,6 +105,32 @@ fn an_upgrade_that_stops_at_any_sync_or_write_loses_nothing() {
                 break;
             }
         }
-        assert!(refusals >= 5, "only {refusals} failures fell in the upgrade");
+        stops
+    })
+}
+
+#[test]
+fn an_upgrade_that_stops_at_any_sync_or_write_loses_nothing() {
+    let opener = &*String::from(std::thread::current().name().unwrap()).leak();
+    for (format, least) in [(1, 5), (2, 1), (3, 1)] {
+        let refusals = fail_each_call(opener, format, |node, _| open_shard(node).is_none());
+        assert!(refusals.iter().all(|&count| count >= least), "only {refusals:?} failures fell in the upgrade");
+    }
+}
+
+/// The WAL's recycler makes its three spare segments while the store is upgraded.
+#[test]
+fn an_upgrade_beside_a_recycler_that_fails_at_any_sync_or_write_loses_nothing() {
+    let segments = |root: &Path| {
+        let names = std::fs::read_dir(root.join("data/log")).unwrap().map(|entry| entry.unwrap().file_name());
+        names.filter(|name| name != "next").count()
+    };
+    for format in [1, 2, 3] {
+        let stops = fail_each_call("recycler", format, |node, root| {
+            open_shard(node);
+            eventually("the recycler has failed or is done", || System::has_failed() || segments(root) > 3);
+            System::has_failed()
+        });
+        assert!(stops.iter().all(|&count| count >= 3), "only {stops:?} failures fell on the recycler");
     }
 }

@@ -1,6 +1,6 @@
 //! Stands between this program and the system's read, write and sync calls, by defining them itself.
 //!
-//! It can fail a call, and it can remember what syncs have covered: a file's contents as of its last
+//! It can fail or stall a call, and it can remember what syncs have covered: a file's contents as of its last
 //! sync, and a folder's names as of its last. That much is all that a power cut has to leave.
 #![allow(unsafe_code)]
 
@@ -8,6 +8,7 @@ use libc::{c_int, c_void};
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -39,6 +40,15 @@ impl Durable {
         }
     }
 
+    /// What is left if the disk happened to write all contents, and still no name that was not synced.
+    pub fn with_all_writes(mut self) -> Durable {
+        for (_, file) in self.names.values().flatten().filter(|(_, file)| file.metadata().unwrap().is_file()) {
+            let contents = fs::read(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap();
+            self.contents.insert(file.metadata().unwrap().ino(), Arc::new((contents, file.try_clone().unwrap())));
+        }
+        self
+    }
+
     fn sync(&mut self, descriptor: c_int) {
         let link = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
         if link.is_dir() {
@@ -57,6 +67,10 @@ impl Durable {
 
 /// Which call fails, after how many more like it, and with what error.
 static FAILURE: Mutex<Option<(Call, u32, c_int)>> = Mutex::new(None);
+/// The name of the threads that a failure or a stall is for. Empty for all.
+static THREAD: Mutex<&str> = Mutex::new("");
+static STALL: Mutex<()> = Mutex::new(());
+static STALLED: AtomicBool = AtomicBool::new(false);
 static FAILED: AtomicBool = AtomicBool::new(false);
 static DURABLE: Mutex<Option<Durable>> = Mutex::new(None);
 
@@ -74,11 +88,28 @@ impl System {
     pub fn reset(&self) {
         *FAILURE.lock().unwrap() = None;
         *DURABLE.lock().unwrap() = None;
+        *THREAD.lock().unwrap() = "";
         FAILED.store(false, SeqCst);
+        STALLED.store(false, SeqCst);
     }
 
     pub fn fail_once(&self, call: Call, after: u32, error: c_int) {
         *FAILURE.lock().unwrap() = Some((call, after, error));
+    }
+
+    pub fn fail_once_on(&self, thread: &'static str, call: Call, after: u32, error: c_int) {
+        *THREAD.lock().unwrap() = thread;
+        self.fail_once(call, after, error);
+    }
+
+    /// Until the guard is dropped.
+    pub fn stall_reads_on(&self, thread: &'static str) -> MutexGuard<'static, ()> {
+        *THREAD.lock().unwrap() = thread;
+        STALL.lock().unwrap()
+    }
+
+    pub fn has_stalled() -> bool {
+        STALLED.load(SeqCst)
     }
 
     pub fn has_failed() -> bool {
@@ -95,6 +126,13 @@ impl System {
 }
 
 fn fails(call: Call) -> bool {
+    let thread = *THREAD.lock().unwrap();
+    if !thread.is_empty() && std::thread::current().name() != Some(thread) {
+        return false;
+    } else if !thread.is_empty() && call == Call::Read && STALL.try_lock().is_err() {
+        STALLED.store(true, SeqCst);
+        drop(STALL.lock());
+    }
     let mut failure = FAILURE.lock().unwrap();
     match &mut *failure {
         Some((wanted, 0, error)) if *wanted == call => {

@@ -2,22 +2,11 @@
 
 use crate::harness::*;
 use crate::model::*;
-use leasehold_core::node::disk::{Disk, Export, StoreId};
-use leasehold_core::rows::{Put, Space, StoreError};
-use std::task::Poll;
+use leasehold_core::node::disk::{Disk, StoreId};
+use leasehold_core::rows::{Put, Space};
 
 const SEED: u64 = 8;
 const COPY: StoreId = StoreId { generation: 2, ..STORE };
-
-fn next_batch(export: &mut dyn Export) -> Result<Option<Vec<Put>>, StoreError> {
-    let mut batch = Poll::Pending;
-    eventually("a batch is ready", || {
-        batch = export.next_batch();
-        batch.is_ready()
-    });
-    let Poll::Ready(batch) = batch else { unreachable!() };
-    batch
-}
 
 #[test]
 fn a_copy_made_during_writes_and_merges_is_exact_after_the_replay() {
@@ -54,7 +43,8 @@ fn an_export_that_is_dropped_lets_go_of_merged_tables() {
     next_batch(&mut *export).unwrap();
     (301..=3_000).for_each(|index| store.write(index, entry(SEED, index % 300)));
     checkpoint(&mut *store, 3_000);
-    let held = files(&stores);
+    let mut held = files(&stores);
+    held.retain(|(path, _)| path.extension() == Some("table".as_ref()));
     drop(export);
     let oldest =
         held.iter().filter_map(|(path, _)| Some((path.file_stem()?.to_str()?.parse::<u64>().ok()?, path))).min();
@@ -62,20 +52,22 @@ fn an_export_that_is_dropped_lets_go_of_merged_tables() {
 }
 
 #[test]
-fn a_damaged_table_ends_an_export_with_an_error() {
-    let root = tempfile::tempdir().unwrap();
-    let mut node = Node::open(root.path());
-    let mut store = node.disk.open(STORE).unwrap().store;
-    (1..=10).for_each(|index| store.write(index, entry(SEED, index)));
-    checkpoint(&mut *store, 10);
-    let table =
-        files(&root.path().join("data/stores")).into_iter().find(|(path, _)| path.ends_with("1.table")).unwrap().0;
-    let mut bytes = std::fs::read(&table).unwrap();
-    bytes[100] ^= 1;
-    std::fs::write(table, bytes).unwrap();
-    let mut export = store.export(100);
-    let end = std::iter::from_fn(|| next_batch(&mut *export).transpose()).find_map(Result::err);
-    assert!(end.unwrap().to_string().contains("checksum"));
+fn a_damaged_table_or_value_ends_an_export_with_an_error() {
+    for kind in ["table", "values"] {
+        let root = tempfile::tempdir().unwrap();
+        let mut node = Node::open(root.path());
+        let mut store = node.disk.open(STORE).unwrap().store;
+        (1..=10).for_each(|index| store.write(index, entry(SEED, index)));
+        checkpoint(&mut *store, 10);
+        let mut paths = files(&root.path().join("data/stores")).into_iter().map(|(path, _)| path);
+        let path = paths.find(|path| path.extension() == Some(kind.as_ref())).unwrap();
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[100] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+        let mut export = store.export(100);
+        let end = std::iter::from_fn(|| next_batch(&mut *export).transpose()).find_map(Result::err);
+        assert!(end.unwrap().to_string().contains("checksum"));
+    }
 }
 
 #[test]

@@ -1,5 +1,7 @@
 use crate::harness::*;
+use leasehold_core::node::disk::ClockSetting;
 use leasehold_core::node::disk::{Disk, Position};
+use leasehold_proto::META;
 use leasehold_store::{Event, OpenError};
 use std::fs;
 use std::time::{Duration, SystemTime};
@@ -43,6 +45,20 @@ fn a_mark_follows_the_node_and_not_its_folder() {
 }
 
 #[test]
+fn each_replicas_lease_clock_outlives_the_process() {
+    let root = tempfile::tempdir().unwrap();
+    let setting = |group| ClockSetting { ms: 1 << 33, term: 2, at_micros: u64::from(group) };
+    let mut node = Node::open(root.path());
+    [0, 1_023, META].into_iter().for_each(|group| node.disk.set_lease_clock(1, 2, group, setting(group)));
+    node.disk.set_marker(1, 2, AT);
+    drop(node);
+    let mut node = Node::open(root.path());
+    let found = [0, 1, 1_023, META].map(|group| node.disk.lease_clock(1, 2, group));
+    assert_eq!(found, [Some(setting(0)), None, Some(setting(1_023)), Some(setting(META))]);
+    assert_eq!(node.disk.marker(1, 2), Some(AT));
+}
+
+#[test]
 fn a_copy_of_a_running_node_is_stopped() {
     let root = tempfile::tempdir().unwrap();
     let mut original = Node::open(root.path());
@@ -62,7 +78,8 @@ fn an_old_mark_goes_only_when_its_folder_has() {
     assert!(mark.exists());
 
     let mut bytes = fs::read(&mark).unwrap();
-    bytes.extend(b"-deleted");
+    // In place of the zero that ends the folder's path.
+    bytes.splice(bytes.len() - 1.., *b"-deleted");
     fs::write(&mark, bytes).unwrap();
     Node::open(root.path());
     assert!(mark.exists(), "it is too recent to go");

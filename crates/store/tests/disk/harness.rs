@@ -1,12 +1,13 @@
 //! A data folder with tiny files, so that a short test passes through many of them.
 
 use bytes::Bytes;
-use leasehold_core::node::disk::{Change, Disk, LogWrite, Position, Recovered, Store, StoreId};
-use leasehold_core::rows::{EXPIRES, REPLACES, Space, StoreError};
+use leasehold_core::node::disk::{Change, Disk, Export, LogWrite, Position, Recovered, Store, StoreId};
+use leasehold_core::rows::{EXPIRES, Put, REPLACES, Space, StoreError};
 use leasehold_store::{DataFolder, Event, OpenError, Options};
 use rand::prelude::*;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 pub const STORE: StoreId = StoreId { group: 3, generation: 1 };
@@ -28,6 +29,8 @@ impl Node {
     pub fn try_open_named(root: &Path, name: &str) -> Result<Node, OpenError> {
         let options = Options {
             markers: root.into(),
+            // The hash index has to forget keys.
+            memory_bytes: 128 << 10,
             memtable_bytes: 24 << 10,
             table_bytes: 16 << 10,
             segment_bytes: 64 << 10,
@@ -76,6 +79,16 @@ pub fn eventually(what: &str, mut done: impl FnMut() -> bool) {
 pub fn checkpoint(store: &mut dyn Store, index: u64) {
     store.checkpoint(index, index.to_le_bytes().into());
     eventually("the checkpoint is durable", || store.checkpointed().unwrap() == index);
+}
+
+pub fn next_batch(export: &mut dyn Export) -> Result<Option<Vec<Put>>, StoreError> {
+    let mut batch = Poll::Pending;
+    eventually("a batch is ready", || {
+        batch = export.next_batch();
+        batch.is_ready()
+    });
+    let Poll::Ready(batch) = batch else { unreachable!() };
+    batch
 }
 
 pub fn noise(rng: &mut SmallRng, bytes: usize) -> Bytes {

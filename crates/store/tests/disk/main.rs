@@ -6,5 +6,7 @@ mod export;
 mod folder;
 mod harness;
 mod model;
+mod sales;
 mod stores;
+mod values;
 mod wal;

@@ -29,7 +29,11 @@ pub fn entry(seed: u64, index: u64) -> Vec<Put> {
         let space = *[Space::Rows, Space::Rows, Space::Rows, Space::Verdicts].choose(&mut rng).unwrap();
         let key = draw_key(&mut rng, index);
         let expires = space != Space::Rows || key.starts_with(b"seat") && rng.random_ratio(1, 3);
-        let bytes = if rng.random_ratio(1, 2000) { 70_000 } else { rng.random_range(0..200) };
+        let bytes = match rng.random_range(0..2_000) {
+            0 => 70_000,
+            1..20 => 3_000,
+            _ => rng.random_range(0..200),
+        };
         Put { space, key, value: value(expires, index, &noise(&mut rng, bytes)) }
     };
     (0..8).map(put).collect()

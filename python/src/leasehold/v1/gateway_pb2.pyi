@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Request(_message.Message):
-    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held", "take")
+    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held", "take", "give_back")
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     PONG_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
@@ -22,6 +22,7 @@ class Request(_message.Message):
     RESUME_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
     TAKE_FIELD_NUMBER: _ClassVar[int]
+    GIVE_BACK_FIELD_NUMBER: _ClassVar[int]
     options: Options
     pong: int
     writes: _containers.RepeatedCompositeFieldContainer[Write]
@@ -36,27 +37,34 @@ class Request(_message.Message):
     resume: str
     held: Held
     take: Take
-    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ...) -> None: ...
+    give_back: Empty
+    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
 
 class Empty(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class Options(_message.Message):
-    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms")
+    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "resume_nonce", "resume_attempt")
     NAME_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     PINNED_FIELD_NUMBER: _ClassVar[int]
     COMMIT_DESPITE_ERRORS_FIELD_NUMBER: _ClassVar[int]
     PING_MS_FIELD_NUMBER: _ClassVar[int]
     MAX_HOLD_MS_FIELD_NUMBER: _ClassVar[int]
+    LOCK_WAIT_MS_FIELD_NUMBER: _ClassVar[int]
+    RESUME_NONCE_FIELD_NUMBER: _ClassVar[int]
+    RESUME_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     name: str
     lease_ms: int
     pinned: bool
     commit_despite_errors: bool
     ping_ms: int
     max_hold_ms: int
-    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ...) -> None: ...
+    lock_wait_ms: int
+    resume_nonce: int
+    resume_attempt: int
+    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., resume_nonce: _Optional[int] = ..., resume_attempt: _Optional[int] = ...) -> None: ...
 
 class Write(_message.Message):
     __slots__ = ("key", "value", "add")
@@ -113,20 +121,24 @@ class Detach(_message.Message):
     def __init__(self, ttl_ms: _Optional[int] = ...) -> None: ...
 
 class Resumed(_message.Message):
-    __slots__ = ("lease_ms",)
+    __slots__ = ("lease_ms", "next_handle")
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_HANDLE_FIELD_NUMBER: _ClassVar[int]
     lease_ms: int
-    def __init__(self, lease_ms: _Optional[int] = ...) -> None: ...
+    next_handle: str
+    def __init__(self, lease_ms: _Optional[int] = ..., next_handle: _Optional[str] = ...) -> None: ...
 
 class Lock(_message.Message):
-    __slots__ = ("keys", "wait_ms", "skip_locked")
+    __slots__ = ("keys", "wait_ms", "skip_locked", "more")
     KEYS_FIELD_NUMBER: _ClassVar[int]
     WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     SKIP_LOCKED_FIELD_NUMBER: _ClassVar[int]
+    MORE_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedCompositeFieldContainer[LockKey]
     wait_ms: int
     skip_locked: int
-    def __init__(self, keys: _Optional[_Iterable[_Union[LockKey, _Mapping]]] = ..., wait_ms: _Optional[int] = ..., skip_locked: _Optional[int] = ...) -> None: ...
+    more: bool
+    def __init__(self, keys: _Optional[_Iterable[_Union[LockKey, _Mapping]]] = ..., wait_ms: _Optional[int] = ..., skip_locked: _Optional[int] = ..., more: bool = ...) -> None: ...
 
 class LockKey(_message.Message):
     __slots__ = ("key", "absent", "equals")
@@ -245,30 +257,58 @@ class Outcome(_message.Message):
     def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., timestamp: _Optional[int] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
-    __slots__ = ("start", "end", "cursor", "after", "part", "parts")
+    __slots__ = ("start", "end", "cursor", "after", "part", "parts", "name", "keep_ms")
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     PART_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    KEEP_MS_FIELD_NUMBER: _ClassVar[int]
     start: bytes
     end: bytes
     cursor: str
     after: int
     part: int
     parts: int
-    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ...) -> None: ...
+    name: str
+    keep_ms: int
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., name: _Optional[str] = ..., keep_ms: _Optional[int] = ...) -> None: ...
+
+class AcknowledgeRequest(_message.Message):
+    __slots__ = ("watch", "last_commit")
+    WATCH_FIELD_NUMBER: _ClassVar[int]
+    LAST_COMMIT_FIELD_NUMBER: _ClassVar[int]
+    watch: WatchRequest
+    last_commit: str
+    def __init__(self, watch: _Optional[_Union[WatchRequest, _Mapping]] = ..., last_commit: _Optional[str] = ...) -> None: ...
+
+class Acknowledged(_message.Message):
+    __slots__ = ("error",)
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    error: Error
+    def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Commits(_message.Message):
-    __slots__ = ("commits", "cursor", "ended")
+    __slots__ = ("commits", "cursor", "ended", "stall")
     COMMITS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     ENDED_FIELD_NUMBER: _ClassVar[int]
+    STALL_FIELD_NUMBER: _ClassVar[int]
     commits: _containers.RepeatedCompositeFieldContainer[Commit]
     cursor: str
     ended: Error
-    def __init__(self, commits: _Optional[_Iterable[_Union[Commit, _Mapping]]] = ..., cursor: _Optional[str] = ..., ended: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+    stall: Stall
+    def __init__(self, commits: _Optional[_Iterable[_Union[Commit, _Mapping]]] = ..., cursor: _Optional[str] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., stall: _Optional[_Union[Stall, _Mapping]] = ...) -> None: ...
+
+class Stall(_message.Message):
+    __slots__ = ("waited_ms", "why")
+    WAITED_MS_FIELD_NUMBER: _ClassVar[int]
+    WHY_FIELD_NUMBER: _ClassVar[int]
+    waited_ms: int
+    why: str
+    def __init__(self, waited_ms: _Optional[int] = ..., why: _Optional[str] = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ("commit_ts", "cursor", "writes", "more")

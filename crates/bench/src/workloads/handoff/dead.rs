@@ -93,23 +93,24 @@ async fn trial(leader: &Leader, fault: Fault, victim: Victim, what: &str) -> Res
     Ok(took)
 }
 
-/// Two shards and their different leaders, such that both shards and the meta group outlive the two. Each is led by
-/// the replica that should lead it, so its leader will not change unasked.
+/// Two shards and their different leaders, such that both shards and the meta group outlive the two. Leaders move
+/// for a few seconds after a node has come back, so they must have stood for longer.
 async fn settled_pair(leader: &Leader) -> Result<([GroupId; 2], [usize; 2])> {
-    let map = leader.db.map();
-    let preferred = |shard| map.nodes.iter().position(|node| node.id == map.replicas(shard)[0]).unwrap_or(0);
+    let (deadline, mut last) = (leader.clock.now() + 60 * SECOND, Vec::new());
+    loop {
+        let leaders = try_join_all((0..leader.shards()).map(|shard| nodes::leader_of(leader, shard))).await?;
+        if std::mem::replace(&mut last, leaders) == last {
+            break;
+        }
+        anyhow::ensure!(leader.clock.now() < deadline, "the leaders keep changing");
+        clock::sleep(6 * SECOND).await;
+    }
     let pairs = (0..leader.shards()).flat_map(|primary| (0..leader.shards()).map(move |row| [primary, row]));
-    let mut pairs = pairs.map(|shards| (shards, shards.map(preferred)));
+    let mut pairs = pairs.map(|shards| (shards, shards.map(|shard| last[shard as usize])));
     let fits = |(shards, led_by): &([GroupId; 2], [usize; 2])| {
         led_by[0] != led_by[1] && shards.iter().chain(&[META]).all(|&group| nodes::survives(leader, group, led_by))
     };
-    let (shards, led_by) = pairs.find(fits).context("no two shards can both lose their leaders; try --nodes 6")?;
-    let deadline = leader.clock.now() + 60 * SECOND;
-    while [nodes::leader_of(leader, shards[0]).await?, nodes::leader_of(leader, shards[1]).await?] != led_by {
-        anyhow::ensure!(leader.clock.now() < deadline, "the leaders did not return to their nodes");
-        clock::sleep(100 * MILLISECOND).await;
-    }
-    Ok((shards, led_by))
+    pairs.find(fits).context("no two shards can both lose their leaders; try --nodes 6")
 }
 
 /// One row is released just after the cut, and a live waiter stands behind the dead. Another stays held.

@@ -1,15 +1,17 @@
 //! A group's lease clock, as one replica runs it.
 //!
-//! Invariant: while some replica keeps running, the clock neither restarts nor freezes.
+//! Invariant: while some replica's machine does not boot, the clock neither restarts nor freezes.
 //!
 //! Each replica runs the clock on its monotonic time, and moves it forward to any higher reading
-//! that a peer sends. Its first reading must come in a message known to be recent.
+//! that a peer sends. Its first reading must come in a message known to be recent. It keeps its setting
+//! beside the marker, so a replica that restarts is like one that was cut off meanwhile.
 //!
 //! A leader that has no reading starts a new *era*, far above every deadline in the log, so all open
 //! leases are expired. Readings of two eras say nothing about each other: the one that the later
 //! leader served by wins. Otherwise a leader that started an era, and was cut off before it logged
 //! anything, would expire every lease when it came back.
 
+use crate::node::disk::ClockSetting;
 use crate::node::transport::message::MAX_NUMBER;
 use leasehold_proto::LeaseTime;
 use leasehold_proto::limits::MAX_LEASE_MS;
@@ -31,17 +33,27 @@ pub struct Reading {
 
 #[derive(Default)]
 pub(super) struct LeaseClock {
-    set_to: Reading,
-    set_at_micros: u64,
+    set_to: ClockSetting,
+    saved: ClockSetting,
 }
 
 impl LeaseClock {
+    pub fn resume(saved: Option<ClockSetting>) -> LeaseClock {
+        let saved = saved.unwrap_or_default();
+        LeaseClock { set_to: saved, saved }
+    }
+
+    /// Its setting, once after each change.
+    pub fn unsaved(&mut self) -> Option<ClockSetting> {
+        (std::mem::replace(&mut self.saved, self.set_to) != self.set_to).then_some(self.set_to)
+    }
+
     pub fn now(&self, micros: u64) -> LeaseTime {
-        if self.set_to.ms == 0 { 0 } else { self.set_to.ms + micros.saturating_sub(self.set_at_micros) / 1000 }
+        if self.set_to.ms == 0 { 0 } else { self.set_to.ms + micros.saturating_sub(self.set_to.at_micros) / 1000 }
     }
 
     pub fn reading(&self, micros: u64) -> Reading {
-        Reading { ms: self.now(micros), ..self.set_to }
+        Reading { ms: self.now(micros), term: self.set_to.term }
     }
 
     /// `may_replace` allows a first reading, or one of another era.
@@ -54,7 +66,7 @@ impl LeaseClock {
             self.set_to.term = own.term.max(heard.term);
             self.forward(micros, heard.ms);
         } else if may_replace && heard.term > own.term {
-            *self = LeaseClock { set_to: heard, set_at_micros: micros };
+            self.set_to = ClockSetting { ms: heard.ms, term: heard.term, at_micros: micros };
         }
     }
 
@@ -70,7 +82,7 @@ impl LeaseClock {
 
     fn forward(&mut self, micros: u64, ms: LeaseTime) {
         if ms > self.now(micros) {
-            (self.set_to.ms, self.set_at_micros) = (ms, micros);
+            (self.set_to.ms, self.set_to.at_micros) = (ms, micros);
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::node::raft::Consensus;
 use crate::node::transport::message::{Body, LeaseHeartbeat};
 use crate::timing::MS;
 use leasehold_proto::*;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
 
 /// Many times longer than a group with a majority goes without a leader.
@@ -36,6 +36,8 @@ struct Note {
     arrived: Option<LeaseTime>,
     /// It came to another replica.
     elsewhere: bool,
+    /// Another copy makes it needless to send this one again.
+    is_spare: bool,
 }
 
 /// The same for a note's copies, which come by two ways, and again after each election.
@@ -55,10 +57,7 @@ impl Note {
 
     fn size(&self) -> usize {
         let capped = self.beat.capped.iter().map(|group| size_of_val(group) + size_of_val(&group.1[..]));
-        size_of::<Note>()
-            + size_of_val(&self.beat.numbers[..])
-            + capped.sum::<usize>()
-            + size_of_val(&self.beat.resumed[..])
+        size_of::<Note>() + size_of_val(&self.beat.numbers[..]) + capped.sum::<usize>()
     }
 }
 
@@ -85,6 +84,20 @@ impl Forwarded {
         self.expire(now);
     }
 
+    /// Sends all again, but of a heartbeat that came to several replicas only the first to arrive. Its lease counts from
+    /// no earlier than its coordinator believes, and each copy has had its chance to bring an answer.
+    fn send_again(&mut self) {
+        let mut first = FxHashMap::default();
+        for note in self.notes.range(..self.sent) {
+            let arrived = first.entry((note.beat.coordinator, note.from.id)).or_insert(note.arrived);
+            *arrived = note.arrived.min(*arrived);
+        }
+        for note in self.notes.range_mut(..self.sent) {
+            note.is_spare = first[&(note.beat.coordinator, note.from.id)] < note.arrived;
+        }
+        self.sent = 0;
+    }
+
     pub fn expire(&mut self, now: u64) {
         while let Some(note) = self.notes.pop_front_if(|note| self.bytes > MAX_BYTES || now >= note.noted_at + KEEP) {
             if let Some(id) = note.id() {
@@ -102,18 +115,25 @@ impl Executor {
         if self.is_serving() {
             self.with_machine(io, raft, |machine, cx| machine.heartbeat(cx, from, beat, cx.now));
         } else {
-            self.forwarded.add(Note { from, beat, noted_at: io.now, arrived: None, elsewhere: false });
+            self.forwarded.add(Note { from, beat, noted_at: io.now, arrived: None, elsewhere: false, is_spare: false });
             io.reply(from, raft.group, self.term_and_clock(io, raft), Response::Noted);
         }
     }
 
     /// From another replica.
     pub fn hear_forwarded(&mut self, now: u64, LeaseHeartbeat { from, beat, arrived }: LeaseHeartbeat) {
-        self.forwarded.add(Note { from, beat, noted_at: now, arrived: Some(arrived), elsewhere: true });
+        self.forwarded.add(Note {
+            from,
+            beat,
+            noted_at: now,
+            arrived: Some(arrived),
+            elsewhere: true,
+            is_spare: false,
+        });
     }
 
     pub fn forward_again(&mut self) {
-        self.forwarded.sent = 0;
+        self.forwarded.send_again();
     }
 
     /// Gives the heartbeats that it has not yet forwarded to the other replicas, or to its own machine.
@@ -122,7 +142,7 @@ impl Executor {
         if self.forwarded.sent == self.forwarded.notes.len() || now == 0 || self.is_starting() {
             return;
         }
-        let unsent = self.forwarded.notes.range_mut(self.forwarded.sent..).map(|note| {
+        let unsent = self.forwarded.notes.range_mut(self.forwarded.sent..).filter(|note| !note.is_spare).map(|note| {
             let arrived = *note.arrived.get_or_insert(now.saturating_sub((io.now - note.noted_at) / MS));
             (LeaseHeartbeat { from: note.from, beat: note.beat.clone(), arrived }, note.elsewhere)
         });
@@ -156,10 +176,24 @@ mod tests {
         for (connection, id, reading, noted_at) in read {
             let from = ReplyTo { caller: Caller { node: 1, connection }, id };
             let beat = Heartbeat { coordinator: connection, reading, numbers: vec![1], ..Heartbeat::default() };
-            notes.add(Note { from, beat, noted_at, arrived: None, elsewhere: false });
+            notes.add(Note { from, beat, noted_at, arrived: None, elsewhere: false, is_spare: false });
         }
         assert_eq!(Vec::from_iter(notes.notes.iter().map(|note| note.from.id)), [2, 2, 3, 4, 5]);
         assert_eq!(notes.bytes, notes.notes.iter().map(Note::size).sum());
+    }
+
+    #[test]
+    fn a_new_leader_gets_only_the_first_copy_of_each_heartbeat_to_arrive() {
+        let mut notes = Forwarded::default();
+        for (node, id, arrived) in [(1, 1, 12), (2, 1, 10), (3, 1, 11), (1, 2, 20), (2, 2, 21)] {
+            let from = ReplyTo { caller: Caller { node, connection: 1 }, id };
+            let beat = Heartbeat { coordinator: 1, numbers: vec![1], ..Heartbeat::default() };
+            notes.add(Note { from, beat, noted_at: 0, arrived: Some(arrived), elsewhere: true, is_spare: false });
+        }
+        notes.sent = 4;
+        notes.send_again();
+        let needed = notes.notes.iter().filter(|note| !note.is_spare);
+        assert_eq!(Vec::from_iter(needed.flat_map(|note| note.arrived)), [10, 20, 21], "the last was never sent");
     }
 
     #[test]
@@ -169,8 +203,8 @@ mod tests {
             [(vec![1, 2], vec![]), (vec![3], vec![]), (vec![], vec![(7, vec![4])]), (vec![], vec![(7, vec![5])])];
         for (id, (numbers, capped)) in [4, 3, 2, 1].into_iter().zip(parts.clone()).cycle().take(8) {
             let from = ReplyTo { caller: Caller { node: 1, connection: 1 }, id };
-            let beat = Heartbeat { coordinator: 1, reading: 7, numbers, capped, resumed: Vec::new() };
-            notes.add(Note { from, beat, noted_at: 0, arrived: Some(8), elsewhere: true });
+            let beat = Heartbeat { coordinator: 1, reading: 7, numbers, capped };
+            notes.add(Note { from, beat, noted_at: 0, arrived: Some(8), elsewhere: true, is_spare: false });
         }
         assert_eq!(Vec::from_iter(notes.notes.into_iter().map(|note| (note.beat.numbers, note.beat.capped))), parts);
     }

@@ -9,6 +9,8 @@
 mod answers;
 mod clock;
 mod forwarded;
+mod front;
+mod queue;
 mod serve;
 mod state;
 
@@ -29,7 +31,7 @@ use leasehold_proto::*;
 use serve::Leader;
 
 /// A replica applies about this much in a round, so that replaying a long log holds nothing else up.
-const APPLY_BYTES: usize = 256 << 10;
+const APPLY_BYTES: usize = 64 << 10;
 
 /// For a follower that is catching up, a leader keeps this many times the usual log, and as much as its snapshot.
 const CATCH_UP_FACTOR: u64 = 32;
@@ -46,6 +48,7 @@ pub(super) struct Executor {
     retired: Vec<(u64, StoreId)>,
     clock: LeaseClock,
     forwarded: Forwarded,
+    pub front: front::Front,
     /// Present while Raft leads.
     leader: Option<Leader>,
 }
@@ -57,8 +60,9 @@ impl Executor {
             reopen_at: 0,
             replay: Reader::default(),
             retired: Vec::new(),
-            clock: LeaseClock::default(),
+            clock: LeaseClock::resume(io.disk.lease_clock((io.map.cluster, io.id), raft.group)),
             forwarded: Forwarded::default(),
+            front: Default::default(),
             leader: None,
         };
         exec.open_store(io, raft);
@@ -99,6 +103,12 @@ impl Executor {
     /// A first reading must be `fresh`. The clock would otherwise lose all the time that it lay in a socket.
     pub fn hear_clock(&mut self, micros: u64, reading: Reading, fresh: bool) {
         self.clock.hear(micros, reading, fresh && !self.is_serving());
+    }
+
+    pub fn save_clock(&mut self, io: &Io, group: GroupId) {
+        if let Some(setting) = self.clock.unsaved() {
+            io.disk.set_lease_clock((io.map.cluster, io.id), group, setting);
+        }
     }
 
     pub fn postpone_reopening(&mut self, now: u64) {

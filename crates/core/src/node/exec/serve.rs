@@ -3,8 +3,12 @@
 //! Invariant: a machine leads only on the state that the whole log so far produces.
 //!
 //! So a new leader first commits and applies an entry of its own term. Work that comes meanwhile waits.
+//!
+//! Once its reactor falls behind, new transactions and reads wait too, and all else passes them. So the queue of an
+//! overload delays no commit, no renewal and no handoff. A new leader's backlog is put in the same order.
 
 use super::answers::Answers;
+use super::queue::Queue;
 use super::{Executor, State};
 use crate::machine::{Batch, Caller, Context, Machine, Output, ReplyTo, Route};
 use crate::meta::Meta;
@@ -12,25 +16,23 @@ use crate::node::Event;
 use crate::node::io::{Helpers, Io};
 use crate::node::oracle_client::{Asker, Waiter};
 use crate::node::raft::Consensus;
-use crate::node::transport::encoded_size;
 use crate::node::transport::message::{Leadership, Work};
 use crate::rows::StoreError;
 use crate::timing::MS;
-use leasehold_proto::shed::Shed;
+use leasehold_proto::shed::{Priority, Shed};
 use leasehold_proto::*;
-use std::collections::VecDeque;
 
-/// New work is refused while more than this waits for the log or the store.
+/// A share of new work is refused while more than this waits for the log or the store.
 pub const OVERLOAD_BYTES: usize = 32 << 20;
 
-/// It is also refused while more answers than this wait to become certain.
+/// And while more answers than this wait to become certain.
 const OVERLOAD_ANSWERS: usize = 20_000;
 
-/// The work that may wait for a leader which is not serving.
-const MAX_QUEUED_BYTES: usize = 16 << 20;
-
-/// How much of it a new leader takes in one round. All at once could delay its heartbeats, and depose it.
+/// How much of each queue a leader takes in one round. All at once could delay its heartbeats, and depose it.
 const QUEUED_IN_ROUND: usize = 32;
+
+/// So many refusals cost as much as a call that is served.
+const REFUSALS_FOR_ONE: usize = 16;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -45,8 +47,9 @@ pub(super) struct Leader {
     /// The machine gets its tick after the round's input, so that no lease is judged while its renewal waits.
     tick_due: bool,
     answers: Answers,
-    queued: VecDeque<Work>,
-    queued_bytes: usize,
+    /// What came while it was not serving.
+    queued: Queue,
+    newcomers: Queue,
 }
 
 impl Leader {
@@ -59,8 +62,36 @@ fn is_heartbeat(work: &Work) -> bool {
     matches!(work, Work::Call(_, Request::Heartbeat(_)))
 }
 
-fn queued_size(work: &Work) -> usize {
-    size_of::<Work>() + encoded_size(work)
+/// Of a call that begins a transaction at its primary, or a read. A lock on another shard never waits, since its rollback
+/// would pass it.
+fn newcomers_priority(work: &Work) -> Option<Priority> {
+    match work {
+        Work::Call(_, Request::Lock(Lock { open: None, .. })) => None,
+        Work::Call(from, request) => Priority::of_call(from.id, request),
+        _ => None,
+    }
+}
+
+fn is_refused(shed: Shed, work: &Work) -> bool {
+    newcomers_priority(work).is_some_and(|priority| shed.refuses(priority))
+}
+
+/// Where work stands while there is a backlog.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    /// A lease or a handoff may wait for it.
+    Urgent,
+    Ordinary,
+    Newcomer,
+}
+
+fn rank(machine: &dyn Machine, work: &Work) -> Rank {
+    match work {
+        Work::Call(_, request) if is_heartbeat(work) || machine.is_part_of_handoff(request) => Rank::Urgent,
+        Work::Call(..) if newcomers_priority(work).is_some() => Rank::Newcomer,
+        Work::Call(..) => Rank::Ordinary,
+        _ => Rank::Urgent,
+    }
 }
 
 impl Executor {
@@ -92,11 +123,13 @@ impl Executor {
     }
 
     pub fn shed(&self, io: &Io, raft: &Consensus) -> Shed {
-        let past_a_bound = io.wal.unsynced_bytes() > 2 * OVERLOAD_BYTES
-            || raft.log().cached_bytes() > io.tuning.cached_bytes + OVERLOAD_BYTES
-            || self.state.as_ref().is_ok_and(|state| state.backlog() > OVERLOAD_BYTES)
-            || self.leader.as_ref().is_some_and(|leader| leader.answers.count() > OVERLOAD_ANSWERS);
-        if past_a_bound { Shed::ALL } else { io.shed }
+        let backlogs = [
+            (io.wal.unsynced_bytes(), 2 * OVERLOAD_BYTES),
+            (raft.log().cached_bytes().saturating_sub(io.tuning.cached_bytes), OVERLOAD_BYTES),
+            (self.state.as_ref().map_or(0, State::backlog), OVERLOAD_BYTES),
+            (self.leader.as_ref().map_or(0, |leader| leader.answers.count()), OVERLOAD_ANSWERS),
+        ];
+        if io.refusing { Shed::ALL } else { io.admission.shed(backlogs) }
     }
 
     /// Runs `act` if the replica is serving. After an error it gives up its store.
@@ -109,13 +142,16 @@ impl Executor {
         let (now, shed, next_index) = (self.clock.now(io.now), self.shed(io, raft), raft.log_end().index + 1);
         let (issued, risked) = (io.issued.timestamp(), raft.risked());
         let State { machine, store, .. } = self.serving()?;
-        let cx = Context { now, micros: io.now, next_index, rows: &**store, map: &io.map, shed, issued, risked };
+        let (micros, page_bytes) = (io.now, io.reservations.page_bytes());
+        let cx = Context { now, micros, next_index, rows: &**store, map: &io.map, shed, page_bytes, issued, risked };
         act(&mut **machine, &cx).map_err(|error| self.fail(io, raft, error)).ok()
     }
 
-    pub fn take_office(&mut self, first_entry: u64) {
+    pub fn take_office(&mut self, now: u64, first_entry: u64) {
+        self.front.take_office(now);
         let (phase, answers) = (Phase::Starting(first_entry), Answers::default());
-        self.leader = Some(Leader { phase, tick_due: false, answers, queued: VecDeque::new(), queued_bytes: 0 });
+        self.leader =
+            Some(Leader { phase, tick_due: false, answers, queued: Queue::default(), newcomers: Queue::default() });
     }
 
     /// Proposes what the machine has concluded, and keeps further work for the next leader.
@@ -129,32 +165,59 @@ impl Executor {
     /// Answers that are not certain are dropped, and their callers ask again.
     pub fn leave_office(&mut self, io: &mut Io, raft: &Consensus) {
         self.serving().into_iter().for_each(|state| state.machine.follow());
-        for work in self.leader.take().into_iter().flat_map(|leader| leader.queued) {
+        let Some(mut leader) = self.leader.take() else { return };
+        while let Some(work) = leader.queued.pop().or_else(|| leader.newcomers.pop()) {
             self.turn_away(io, raft, work);
         }
     }
 
     pub fn work(&mut self, io: &mut Io, raft: &mut Consensus, work: Work) {
-        let serving = self.is_serving();
+        let work = match work {
+            Work::Call(from, request) if self.leader.is_some() => {
+                let header = (raft.group, self.term_and_clock(io, raft));
+                let Some(request) = self.front.take(io, from, request, header) else { return };
+                Work::Call(from, request)
+            }
+            work => work,
+        };
+        let rank = self.is_serving().then(|| self.rank_now(io, raft, &work));
         let Some(leader) = &mut self.leader else { return self.turn_away(io, raft, work) };
-        if serving && (leader.queued.is_empty() || is_heartbeat(&work)) {
-            return self.take_up(io, raft, work);
+        match rank {
+            Some(Rank::Urgent) => self.take_up(io, raft, work),
+            Some(Rank::Ordinary) if leader.queued.is_empty() => self.take_up(io, raft, work),
+            Some(Rank::Newcomer) => {
+                leader.newcomers.push(io.now, work);
+                if leader.newcomers.is_full() {
+                    self.take_up_queued(io, raft, |leader| &mut leader.newcomers, 1);
+                }
+            }
+            _ if leader.queued.is_full() => self.turn_away(io, raft, work),
+            _ => {
+                leader.queued.push(io.now, work);
+                // One for one, so that a serving leader's queue only shrinks.
+                self.take_up_queued(io, raft, |leader| &mut leader.queued, 1);
+            }
         }
-        let bytes = leader.queued_bytes + queued_size(&work);
-        if bytes > MAX_QUEUED_BYTES {
-            return self.turn_away(io, raft, work);
-        }
-        leader.queued_bytes = bytes;
-        leader.queued.push_back(work);
-        // One for one, so that a serving leader's queue only shrinks.
-        self.take_up_queued(io, raft, 1);
     }
 
-    fn take_up_queued(&mut self, io: &mut Io, raft: &mut Consensus, most: usize) {
-        for _ in 0..most {
+    /// For a leader that serves. What is to be refused hears so at once.
+    fn rank_now(&self, io: &Io, raft: &Consensus, work: &Work) -> Rank {
+        let has_line = |leader: &Leader| !leader.queued.is_empty() || !leader.newcomers.is_empty();
+        match &self.state {
+            Ok(state) if io.admission.is_behind() || self.leader.as_ref().is_some_and(has_line) => {
+                if is_refused(self.shed(io, raft), work) { Rank::Urgent } else { rank(&*state.machine, work) }
+            }
+            _ => Rank::Urgent,
+        }
+    }
+
+    /// Serves so many, or their worth of refusals.
+    fn take_up_queued(&mut self, io: &mut Io, raft: &mut Consensus, queue: fn(&mut Leader) -> &mut Queue, most: usize) {
+        let (shed, mut cost) = (self.shed(io, raft), 0);
+        while cost < most * REFUSALS_FOR_ONE {
             let (true, Some(leader)) = (self.is_serving(), &mut self.leader) else { return };
-            let Some(work) = leader.queued.pop_front() else { return leader.queued_bytes = 0 };
-            leader.queued_bytes -= queued_size(&work);
+            let Some(work) = queue(leader).pop() else { return };
+            cost += if is_refused(shed, &work) { 1 } else { REFUSALS_FOR_ONE };
             self.take_up(io, raft, work);
         }
         io.wake_at(io.now, raft.group);
@@ -169,6 +232,7 @@ impl Executor {
             }
             Work::Message(_, message) => _ = self.with_machine(io, raft, |machine, cx| machine.message(cx, message)),
             Work::Moved(done) => _ = self.serving_meta().map(|meta| meta.moved(done)),
+            Work::DiskNearlyFull => _ = self.serving_meta().map(|meta| meta.disk_nearly_full(io.now)),
             Work::Timestamp { .. } if raft.group != META => {}
             Work::Timestamp { asker, id, witness } => {
                 let witnessed = witness.is_some_and(|witness| raft.is_majority_with(witness));
@@ -178,8 +242,9 @@ impl Executor {
         }
     }
 
-    fn turn_away(&self, io: &mut Io, raft: &Consensus, work: Work) {
+    fn turn_away(&mut self, io: &mut Io, raft: &Consensus, work: Work) {
         if let Work::Call(from, _) = work {
+            self.front.turned_away(from);
             let leader = raft.leader().filter(|&leader| leader != io.id);
             let response = Response::NotLeader { leader, epoch: io.map.epoch };
             io.reply(from, raft.group, self.term_and_clock(io, raft), response);
@@ -187,8 +252,10 @@ impl Executor {
     }
 
     pub fn disconnected(&mut self, io: &mut Io, raft: &mut Consensus, caller: Caller) {
+        self.front.disconnected(caller);
         if let Some(leader) = &mut self.leader {
-            leader.queued.retain(|work| !matches!(work, Work::Call(from, _) if from.caller == caller));
+            leader.queued.forget(caller);
+            leader.newcomers.forget(caller);
         }
         self.with_machine(io, raft, |machine, cx| machine.disconnected(cx, caller));
     }
@@ -200,7 +267,12 @@ impl Executor {
     /// A leader's part of a round, after its input.
     pub fn serve(&mut self, io: &mut Io, raft: &mut Consensus) {
         self.start_serving(io, raft);
-        self.take_up_queued(io, raft, QUEUED_IN_ROUND);
+        self.front.serve(io, raft);
+        self.take_up_queued(io, raft, |leader| &mut leader.queued, QUEUED_IN_ROUND);
+        if let Some(leader) = self.leader.as_ref().filter(|leader| leader.phase == Phase::Serving) {
+            io.admission.newcomers_waited(leader.newcomers.wait(io.now));
+        }
+        self.take_up_queued(io, raft, |leader| &mut leader.newcomers, QUEUED_IN_ROUND);
         if self.leader.as_mut().is_some_and(|leader| std::mem::take(&mut leader.tick_due)) {
             self.with_machine(io, raft, |machine, cx| machine.tick(cx));
         }
@@ -221,8 +293,7 @@ impl Executor {
             return io.wake_at(io.now + MS, raft.group);
         }
         leader.phase = Phase::Serving;
-        let (heartbeats, rest): (Vec<_>, _) = std::mem::take(&mut leader.queued).into_iter().partition(is_heartbeat);
-        leader.queued = rest.into();
+        let heartbeats = leader.queued.extract(is_heartbeat);
         let (group, term) = (raft.group, raft.term());
         self.clock.serve(io.now, term, state.machine.logged_clock());
         self.with_machine(io, raft, |machine, cx| {
@@ -234,6 +305,11 @@ impl Executor {
         raft.send_heartbeats();
         self.forward_heartbeats(io, raft);
         heartbeats.into_iter().for_each(|work| self.take_up(io, raft, work));
+        if let (Some(Leader { queued, newcomers, .. }), Ok(state)) = (&mut self.leader, &self.state)
+            && queued.len() > QUEUED_IN_ROUND
+        {
+            *newcomers = queued.sort_and_split(|work| rank(&*state.machine, work), Rank::Newcomer);
+        }
     }
 
     /// Proposes what the machine has concluded, or lets only its immediate answers go while the next entry is still
@@ -244,13 +320,13 @@ impl Executor {
             if cx.micros < next_batch_at { machine.flush_immediate(cx) } else { machine.flush(cx) }
         };
         let Some(batch) = self.with_machine(io, raft, flush) else { return false };
-        let Batch { entry, mut after_commit, immediate, oracle_ticket, more } = batch;
+        let Batch { entry, mut after_commit, immediate, oracle_ticket, more, more_now } = batch;
         self.deliver(io, raft, immediate);
         if let Some(ticket) = oracle_ticket {
             io.oracle.wait(Waiter::Shard { group: raft.group, term: raft.term(), ticket });
         }
         if more {
-            io.wake_at(io.now.max(next_batch_at), raft.group);
+            io.wake_at(if more_now { io.now } else { io.now.max(next_batch_at) }, raft.group);
         }
         let logged = entry.map(|data| raft.propose(data)).is_some();
         if let Some(meta) = self.serving_meta() {
@@ -267,12 +343,13 @@ impl Executor {
         !more
     }
 
-    fn deliver(&self, io: &mut Io, raft: &Consensus, outputs: Vec<Output>) {
+    fn deliver(&mut self, io: &mut Io, raft: &Consensus, outputs: Vec<Output>) {
         let (group, term_and_clock) = (raft.group, self.term_and_clock(io, raft));
         let sender = Leadership { group, term: raft.term(), leader: io.id };
         for output in outputs {
             match output {
-                Output::Reply(to, response) => io.reply(to, group, term_and_clock, response),
+                Output::Reply(to, response) => self.front.reply(io, to, (group, term_and_clock), response),
+                Output::Dropped(call) => self.front.turned_away(call),
                 Output::Notice(caller, notice) => io.notify(group, caller, notice),
                 Output::Group(to, Route::Leader, message) => {
                     io.unrouted.push((group, to, Work::Message(sender, message)))

@@ -1,11 +1,11 @@
-//! Entries that have left the cache: for a follower that was away, and for a replay.
+//! Old entries: for a follower that was away, and for a replay.
 //!
 //! Invariant: catching up costs a serving node's loop a small part of each round.
 //!
 //! The disk reads each batch on another thread, one ahead of its use. The log may change meanwhile, so a batch counts
 //! only if its terms are still the log's. A leader sends a follower as many entries as it logs anew, and more only
 //! under the throttle of the snapshots. So the follower gains at any load. One that is needed for a majority is not
-//! held back.
+//! held back, and neither are entries that are still cached. But a follower gets one message at a time.
 
 use super::Consensus;
 use super::log::{self, Log};
@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::sync::mpsc::{Receiver, TryRecvError};
 
 /// The old entries in one message, unless a single one is larger.
-const MESSAGE_BYTES: usize = 128 << 10;
+pub(super) const MESSAGE_BYTES: usize = 128 << 10;
 
 /// The messages of old entries that a follower may have unacknowledged.
 const MESSAGES_IN_FLIGHT: usize = 16;
@@ -80,6 +80,8 @@ pub(super) struct CatchUp {
     send_at: u64,
     /// How many entries it lacked after the last message.
     lacked: Option<u64>,
+    /// It has acknowledged nothing between two heartbeats. One more message shows whether the others were lost.
+    pub is_stuck: bool,
 }
 
 impl Consensus {
@@ -91,11 +93,15 @@ impl Consensus {
         let (to, group, last) = (self.followers[at].id, self.group, self.log_end().index);
         let Some(progress) = self.raft.prs().get(to) else { return Ok(()) };
         let (from, has_room) = (progress.next_idx, !progress.is_paused() && progress.ins.count() < MESSAGES_IN_FLIGHT);
+        let is_paused = progress.is_paused();
         let is_old = (self.log().base().index + 1..self.log().first_cached()).contains(&from);
         let throttled = is_old && !self.is_needed_for_majority(io, to);
         let follower = &mut self.followers[at];
         if !is_old || !follower.is_live(io.now) {
-            follower.catch_up = CatchUp::default();
+            let is_stuck = std::mem::take(&mut follower.catch_up).is_stuck;
+            if follower.is_live(io.now) && (has_room || is_stuck && !is_paused) {
+                self.send_cached_entries(io, to, from);
+            }
             return Ok(());
         }
         let catch_up = &mut follower.catch_up;
@@ -114,10 +120,22 @@ impl Consensus {
         let gained = catch_up.lacked.replace(lacks).map_or(count, |lacked| lacked.saturating_sub(lacks).min(count));
         catch_up.send_at = if throttled { io.throttle.charge(io.now, bytes * gained / count) } else { io.now };
         io.wake_at(catch_up.send_at, group);
+        self.send_entries(to, entries);
+        Ok(())
+    }
+
+    fn send_cached_entries(&mut self, io: &mut Io, to: NodeId, from: u64) {
+        let entries = Vec::from_iter(self.log().message_from(from).cloned());
+        if !entries.is_empty() {
+            self.send_entries(to, entries);
+            io.wake_at(io.now, self.group);
+        }
+    }
+
+    fn send_entries(&mut self, to: NodeId, entries: Vec<Entry>) {
         self.raft.mut_store().lent = entries;
         self.raft.send_append(to);
         self.raft.mut_store().lent = Vec::new();
-        Ok(())
     }
 
     /// Whether the group can commit nothing until this follower, or another that is far behind, has caught up.

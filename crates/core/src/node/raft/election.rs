@@ -29,6 +29,12 @@ const INVITED_DOUBLINGS: u32 = 2;
 /// A replica is unfit to lead for this long after a stall.
 const CONVALESCENCE: u64 = 2_000 * MS;
 
+/// What an election takes longer among nodes that are usually held up for so long. It has several rounds on each, and one
+/// that is given up too soon must begin again.
+pub(super) fn lost_to(hold_up: u64) -> u64 {
+    (6 * hold_up).min(2 * ELECTION_TIMEOUT)
+}
+
 /// A request for a vote.
 #[derive(Clone, Copy)]
 pub(super) struct Ballot {
@@ -155,9 +161,11 @@ impl Election {
         false
     }
 
-    /// An election has not had its chance while this replica's vote is on its way to the disk.
+    /// An election has not had its chance while this replica's vote is on its way to the disk, unless it is known to be lost.
     pub fn await_vote(&mut self, now: u64) {
-        self.campaign_at = self.campaign_at.max(now + self.patience());
+        if !self.invited {
+            self.campaign_at = self.campaign_at.max(now + self.patience());
+        }
     }
 
     pub fn stalled(&mut self, now: u64) {
@@ -181,9 +189,10 @@ impl Election {
         !std::mem::take(&mut self.invited)
     }
 
-    pub fn became_candidate(&mut self, now: u64, rng: &mut SmallRng) {
+    /// `hold_up` is its node's usual one.
+    pub fn became_candidate(&mut self, now: u64, hold_up: u64, rng: &mut SmallRng) {
         (self.attempts, self.voted_at) = (self.attempts + 1, now);
-        self.stand_after(now, self.patience() + rng.random_range(0..2 * RETRY));
+        self.stand_after(now, self.patience() + lost_to(hold_up) + rng.random_range(0..2 * RETRY));
     }
 
     /// Returns the old term and leader, if either has changed. No leader is zero.

@@ -107,9 +107,10 @@ impl Consensus {
             Body::HeartbeatAck(ack) => {
                 self.read_index.confirm(from, ack.round);
                 follower.last_ack = ack;
-                let prompt = io.transport.delay_of(io.now, from).is_near(io.transport.health.delay());
+                let prompt = !io.transport.delay_of(io.now, from).is_far_above(io.transport.health.delay());
                 follower.probation.observe(io.now, ack, prompt, committed, self.transfer.usual_lag());
                 let stuck = std::mem::replace(&mut follower.matched_at_heartbeat, matched) == matched;
+                follower.catch_up.is_stuck = stuck;
                 let progress = self.raft.mut_prs().get_mut(from).expect("it is a member");
                 if ack.lost {
                     progress.become_probe();
@@ -142,6 +143,7 @@ impl Consensus {
         if io.now >= io.waking_until && !self.has_majority(|follower| follower.is_live(io.now)) {
             return self.resign(io, "it hears no majority");
         }
+        self.tick_congestion(io);
         self.tick_transfer(io);
         if heartbeat && self.is_leader() {
             self.send_heartbeats();

@@ -41,6 +41,7 @@ pub struct Log {
     /// Ends at `last`.
     cache: VecDeque<Entry>,
     cached_bytes: usize,
+    pub(super) message_bytes: usize,
     pub(super) lent: Vec<Entry>,
     /// What Raft starts from.
     pub(super) initial: RaftState,
@@ -48,7 +49,15 @@ pub struct Log {
 
 impl Log {
     pub fn new(terms: Vec<LogEnd>, last: u64) -> Log {
-        Log { terms, last, cache: VecDeque::new(), cached_bytes: 0, lent: Vec::new(), initial: RaftState::default() }
+        Log {
+            terms,
+            last,
+            cache: VecDeque::new(),
+            cached_bytes: 0,
+            message_bytes: 0,
+            lent: Vec::new(),
+            initial: RaftState::default(),
+        }
     }
 
     pub fn terms(&self) -> &[LogEnd] {
@@ -71,6 +80,21 @@ impl Log {
 
     pub fn cached(&self, index: u64) -> Option<&Entry> {
         self.cache.get(index.checked_sub(self.first_cached())? as usize)
+    }
+
+    /// The cached entries from `low` on that fit in one message. There is one at least, if `low` is cached.
+    pub fn message_from(&self, low: u64) -> impl Iterator<Item = &Entry> {
+        let mut bytes = 0;
+        (low..).map_while(|index| self.cached(index)).take_while(move |entry| {
+            bytes += size(entry);
+            entry.index == low || bytes <= self.message_bytes
+        })
+    }
+
+    /// Whether one message takes a follower from `low` to the end. Raft would send any number in one round, so only
+    /// [`super::catch_up`] sends more.
+    pub fn is_near_end(&self, low: u64) -> bool {
+        low + self.message_from(low).count() as u64 > self.last
     }
 
     pub fn cached_bytes(&self) -> usize {
@@ -123,19 +147,16 @@ impl raft::Storage for Log {
         &self,
         low: u64,
         high: u64,
-        max_size: impl Into<Option<u64>>,
+        _: impl Into<Option<u64>>,
         _: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         if self.lent.first().is_some_and(|entry| entry.index == low) {
             return Ok(self.lent.iter().take((high - low) as usize).cloned().map(to_raft).collect());
         }
-        let skip = low.checked_sub(self.first_cached()).ok_or(StorageError::LogTemporarilyUnavailable)?;
-        let (limit, mut bytes) = (max_size.into().unwrap_or(u64::MAX), 0);
-        let fitting = self.cache.range(skip as usize..).take((high - low) as usize).take_while(|entry| {
-            bytes += size(entry) as u64;
-            entry.index == low || bytes <= limit
-        });
-        Ok(fitting.cloned().map(to_raft).collect())
+        if !self.is_near_end(low) {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        }
+        Ok(self.message_from(low).take((high - low) as usize).cloned().map(to_raft).collect())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
@@ -153,5 +174,22 @@ impl raft::Storage for Log {
     /// The replica streams snapshots itself.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use raft::Storage;
+
+    #[test]
+    fn raft_sends_by_itself_only_what_one_message_takes_to_the_end() {
+        let mut log = Log::new(vec![LogEnd::FOUNDING], LogEnd::FOUNDING.index);
+        log.message_bytes = 3 * ENTRY_OVERHEAD;
+        let entry = |index| Entry { index, term: 2, members: false, data: Default::default() };
+        log.append(&Vec::from_iter((LogEnd::FOUNDING.index + 1..=10).map(entry)));
+        let sent = |low| log.entries(low, 11, None, GetEntriesContext::empty(true)).map_or(0, |sent| sent.len());
+        assert_eq!([5, 7, 8, 10].map(sent), [0, 0, 3, 1]);
+        assert_eq!(Vec::from_iter(log.message_from(5).map(|entry| entry.index)), [5, 6, 7]);
     }
 }

@@ -47,6 +47,11 @@ impl Membership {
         if wal.is_synced(self.recorded_in) { self.current.index } else { 0 }
     }
 
+    /// Whether it is a member, or may become one by an entry in the log.
+    pub fn names(&self, id: NodeId) -> bool {
+        self.proposed.iter().chain([&self.current]).flat_map(Members::all).any(|member| member == id)
+    }
+
     pub fn is_being_removed(&self, id: NodeId) -> bool {
         self.proposed.last().is_some_and(|members| !members.voters.contains(&id))
     }
@@ -55,6 +60,11 @@ impl Membership {
 impl Consensus {
     pub fn members(&self) -> &Members {
         &self.members.current
+    }
+
+    /// Whether the group has chosen it under a later map than the node's. The group may count on it, whatever that one says.
+    pub fn is_member_after(&self, io: &Io) -> bool {
+        self.members().epoch > io.map.epoch && self.members.names(io.id)
     }
 
     /// Whether the leader and this follower are a majority, with no change of members under way.
@@ -81,6 +91,7 @@ impl Consensus {
             io.tell(self.group, format!("the voters are {:?} and the learners {:?}", new.voters, new.learners));
             (self.members.current, self.stable.changed) = (new, true);
             self.members.recorded_in = io.wal.next_write();
+            self.incarnations.retain(|id| self.members.names(id) || io.map.replicas(self.group).contains(&id));
             self.track_members(io);
         }
     }
@@ -90,9 +101,8 @@ impl Consensus {
     fn current_move(&self, io: &Io) -> Option<Move> {
         let under_way = *io.map.moves.iter().find(|under_way| under_way.group == self.group)?;
         let (Move { from, to, .. }, members) = (under_way, self.members());
-        let alive = to == io.id || self.followers.iter().any(|it| it.id == to && it.is_live(io.now));
-        let stands = from == to && alive && members.voters.contains(&to);
-        let out = io.map.replicas(self.group).iter().find(|&&id| stands && members.all().all(|it| it != id));
+        let stands = from == to && self.is_alive(io, to) && members.voters.contains(&to);
+        let out = io.map.replicas(self.group).iter().find(|&&id| stands && !members.voters.contains(&id));
         Some(out.map_or(under_way, |&from| Move { from, ..under_way }))
     }
 
@@ -101,10 +111,15 @@ impl Consensus {
         self.current_move(io).is_some_and(|Move { from, to, .. }| from == io.id && self.members().voters.contains(&to))
     }
 
-    /// A replica that the map lists, and that should become a voter. A move that is called off only takes its newcomer
-    /// out again.
+    fn is_alive(&self, io: &Io, member: NodeId) -> bool {
+        member == io.id || self.followers.iter().any(|it| it.id == member && it.is_live(io.now))
+    }
+
+    /// A replica that the map lists, and that should become a voter. If a move is called off, the old replica comes back
+    /// before the newcomer leaves, unless it does not answer either: the move must end so that another can begin.
     fn missing_voter(&self, io: &Io, under_way: Option<Move>) -> Option<NodeId> {
-        let wanted = |id: &NodeId| under_way.is_none_or(|Move { from, to, .. }| from != to && from != *id);
+        let is_dead = |id| self.members().learners.contains(&id) && !self.is_alive(io, id);
+        let wanted = |&id: &NodeId| under_way.is_none_or(|it| it.from != id && !(it.from == it.to && is_dead(id)));
         io.map.replicas(self.group).iter().copied().filter(wanted).find(|id| !self.members().voters.contains(id))
     }
 
@@ -142,7 +157,7 @@ impl Consensus {
             (None, Some(done))
                 if live().all(informed)
                     && self.members.durable_index(&io.wal) == old.index
-                    && self.has_majority(|follower| io.transport.delay_of(io.now, follower.id).is_finite()) =>
+                    && self.has_majority(|follower| io.transport.is_steady(io.now, follower.id)) =>
             {
                 return io.unrouted.push((self.group, META, Work::Moved(done)));
             }

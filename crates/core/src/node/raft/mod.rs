@@ -11,8 +11,10 @@
 //! [`Consensus`] does it, and tells the rest of the replica by an [`Action`].
 
 mod catch_up;
+mod congestion;
 mod election;
 mod followers;
+mod incarnation;
 mod log;
 mod members;
 mod read_index;
@@ -23,14 +25,17 @@ mod stable;
 mod transfer;
 
 pub(super) use catch_up::Reader;
+pub(super) use incarnation::Known;
 pub(super) use log::{Log, size};
 
 use super::disk::{Change, Entry, StoreId};
 use super::io::Io;
-use super::record::{self, LogEnd, Members, ReplicaRecord};
+use super::record::{LogEnd, Members, ReplicaRecord};
 use super::transport::message::Body;
+use congestion::Complaints;
 use election::Election;
 use followers::Follower;
+use incarnation::Incarnations;
 use leasehold_proto::{GroupId, NodeId, Role};
 use members::Membership;
 use raft::eraftpb::{ConfState, HardState, Message, MessageType};
@@ -91,37 +96,46 @@ pub(super) struct Consensus {
     members: Membership,
     election: Election,
     transfer: Transfer,
+    complaints: Complaints,
     read_index: ReadIndex,
     recovery: Recovery,
+    incarnations: Incarnations,
     /// The other members, while it leads.
     followers: Vec<Follower>,
     /// How much log every member is known to have.
     everyone: u64,
     /// Its leader's log begins after this entry.
     leaders_base: u64,
+    /// The term and the leader that last resigned. Its work may still be on its way, and must put off no election.
+    resigned: (u64, NodeId),
 }
 
 impl Consensus {
     pub fn new(io: &mut Io, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) -> Consensus {
-        let ReplicaRecord { term, vote, recovery, risked, generation, terms, members, proposed } = record;
+        let ReplicaRecord { term, vote, recovery, risked, generation, terms, members, proposed, incarnations } = record;
         let base = terms[0].index;
         let log = Log::new(terms, last_index.map_or(base, |last| last.max(base)));
-        Consensus {
+        let mut consensus = Consensus {
             group,
             execution: Execution::default(),
             actions: VecDeque::new(),
             outbox: Vec::new(),
-            raft: start_raft(io.id, log, (term, vote), &members),
+            raft: start_raft(io, log, (term, vote), &members),
             stable: Stable::new((term, vote), generation),
             members: Membership { current: members, proposed, recorded_in: 0 },
             election: Election::default(),
             transfer: Transfer::default(),
+            complaints: Complaints::default(),
             read_index: ReadIndex::default(),
             recovery: Recovery::new(recovery, risked, &mut io.rng),
+            incarnations: Incarnations::new(io.id, incarnations),
             followers: Vec::new(),
             everyone: 0,
             leaders_base: 0,
-        }
+            resigned: (0, 0),
+        };
+        consensus.begin_incarnation(io);
+        consensus
     }
 
     pub fn term(&self) -> u64 {
@@ -260,8 +274,9 @@ impl Consensus {
                 terms: self.log().terms().to_vec(),
                 members: self.members.current.clone(),
                 proposed: self.members.proposed.clone(),
+                incarnations: self.incarnations.record(),
             };
-            self.stable.recorded(io.wal.add(Change::Replica(self.group, record::encode(&record).into())), (term, vote));
+            self.stable.recorded(io.wal.add(Change::Replica(self.group, record.encode())), (term, vote));
         }
         self.stable.last_write()
     }
@@ -325,7 +340,7 @@ impl Consensus {
             self.trim(io, at);
         } else {
             io.wal.add(Change::Remove(self.group));
-            let new = start_raft(io.id, Log::new(vec![at], at.index), (self.raft.term, self.raft.vote), &members);
+            let new = start_raft(io, Log::new(vec![at], at.index), (self.raft.term, self.raft.vote), &members);
             let old = std::mem::replace(&mut self.raft, new);
             self.raft.become_follower(old.term, old.leader_id);
             self.raft.msgs = old.msgs;
@@ -336,15 +351,16 @@ impl Consensus {
     }
 }
 
-fn start_raft(id: NodeId, mut log: Log, (term, vote): (u64, NodeId), members: &Members) -> Raft<Log> {
+fn start_raft(io: &Io, mut log: Log, (term, vote): (u64, NodeId), members: &Members) -> Raft<Log> {
     let hard_state = HardState { term, vote, commit: log.base().index.max(members.index), ..Default::default() };
     log.initial = RaftState::new(hard_state, ConfState::from((members.voters.clone(), members.learners.clone())));
+    log.message_bytes = catch_up::MESSAGE_BYTES.min(io.tuning.cached_bytes / 4);
     let config = raft::Config {
         max_size_per_msg: APPEND_BYTES,
         max_inflight_msgs: APPENDS_IN_FLIGHT,
         pre_vote: true,
         skip_bcast_commit: true,
-        ..raft::Config::new(id)
+        ..raft::Config::new(io.id)
     };
     Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!())).expect("the members were checked")
 }

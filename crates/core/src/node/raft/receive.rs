@@ -21,6 +21,7 @@ impl Consensus {
         match body {
             Body::AskReport { nonce } => self.report(io, from, nonce),
             Body::Report { nonce, report } => self.hear_report(io, from, nonce, *report),
+            Body::Superseded => {}
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, Ballot { from, term, pre, log }),
             Body::Vote { pre, granted } => {
@@ -31,7 +32,7 @@ impl Consensus {
             Body::Append { .. } | Body::Heartbeat(_) | Body::ReadIndex { .. } | Body::Chunk { .. } => {
                 if term < self.term() {
                     self.send(from, Body::Stale);
-                } else if self.follow(io, from, term, in_doubt) {
+                } else if self.resigned != (term, from) && self.follow(io, from, term, in_doubt) {
                     return self.hear_leader(io, from, body);
                 }
             }
@@ -39,7 +40,10 @@ impl Consensus {
             _ if term < self.term() => {}
             Body::TimeoutNow | Body::Resigned if self.leader() != Some(from) => {}
             Body::TimeoutNow => self.election.invite(io.now, self.may_lead(io)),
-            Body::Resigned => self.leader_gone(io),
+            Body::Resigned => {
+                self.resigned = (term, from);
+                self.leader_gone(io);
+            }
             body => return self.hear_follower(io, from, body),
         }
         None

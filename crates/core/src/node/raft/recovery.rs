@@ -8,10 +8,12 @@
 //! in a term above them all, and votes only for a log as new as the best. Its record says "unproven"
 //! until its own log is that new, so a restart in between makes it ask again.
 //!
-//! If two disks are known to be bad, a commit may have been on those alone, and the replica waits.
+//! If one disk is known to be bad and a second lacks proof, a commit may have been on those alone. Both replicas wait.
 
+use super::incarnation::{Known, News};
 use super::members::Membership;
 use super::{Consensus, Outgoing};
+use crate::node::Event;
 use crate::node::io::Io;
 use crate::node::record::{LogEnd, Members, RecoveryState};
 use crate::node::transport::message::{Body, MAX_NUMBER, Report};
@@ -132,17 +134,18 @@ impl Recovery {
             voters.extend(own.listed);
         }
         // Any change that made it a voter would be in the log of one of a majority.
-        let sound = |id: &&NodeId| reports.get(id).is_some_and(|report| !report.bad);
+        let sound = |id: &&NodeId| reports.get(id).is_some_and(|report| report.disk != RecoveryState::Bad);
         if !voters.contains(&own.id) && newest.voters.iter().filter(sound).count() >= newest.majority() {
             return Ok(false);
         }
-        let is_bad = self.state == RecoveryState::Bad;
-        let bad = |id: &NodeId| reports.get(id).map_or(*id == own.id && is_bad, |report| report.bad);
-        let bad: Vec<NodeId> = voters.iter().copied().filter(bad).collect();
+        let disk = |id: NodeId| if id == own.id { Some(self.state) } else { Some(reports.get(&id)?.disk) };
+        let doubted: Vec<NodeId> =
+            voters.iter().copied().filter(|&id| disk(id) > Some(RecoveryState::Proven)).collect();
+        let one_is_bad = doubted.iter().any(|&id| disk(id) == Some(RecoveryState::Bad));
         let silent: Vec<NodeId> =
             voters.iter().copied().filter(|id| *id != own.id && !reports.contains_key(id)).collect();
-        if is_bad && bad.len() >= voters.len().min(2) {
-            Err(Lack::GoodDisks(bad))
+        if one_is_bad && doubted.len() >= voters.len().min(2) {
+            Err(Lack::GoodDisks(doubted))
         } else if !silent.is_empty() {
             Err(Lack::Answers(silent))
         } else {
@@ -153,7 +156,9 @@ impl Recovery {
     /// Returns the term to rejoin in, once.
     fn try_to_rejoin(&mut self, now: u64, own: &Own) -> Option<u64> {
         let weighed = self.weigh(own);
-        if weighed.is_err() && self.give_up_at.is_none_or(|at| now < at) {
+        // With several disks lost, the members that it has heard of may be old. Any listed replica may have the best log.
+        let all_heard = own.listed.iter().all(|id| *id == own.id || self.reports.contains_key(id));
+        if self.give_up_at.map_or(weighed.is_err(), |at| now < at && (weighed.is_err() || !all_heard)) {
             return None;
         }
         let term = self.highest_term(own.term) + u64::from(!matches!(weighed, Ok(false)));
@@ -188,9 +193,15 @@ impl Recovery {
         match (self.floor, self.weigh(own)) {
             (Some(floor), _) => format!("{disk}; it is catching up to entry {}", floor.index),
             (_, Ok(_)) => format!("{disk}; it is rejoining"),
+            (_, Err(Lack::Answers(nodes))) if nodes.iter().any(|id| !own.listed.contains(id)) => {
+                format!("{disk}; it needs {}, whose replica has moved away, so it waits for an operator", names(nodes))
+            }
             (_, Err(Lack::Answers(nodes))) => format!("{disk}; it waits to hear from {}", names(nodes)),
             (_, Err(Lack::GoodDisks(nodes))) => {
-                format!("commits may have been lost with the data of {}; it waits for an operator", names(nodes))
+                format!(
+                    "{disk}; commits may have been lost with the data of {}, so it waits for an operator",
+                    names(nodes)
+                )
             }
         }
     }
@@ -202,9 +213,52 @@ impl Consensus {
         self.recovery.floor.is_some()
     }
 
-    /// Its term, if it cannot have forgotten a vote in a later one.
+    /// Its term, if it cannot have forgotten a vote in a later one. Who asks for that is no peer, and cannot fence it.
     pub fn proven_term(&self) -> Option<u64> {
-        self.recovery.is_proven().then_some(self.term())
+        (self.recovery.is_proven() && self.incarnations.is_accepted()).then_some(self.term())
+    }
+
+    pub(super) fn begin_incarnation(&mut self, io: &mut Io) {
+        self.incarnations.begin(self.recovery.state, io.map.epoch, &io.wal, &mut io.rng);
+        self.stable.changed = true;
+        self.persist(io);
+    }
+
+    pub fn incarnations_for(&self, io: &Io, to: NodeId) -> Known {
+        self.incarnations.gossip(&io.wal, |id| id == to || self.members.names(id))
+    }
+
+    /// Returns whether to act on the message.
+    pub fn hear_incarnations(&mut self, io: &mut Io, from: NodeId, gossip: &Known, body: &Body) -> bool {
+        let News { restarted, superseded, fenced } = self.incarnations.hear(&io.wal, from, gossip);
+        // What they said before may have come from a disk that was superseded even then.
+        for id in restarted {
+            self.stable.changed = true;
+            self.recovery.reports.remove(&id);
+            if self.leader().is_none() && self.raft.prs().votes().contains_key(&id) {
+                self.become_follower(io, self.term(), 0);
+            }
+        }
+        if superseded {
+            self.start_over(io);
+        }
+        if fenced && *body != Body::Superseded {
+            self.send(from, Body::Superseded);
+        }
+        !fenced
+    }
+
+    /// It has run from another disk. Nothing that it has yet to send may pass for the new incarnation's.
+    fn start_over(&mut self, io: &mut Io) {
+        if self.recovery.state != RecoveryState::Bad {
+            io.outputs.events.push(Event::Superseded { group: self.group });
+        }
+        self.recovery = Recovery::new(RecoveryState::Bad, self.recovery.risked, &mut io.rng);
+        self.become_follower(io, self.term(), 0);
+        self.raft.msgs.clear();
+        self.outbox.clear();
+        self.stable.drop_held();
+        self.begin_incarnation(io);
     }
 
     /// An operator has accepted that commits from before this term may be lost. Usually zero.
@@ -215,9 +269,13 @@ impl Consensus {
     /// Reports only what is durable, since the asker will wait for a log that new.
     pub(super) fn report(&mut self, io: &mut Io, to: NodeId, nonce: u64) {
         let (write, term) = (self.persist(io), self.term());
-        let Membership { current: members, proposed, .. } = self.members.clone();
-        let report =
-            Report { term, log: self.log_end(), bad: self.recovery.state == RecoveryState::Bad, members, proposed };
+        let (Membership { current: mut members, proposed, .. }, mut disk) = (self.members.clone(), self.recovery.state);
+        if self.recovery.give_up_at.is_some() && self.takes_part() {
+            // One operator's word is enough for the whole group. The asker must still hear all whom this replica knows of.
+            let own = Own { id: io.id, term, members: &self.members, listed: &[] };
+            (members, disk) = (self.recovery.newest_members(&own).clone(), RecoveryState::Proven);
+        }
+        let report = Report { term, log: self.log_end(), disk, members, proposed };
         let body = Body::Report { nonce, report: Box::new(report) };
         self.outbox.extend(self.stable.hold(&io.wal, write, Outgoing { to, term, body }));
     }
@@ -230,7 +288,8 @@ impl Consensus {
 
     /// It goes on asking until there is a leader, since the best log that it heard of may be lost meanwhile.
     pub(super) fn tick_recovery(&mut self, io: &mut Io) {
-        if self.recovery.is_proven() || self.leader().is_some() {
+        // A report must show that its sender has recorded this incarnation.
+        if self.recovery.is_proven() || self.leader().is_some() || !self.incarnations.is_durable(&io.wal) {
             return;
         }
         self.try_to_rejoin(io);
@@ -267,5 +326,38 @@ impl Consensus {
         let own = Own { id: io.id, term: self.raft.term, members: &self.members, listed: io.map.replicas(self.group) };
         let over = self.recovery.is_proven() && io.wal.is_synced(self.recovery.recorded_in);
         (!over).then(|| self.recovery.describe(&own))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::SeedableRng;
+
+    #[test]
+    fn an_accepted_risk_gives_up_no_replica_that_answers_in_time() {
+        let members =
+            |index, voters: &[NodeId]| Members { index, term: 1, voters: voters.into(), ..Members::default() };
+        let report = |index, members| Report {
+            term: 1,
+            log: LogEnd { term: 1, index },
+            disk: RecoveryState::Proven,
+            members,
+            proposed: Vec::new(),
+        };
+        let none = Membership { current: Members::default(), proposed: Vec::new(), recorded_in: 0 };
+        let own = Own { id: 1, term: 0, members: &none, listed: &[1, 2, 4, 3] };
+        let rng = &mut SmallRng::seed_from_u64(1);
+        let mut recovery = Recovery::new(RecoveryState::Bad, 0, rng);
+        recovery.accept_risk(0, 0, rng);
+
+        // These two have missed that node 4 became a voter.
+        for from in [2, 3] {
+            recovery.hear(from, recovery.nonce, report(10, members(1, &[1, 2, 3])));
+        }
+        assert_eq!(recovery.try_to_rejoin(MS, &own), None);
+        recovery.hear(4, recovery.nonce, report(30, members(20, &[1, 2, 4])));
+        assert_eq!(recovery.try_to_rejoin(2 * MS, &own), Some(2));
+        assert!(!recovery.allows(LogEnd { term: 1, index: 10 }));
     }
 }

@@ -1,6 +1,6 @@
 //! Changes of role. [`Election`](super::Election) and [`Transfer`](super::Transfer) say when, and this carries them out.
 
-use super::election::{Ballot, Turn, Voter};
+use super::election::{Ballot, Turn, Voter, lost_to};
 use super::followers::Follower;
 use super::read_index::ReadIndex;
 use super::transfer::Reason;
@@ -10,6 +10,7 @@ use crate::node::io::Io;
 use crate::node::record::LogEnd;
 use crate::node::transport::message::Body;
 use crate::timing::{ELECTION_TIMEOUT, MS, STALL};
+use leasehold_proto::shed::Shed;
 use leasehold_proto::{NodeId, Notice};
 use raft::eraftpb::{Message, MessageType};
 use raft::{CAMPAIGN_ELECTION, CAMPAIGN_PRE_ELECTION, StateRole};
@@ -66,6 +67,13 @@ impl Consensus {
         }
         let kind = if pre { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
         self.step(io, kind, Message { from, term, index: log.index, log_term: log.term, ..Default::default() });
+        // It has more of a congested leader's log than the one that stands for that reason. Or both stand with as much, and
+        // that leader's vote would come too late to decide.
+        let is_tied = log == self.log_end() && self.raft.state == StateRole::Candidate;
+        let is_ahead = log < self.log_end() || is_tied && io.id < from;
+        if !pre && is_ahead && term == self.term() && self.complaints.are_recent(io.now) && self.is_fit(io) {
+            return self.election.invite(io.now, true);
+        }
         let withdraws = self.election.answered(io.now, ballot, &self.voter(), self.forbearance(io));
         if withdraws && self.raft.state == StateRole::PreCandidate {
             self.become_follower(io, self.term(), 0);
@@ -114,12 +122,23 @@ impl Consensus {
         }
     }
 
+    /// Whether its node or zone leads more than its share.
+    pub fn set_crowded(&mut self, crowded: bool) {
+        self.transfer.crowded = crowded;
+    }
+
     pub(super) fn tick_transfer(&mut self, io: &mut Io) {
         if self.transfer.tick(io.now, self.log_end().index, self.committed()) {
             self.resign(io, "its transferee did not take over");
         } else if let Some((to, why)) = self.wanted_transfer(io) {
             io.next_transfer_at = io.now + TRANSFER_GAP;
             self.transfer.begin(io.now, to, why);
+            // A follower's disk has a leader's work, so only that shows whether it has got better.
+            if why == Reason::Slow
+                && io.transport.health.delay_without_disk().is_far_above(io.transport.delay_of(io.now, to))
+            {
+                self.transfer.rest(io.now);
+            }
             self.actions.push_back(Action::BeganTransfer);
         }
     }
@@ -129,20 +148,28 @@ impl Consensus {
         let least = self.transferees(io).map(delay).min()?;
         let prompt = || self.transferees(io).filter(move |follower| !delay(follower).is_far_above(least));
         let best = prompt().find(|follower| !follower.last_ack.resting).or_else(|| prompt().next())?;
-        let tried = io.now >= io.next_transfer_at && best.probation.is_over(io.now);
-        let preferred = io.map.replicas(self.group).first() == Some(&best.id);
+        let tried = |follower: &&Follower| io.now >= io.next_transfer_at && follower.probation.is_over(io.now);
+        // Large calls and answers keep a short queue on its link, which would follow the group.
+        let health = &io.transport.health;
+        let own = if io.reservations.is_in_use(io.now) { health.delay_without_network() } else { health.delay() };
+        let slow = own.is_far_above(delay(best));
+        // Otherwise machines that are all slow under its load would pass it round for ever.
+        let all_have_failed = best.last_ack.resting && self.transfer.is_resting(io.now);
+        // A doubtful machine is better than refusing work.
+        let welcome = |follower: &Follower| !follower.last_ack.resting || io.admission.shed([]) > Shed::NONE;
+        let preferred = prompt().find(|it| io.map.replicas(self.group).first() == Some(&it.id) && welcome(it));
         let reasons = [
-            (Reason::Shutdown, io.leaving),
-            (Reason::Damaged, self.execution.applied.is_none()),
-            (Reason::Stalled, self.is_stalled(io)),
-            (Reason::Slow, tried && io.transport.health.delay().is_far_above(delay(best))),
-            (Reason::Preferred, tried && preferred),
-            (Reason::Moving, self.is_due_to_leave(io)),
+            (Reason::Shutdown, io.leaving.then_some(best)),
+            (Reason::Damaged, self.execution.applied.is_none().then_some(best)),
+            (Reason::Stalled, self.is_stalled(io).then_some(best)),
+            (Reason::Slow, (tried(&best) && slow && !all_have_failed).then_some(best)),
+            (Reason::Uneven, preferred.filter(tried).filter(|_| self.transfer.crowded)),
+            (Reason::Moving, self.is_due_to_leave(io).then_some(best)),
         ];
         // A new leader would have to send a snapshot from its beginning.
         let allowed =
             |why: Reason| self.transfer.allows(io.now, why) && (why.is_urgent() || !self.execution.sending_snapshot);
-        reasons.into_iter().find(|&(why, holds)| holds && allowed(why)).map(|(why, _)| (best.id, why))
+        reasons.into_iter().filter(|&(why, _)| allowed(why)).find_map(|(why, to)| Some((to?.id, why)))
     }
 
     /// The voters that could take over, the map's favourite first.
@@ -175,13 +202,21 @@ impl Consensus {
 
     fn note_role_because(&mut self, io: &mut Io, why: Option<&'static str>) {
         let (group, term, leader) = (self.group, self.term(), self.raft.leader_id);
+        let seen = self.election.seen();
         let Some((old_term, old_leader)) = self.election.observe(term, leader) else { return };
         if old_leader == io.id {
-            let why = why.or(self.transfer.end()).unwrap_or("a later term has begun");
+            let congested = self.complaints.withdraw().then(|| {
+                self.transfer.yield_to_congestion(io.now);
+                "its link is congested"
+            });
+            let why = why.or(self.transfer.end(io.now)).or(congested).unwrap_or("a later term has begun");
             io.outputs.events.push(Event::SteppedDown { group, term: old_term, why });
             self.election.stand_after(io.now, self.forbearance(io));
             (self.followers, self.read_index) = (Vec::new(), ReadIndex::default());
             self.actions.push_back(Action::LeftOffice);
+        }
+        if leader != 0 && self.election.seen() != seen {
+            self.complaints.new_leader(io.now);
         }
         if self.is_leader() {
             // Raft would otherwise send every commit index in a message of its own.
@@ -190,7 +225,7 @@ impl Consensus {
             self.send_heartbeats();
             self.actions.push_back(Action::TookOffice(self.log_end().index));
         } else if self.raft.state == StateRole::Candidate {
-            self.election.became_candidate(io.now, &mut io.rng);
+            self.election.became_candidate(io.now, io.transport.health.hold_up(), &mut io.rng);
         }
         if leader != 0 {
             self.actions.push_back(Action::NewLeader);
@@ -211,7 +246,8 @@ impl Consensus {
 
     /// How long it gives somebody else to win this term.
     fn forbearance(&self, io: &Io) -> u64 {
-        self.transfer.recall_after(self.term()).unwrap_or_else(|| self.turn(io).timeout())
+        let usual = self.transfer.recall_after(self.term()).unwrap_or_else(|| self.turn(io).timeout());
+        usual + lost_to(io.transport.health.hold_up())
     }
 
     fn store_delay(&self, io: &Io) -> u64 {
@@ -234,7 +270,8 @@ impl Consensus {
     }
 
     pub(super) fn may_lead(&self, io: &Io) -> bool {
-        let needed = self.execution.applied.is_some() || self.election.silence(io.now) >= LAST_RESORT;
+        let is_able = self.execution.applied.is_some() && !self.transfer.has_just_yielded(io.now);
+        let needed = is_able || self.election.silence(io.now) >= LAST_RESORT;
         self.recovery.is_proven() && needed && !io.leaving && self.members().voters.contains(&io.id)
     }
 }

@@ -63,6 +63,10 @@ impl Stable {
         self.changed = true;
     }
 
+    pub fn drop_held(&mut self) {
+        self.held.clear();
+    }
+
     pub fn next_synced(&mut self, wal: &Wal) -> Option<LogEnd> {
         Some(self.unsynced.pop_front_if(|(write, _)| wal.is_synced(*write))?.1)
     }

@@ -5,8 +5,9 @@
 //! The leader stops taking work, lets the answers on their way go out, and asks the transferee to stand. That may lag,
 //! have stalled unnoticed or be unable to win, and nobody serves meanwhile. So it gets little time.
 //!
-//! A transfer for the sake of balance can wait. It goes only to a replica that has kept up for a while, measured in time,
-//! since a few entries can hold seconds of work. A group tries less often after each that did not last.
+//! A leader that works stays, unless its node leads more than its share. A transfer for that can wait. It goes only to a
+//! replica that has kept up for a while, measured in time, since a few entries can hold seconds of work. A sick machine
+//! looks well once it is idle, so a replica that could not keep the group *rests*, and does not get it back.
 
 use crate::node::transport::message::HeartbeatAck;
 use crate::timing::{ELECTION_TIMEOUT, MS};
@@ -21,12 +22,8 @@ const KEEPING_UP: u64 = 100 * MS;
 /// The least time between two of a group's transfers that can wait.
 const INTERVAL: u64 = 5_000 * MS;
 
-/// For a preferred replica that doubles, this often at most, whenever the lead comes back within it.
-const MAX_DOUBLINGS: u32 = 3;
-
-/// A replica that is too slow to lead again within this time rests before it asks for the group back: for two
-/// [`INTERVAL`]s, and twice as long at each further relapse.
-const RELAPSE: u64 = 60_000 * MS;
+/// How long a replica that could not keep its group goes without it.
+const REST: u64 = 300_000 * MS;
 
 /// How long the leader waits for answers that are on their way.
 const DRAIN: u64 = ELECTION_TIMEOUT / 3;
@@ -46,7 +43,7 @@ pub(super) enum Reason {
     Damaged,
     Stalled,
     Slow,
-    Preferred,
+    Uneven,
     Moving,
 }
 
@@ -61,7 +58,7 @@ impl Reason {
             Reason::Damaged => "its store is damaged",
             Reason::Stalled => "its disk has stalled",
             Reason::Slow => "its node is slow",
-            Reason::Preferred => "another replica is preferred",
+            Reason::Uneven => "its node or zone leads more than its share",
             Reason::Moving => "the replica is moving",
         }
     }
@@ -79,7 +76,7 @@ impl Probation {
     /// `prompt`: its node is not much slower than the leader's.
     pub fn observe(&mut self, now: u64, ack: HeartbeatAck, prompt: bool, committed: u64, usual_lag: u64) {
         let keeps_up = ack.applied >= self.awaited.0 || now <= self.awaited.1 + usual_lag;
-        self.since = (ack.fit && !ack.resting && prompt && keeps_up).then(|| self.since.unwrap_or(now));
+        self.since = (ack.fit && prompt && keeps_up).then(|| self.since.unwrap_or(now));
         if ack.applied >= self.awaited.0 {
             self.awaited = (committed, now);
         }
@@ -102,14 +99,14 @@ pub(super) struct Transfer {
     under_way: Option<UnderWay>,
     /// Only an urgent transfer begins before this.
     settled_until: u64,
-    /// Nor one to a preferred replica before this.
+    /// Nor one for balance before this.
     wary_until: u64,
-    /// When its last transfer began, until it leads again.
-    began_at: Option<u64>,
-    /// How many in a row have not lasted.
-    failures: u32,
-    /// Its relapses in a row, and when its last rest ends.
-    rest: Option<(u32, u64)>,
+    /// When it last lost the group against its will.
+    lost_at: Option<u64>,
+    resting_until: u64,
+    yielded_until: u64,
+    /// Its node or zone leads more than its share.
+    pub crowded: bool,
     /// The term that the last transferee stood in.
     transferees_term: u64,
     /// The last entry that was timed, and since when if it has not committed.
@@ -122,35 +119,45 @@ impl Transfer {
     /// For a leader whose log ends at `last`. Returns whether a transfer under way has run out of time.
     pub fn tick(&mut self, now: u64, last: u64, committed: u64) -> bool {
         self.time_commits(now, last, committed);
-        if let Some(under_way) = &self.under_way {
-            return now >= under_way.since + self.allowance(TIMEOUT);
+        let Some(under_way) = self.under_way.as_ref().filter(|it| now >= it.since + self.allowance(TIMEOUT)) else {
+            return false;
+        };
+        if under_way.why == Reason::Uneven {
+            self.wary_until = now + REST;
         }
-        if let Some(began_at) = self.began_at.take() {
-            (self.settled_until, self.wary_until) = (began_at + INTERVAL, began_at + (INTERVAL << self.failures));
-            self.failures = if now < began_at + INTERVAL { MAX_DOUBLINGS.min(self.failures + 1) } else { 0 };
-        }
-        false
+        true
     }
 
     pub fn allows(&self, now: u64, why: Reason) -> bool {
-        let not_before = if why == Reason::Preferred { self.wary_until } else { self.settled_until };
+        let not_before =
+            if why == Reason::Uneven { self.wary_until.max(self.settled_until) } else { self.settled_until };
         // Where commits take that long, the transferee's answers would come too late, and nobody would lead.
         let hopeless = why == Reason::Slow && self.commits.into_iter().flatten().any(|took| took > TIMEOUT);
         self.under_way.is_none() && (why.is_urgent() || now >= not_before && !hopeless)
     }
 
     pub fn begin(&mut self, now: u64, to: NodeId, why: Reason) {
-        if why == Reason::Slow {
-            let relapses = self.rest.filter(|(_, until)| now < until + RELAPSE).map_or(0, |(count, _)| count + 1);
-            let rest = if relapses == 0 { 0 } else { INTERVAL << relapses.min(MAX_DOUBLINGS + 1) };
-            self.rest = Some((relapses, now + rest));
-        }
-        (self.under_way, self.began_at) = (Some(UnderWay { to, why, since: now, invited: false }), Some(now));
+        (self.under_way, self.settled_until) = (Some(UnderWay { to, why, since: now, invited: false }), now + INTERVAL);
     }
 
-    /// Whether it should get the group only in an emergency.
+    /// Its node may be slow only while it is busy, so that nothing it shows as a follower counts.
+    pub fn rest(&mut self, now: u64) {
+        self.resting_until = now + REST;
+    }
+
+    /// Its log is the longest, so it would win again if it stood before the others have chosen.
+    pub fn yield_to_congestion(&mut self, now: u64) {
+        self.rest(now);
+        self.yielded_until = now + 2 * ELECTION_TIMEOUT;
+    }
+
+    pub fn has_just_yielded(&self, now: u64) -> bool {
+        now < self.yielded_until
+    }
+
+    /// Whether it should get the group only if its leader is in trouble too.
     pub fn is_resting(&self, now: u64) -> bool {
-        self.rest.is_some_and(|(_, until)| now < until)
+        now < self.resting_until
     }
 
     /// The transferee, once, when it is time to ask it to stand in `term`.
@@ -172,9 +179,15 @@ impl Transfer {
         invited
     }
 
-    /// The leader has left office. Returns why, if that was a transfer.
-    pub fn end(&mut self) -> Option<&'static str> {
-        Some(self.under_way.take()?.why.in_words())
+    /// The leader has left office. Returns why, if that was a transfer. One that loses its group a second time rests.
+    pub fn end(&mut self, now: u64) -> Option<&'static str> {
+        let why = self.under_way.take().map(|under_way| under_way.why);
+        if !matches!(why, Some(Reason::Uneven | Reason::Moving))
+            && self.lost_at.replace(now).is_some_and(|at| now < at + REST)
+        {
+            self.rest(now);
+        }
+        why.map(Reason::in_words)
     }
 
     /// How long the transferee gets to win, if `term` is its.

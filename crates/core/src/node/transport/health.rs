@@ -67,11 +67,6 @@ impl Delay {
     pub fn is_far_above(self, other: Delay) -> bool {
         u64::from(self.0) > 2 * u64::from(other.0) + MARGIN
     }
-
-    /// Enough to give it back. The gap between the two keeps a node near either line from flapping.
-    pub fn is_near(self, other: Delay) -> bool {
-        u64::from(self.0) <= u64::from(other.0) * 3 / 2 + NEARBY
-    }
 }
 
 fn lower(least: &mut Option<u64>, sample: u64) {
@@ -81,6 +76,19 @@ fn lower(least: &mut Option<u64>, sample: u64) {
 impl Health {
     pub fn delay(&self) -> Delay {
         self.delay
+    }
+
+    /// For how long the node is usually held up.
+    pub fn hold_up(&self) -> u64 {
+        self.hold_ups.median()
+    }
+
+    pub fn delay_without_disk(&self) -> Delay {
+        Delay(u64::from(self.delay.0).saturating_sub(self.syncs.median()) as u32)
+    }
+
+    pub fn delay_without_network(&self) -> Delay {
+        Delay((self.hold_ups.median() + self.syncs.median()).try_into().unwrap_or(u32::MAX))
     }
 
     /// What it tells its peers: with its latest round trips, and not its best. When the whole network fills, no node then

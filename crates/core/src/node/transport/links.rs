@@ -13,11 +13,11 @@
 //! anything, so it is given that much longer.
 
 use super::health::Delay;
-use crate::timing::{HEARTBEAT, LINK_TIMEOUT, MS, TICK};
+use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, LINK_TIMEOUT, MS, TICK};
 use leasehold_proto::NodeId;
 use leasehold_proto::wire::Lane;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 /// A message whose echo is no older than this is fresh. Longer than a round trip, and short beside a lease.
 const FRESH: u64 = 400 * MS;
@@ -31,8 +31,14 @@ const MAX_ALLOWANCE: u64 = 1_000 * MS;
 /// The least time between two tests with padding, which a narrow link pays for.
 const TEST_INTERVAL: u64 = 500 * MS;
 
+/// A link that has become longer is known to be so after two such spans.
+const SPAN: u64 = 250 * MS;
+
 /// How long a helper is remembered that has relayed a peer's message. A waiter repeats its call every second.
 const WAY_BACK: u64 = 3_000 * MS;
+
+/// A link that loses large packets works for a moment now and then. It is steady once it has for this long.
+const STEADY: u64 = 1_000 * MS;
 
 /// Times on the clock of the node that issued them, plus a number that it draws at each start. Zero is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,6 +59,29 @@ struct Echoes {
     any: u64,
 }
 
+/// When the messages of one lane left that have had no echo, oldest first and to within a tick.
+#[derive(Default)]
+struct Unechoed(VecDeque<u64>);
+
+impl Unechoed {
+    /// Some seconds' worth.
+    const MOST: usize = 256;
+
+    fn sent(&mut self, now: u64) {
+        if self.0.back().is_none_or(|last| now >= last + TICK) && self.0.len() < Unechoed::MOST {
+            self.0.push_back(now);
+        }
+    }
+
+    fn echoed(&mut self, through: u64) {
+        while self.0.pop_front_if(|at| *at <= through).is_some() {}
+    }
+
+    fn age(&self, now: u64) -> u64 {
+        self.0.front().map_or(0, |at| now - at)
+    }
+}
+
 #[derive(Default)]
 struct Link {
     /// The peer's last stamps.
@@ -64,6 +93,11 @@ struct Link {
     owed_since: Option<u64>,
     /// The newest of this node's stamps that have come back directly.
     echoed: Echoes,
+    unechoed_work: Unechoed,
+    unechoed_other: Unechoed,
+    /// The quickest round trip of this span and of the last, and when this one ends.
+    quickest: [Option<u64>; 2],
+    span_ends_at: u64,
     answered_at: Option<u64>,
     /// When the first message since then left.
     asked_at: Option<u64>,
@@ -75,6 +109,7 @@ struct Link {
     /// Beyond the usual patience, as of `answered_at`.
     allowance: u64,
     helper: Option<(NodeId, u64)>,
+    steady_from: u64,
 }
 
 pub struct Links {
@@ -96,6 +131,10 @@ impl Links {
 
     pub fn is_down(&self, now: u64, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|link| link.is_overdue(now, LINK_TIMEOUT))
+    }
+
+    pub fn is_steady(&self, now: u64, peer: NodeId) -> bool {
+        !self.is_down(now, peer) && self.links.get(&peer).is_none_or(|link| now >= link.steady_from)
     }
 
     /// Whether a round trip has just ended, and no other is even slightly late.
@@ -121,6 +160,20 @@ impl Links {
     pub fn delay_of(&self, now: u64, peer: NodeId) -> Delay {
         let of = |link: &Link| if link.is_overdue(now, LINK_TIMEOUT) { Delay::MAX } else { link.delay };
         self.links.get(&peer).map(of).unwrap_or_default()
+    }
+
+    /// Whether it has been down for longer than one large call would explain.
+    pub fn is_silent(&self, now: u64, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_overdue(now, ELECTION_TIMEOUT))
+    }
+
+    /// Of its recent round trips with the peer.
+    pub fn quickest(&self, peer: NodeId) -> u64 {
+        self.links.get(&peer).and_then(|link| link.quickest.into_iter().flatten().min()).unwrap_or(0)
+    }
+
+    pub fn lag_of(&self, now: u64, peer: NodeId) -> u64 {
+        self.links.get(&peer).map_or(0, |link| link.unechoed_work.age(now).max(link.unechoed_other.age(now)))
     }
 
     /// For a message that has come directly: its own time on the way, and that of the last one in the other direction.
@@ -149,6 +202,7 @@ impl Links {
         link.owed_since = None;
         if wants_echo {
             link.asked_at.get_or_insert(now);
+            (if lane == Lane::Work { &mut link.unechoed_work } else { &mut link.unechoed_other }).sent(now);
         }
         if lane == Lane::Work {
             link.work_sent_at.get_or_insert(now);
@@ -170,6 +224,12 @@ impl Links {
         let link = self.links.entry(from).or_default();
         *(if lane == Lane::Work { &mut link.heard.work } else { &mut link.heard.other }) = sent;
         link.latest = (sent, now);
+        if let Some(took) = round_trip {
+            if now >= link.span_ends_at {
+                (link.quickest, link.span_ends_at) = ([None, link.quickest[0]], now + SPAN);
+            }
+            link.quickest[0] = Some(link.quickest[0].map_or(took, |least| least.min(took)));
+        }
         if wants_echo {
             link.owed_since.get_or_insert(now);
         }
@@ -199,6 +259,9 @@ impl Link {
         if work <= self.echoed.work && other <= self.echoed.other {
             return;
         }
+        if self.is_overdue(now, LINK_TIMEOUT) {
+            self.steady_from = now + STEADY;
+        }
         let faded = self.allowance.saturating_sub(now - self.answered_at.unwrap_or(now));
         self.allowance = faded.max((4 * round_trip).saturating_sub(LINK_TIMEOUT).min(MAX_ALLOWANCE));
         (self.answered_at, self.asked_at) = (Some(now), None);
@@ -206,7 +269,13 @@ impl Link {
             self.work_sent_at = None;
         }
         (self.echoed.work, self.echoed.other) = (work.max(self.echoed.work), other.max(self.echoed.other));
-        if self.padded_since.take_if(|since| other > *since).is_some() {
+        self.unechoed_work.echoed(work);
+        self.unechoed_other.echoed(other);
+        if let Some(since) = self.padded_since.take_if(|since| other > *since) {
+            // Work that anybody waits for is repeated. So this was lost, and no echo will ever say so.
+            if self.unechoed_work.0.back().is_some_and(|last| last + LINK_TIMEOUT <= since) {
+                self.unechoed_work.0.clear();
+            }
             (self.work_sent_at, self.next_test_at) = (None, now + TEST_INTERVAL);
         }
     }
@@ -226,6 +295,19 @@ mod tests {
         here.sending(now, 2, Lane::Work, true);
         let down = (0..).find(|ms| here.is_down(now + ms * MS, 2));
         [down, (0..).find(|ms| here.sending(now + ms * MS, 2, Lane::Pulse, true))].map(Option::unwrap)
+    }
+
+    #[test]
+    fn a_link_that_has_become_longer_is_soon_known_to_be() {
+        let (mut here, mut there) = (Links::new(1 << 40), Links::new(1 << 41));
+        let quickest = [1, 60, 60, 60, 60, 60, 60].into_iter().zip(10..).map(|(took, step)| {
+            let began = step * 100 * MS;
+            here.sending(began, 2, Lane::Pulse, true);
+            there.received(began, 1, Lane::Pulse, here.stamps(began, 2), true);
+            here.received(began + took * MS, 2, Lane::Pulse, there.stamps(began, 1), true);
+            here.quickest(2) / MS
+        });
+        assert_eq!(Vec::from_iter(quickest), [1, 1, 1, 1, 1, 60, 60]);
     }
 
     #[test]

@@ -5,7 +5,8 @@ use crate::machine::{GroupMessage, ReplyTo};
 use crate::node::disk::Entry;
 use crate::node::exec::Reading;
 use crate::node::map_history::MapDelta;
-use crate::node::record::{LogEnd, Members};
+use crate::node::raft::Known;
+use crate::node::record::{LogEnd, Members, RecoveryState};
 use crate::rows::Put;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
@@ -96,11 +97,13 @@ pub(in crate::node) enum Part {
         id: u64,
         term: u64,
     },
-    /// To a node that combines requests to the oracle, and back.
+    /// From a reactor to the one that asks the oracle for it, on this node or another, and back.
     AskTimestamp {
+        reactor: u8,
         id: u64,
     },
     Timestamp {
+        reactor: u8,
         id: u64,
         at: Timestamp,
     },
@@ -117,18 +120,42 @@ pub(in crate::node) enum Part {
     Padding(Bytes),
     /// Asks only for an echo.
     Ping,
+    /// Of a large append, and its answer.
+    Piece {
+        id: u64,
+        offset: u32,
+        bytes: Bytes,
+    },
+    PieceAck {
+        id: u64,
+        through: u32,
+    },
+    /// A step of a trial of the link, and its answer.
+    Trial {
+        reactor: u8,
+        sent_at: u64,
+        padding: Bytes,
+    },
+    Tried {
+        reactor: u8,
+        sent_at: u64,
+        bytes: u32,
+    },
 }
 
 /// What every message between replicas spreads.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) struct Gossip {
     pub clock: Reading,
     /// The sender leads, and has not heard a majority lately.
     pub in_doubt: bool,
+    pub congestion: Option<Congestion>,
     /// As in the sender's record.
     pub risked: u64,
     /// The entry of its members, which is committed. A new voter may be needed before it has heard that.
     pub members: LogEnd,
+    /// Of the sender, the receiver and the other members.
+    pub incarnations: Known,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -146,6 +173,8 @@ pub(in crate::node) enum Work {
     Message(Leadership, GroupMessage),
     /// For the meta group: a group's members have completed this move.
     Moved(Move),
+    /// For the meta group: the sender's disk is nearly full.
+    DiskNearlyFull,
     /// Asks the oracle.
     Timestamp {
         asker: NodeId,
@@ -192,6 +221,8 @@ pub(in crate::node) enum Body {
     TimeoutNow,
     /// The leader has stepped down.
     Resigned,
+    /// The receiver has run from another disk, as the gossip shows.
+    Superseded,
     AskReport {
         nonce: u64,
     },
@@ -200,6 +231,18 @@ pub(in crate::node) enum Body {
         report: Box<Report>,
     },
     LeaseHeartbeat(Box<LeaseHeartbeat>),
+    /// From a leader that has many calls: what its successor should start from.
+    Ways {
+        ways: Ways,
+        window: Option<(u64, u64)>,
+        coordinators: u32,
+        sent_at: u64,
+    },
+    /// The answer: how many microseconds calls wait at the follower.
+    Load {
+        queue_delay: u32,
+        sent_at: u64,
+    },
     Chunk {
         transfer: u64,
         number: u64,
@@ -228,6 +271,17 @@ pub(in crate::node) struct RaftHeartbeat {
     pub round: u64,
 }
 
+/// The leader's messages reach no majority in time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(in crate::node) struct Congestion {
+    /// It should stand, if its own link is much better.
+    pub successor: NodeId,
+    /// How many microseconds they take.
+    pub lag: u32,
+    /// The bytes that the leader's node sends in each [`super::PROMPT`].
+    pub load: u32,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) struct HeartbeatAck {
     pub round: u64,
@@ -235,7 +289,7 @@ pub(in crate::node) struct HeartbeatAck {
     pub lost: bool,
     /// It could serve at once.
     pub fit: bool,
-    /// It has been too slow to lead several times lately.
+    /// It could not keep the group lately.
     pub resting: bool,
     /// The last entry that it has applied.
     pub applied: u64,
@@ -258,8 +312,7 @@ pub(in crate::node) struct LeaseHeartbeat {
 pub(in crate::node) struct Report {
     pub term: u64,
     pub log: LogEnd,
-    /// Its own disk is known to have lost writes.
-    pub bad: bool,
+    pub disk: RecoveryState,
     pub members: Members,
     pub proposed: Vec<Members>,
 }
@@ -306,10 +359,11 @@ impl Part {
                 _ => Lane::Pulse,
             },
             Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Padding(_) | Part::Ping => Lane::Pulse,
-            Part::Map { .. } | Part::MapDeltas(_) => Lane::Pulse,
+            Part::Map { .. } | Part::MapDeltas(_) | Part::PieceAck { .. } => Lane::Pulse,
             Part::Notice { notice: Notice::Reply(Reply { response: Response::Renewed { .. }, .. }), .. } => Lane::Pulse,
             Part::AskTerm { .. } | Part::Term { .. } | Part::AskTimestamp { .. } | Part::Timestamp { .. } => Lane::Work,
             Part::ForLeader { .. } | Part::Notice { .. } | Part::Closed { .. } => Lane::Work,
+            Part::Trial { .. } | Part::Tried { .. } | Part::Piece { .. } => Lane::Work,
         }
     }
 }

@@ -14,15 +14,22 @@ mod health;
 mod leaders;
 mod links;
 pub mod message;
+mod meter;
+mod pieces;
+mod trials;
 
 pub(super) use leaders::Leaders;
+pub(super) use trials::{Demand, PROMPT};
 
+use crate::timing::LINK_TIMEOUT;
 use health::{Delay, Health};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Bytes, ClusterMap, Issued, NodeId};
 use links::{Links, Stamps};
 use message::{Envelope, Part, PeerMessage};
+use meter::Meter;
 use std::collections::BTreeMap;
+use trials::Trials;
 
 /// A round's parts for one peer are split into messages of about this size.
 const MESSAGE_BYTES: usize = 2 << 20;
@@ -53,6 +60,8 @@ impl Delivery {
 
 pub(super) struct Transport {
     pub health: Health,
+    pub meter: Meter,
+    trials: Trials,
     start: u64,
     own: u8,
     /// By [`PeerMessage::reactor`].
@@ -62,13 +71,19 @@ pub(super) struct Transport {
 impl Transport {
     /// `start` is drawn anew at each start of the node.
     pub fn new(start: u64, reactor: usize) -> Transport {
-        Transport { health: Health::default(), start, own: reactor as u8, channels: BTreeMap::new() }
+        let (health, meter, trials) = Default::default();
+        Transport { health, meter, trials, start, own: reactor as u8, channels: BTreeMap::new() }
     }
 
     /// Also through `helpers` if the link is down. An `urgent` part cannot wait to find that out, and goes through them
     /// at the least doubt.
     pub fn send(&mut self, now: u64, to: NodeId, part: Part, urgent: bool, helpers: impl Iterator<Item = NodeId>) {
         self.channel(self.own).send(now, to, part, urgent, helpers);
+    }
+
+    /// Whether this round has a message for `to` on the lane of work.
+    pub fn has_work_for(&self, to: NodeId) -> bool {
+        self.channels.get(&self.own).is_some_and(|channel| channel.outbox.contains_key(&(to, Lane::Work, None)))
     }
 
     /// For a message from a node that `map` has. `None` if it is only passing through.
@@ -91,6 +106,30 @@ impl Transport {
         self.channels.get(&self.own).map(|channel| channel.links.delay_of(now, peer)).unwrap_or_default()
     }
 
+    /// Whether the link to the peer works, and has not been down lately.
+    pub fn is_steady(&self, now: u64, peer: NodeId) -> bool {
+        self.channels.get(&self.own).is_none_or(|channel| channel.links.is_steady(now, peer))
+    }
+
+    /// For how long the oldest message has been on its way to the peer, on any lane, until its echo is back.
+    pub fn lag_of(&self, now: u64, peer: NodeId) -> u64 {
+        self.channels.get(&self.own).map_or(0, |channel| {
+            channel.links.lag_of(now, peer).max(channel.outgoing.get(&peer).map_or(0, |outgoing| outgoing.wait(now)))
+        })
+    }
+
+    /// Whether the link has just met such a demand. If not, it is tried.
+    pub fn passes_trial(&mut self, now: u64, peer: NodeId, demand: Demand) -> bool {
+        let step = self.trials.ask(now, self.own, peer, demand);
+        step.into_iter().for_each(|step| self.send(now, peer, step, false, std::iter::empty()));
+        self.trials.has_passed(now, peer)
+    }
+
+    pub fn tried(&mut self, now: u64, peer: NodeId, sent_at: u64, bytes: u32) {
+        let step = self.trials.answered(now, self.own, peer, sent_at, bytes);
+        step.into_iter().for_each(|step| self.send(now, peer, step, false, std::iter::empty()));
+    }
+
     /// Sends the echoes that have found no message to ride on. Returns whether to ping the other replicas of its groups.
     pub fn tick(&mut self, now: u64) -> bool {
         let ping = self.health.tick(now);
@@ -102,7 +141,11 @@ impl Transport {
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
-        self.channels.values_mut().for_each(|channel| channel.links.retain(|id| map.node(id).is_some()));
+        for Channel { links, outgoing, incoming, .. } in self.channels.values_mut() {
+            links.retain(|id| map.node(id).is_some());
+            outgoing.retain(|&id, _| map.node(id).is_some());
+            incoming.retain(|&id, _| map.node(id).is_some());
+        }
     }
 
     /// Ends a round of the node `from`.
@@ -119,7 +162,10 @@ impl Transport {
 
     fn channel(&mut self, reactor: u8) -> &mut Channel {
         let links = Links::new(self.start >> 16);
-        self.channels.entry(reactor).or_insert(Channel { reactor, links, outbox: BTreeMap::new(), passing: Vec::new() })
+        self.channels.entry(reactor).or_insert_with(|| {
+            let (outbox, passing, outgoing, incoming) = Default::default();
+            Channel { reactor, links, outbox, passing, outgoing, incoming }
+        })
     }
 }
 
@@ -137,11 +183,21 @@ struct Channel {
     outbox: BTreeMap<(NodeId, Lane, Option<Detour>), Vec<Part>>,
     /// What this node passes on as a helper.
     passing: Vec<(Lane, Envelope, Vec<Part>)>,
+    /// Large appends, for the peers that have had or sent any.
+    outgoing: BTreeMap<NodeId, pieces::Outgoing>,
+    incoming: BTreeMap<NodeId, pieces::Incoming>,
 }
 
 impl Channel {
     fn send(&mut self, now: u64, to: NodeId, part: Part, urgent: bool, helpers: impl Iterator<Item = NodeId>) {
         let (lane, links) = (part.lane(), &self.links);
+        if let Part::Replica { group, .. } = part
+            && lane == Lane::Work
+            && (pieces::is_large(&part) || self.outgoing.get(&to).is_some_and(|outgoing| outgoing.holds(group)))
+            && !links.is_silent(now, to)
+        {
+            return self.outgoing.entry(to).or_default().push(now, group, part);
+        }
         if part.wants_echo() {
             let doubted = links.is_down(now, to) || urgent && !links.is_sure(now, to);
             let back = links.way_back(now, to).filter(|_| !matches!(part, Part::Replica { .. }));
@@ -155,10 +211,13 @@ impl Channel {
     }
 
     fn receive(&mut self, now: u64, map: &ClusterMap, message: PeerMessage) -> Option<Delivery> {
-        let PeerMessage { from, to, stamps, relay, parts, .. } = message;
+        let PeerMessage { from, to, stamps, relay, mut parts, .. } = message;
         let lane = parts.first().map_or(Lane::Pulse, Part::lane);
         self.links.received(now, from, lane, stamps, parts.iter().any(Part::wants_echo));
-        let Some(envelope) = relay else { return Some(Delivery { from, stamps: Some(stamps), helper: None, parts }) };
+        let Some(envelope) = relay else {
+            parts.iter_mut().for_each(|part| self.take_piece(now, from, part));
+            return Some(Delivery { from, stamps: Some(stamps), helper: None, parts });
+        };
         if envelope.to == to && envelope.from != to && map.node(envelope.from).is_some() {
             let helper = envelope.doubted.then_some(from);
             return Some(Delivery { from: envelope.from, stamps: Some(envelope.stamps), helper, parts });
@@ -169,6 +228,23 @@ impl Channel {
         None
     }
 
+    /// Puts the whole append in the place of its last piece.
+    fn take_piece(&mut self, now: u64, from: NodeId, part: &mut Part) {
+        match *part {
+            Part::Piece { id, offset, ref bytes } => {
+                let ack = Part::PieceAck { id, through: offset.saturating_add(bytes.len() as u32) };
+                self.outbox.entry((from, ack.lane(), None)).or_default().push(ack);
+                if let Some(whole) = self.incoming.entry(from).or_default().add(id, offset, bytes) {
+                    *part = whole;
+                }
+            }
+            Part::PieceAck { id, through } if let Some(outgoing) = self.outgoing.get_mut(&from) => {
+                outgoing.arrived(now, self.links.quickest(from), id, through);
+            }
+            _ => {}
+        }
+    }
+
     fn flush(
         &mut self,
         now: u64,
@@ -177,6 +253,13 @@ impl Channel {
         issued: Issued,
         messages: &mut Vec<(Lane, PeerMessage)>,
     ) {
+        for (&to, outgoing) in &mut self.outgoing {
+            let (is_silent, is_late) =
+                (self.links.is_silent(now, to), self.links.lag_of(now, to) >= self.links.quickest(to) + LINK_TIMEOUT);
+            while let Some(part) = outgoing.next(now, is_silent, is_late) {
+                self.outbox.entry((to, Lane::Work, None)).or_default().push(part);
+            }
+        }
         let reactor = self.reactor;
         let mut emit = |links: &mut Links, to, lane, relay, mut parts: Vec<Part>| {
             if links.sending(now, to, lane, parts.iter().any(Part::wants_echo)) {
@@ -213,5 +296,7 @@ pub(super) fn encoded_size(value: &impl serde::Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("counting cannot fail")
 }
 
+#[cfg(test)]
+mod sizes;
 #[cfg(test)]
 mod tests;

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 const INLINE_BYTES: usize = 38;
 
-#[derive(Clone)]
+/// The same bytes always have the same form.
+#[derive(Clone, PartialEq, Eq)]
 pub enum Blob {
     Inline(u8, [u8; INLINE_BYTES]),
     Shared(Arc<[u8]>),
@@ -51,14 +52,6 @@ impl PartialOrd for Blob {
         Some(self.cmp(other))
     }
 }
-
-impl PartialEq for Blob {
-    fn eq(&self, other: &Blob) -> bool {
-        **self == **other
-    }
-}
-
-impl Eq for Blob {}
 
 impl Serialize for Blob {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

@@ -95,9 +95,10 @@ impl Index {
         self.ordered.iter_mut().for_each(|ordered| ordered.remove(slot, lock));
     }
 
-    pub fn find<'a>(&self, txns: &'a Txns, key: &[u8]) -> Option<Held<'a>> {
+    /// A hold and its resumer may both have the key.
+    pub fn find<'a>(&'a self, txns: &'a Txns, key: &[u8]) -> impl Iterator<Item = Held<'a>> {
         let (table, hash) = hash(key);
-        self.tables[table].iter_hash(widen(hash)).filter(|place| place.hash == hash).find_map(|place| {
+        self.tables[table].iter_hash(widen(hash)).filter(move |place| place.hash == hash).filter_map(move |place| {
             let holder = &*txns.get(place.slot)?.state;
             let lock = holder.locks.get(place.number as usize)?;
             (*lock.key == *key && holder.holds(lock)).then_some(Held { holder, number: place.number, lock })
@@ -108,10 +109,13 @@ impl Index {
         self.ordered.iter().find(|ordered| ordered.which == keys)
     }
 
-    pub fn keep_in_order(&mut self, txns: &Txns, keys: Keys) -> bool {
+    pub fn keep_in_order(&mut self, txns: &Txns, keys: Keys) {
         if self.ordered(keys).is_none() {
             self.ordered.push_mut(Ordered::new(keys)).build_step(txns);
         }
+    }
+
+    pub fn is_in_order(&self, keys: Keys) -> bool {
         self.ordered(keys).is_some_and(Ordered::is_built)
     }
 

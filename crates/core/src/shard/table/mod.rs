@@ -1,4 +1,4 @@
-//! The lock table: the transactions that have something on a shard, and their locks.
+//! A shard's replicated [state]. Most of it is the lock table: the transactions that have something there, and their locks.
 //!
 //! Invariant: no operation takes time in proportion to the table, or to more of a transaction than it names.
 //!
@@ -7,9 +7,17 @@
 //! that a follower keeps, unless the table is so large that a new leader would need long to [`Index`] it.
 
 mod blob;
+pub mod budget;
+pub mod carried;
+pub mod checkpoint;
+pub mod counters;
+pub mod effect;
+pub mod holds;
 mod index;
 mod locks;
 mod ordered;
+pub mod state;
+pub mod sweep;
 mod txn;
 mod txns;
 
@@ -20,7 +28,7 @@ pub use ordered::Keys;
 pub use txn::{Lease, Slot, TXN_BYTES, TxnState};
 pub use txns::{Cursor, START, Txns};
 
-use super::budget::Shares;
+use budget::Shares;
 use index::Index;
 use leasehold_proto::*;
 use std::collections::VecDeque;
@@ -69,6 +77,10 @@ impl LockTable {
 
     pub fn txns(&self) -> &Txns {
         &self.txns
+    }
+
+    pub fn step_bytes(&self) -> usize {
+        self.txns.step_bytes
     }
 
     pub fn totals(&self) -> &Totals {
@@ -192,25 +204,35 @@ impl LockTable {
         self.index.as_ref().filter(|index| index.is_built()).expect("keys are looked up only once they are indexed")
     }
 
+    /// Of a hold and its resumer, the one that may write the row.
     pub fn find(&self, key: &[u8]) -> Option<Held<'_>> {
-        self.index().find(&self.txns, key)
+        self.index().find(&self.txns, key).max_by_key(Held::is_in_doubt)
     }
 
-    /// From now on the index keeps these keys in order. Returns whether it has them all yet, or needs
-    /// [`LockTable::index_step`] first.
-    pub fn keep_in_order(&mut self, keys: Keys) -> bool {
-        self.index.get_or_insert_default().keep_in_order(&self.txns, keys)
+    pub fn held_by(&self, txn: TxnId, key: &[u8]) -> Option<Held<'_>> {
+        self.index().find(&self.txns, key).find(|held| held.holder.txn.id == txn)
     }
 
-    pub fn is_ordering(&self) -> bool {
-        self.index.as_ref().is_some_and(Index::is_ordering)
+    /// From now on the index keeps these keys in order. A large table needs [`LockTable::index_step`] first.
+    pub fn keep_in_order(&mut self, keys: Keys) {
+        self.index.get_or_insert_default().keep_in_order(&self.txns, keys);
+    }
+
+    pub fn is_in_order(&self, keys: Keys) -> bool {
+        self.index().is_in_order(keys)
+    }
+
+    /// Whether [`LockTable::index_step`] has something to do.
+    pub fn is_indexing(&self) -> bool {
+        self.index.as_ref().is_none_or(|index| !index.is_built() || index.is_ordering())
     }
 
     /// The held keys from `start` on, if they are kept in order.
     pub fn held_from(&self, start: &[u8]) -> impl Iterator<Item = &[u8]> {
         let keys = self.index().range(Keys::All, (Bound::Included(start), Bound::Unbounded));
         // Among them are the keys of a rollback that has not been cleared yet.
-        keys.map(|(key, _)| key).filter(|key| self.find(key).is_some())
+        let mut last = None;
+        keys.map(|(key, _)| key).filter(move |&key| last.replace(key) != Some(key) && self.find(key).is_some())
     }
 
     /// The holders of these keys in the range, if they are kept in order. One may come more than once.

@@ -6,7 +6,7 @@ use super::blob::Blob;
 use super::locks::RowLock;
 use super::{Cursor, START, Txns};
 use leasehold_proto::has_tag;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -29,15 +29,15 @@ impl Keys {
 }
 
 pub struct Ordered {
-    pub which: Keys,
-    /// Each with its holder's slot.
-    keys: BTreeMap<Blob, u32>,
+    pub(super) which: Keys,
+    /// Each with its holder's slot. A key may have two, such as a hold and its resumer.
+    keys: BTreeSet<(Blob, u32)>,
     unbuilt: Option<Cursor>,
 }
 
 impl Ordered {
     pub fn new(which: Keys) -> Ordered {
-        Ordered { which, keys: BTreeMap::new(), unbuilt: Some(START) }
+        Ordered { which, keys: BTreeSet::new(), unbuilt: Some(START) }
     }
 
     pub fn is_built(&self) -> bool {
@@ -53,22 +53,23 @@ impl Ordered {
 
     pub fn add(&mut self, slot: u32, lock: &RowLock) {
         if self.which.include(lock) {
-            self.keys.insert(lock.key.clone(), slot);
+            self.keys.insert((lock.key.clone(), slot));
         }
     }
 
-    /// The key of a transaction that is rolled back may be another's by the time that it is cleared.
     pub fn remove(&mut self, slot: u32, lock: &RowLock) {
-        if self.which.include(lock)
-            && let Some((key, other)) = self.keys.remove_entry(&lock.key)
-            && other != slot
-        {
-            self.keys.insert(key, other);
+        if self.which.include(lock) {
+            self.keys.remove(&(lock.key.clone(), slot));
         }
     }
 
-    pub fn range(&self, range: (Bound<&[u8]>, Bound<&[u8]>)) -> impl Iterator<Item = (&[u8], u32)> + use<'_> {
-        self.keys.range::<[u8], _>(range).map(|(key, &slot)| (&**key, slot))
+    pub fn range(&self, (start, end): (Bound<&[u8]>, Bound<&[u8]>)) -> impl Iterator<Item = (&[u8], u32)> + use<'_> {
+        let edge = |bound, included, excluded| match bound {
+            Bound::Included(key) => Bound::Included((Blob::from(key), included)),
+            Bound::Excluded(key) => Bound::Excluded((Blob::from(key), excluded)),
+            Bound::Unbounded => Bound::Unbounded,
+        };
+        self.keys.range((edge(start, 0, u32::MAX), edge(end, u32::MAX, 0))).map(|(key, slot)| (&**key, *slot))
     }
 
     /// Frees one key for each item.

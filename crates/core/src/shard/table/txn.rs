@@ -1,17 +1,18 @@
 //! All that one transaction has on a shard.
 
+use super::counters::CounterKeys;
+use super::effect::{Prepared, Record};
+use super::holds::Detached;
 use super::locks::{Locks, RowLock};
 use crate::machine::Caller;
-use crate::shard::counter::CounterKeys;
-use crate::shard::detach::Detached;
-use crate::shard::effect::Record;
-use crate::shard::flush_hint::FlushHint;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// What a transaction takes in memory beside its locks.
 pub const TXN_BYTES: usize = 512;
+
+const DEMOTE_AFTER_MS: u64 = 100;
 
 /// A transaction's entry in the table. Heartbeats and sweeps go through many of these, and look no further.
 #[derive(Clone)]
@@ -63,14 +64,45 @@ pub struct TxnState {
     /// A checkpoint has them one by one, after the rest.
     #[serde(skip)]
     pub locks: Locks,
+    /// A checkpoint has it after the rest.
+    #[serde(skip)]
+    pub prepared: Option<Prepared>,
     /// In a leader's copy: the primary has promised to commit above this.
     #[serde(skip)]
     pub commits_above: Timestamp,
-    /// In a leader's copy: who wants to hear that somebody waits for these locks.
     #[serde(skip)]
-    pub yields_to: Option<Caller>,
-    #[serde(skip)]
-    pub flush_hint: FlushHint,
+    pub notices: Notices,
+}
+
+/// In a leader's copy: what the transaction's coordinator is still to be told. Each notice is sent once, and is only advice.
+#[derive(Clone, Copy, Default)]
+pub struct Notices {
+    /// The last to be given something. A new leader has none.
+    caller: Option<Caller>,
+    /// It would give that back to whoever stands in line.
+    yields: bool,
+    /// It may hold a verdict back for a moment, to share a packet with its next call, unless it hears that this is awaited.
+    is_awaited: bool,
+    knows_it_is_awaited: bool,
+}
+
+impl Notices {
+    /// Returns whom to tell that the verdict is awaited.
+    pub fn given_to(&mut self, caller: Caller, yields: bool) -> Option<Caller> {
+        (self.caller, self.yields) = (Some(caller), yields);
+        if self.is_awaited { self.awaited() } else { None }
+    }
+
+    /// Whom to tell that somebody stands in line behind it.
+    pub fn wanted(&mut self) -> Option<Caller> {
+        self.caller.filter(|_| std::mem::take(&mut self.yields))
+    }
+
+    /// Whom to tell that its verdict is awaited.
+    pub fn awaited(&mut self) -> Option<Caller> {
+        self.is_awaited = true;
+        self.caller.filter(|_| !std::mem::replace(&mut self.knows_it_is_awaited, true))
+    }
 }
 
 impl TxnState {
@@ -87,14 +119,25 @@ impl TxnState {
             verdict: None,
             counters: CounterKeys::default(),
             locks: Locks::default(),
+            prepared: None,
             commits_above: Timestamp::NONE,
-            yields_to: None,
-            flush_hint: FlushHint::default(),
+            notices: Notices::default(),
         }
     }
 
     pub fn memory(&self) -> usize {
-        TXN_BYTES + self.locks.size().memory + self.counters.memory() + self.detached().map_or(0, Detached::bytes)
+        let kept = self.reserved() + self.detached().map_or(0, Detached::bytes);
+        TXN_BYTES + self.locks.size().memory + self.counters.memory() + kept
+    }
+
+    /// The memory that is kept for a hold's commit.
+    pub fn reserved(&self) -> usize {
+        self.prepared.map_or(0, |prepared| prepared.bytes)
+    }
+
+    /// A demotion costs the commit two more rounds, and saves each later reader one. Short transactions are spared it.
+    pub fn deserves_demotion(&self, now: LeaseTime) -> bool {
+        self.has_votes() && self.commits_above != Timestamp::NONE && now >= self.since + DEMOTE_AFTER_MS
     }
 
     pub fn detached(&self) -> Option<&Detached> {
@@ -112,6 +155,11 @@ impl TxnState {
             Some(Verdict::Committed(_)) => lock.has_intent(),
             Some(Verdict::RolledBack { .. }) => false,
         }
+    }
+
+    /// On a shard other than its primary.
+    pub fn has_votes(&self) -> bool {
+        self.lowest_vote != Timestamp::NONE && !self.demoted
     }
 
     /// It is undecided, and another shard is its primary.

@@ -26,7 +26,7 @@ pub const START: Cursor = (0, 0);
 pub struct Txns {
     pages: Vec<Arc<[Option<Slot>; PAGE]>>,
     /// The work of one step, as a sum of [`super::RowLock::weight`].
-    pub step_bytes: usize,
+    pub(super) step_bytes: usize,
 }
 
 impl Txns {

@@ -10,17 +10,7 @@ fn adding(amount: i64) -> Vec<Mutation> {
 fn add(rig: &mut Rig, numbers: std::ops::Range<u64>) -> Vec<Output> {
     let mut outputs = Vec::new();
     for number in numbers {
-        let commit = Commit {
-            txn: txn(number, 0),
-            start_ts: rig.timestamp(),
-            min_commit: Timestamp::NONE,
-            writes: adding(1),
-            carried: vec![],
-            awaits: vec![],
-            others: Vec::new(),
-            one_shot: true,
-        };
-        rig.send(number, Request::Commit(commit));
+        rig.send(number, Request::Commit(rig.commit_request(txn(number, 0), adding(1), true)));
         if number % 1_000 == 0 {
             outputs.extend(rig.advance(TICK_MS));
         }
@@ -32,10 +22,10 @@ fn add(rig: &mut Rig, numbers: std::ops::Range<u64>) -> Vec<Output> {
 #[test]
 fn a_prewrite_that_stands_still_is_pushed_and_what_waits_for_it_is_bounded() {
     let (mut rig, stopped) = (Rig::new(), txn(1, 1));
-    rig.send(1, Request::Prewrite(Prewrite { txn: stopped, start_ts: rig.timestamp(), writes: adding(-7) }));
+    rig.prewrite(stopped, adding(-7));
     let pushed_to = |outputs: &[Output]| {
-        outputs.iter().rev().find_map(|output| match output {
-            Output::Group(1, _, GroupMessage::PushMinCommit { at, .. }) => Some(*at),
+        asked(outputs).into_iter().rev().find_map(|(.., need)| match need {
+            Need::Promise { above, .. } => Some(above),
             _ => None,
         })
     };
@@ -45,8 +35,8 @@ fn a_prewrite_that_stands_still_is_pushed_and_what_waits_for_it_is_bounded() {
     let refused = replies(&outputs).iter().filter(|(_, reply)| **reply == Response::Overloaded).count();
     assert_eq!(refused, 10);
 
-    let (txns, at) = (vec![(stopped.id, Undecided::Open)], pushed_to(&outputs).expect("it is pushed"));
-    rig.with(|shard, cx| shard.message(cx, GroupMessage::CommitsAbove { txns, at })).unwrap();
+    let at = pushed_to(&outputs).expect("it is pushed");
+    rig.answer(vec![(stopped.id, Status::CommitsAbove { at, demoted: false, has_record: true })]);
     rig.settle();
     assert!(matches!(replies(&add(&mut rig, 200_001..200_002))[..], [(_, Response::Decided(Verdict::Committed(_)))]));
 

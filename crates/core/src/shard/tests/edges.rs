@@ -7,11 +7,7 @@ use leasehold_proto::limits::*;
 const MOST_MESSAGE_BYTES: usize = 4_000_000;
 
 fn open(rig: &mut Rig, txn: Txn, start_ts: Timestamp, keys: Vec<(Key, Expect)>) {
-    let open = Some(Open { reading: rig.now, ..Open::default() });
-    rig.send(
-        1,
-        Request::Lock(Lock { txn, seq: 1, open, start_ts, pinned: true, keys, wait: Wait::No, yielding: false }),
-    );
+    rig.send(1, Request::Lock(Lock { start_ts, pinned: true, ..rig.lock_request(txn, keys, Wait::No) }));
 }
 
 #[test]
@@ -49,19 +45,7 @@ fn a_collected_deletion_does_not_hide_a_conflict() {
     rig.rows.entries.retain(|_, all| !crate::rows::expired(&all[all.len() - 1], safe_point));
 
     let writes = vec![Mutation { key: SEAT, value: Some("lost update".into()), delta: None, held: false }];
-    rig.send(
-        1,
-        Request::Commit(Commit {
-            txn: late,
-            start_ts,
-            min_commit: Timestamp::NONE,
-            writes,
-            carried: vec![],
-            awaits: vec![],
-            others: Vec::new(),
-            one_shot: false,
-        }),
-    );
+    rig.send(1, Request::Commit(Commit { start_ts, ..rig.commit_request(late, writes, false) }));
     assert_eq!(only_reply(&mut rig), Response::TooOld);
 }
 
@@ -72,16 +56,7 @@ fn an_overloaded_shard_refuses_a_commit_that_would_begin_a_transaction() {
     rig.settle();
     let commit = |rig: &mut Rig, txn: Txn, one_shot: bool| {
         let writes = vec![Mutation { key: SEAT, value: Some("ann".into()), delta: None, held: !one_shot }];
-        let commit = Commit {
-            txn,
-            start_ts: rig.timestamp(),
-            min_commit: Timestamp::NONE,
-            writes,
-            carried: vec![],
-            awaits: vec![],
-            others: Vec::new(),
-            one_shot,
-        };
+        let commit = rig.commit_request(txn, writes, one_shot);
         rig.with(|shard, cx| shard.request(&Context { shed: Shed::ALL, ..*cx }, reply_to(1), Request::Commit(commit)))
             .unwrap();
         let response = only_reply(rig);
@@ -113,8 +88,7 @@ fn nor_does_a_prewrite() {
     let write =
         |number: usize| Mutation { key: number.to_string().into(), value: value.clone(), delta: None, held: false };
     for (number, rows) in [(1, 0..1), (2, 1..1 + MAX_FRAME_BYTES / MAX_VALUE_BYTES)] {
-        let (start_ts, writes) = (rig.timestamp(), rows.map(write).collect());
-        rig.send(number, Request::Prewrite(Prewrite { txn: txn(number, 1), start_ts, writes }));
+        rig.prewrite(txn(number, 1), rows.map(write).collect());
     }
     let batch = rig.with(|shard, cx| shard.flush(cx)).unwrap();
     let bytes = batch.entry.unwrap().len();
@@ -130,8 +104,9 @@ fn watches_and_verdicts_of_a_storm_come_in_messages_that_a_peer_accepts() {
     (0..STORM).for_each(|number| {
         rig.send(0, Request::Release(Release { txn: guest(number), seq: 1, keys: vec![], shares: Vec::new() }))
     });
-    let txns = (STORM..2 * STORM).map(|number| guest(number).id).collect();
-    rig.with(|shard, cx| shard.message(cx, GroupMessage::Watch { from: 1, txns, route: Route::Leader })).unwrap();
+    let txns = (STORM..2 * STORM).map(|number| (guest(number).id, Need::Verdict)).collect();
+    let question = Question { from: 1, route: Route::Leader, asked_at: 0, txns };
+    rig.with(|shard, cx| shard.message(cx, GroupMessage::Question(question))).unwrap();
     rig.now += u64::from(MIN_LEASE_MS);
 
     let (mut watched, mut told) = (0, 0);
@@ -140,8 +115,8 @@ fn watches_and_verdicts_of_a_storm_come_in_messages_that_a_peer_accepts() {
         let bytes = crate::format::encode(&message).len();
         assert!(bytes < MOST_MESSAGE_BYTES, "{bytes} bytes");
         match message {
-            GroupMessage::Watch { txns, .. } => watched += txns.len() as u64,
-            GroupMessage::Verdicts(verdicts) => told += verdicts.len() as u64,
+            GroupMessage::Question(Question { txns, .. }) => watched += txns.len() as u64,
+            GroupMessage::Answer { txns, .. } => told += txns.len() as u64,
             _ => {}
         }
     }
@@ -159,7 +134,7 @@ fn so_do_the_probes_of_many_waits_for_many_holders() {
     }
     rig.advance(110);
     let txns = (4_000..4_100).map(|number| stranger(number).id);
-    let starts = txns.map(|txn| Probe::Start(deadlock::WaitId { txn, seq: 1, shard: 0 })).collect();
+    let starts = txns.map(|txn| Probe::Start(waits::deadlock::WaitId { txn, seq: 1, shard: 0 })).collect();
     rig.with(|shard, cx| shard.message(cx, GroupMessage::Probes(starts))).unwrap();
     let sizes: Vec<_> = probes(rig.advance(250)).map(|probes| crate::format::encode(&probes).len()).collect();
     assert!(sizes.len() > 50 && sizes.iter().all(|&bytes| bytes < MOST_MESSAGE_BYTES), "{sizes:?}");
@@ -177,9 +152,7 @@ fn a_long_queue_costs_no_more_probes_than_a_short_one() {
 }
 
 fn wait_holding(rig: &mut Rig, txn: Txn, keys: &[(Key, Expect)]) {
-    let (start_ts, wait) = (rig.timestamp(), Wait::InLine(Holding::Earlier));
-    let lock = Lock { txn, seq: 1, open: None, start_ts, pinned: false, keys: keys.into(), wait, yielding: false };
-    rig.send(0, Request::Lock(lock));
+    rig.send(0, Request::Lock(rig.lock_request(txn, keys.into(), in_line(Holding::Earlier))));
 }
 
 fn probes(outputs: Vec<Output>) -> impl Iterator<Item = Vec<Probe>> {
@@ -187,4 +160,22 @@ fn probes(outputs: Vec<Output>) -> impl Iterator<Item = Vec<Probe>> {
         Output::Group(_, _, GroupMessage::Probes(probes)) => Some(probes),
         _ => None,
     })
+}
+
+#[test]
+fn a_lock_that_was_parked_is_not_granted_once_its_caller_has_gone() {
+    let mut rig = Rig::new();
+    open(&mut rig, txn(1, 0), Timestamp(1), Vec::new());
+    rig.settle();
+    // Its lease is overdue when the leader wakes from a stall, and a follower's copy of a heartbeat then saves it.
+    let arrived = rig.now + 4_000;
+    rig.now += 5_100;
+    let lock = rig.lock_request(txn(1, 0), vec![(SEAT, Expect::Any)], in_line(Holding::Nothing));
+    rig.send(1, Request::Lock(Lock { seq: 2, open: None, start_ts: Timestamp(1), pinned: true, ..lock }));
+    rig.with(|shard, cx| shard.disconnected(cx, reply_to(1).caller)).unwrap();
+    let beat = Heartbeat { coordinator: 1, reading: arrived, numbers: vec![1], ..Heartbeat::default() };
+    rig.with(|shard, cx| shard.heartbeat(cx, reply_to(0), beat, arrived)).unwrap();
+    rig.advance(400);
+    let Activity { open, locks, .. } = rig.shard.activity(rig.now);
+    assert_eq!((open, locks), (1, 0));
 }

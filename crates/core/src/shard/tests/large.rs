@@ -13,9 +13,7 @@ fn key(number: usize) -> Key {
 fn lock(rig: &mut Rig, txn: Txn, keys: impl Iterator<Item = Key>) -> Option<Response> {
     let keys: Vec<_> = keys.map(|key| (key, Expect::Any)).collect();
     (1..).zip(keys.chunks(1_000)).find_map(|(seq, keys)| {
-        let open = (txn.primary == 0).then(|| Open { reading: rig.now, ..Open::default() });
-        let (start_ts, keys, wait) = (rig.timestamp(), keys.into(), Wait::No);
-        rig.send(1, Request::Lock(Lock { txn, seq, open, start_ts, pinned: false, keys, wait, yielding: false }));
+        rig.send(1, Request::Lock(Lock { seq, ..rig.lock_request(txn, keys.into(), Wait::No) }));
         Some(only_reply(rig)).filter(|reply| !matches!(reply, Response::Granted(_)))
     })
 }
@@ -23,7 +21,7 @@ fn lock(rig: &mut Rig, txn: Txn, keys: impl Iterator<Item = Key>) -> Option<Resp
 fn prewrite(rig: &mut Rig, txn: Txn) {
     let write = |number| Mutation { key: key(number), value: Some("new".into()), delta: None, held: false };
     for writes in Vec::from_iter((0..ROWS).map(write)).chunks(1_000) {
-        rig.send(1, Request::Prewrite(Prewrite { txn, start_ts: rig.timestamp(), writes: writes.into() }));
+        rig.prewrite(txn, writes.into());
         assert!(matches!(only_reply(rig), Response::Prewritten { .. }));
     }
     rig.advance(10);
@@ -33,10 +31,7 @@ fn prewrite(rig: &mut Rig, txn: Txn) {
 fn a_large_commit_is_applied_in_steps_and_seen_whole_even_by_a_new_leader() {
     let (mut rig, large) = (Rig::new(), txn(1, 1));
     prewrite(&mut rig, large);
-    rig.send(
-        0,
-        Request::Resolve { txn: large.id, verdict: Verdict::Committed(rig.timestamp()), carried: Some(vec![]) },
-    );
+    rig.resolve(large, Verdict::Committed(rig.timestamp()), Some(vec![]));
     rig.flush();
     rig.restart();
     let (at, keys) = (rig.timestamp(), vec![key(0), key(ROWS - 1)]);
@@ -50,10 +45,7 @@ fn a_large_commit_is_applied_in_steps_and_seen_whole_even_by_a_new_leader() {
 fn a_lock_that_would_not_wait_is_not_refused_for_a_commit_that_is_being_applied() {
     let (mut rig, large) = (Rig::new(), txn(1, 1));
     prewrite(&mut rig, large);
-    rig.send(
-        0,
-        Request::Resolve { txn: large.id, verdict: Verdict::Committed(rig.timestamp()), carried: Some(vec![]) },
-    );
+    rig.resolve(large, Verdict::Committed(rig.timestamp()), Some(vec![]));
     assert_eq!(lock(&mut rig, txn(2, 0), [key(0)].into_iter()), None);
 }
 
@@ -64,7 +56,7 @@ fn a_large_rollback_frees_a_wanted_row_in_its_first_entry() {
     rig.lock(txn(2, 0), Expect::Any);
     rig.advance(10);
     let verdict = Verdict::RolledBack { reason: AbortReason::Expired, floor: rig.timestamp() };
-    rig.send(0, Request::Resolve { txn: large.id, verdict, carried: None });
+    rig.resolve(large, verdict, None);
     assert!(matches!(replies(&rig.flush().after_commit)[..], [(2, Response::Granted(_))]));
     assert!(rig.shard.applied.table.totals().locks > ROWS / 2, "the rest is cleared later");
     rig.settle();
@@ -84,7 +76,7 @@ fn a_checkpoint_comes_in_pieces_and_misses_what_followed_it() {
     assert!(pieces.len() > 5, "{} pieces", pieces.len());
     rig.shard.restore(&pieces.concat()).unwrap();
     rig.with(|shard, cx| shard.lead(cx));
-    assert!(!rig.shard.leader.as_ref().unwrap().state.table.is_indexed(), "it takes office in steps");
+    assert!(!rig.shard.leader.as_ref().unwrap().state().table.is_indexed(), "it takes office in steps");
     let refusal = lock(&mut rig, txn(2, 0), [key(ROWS - 1)].into_iter());
     assert!(matches!(refusal, Some(Response::Blocked { key: blocked, .. }) if blocked == key(ROWS - 1)));
 }

@@ -68,7 +68,10 @@ fn the_feed_cannot_begin_below_a_commit_of_version_1() {
     rig.apply(&[&[1][..], &rig.now.to_le_bytes(), &bytes((5u8, ann.id, Verdict::Committed(at), true))].concat());
     rig.with(|shard, cx| shard.lead(cx));
     let mut list = |after| {
-        rig.send(1, Request::ListCommits(ListCommits { after, start: Key::new(), end: None }));
+        rig.send(
+            1,
+            Request::ListCommits(ListCommits { after, ranges: Ranges(vec![(Key::new(), None)]), page: u32::MAX }),
+        );
         replies(&rig.advance(20))[0].1.clone()
     };
     assert_eq!(list(Timestamp(at.0 - 1)), Response::TooOld);

@@ -14,20 +14,7 @@ fn carry(rig: &mut Rig, number: u64, carried: Vec<Mutation>) -> Response {
     let txn = txn(number, 0);
     rig.lock(txn, Expect::Any);
     rig.settle();
-    let (start_ts, min_commit, carried) = (rig.timestamp(), Timestamp::NONE, vec![(1, carried)]);
-    rig.send(
-        1,
-        Request::Commit(Commit {
-            txn,
-            start_ts,
-            min_commit,
-            writes: vec![],
-            carried,
-            awaits: vec![],
-            others: Vec::new(),
-            one_shot: false,
-        }),
-    );
+    rig.send(1, Request::Commit(Commit { carried: vec![(1, carried)], ..rig.commit_request(txn, vec![], false) }));
     only_reply(rig)
 }
 
@@ -49,18 +36,26 @@ fn the_primary_refuses_what_the_other_shard_would_have() {
 }
 
 #[test]
+fn values_for_a_shard_that_does_not_exist_are_refused() {
+    let mut rig = Rig::new();
+    rig.lock(txn(1, 0), Expect::Any);
+    rig.settle();
+    rig.send(1, Request::Commit(Commit { carried: vec![(9, vec![])], ..rig.commit_request(txn(1, 0), vec![], false) }));
+    assert!(matches!(only_reply(&mut rig), Response::Invalid(_)));
+}
+
+#[test]
 fn one_question_and_one_entry_drop_all_the_values_that_a_shard_has_had() {
     let mut rig = Rig::new();
     for number in 1..=100 {
         assert!(matches!(carry(&mut rig, number, vec![write("account", 500)]), Response::Decided(_)));
     }
     assert!(rig.rows.entries.values().flatten().all(|value| value.len() < 500), "they never reach the store");
-    let mut questions = rig.advance(400);
+    let mut questions = rig.advance(5_000);
     questions.retain(|output| matches!(output, Output::Group(1, ..)));
-    let [Output::Group(_, _, GroupMessage::AskResolved { txns, .. })] = &questions[..] else { panic!("{questions:?}") };
-    let (before, answer) = (rig.entries, GroupMessage::Resolved { from: 1, txns: txns.clone() });
-    assert!(rig.shard.applied.memory() > 100 * 500);
-    rig.with(|shard, cx| shard.message(cx, answer)).unwrap();
+    let (before, txns) = (rig.entries, asked(&questions));
+    assert!(questions.len() == 1 && rig.shard.applied.memory() > 100 * 500);
+    rig.answer(txns.into_iter().map(|(_, txn, _)| (txn, Status::Delivered)).collect());
     rig.advance(10);
     assert_eq!((rig.shard.applied.memory(), rig.entries - before), (0, 1));
 }
@@ -72,7 +67,7 @@ fn a_prewrite_keeps_the_lower_floor_of_its_vote() {
     rig.advance(10);
     let between = rig.timestamp();
     rig.advance(10);
-    rig.send(1, Request::Prewrite(Prewrite { txn: ann, start_ts: rig.timestamp(), writes: vec![write(SEAT, 1)] }));
+    rig.prewrite(ann, vec![write(SEAT, 1)]);
     assert!(matches!(only_reply(&mut rig), Response::Prewritten { min_commit } if min_commit > between));
     rig.send(1, Request::Get(Get { at: between, keys: vec![SEAT] }));
     assert_eq!(replies(&rig.advance(50)), []);
@@ -84,8 +79,7 @@ fn a_commits_verdict_without_its_values_clears_no_vote() {
     rig.lock(ann, Expect::Any);
     rig.advance(10);
     rig.send(0, Request::Resolve { txn: ann.id, verdict: Verdict::Committed(rig.timestamp()), carried: None });
-    let watch = GroupMessage::Watch { from: 0, txns: vec![ann.id], route: Route::Leader };
-    assert!(rig.advance(100).contains(&Output::Group(1, Route::Leader, watch)));
+    assert_eq!(asked(&rig.advance(100)), [(Route::Leader, ann.id, Need::Verdict)]);
     assert_eq!(rig.shard.applied.table.totals().locks, 1);
 }
 

@@ -1,0 +1,104 @@
+//! Faults of a node's whole machine. All nodes share this one, so a boot is played by taking a node's marker away.
+
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+
+use super::disks;
+use super::node_faults::Nemesis;
+use crate::history::FaultKind;
+
+/// For the cluster to heal before and after a fault that needs every other disk to be good.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// What a node that is down has on its machine.
+pub struct Machine {
+    folder: PathBuf,
+    copy: PathBuf,
+    markers: Vec<(PathBuf, Vec<u8>)>,
+}
+
+impl Machine {
+    /// Keeps the folder in `copy`, and takes the marker. The node then starts as on a new machine, or after a boot.
+    pub fn leave(folder: &Path, copy: &Path) -> Result<Machine> {
+        disks::copy(folder, copy)?;
+        Ok(Machine { folder: folder.into(), copy: copy.into(), markers: take_markers(folder)? })
+    }
+
+    /// The node then starts on what it left.
+    pub fn come_back(self) -> Result<()> {
+        disks::copy(&self.copy, &self.folder)?;
+        self.markers.iter().try_for_each(|(path, bytes)| Ok(fs::write(path, bytes)?))
+    }
+}
+
+/// Removes the markers that name the folder. Only on Linux does one outlive its node.
+pub fn take_markers(folder: &Path) -> Result<Vec<(PathBuf, Vec<u8>)>> {
+    let name = [folder.as_os_str().as_bytes(), &[0]].concat();
+    let Ok(entries) = fs::read_dir(format!("/dev/shm/leasehold-{}", folder.metadata()?.uid())) else {
+        return Ok(Vec::new());
+    };
+    let read = entries.flatten().filter_map(|entry| Some((entry.path(), fs::read(entry.path()).ok()?)));
+    let markers: Vec<_> = read.filter(|(_, bytes)| bytes.windows(name.len()).any(|it| it == name)).collect();
+    markers.iter().try_for_each(|(path, _)| fs::remove_file(path).context("cannot remove a marker"))?;
+    Ok(markers)
+}
+
+impl Nemesis<'_> {
+    /// Two nodes commit while `mover` is on a second machine. Then `keeper` dies, and `mover` starts on its first again.
+    pub(super) fn move_back(&mut self, keeper: usize, mover: usize, behind: usize) -> Result<()> {
+        let from = self.announce("kill, and start on a copy of its folder on another machine", &[mover]);
+        self.cluster.kill(mover);
+        let first = Machine::leave(&self.cluster.node(mover).dir, self.spare)?;
+        self.cluster.restart(mover)?;
+        self.record(FaultKind::Disk, mover, from, "moved")?;
+        self.sleep(1_000..2_000);
+        let behind_from = self.announce("kill", &[behind]);
+        self.cluster.kill(behind);
+        self.sleep(1_000..2_000);
+        let from = self.announce("kill, and start the second on its first machine", &[keeper, mover]);
+        [keeper, mover].into_iter().for_each(|node| self.cluster.kill(node));
+        first.come_back()?;
+        [mover, behind].into_iter().try_for_each(|node| self.cluster.restart(node))?;
+        self.record(FaultKind::Disk, mover, from, "moved back")?;
+        self.record(FaultKind::Kill, behind, behind_from, "")?;
+        self.sleep(1_500..3_000);
+        self.cluster.restart(keeper)?;
+        self.record(FaultKind::Kill, keeper, from, "")
+    }
+
+    /// Two nodes commit without the third. One comes back empty, and the other from an image of its machine. In the end the
+    /// operator finds the folder that the image replaced, and so can accept the risk without loss.
+    pub(super) fn two_bad_disks(&mut self, emptied: usize, imaged: usize, behind: usize) -> Result<()> {
+        if self.change.is_some() || self.operator.wait_until_healthy(PATIENCE)?.is_some() {
+            return Ok(());
+        }
+        let (folder, found) = (self.cluster.node(imaged).dir.clone(), self.spare.with_extension("found"));
+        self.save_disk(imaged)?;
+        let behind_from = self.announce("kill", &[behind]);
+        self.cluster.kill(behind);
+        self.sleep(1_000..2_000);
+        let from = self.announce("restart with an empty folder, and from an old image", &[emptied, imaged]);
+        [emptied, imaged].into_iter().for_each(|node| self.cluster.kill(node));
+        disks::empty(&self.cluster.node(emptied).dir)?;
+        let current = Machine::leave(&folder, &found)?;
+        disks::copy(self.spare, &folder)?;
+        [emptied, imaged, behind].into_iter().try_for_each(|node| self.cluster.restart(node))?;
+        self.record(FaultKind::Kill, behind, behind_from, "")?;
+        self.sleep(2_000..3_000);
+
+        self.announce("restart on its true folder, and accept the risk", &[imaged]);
+        self.cluster.kill(imaged);
+        current.come_back()?;
+        self.cluster.restart(imaged)?;
+        self.operator.run(&["accept-risk", &self.cluster.node(imaged).address, "--yes"])?;
+        if let Some(problems) = self.operator.wait_until_healthy(PATIENCE)? {
+            self.stage.incident(format!("the cluster does not heal after `accept-risk`: {problems}"));
+        }
+        [emptied, imaged].into_iter().try_for_each(|node| self.record(FaultKind::Disk, node, from, "two bad disks"))
+    }
+}

@@ -1,0 +1,119 @@
+//! The value of `restore --until`.
+//!
+//! Invariant: a time is read in the zone that it names, or else in this machine's. No other zone ever stands in.
+
+use super::clock::Readings;
+use anyhow::{Context, Result, bail, ensure};
+use jiff::civil::{DateTime, Time};
+use jiff::fmt::temporal::DateTimeParser;
+use jiff::tz::{Disambiguation, TimeZone};
+use leasehold::Timestamp;
+use std::path::Path;
+use std::str::FromStr;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Until {
+    Timestamp(Timestamp),
+    Moment(jiff::Timestamp),
+    /// In this machine's zone, on the one day on which the backup covers it.
+    TimeOfDay(Time),
+}
+
+impl FromStr for Until {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Until> {
+        let text = leasehold_flags::json::unquoted(text);
+        if let Ok(number) = text.parse() {
+            return Ok(Until::Timestamp(Timestamp(number)));
+        }
+        let expected =
+            "expected a timestamp, or a time such as 2027-01-06T14:03:00Z, \"2027-01-06 14:03:00\" or 14:03:00";
+        ensure!(text.contains(':'), expected);
+        // The parsers for civil times would drop a zone or an offset in silence.
+        if text.contains('[') {
+            let parser = DateTimeParser::new().disambiguation(Disambiguation::Reject);
+            Ok(Until::Moment(parser.parse_zoned(text)?.timestamp()))
+        } else if let Ok(moment) = text.parse() {
+            Ok(Until::Moment(moment))
+        } else if let Ok(local) = text.parse::<DateTime>() {
+            Ok(Until::Moment(in_zone(&local_zone()?, local)?))
+        } else {
+            text.parse().ok().filter(|_| !text.contains(['+', '-'])).map(Until::TimeOfDay).context(expected)
+        }
+    }
+}
+
+impl Until {
+    /// In a backup that ends at `last`.
+    pub fn timestamp(self, readings: &Readings, last: Timestamp) -> Result<Timestamp> {
+        match self {
+            Until::Timestamp(at) => Ok(at),
+            Until::Moment(moment) => readings.place(moment, last),
+            Until::TimeOfDay(time) => {
+                let ((first, end), zone) = (readings.span(last)?, local_zone()?);
+                let day = |moment| zone.to_datetime(moment).date();
+                let days = day(first).series(jiff::Span::new().days(1)).take_while(|&date| date <= day(end));
+                let mut moments =
+                    days.map(|date| in_zone(&zone, date.to_datetime(time))).collect::<Result<Vec<_>>>()?;
+                moments.retain(|moment| (first..=end).contains(moment));
+                match moments[..] {
+                    [moment] => readings.place(moment, last),
+                    [] => bail!("it covers {first} to {end}, and so not {time} in this machine's zone"),
+                    _ => bail!("it covers {time} on several days: give the date too"),
+                }
+            }
+        }
+    }
+}
+
+fn local_zone() -> Result<TimeZone> {
+    let setting = match std::env::var_os("TZ") {
+        Some(name) => format!("TZ={}", name.display()),
+        // A machine that names no zone keeps UTC.
+        None if Path::new("/etc/localtime").symlink_metadata().is_err() => return Ok(TimeZone::UTC),
+        None => "/etc/localtime".into(),
+    };
+    TimeZone::try_system().ok().with_context(|| {
+        format!("{setting} is no time zone that this machine knows: give the date and an offset, as in 2027-01-06T14:03:00+01:00")
+    })
+}
+
+fn in_zone(zone: &TimeZone, local: DateTime) -> Result<jiff::Timestamp> {
+    let moment = zone.to_ambiguous_timestamp(local).unambiguous();
+    moment.with_context(|| format!("the clocks change at {local}: give the time with its offset"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_are_read_as_people_write_them() {
+        let noon = Until::Moment("2027-01-06T12:00:00Z".parse().unwrap());
+        for text in [
+            "\"2027-01-06T12:00:00Z\"",
+            " 2027-01-06 13:00:00+01:00",
+            "2027-01-06T12:00:00,000000000+00:00",
+            "2027-01-06T21:00[+09:00]",
+        ] {
+            assert_eq!(text.parse::<Until>().unwrap(), noon, "{text}");
+        }
+        assert_eq!("14:03".parse::<Until>().unwrap(), Until::TimeOfDay(jiff::civil::time(14, 3, 0, 0)));
+        assert_eq!("20270106".parse::<Until>().unwrap(), Until::Timestamp(Timestamp(20_270_106)));
+        assert!(["2027-01-06", "14:03+02:00", "14:03Z", "noon", ""].iter().all(|text| text.parse::<Until>().is_err()));
+    }
+
+    #[test]
+    fn a_zone_is_never_dropped() {
+        for text in [
+            "2027-01-06T12:00[Europe/Frankfurt]",
+            "2027-01-06T12:00+01:00[Asia/Tokyo]",
+            "2027-10-31T02:30[Europe/Berlin]",
+            "2027-01-06 12:00 CET",
+            "12:00[Asia/Tokyo]",
+        ] {
+            assert!(text.parse::<Until>().is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! The history that is kept for consumers of the change feed, on real clusters.
+
+mod cli_support;
+
+use cli_support::{BINARY, Site, Talk, eventually};
+use leasehold::{Client, Error, Timestamp, Watch, WatchOptions};
+use leasehold_local::{Cluster, Options};
+use serde_json::json;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Stdio;
+use std::time::Duration;
+
+/// Longer than a new meta leader keeps everything, and then than a shard takes to hear of the safe point.
+const COLLECTED: Duration = Duration::from_secs(12);
+
+fn site(node_args: Vec<String>) -> Site {
+    let folder = tempfile::tempdir().unwrap();
+    let (binary, history) = (Some(BINARY.into()), Some(Duration::from_secs(1)));
+    let options = Options { binary, history, node_args, nodes: 1, shards: 2, ..Options::new(folder.path().join("c")) };
+    Site { cluster: Cluster::start(options).unwrap(), folder }
+}
+
+async fn next_value(watch: &mut Watch) -> String {
+    String::from_utf8(watch.next().await.unwrap().writes[0].1.clone().unwrap().into()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_keeps_history_until_it_is_dropped_and_operators_see_it() {
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let site = site(vec!["--metrics".into(), address.clone()]);
+    let db = Client::connect(site.cluster.endpoints()).await.unwrap();
+    let named = |name: &str| WatchOptions::default().name(name);
+    let (born, mut away) = (db.timestamp().await.unwrap(), db.watch_with(.., named("away")).await.unwrap());
+    site.ok(&["put", "seat", "ann"]);
+    site.ok(&["put", "seat", "bob"]);
+    assert_eq!(next_value(&mut away).await, "ann");
+    away.consumer().acknowledge(away.cursor()).await.unwrap();
+    assert_eq!(next_value(&mut away).await, "bob");
+    drop(away);
+    let brief = named("brief").keep(Duration::from_secs(2));
+    drop(db.watch_with(.., brief.clone()).await.unwrap());
+    tokio::time::sleep(COLLECTED).await;
+
+    let status = site.report(&["status"]);
+    let shown = |index: usize| ["name", "lost"].map(|field| status["consumers"][index][field].clone());
+    assert_eq!([0, 1].map(shown), [[json!("away"), json!(false)], [json!("brief"), json!(true)]]);
+    assert!(status["problems"][0]["what"].as_str().unwrap().contains("\"brief\""), "{status}");
+    let (mut socket, mut metrics) = (TcpStream::connect(address).unwrap(), String::new());
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    socket.read_to_string(&mut metrics).unwrap();
+    let lag = metrics
+        .lines()
+        .find_map(|line| line.strip_prefix(r#"leasehold_consumer_lag_seconds{name="away",part="1/1"} "#));
+    assert!(lag.unwrap().parse::<u64>().unwrap() >= 5);
+    assert_eq!(db.watch_with(.., brief).await.err(), Some(Error::TooOld));
+    assert!(matches!(db.watch_with("a".."b", named("away")).await, Err(Error::Invalid(_))));
+    let mut back = db.watch_with(.., named("away").manual_ack()).await.unwrap();
+    assert_eq!(next_value(&mut back).await, "bob");
+
+    assert!(site.refused(&["drop-consumer", "awry"]).contains("no consumer"));
+    site.ok(&["drop-consumer", "away"]);
+    site.ok(&["drop-consumer", "brief"]);
+    assert_eq!(site.report(&["status"])["consumers"], json!([]));
+    until_collected(&db, Timestamp::from_tick(born.tick() + 2_000_000)).await;
+}
+
+async fn until_collected(db: &Client, at: Timestamp) {
+    use leasehold::proto::{Get, Request, Response};
+    let read = async |shard| db.call_leader(shard, Request::Get(Get { at, keys: Vec::new() })).await.unwrap().response;
+    let wait = async {
+        while [read(0).await, read(1).await] != [Response::TooOld, Response::TooOld] {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait).await.expect("the history is still kept");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_open_watch_keeps_its_history_however_long_its_application_takes() {
+    let site = site(Vec::new());
+    let db = Client::connect(site.cluster.endpoints()).await.unwrap();
+    let mut watch = db.watch(.., leasehold::Since::Now).await.unwrap();
+    site.ok(&["put", "seat", "ann"]);
+    site.ok(&["put", "seat", "bob"]);
+    tokio::time::sleep(COLLECTED).await;
+    assert_eq!([next_value(&mut watch).await, next_value(&mut watch).await], ["ann", "bob"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outbox_goes_on_from_its_last_commit_after_a_quiet_night() {
+    let site = site(Vec::new());
+    let db = Client::connect(site.cluster.endpoints()).await.unwrap();
+    let watch =
+        |args: &[&str]| Talk::start(site.command(&[&["watch", "order/", "--json", "--name", "outbox"], args].concat()));
+    let mut outbox = watch(&["--from", &db.timestamp().await.unwrap().to_string()]);
+    site.ok(&["put", "order/1", "paid"]);
+    let saved = outbox.answer()["cursor"].as_str().unwrap().to_owned();
+    until_collected(&db, db.timestamp().await.unwrap()).await;
+    outbox.process.kill();
+    site.ok(&["put", "order/2", "paid"]);
+    assert_eq!(watch(&["--from", &saved]).answer()["writes"][0]["key"], "order/2");
+}
+
+#[test]
+fn watch_waits_for_nodes_that_are_down() {
+    let mut site = site(Vec::new());
+    site.cluster.kill(0);
+    let mut command = site.command(&["watch", "--json", "--progress"]);
+    command.stderr(Stdio::piped());
+    let mut watch = Talk::start(command);
+    let mut complaints = BufReader::new(watch.process.child.stderr.take().unwrap()).lines();
+    assert!(complaints.next().unwrap().unwrap().starts_with("Waiting for the cluster"));
+    site.cluster.restart(0).unwrap();
+    watch.answer();
+    site.ok(&["put", "seat", "ann"]);
+    eventually(|| watch.answer(), |line| line["writes"][0]["key"] == "seat");
+}

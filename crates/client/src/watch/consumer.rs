@@ -1,0 +1,83 @@
+//! Has the cluster keep a watch's history.
+
+use crate::driver::micros;
+use crate::{Client, Cursor, Result};
+use leasehold_coordinator::{Micros, Subscription};
+use leasehold_net::BootInstant;
+use leasehold_proto::META;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+/// A watch's standing with the cluster. Clones share it, so another task can acknowledge what it has saved.
+#[derive(Clone)]
+pub struct Consumer(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    subscription: Mutex<Subscription>,
+    began: BootInstant,
+    has_news: Notify,
+}
+
+impl Consumer {
+    pub(super) fn new(client: &Client, subscription: Subscription) -> Consumer {
+        let (client, subscription) = (client.clone(), Mutex::new(subscription));
+        Consumer(Arc::new(Shared { client, subscription, began: BootInstant::now(), has_news: Notify::new() }))
+    }
+
+    /// Says that all up to `cursor` has been handled, and returns once the cluster has recorded that. If it fails, an open
+    /// watch goes on trying.
+    pub async fn acknowledge(&self, cursor: Cursor) -> Result<()> {
+        self.handled(cursor, Some(cursor))?;
+        self.report(cursor).await
+    }
+
+    /// The same without waiting: an open watch tells the cluster within a second.
+    pub fn acknowledge_later(&self, cursor: Cursor) -> Result<()> {
+        self.handled(cursor, Some(cursor))
+    }
+
+    pub(super) fn handled(&self, cursor: Cursor, last_commit: Option<Cursor>) -> Result<()> {
+        let mut subscription = self.0.subscription.lock();
+        let due = subscription.next_call_at();
+        subscription.handled(cursor, last_commit)?;
+        if subscription.next_call_at() < due {
+            self.0.has_news.notify_one();
+        }
+        Ok(())
+    }
+
+    pub(super) fn reached_present(&self) {
+        self.0.subscription.lock().reached_present(self.now());
+    }
+
+    /// Runs beside the watch, so that history is kept however long the application takes.
+    pub(super) async fn keep_history(self) {
+        loop {
+            let wait = self.0.subscription.lock().next_call_at().saturating_sub(self.now());
+            _ = timeout(Duration::from_micros(wait), self.0.has_news.notified()).await;
+            let Some(request) = self.0.subscription.lock().call(self.now()) else { continue };
+            if let Ok(reply) = self.0.client.call_leader(META, request).await {
+                // If the history has gone, the shards tell the watch so.
+                _ = self.0.subscription.lock().answer(reply.response);
+            }
+        }
+    }
+
+    /// The first call is ignored if the name has been opened since this consumer last heard of it.
+    pub(super) async fn report(&self, cursor: Cursor) -> Result<()> {
+        while !self.0.subscription.lock().is_confirmed(cursor) {
+            let request = self.0.subscription.lock().advance();
+            let reply = self.0.client.call_leader(META, request).await?;
+            self.0.subscription.lock().answer(reply.response)?;
+        }
+        Ok(())
+    }
+
+    fn now(&self) -> Micros {
+        micros(self.0.began.elapsed())
+    }
+}

@@ -1,0 +1,168 @@
+//! How a watch begins.
+
+use super::reader::Reader;
+use super::{Consumer, Watch, WatchMemory};
+use crate::driver::micros;
+use crate::{Client, Cursor, Range, Result, Timestamp};
+use leasehold_coordinator::Subscription;
+use leasehold_proto::{DEFAULT_KEEP_MS, META, Ranges, Subscriber, limits};
+use std::time::Duration;
+
+/// Where a [`Watch`] begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Since {
+    /// With every commit that is asked for once [`Client::watch`] has returned.
+    Now,
+    /// With the commits that a snapshot at this timestamp does not show.
+    After(Timestamp),
+    Cursor(Cursor),
+}
+
+impl From<Timestamp> for Since {
+    fn from(at: Timestamp) -> Since {
+        Since::After(at)
+    }
+}
+
+impl From<Cursor> for Since {
+    fn from(cursor: Cursor) -> Since {
+        Since::Cursor(cursor)
+    }
+}
+
+/// The settings of a [`Watch`].
+#[derive(Clone, Debug)]
+pub struct WatchOptions {
+    name: Option<String>,
+    since: Option<Since>,
+    part: (usize, usize),
+    keep: Duration,
+    manual_ack: bool,
+    page: usize,
+    memory: Option<WatchMemory>,
+}
+
+impl Default for WatchOptions {
+    fn default() -> WatchOptions {
+        let keep = Duration::from_millis(DEFAULT_KEEP_MS);
+        WatchOptions {
+            name: None,
+            since: None,
+            part: (0, 1),
+            keep,
+            manual_ack: false,
+            page: limits::CHUNK_BYTES,
+            memory: None,
+        }
+    }
+}
+
+impl WatchOptions {
+    /// The cluster remembers how far this consumer has come, and keeps its history while it is away. A name belongs to
+    /// one range. All parts of a feed can share it.
+    pub fn name(self, name: impl Into<String>) -> Self {
+        WatchOptions { name: Some(name.into()), ..self }
+    }
+
+    /// By default a watch goes on where its name left off, or else begins now.
+    pub fn since(self, since: impl Into<Since>) -> Self {
+        WatchOptions { since: Some(since.into()), ..self }
+    }
+
+    /// As in [`Client::watch_part`].
+    pub fn part(self, index: usize, parts: usize) -> Self {
+        WatchOptions { part: (index, parts), ..self }
+    }
+
+    /// How far it may fall behind before its history is given up: a day by default, and at most 30.
+    pub fn keep(self, keep: Duration) -> Self {
+        WatchOptions { keep, ..self }
+    }
+
+    /// Only [`Consumer::acknowledge`] moves the name on. By default, asking for more acknowledges all that came before.
+    pub fn manual_ack(self) -> Self {
+        WatchOptions { manual_ack: true, ..self }
+    }
+
+    /// Asks the shards for replies of about this many bytes.
+    #[doc(hidden)]
+    pub fn page(self, bytes: usize) -> Self {
+        WatchOptions { page: bytes, ..self }
+    }
+
+    /// Shares this memory with other watches, and waits while they have it all.
+    #[doc(hidden)]
+    pub fn memory(self, memory: WatchMemory) -> Self {
+        WatchOptions { memory: Some(memory), ..self }
+    }
+
+    fn subscriber(&self, client: &Client, Range { start, end }: Range) -> Subscriber {
+        let unnamed = || {
+            let client = &client.settings().name;
+            let (id, client) = (rand::random::<u64>(), &client[..client.floor_char_boundary(64)]);
+            if client.is_empty() { format!("watch-{id:016x}") } else { format!("watch-{client}-{id:016x}") }
+        };
+        let narrow = |number: usize| number.try_into().unwrap_or(u32::MAX);
+        let (name, named) = (self.name.clone().unwrap_or_else(unnamed), self.name.is_some());
+        let (part, keep_ms) = ((narrow(self.part.0), narrow(self.part.1)), micros(self.keep) / 1000);
+        Subscriber { name, named, part, start, end, keep_ms }
+    }
+}
+
+impl Client {
+    pub async fn watch(&self, range: impl Into<Range>, since: impl Into<Since>) -> Result<Watch> {
+        self.watch_with(range, WatchOptions::default().since(since)).await
+    }
+
+    /// Part `index`, from 0, of a feed that is split among `parts` consumers: at most one for each shard. Every transaction
+    /// is whole in one part. Changes of one row can be in different parts, so compare their `commit_ts`.
+    pub async fn watch_part(
+        &self,
+        range: impl Into<Range>,
+        since: impl Into<Since>,
+        index: usize,
+        parts: usize,
+    ) -> Result<Watch> {
+        self.watch_with(range, WatchOptions::default().since(since).part(index, parts)).await
+    }
+
+    pub async fn watch_with(&self, range: impl Into<Range>, options: WatchOptions) -> Result<Watch> {
+        let (map, who) = (self.map(), options.subscriber(self, range.into()));
+        let from = match options.since {
+            None if who.named => None,
+            None | Some(Since::Now) => Some(Cursor::after(map.cluster, self.timestamp().await?)),
+            Some(Since::After(at)) => Some(Cursor::after(map.cluster, at)),
+            Some(Since::Cursor(cursor)) => Some(cursor),
+        };
+        let subscription = match from.filter(|_| !who.named) {
+            Some(cursor) => Subscription::new(&map, who, cursor, 0)?,
+            None => {
+                let reply = self.call_leader(META, Subscription::open(&map, &who, from)?).await?;
+                Subscription::opened(&map, who, from, reply.response, 0)?
+            }
+        };
+        let Subscriber { start, end, part, named, .. } = subscription.subscriber().clone();
+        let (ranges, cursor) = (Ranges(vec![(start, end)]), subscription.cursor());
+        let reader = Reader::new(self.clone(), ranges, part, cursor, options.page, options.memory)?;
+        let mut watch = Watch::new(reader, Consumer::new(self, subscription), options.manual_ack && named);
+        if let None | Some(Since::Now) = options.since {
+            // A primary that has not been read at the new timestamp could still commit below it.
+            watch.reader.call_shards().await?;
+        }
+        Ok(watch)
+    }
+
+    /// Acknowledges for a named watch that may run elsewhere. It has had no commit between `quiet_since` and `cursor`.
+    #[doc(hidden)]
+    pub async fn acknowledge(
+        &self,
+        range: Range,
+        options: WatchOptions,
+        quiet_since: Cursor,
+        cursor: Cursor,
+    ) -> Result<()> {
+        let mut subscription = Subscription::new(&self.map(), options.subscriber(self, range), quiet_since, 0)?;
+        subscription.handled(cursor, None)?;
+        Consumer::new(self, subscription).report(cursor).await
+    }
+}

@@ -1,0 +1,55 @@
+//! Keeps a coordinator's map of the cluster up to date.
+
+use super::{OWN_ID, Router, Target};
+use crate::{MS, Micros};
+use leasehold_proto::wire::Lane;
+use leasehold_proto::*;
+use std::sync::Arc;
+
+/// How often the map is asked for, and how often nodes outside a group are asked about it.
+const MAP_PACE: Micros = 200 * MS;
+/// How many nodes are asked at a time, of those that may know a newer map or give a timestamp.
+pub(super) const AT_A_TIME: usize = 3;
+
+impl Router {
+    /// A few nodes that are none of these.
+    pub(super) fn next_in_turn(&mut self, but: &[NodeId]) -> Vec<NodeId> {
+        let others: Vec<_> = self.map.nodes.iter().map(|node| node.id).filter(|id| !but.contains(id)).collect();
+        let first = self.turn;
+        self.turn += AT_A_TIME;
+        (first..first + others.len().min(AT_A_TIME)).map(|turn| others[turn % others.len()]).collect()
+    }
+
+    /// Probes a few nodes that this map does not list for the group. If its replicas have moved, they name a newer map.
+    pub fn look_elsewhere(&mut self, group: GroupId) {
+        if self.now - self.looked_at >= MAP_PACE {
+            self.looked_at = self.now;
+            for node in self.next_in_turn(self.map.clone().replicas(group)) {
+                self.send(node, Lane::Pulse, Call::new(OWN_ID, group, Request::Probe));
+            }
+        }
+    }
+
+    pub(super) fn hear_epoch(&mut self, from: NodeId, epoch: u64) {
+        if epoch > self.map.epoch && self.now - self.map_asked_at >= MAP_PACE {
+            self.map_asked_at = self.now;
+            self.send(from, Lane::Work, Call::new(OWN_ID, META, Request::Map));
+        }
+    }
+
+    pub fn adopt_map(&mut self, map: &ClusterMap) {
+        let same_shards = map.cluster == self.map.cluster && map.shards.len() == self.map.shards.len();
+        if map.epoch <= self.map.epoch || !same_shards || !map.is_valid() {
+            return;
+        }
+        self.map = Arc::new(map.clone());
+        for target in self.targets() {
+            let via = self.route_to(target).via;
+            match target {
+                Target::Leader(group) if !map.replicas(group).contains(&via) => self.lose(target),
+                Target::AnyNode if map.node(via).is_none() => self.lose(target),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Matches replies to open calls, and deals with those that are for the router itself.
+
+use super::route::State;
+use super::{OpenCall, Owner, Router, Target};
+use crate::Handle;
+use leasehold_proto::*;
+
+impl Router {
+    /// Learns what a reply says about the cluster. Returns the transaction that it answers, and whether
+    /// the call was sent more than once.
+    pub fn reply(&mut self, from: NodeId, reply: &Reply) -> Option<(Handle, bool)> {
+        if !self.has_group(reply.group) {
+            return None;
+        }
+        self.issued = self.issued.max(reply.issued);
+        let Some(mut call) = self.calls.remove(&reply.id) else {
+            if reply.response == Response::Reserved || reply.response.large_read().is_some() {
+                self.unreserve(from, reply.group, reply.id);
+            }
+            self.observe(from, reply);
+            return None;
+        };
+        // The call is out of the table meanwhile, so that news of a leader does not repeat what has just been answered.
+        let term = self.route(reply.group).term;
+        self.observe(from, reply);
+        let is_current = reply.term >= self.route(reply.group).term;
+        let is_astray = match reply.response {
+            Response::NotLeader { .. } => true,
+            Response::Leader { leader, .. } => leader.is_none() || reply.clock == 0,
+            _ => false,
+        };
+        if is_astray {
+            self.went_astray(from, reply, call, term);
+            return None;
+        }
+        let (owner, target, repeated) = (call.owner, call.target, call.tries > 1);
+        let is_first = !std::mem::replace(&mut call.answered, true) && !repeated && call.room.is_none();
+        let (now, route) = (self.now, self.route_to(target));
+        route.window.leave(reply.id);
+        if is_first {
+            route.timed(now - call.sent_at);
+        }
+        let leader = route.leader;
+        if from == route.via && route.state != State::Lost && (reply.ways.is_some() || target == Target::AnyNode) {
+            self.way_works(target, from);
+        }
+        self.throttle.answered(now, &mut call, reply, leader);
+        let is_for_router = matches!(reply.response, Response::Reserved | Response::NoRoom { .. });
+        match reply.response {
+            Response::Queued { .. } => _ = self.calls.insert(reply.id, OpenCall { is_queued: true, ..call }),
+            Response::Reserved | Response::NoRoom { .. } => self.make_room(from, reply, call),
+            _ => self.end(from, reply, &call),
+        }
+        if let Some(ways) = reply.ways.filter(|_| is_current) {
+            self.obey(reply.group, ways);
+        }
+        if let (Owner::Txn(handle), false) = (owner, is_for_router) { Some((handle, repeated)) } else { None }
+    }
+
+    /// The next tick sends the call again, unless its route is lost. `term` is the route's before this reply.
+    fn went_astray(&mut self, from: NodeId, reply: &Reply, mut call: OpenCall, term: u64) {
+        let (target, was_its_way) = (call.target, call.way.take_if(|way| *way == from).is_some());
+        let has_new_leader = self.route(reply.group).term > term && target != Target::AnyNode;
+        call.way.take_if(|_| has_new_leader);
+        self.calls.insert(reply.id, call);
+        if has_new_leader {
+            self.send_waiting(target);
+        } else if was_its_way && self.route_to(target).via == from && !matches!(reply.response, Response::Leader { .. })
+        {
+            self.lose(target);
+        }
+    }
+
+    /// Sends a call that has got its room, or reserves room for a read whose answer was too large to come.
+    fn make_room(&mut self, from: NodeId, reply: &Reply, mut call: OpenCall) {
+        let is_its_way = call.way == Some(from);
+        let route = self.route_to(call.target);
+        let is_usable = route.state == State::Open && call.way == Some(route.via);
+        if let Response::NoRoom { bytes } = reply.response {
+            (route.read_bytes, call.room) = (bytes, Some(bytes));
+        }
+        let is_granted = reply.response == Response::Reserved;
+        let is_copy = is_its_way && is_granted != call.reserving;
+        if !is_copy && is_its_way && is_usable && !self.is_frozen(&call) {
+            self.transmit(reply.id, &mut call, !is_granted);
+        } else if !is_copy {
+            call.way.take_if(|_| is_its_way);
+            self.unreserve(from, reply.group, reply.id);
+        }
+        self.calls.insert(reply.id, call);
+    }
+
+    fn end(&mut self, from: NodeId, reply: &Reply, call: &OpenCall) {
+        let is_large_read = reply.response.large_read().is_some();
+        if is_large_read || call.room.is_some() {
+            self.unreserve(from, reply.group, reply.id);
+        }
+        match reply.response {
+            Response::Values { .. } | Response::Rows { .. } if !is_large_read => self.route(reply.group).read_bytes = 0,
+            Response::Prewritten { .. } | Response::Decided(Verdict::Committed(_)) => {
+                self.piggyback.timed_round(self.now - call.sent_at);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! What a consumer of the change feed tells the meta group, which keeps history for it.
+//!
+//! Invariant: a bookmark is never past a commit that the application has yet to handle.
+//!
+//! A named consumer always has a bookmark. Another has one only while it is behind, so a current one costs nothing.
+
+use crate::ops::refusal;
+use crate::{Cursor, Error, Feed, MS, Micros};
+use leasehold_proto::*;
+
+/// A consumer that starts from an old cursor gets this long to reach the present before it asks for history to be kept.
+const HEAD_START: Micros = 50 * MS;
+/// A named consumer's handled commits are reported, and a failed call is repeated, this soon.
+const SOON: Micros = 250 * MS;
+
+pub struct Subscription {
+    who: Subscriber,
+    cluster: u64,
+    bookmark: Bookmark,
+    /// Where it began, if that was past its bookmark. It knows nothing of the commits in between.
+    skipped_to: Option<FeedPlace>,
+    /// What the meta group last confirmed.
+    confirmed: Option<Bookmark>,
+    confirmed_at: Timestamp,
+    /// A quarter of the history window, or less.
+    period: Micros,
+    called_at: Option<Micros>,
+    has_failed: bool,
+    /// When the consumer will count as behind, unless it reaches the present again.
+    behind_at: Micros,
+    was_behind: bool,
+}
+
+impl Subscription {
+    pub fn new(map: &ClusterMap, who: Subscriber, cursor: Cursor, now: Micros) -> Result<Subscription, Error> {
+        Feed::check_part(map, who.part)?;
+        Ok(Subscription {
+            who,
+            cluster: map.cluster,
+            bookmark: Bookmark::at(cursor.place_in(map.cluster)?),
+            skipped_to: None,
+            confirmed: None,
+            confirmed_at: Timestamp::NONE,
+            period: (map.history_ms / 4).clamp(50, 10_000) * MS,
+            called_at: None,
+            has_failed: false,
+            behind_at: now + HEAD_START,
+            was_behind: false,
+        })
+    }
+
+    /// A named consumer's first call to [`META`].
+    pub fn open(map: &ClusterMap, who: &Subscriber, from: Option<Cursor>) -> Result<Request, Error> {
+        Feed::check_part(map, who.part)?;
+        let from = from.map(|cursor| cursor.place_in(map.cluster)).transpose()?;
+        Ok(Request::Subscribe(Box::new(who.clone()), Subscribe::Open(from)))
+    }
+
+    /// Takes the reply to [`Subscription::open`].
+    pub fn opened(
+        map: &ClusterMap,
+        who: Subscriber,
+        from: Option<Cursor>,
+        response: Response,
+        now: Micros,
+    ) -> Result<Subscription, Error> {
+        let Response::Bookmark(bookmark, confirmed_at) = response else { return Err(refusal(response)) };
+        let new = Subscription::new(map, who, Cursor { cluster: map.cluster, place: bookmark.place }, now)?;
+        let skipped_to = from.map(|from| from.place).filter(|&from| from > bookmark.place);
+        Ok(Subscription {
+            skipped_to,
+            confirmed: Some(*bookmark),
+            confirmed_at,
+            called_at: Some(now),
+            bookmark: *bookmark,
+            ..new
+        })
+    }
+
+    pub fn subscriber(&self) -> &Subscriber {
+        &self.who
+    }
+
+    /// Where the feed goes on.
+    pub fn cursor(&self) -> Cursor {
+        Cursor { cluster: self.cluster, place: self.skipped_to.into_iter().fold(self.bookmark.place, Ord::max) }
+    }
+
+    /// The application is done with everything up to `cursor`. If it has had commits since the last call, the
+    /// last of them is at or before `last_commit`.
+    pub fn handled(&mut self, cursor: Cursor, last_commit: Option<Cursor>) -> Result<(), Error> {
+        let place = cursor.place_in(self.cluster)?.max(self.bookmark.place);
+        let last_commit = last_commit.map(|cursor| cursor.place_in(self.cluster)).transpose()?;
+        let quiet_since =
+            last_commit.into_iter().chain(self.skipped_to).fold(self.bookmark.quiet_since, Ord::max).min(place);
+        self.bookmark = Bookmark { place, quiet_since };
+        Ok(())
+    }
+
+    pub fn reached_present(&mut self, now: Micros) {
+        self.behind_at = now + self.period;
+    }
+
+    /// When [`Subscription::call`] may next have one.
+    pub fn next_call_at(&self) -> Micros {
+        let has_news = self.who.named && self.confirmed.is_none_or(|it| it.place < self.bookmark.quiet_since);
+        let pause = if has_news || self.has_failed { SOON.min(self.period) } else { self.period };
+        let earliest = self.called_at.map_or(0, |at| at + pause);
+        if self.who.named || self.was_behind { earliest } else { earliest.max(self.behind_at) }
+    }
+
+    /// For [`META`], if one is due. An unnamed consumer also says when it has caught up.
+    pub fn call(&mut self, now: Micros) -> Option<Request> {
+        (now >= self.next_call_at()).then(|| {
+            (self.called_at, self.has_failed, self.was_behind) = (Some(now), true, now >= self.behind_at);
+            self.advance()
+        })
+    }
+
+    pub fn advance(&self) -> Request {
+        Request::Subscribe(Box::new(self.who.clone()), Subscribe::Advance(self.bookmark, self.confirmed_at))
+    }
+
+    pub fn is_confirmed(&self, cursor: Cursor) -> bool {
+        self.confirmed.is_some_and(|confirmed| confirmed.place >= cursor.place)
+    }
+
+    pub fn answer(&mut self, response: Response) -> Result<(), Error> {
+        let Response::Bookmark(bookmark, confirmed_at) = response else { return Err(refusal(response)) };
+        (self.confirmed, self.confirmed_at, self.has_failed) = (Some(*bookmark), confirmed_at, false);
+        Ok(())
+    }
+}

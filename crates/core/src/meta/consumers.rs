@@ -1,0 +1,332 @@
+//! The consumers of the change feed for which history is kept.
+//!
+//! Invariant: once a bookmark has been accepted, the safe point passes it only if the consumer is further behind than
+//! it asked to be kept, an operator drops it, a disk is nearly full, or it has no name and has gone.
+//!
+//! The history window is measured back from the oldest bookmark, not from now. That costs nothing while all consumers are
+//! current, and lets each go on from a cursor that it saved a little before its bookmark.
+
+use leasehold_proto::*;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+const MAX_NAMED: usize = 4_096;
+const MAX_UNNAMED: usize = 16_384;
+
+/// A dropped consumer that still runs is not listened to for this long, by when the safe point has passed it.
+const DROPPED_MS: u64 = 30_000;
+
+/// While a disk is nearly full, the history that is kept for consumers is halved this often.
+const BETWEEN_CUTS_MS: u64 = 10_000;
+
+/// A name, and the index of a part.
+type Id = (String, u32);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Consumer {
+    named: bool,
+    parts: u32,
+    share: u64,
+    keep_ms: u64,
+    bookmark: Bookmark,
+    opened_at: Timestamp,
+}
+
+/// The replicated part.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Bookmarks {
+    consumers: BTreeMap<Id, Consumer>,
+    /// History below this may have gone.
+    floor: Timestamp,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Update {
+    Consumer(Id, Option<Consumer>),
+    Floor(Timestamp),
+}
+
+impl Bookmarks {
+    pub fn apply(&mut self, update: Update) {
+        match update {
+            Update::Consumer(id, Some(consumer)) => _ = self.consumers.insert(id, consumer),
+            Update::Consumer(id, None) => _ = self.consumers.remove(&id),
+            Update::Floor(floor) => self.floor = floor,
+        }
+    }
+}
+
+/// The leader's part.
+pub struct Consumers {
+    /// As its own log will leave them.
+    bookmarks: Bookmarks,
+    updates: Vec<Update>,
+    window_ms: u64,
+    /// Nobody counts as silent from before this. It was last known to be listening at the second.
+    listening: (u64, u64),
+    heard_at: BTreeMap<Id, u64>,
+    dropped_until: BTreeMap<String, u64>,
+    latest: Timestamp,
+    next_cut_at: u64,
+}
+
+fn before(at: Timestamp, ms: u64) -> Timestamp {
+    Timestamp::from_tick(at.tick().saturating_sub(ms.saturating_mul(1000)))
+}
+
+impl Consumers {
+    pub fn new(bookmarks: Bookmarks, window_ms: u64, now_ms: u64) -> Consumers {
+        let (updates, heard_at, dropped_until, latest, next_cut_at) = Default::default();
+        let listening = (now_ms, now_ms);
+        Consumers { bookmarks, updates, window_ms, listening, heard_at, dropped_until, latest, next_cut_at }
+    }
+
+    /// To be logged before any answer leaves.
+    pub fn take_updates(&mut self) -> Vec<Update> {
+        std::mem::take(&mut self.updates)
+    }
+
+    /// `latest` is a new timestamp.
+    pub fn subscribe(&mut self, who: Subscriber, step: Subscribe, latest: Timestamp, now_ms: u64) -> Response {
+        self.latest = latest;
+        let (id, share) = ((who.name.clone(), who.part.0), who.share());
+        if who.name.is_empty() || who.name.len() > limits::MAX_NAME_BYTES {
+            return Response::Invalid(format!("a consumer's name has 1 to {} bytes", limits::MAX_NAME_BYTES));
+        } else if who.part.0 >= who.part.1 {
+            return Response::Invalid("there is no such part".into());
+        } else if who.keep_ms > MAX_KEEP_MS {
+            return Response::Invalid(format!("history is kept for at most {} days", MAX_KEEP_MS / DEFAULT_KEEP_MS));
+        }
+        let known = self.bookmarks.consumers.get(&id);
+        let is_split_otherwise = self.parts_of(&who.name).any(|(_, other)| other.parts != who.part.1);
+        if is_split_otherwise || known.is_some_and(|known| known.share != share) {
+            let name = who.name;
+            return Response::Invalid(format!(
+                "the consumer {name:?} has another range or number of parts: choose another name, or drop it"
+            ));
+        }
+        let opened_at = match step {
+            Subscribe::Open(_) => latest,
+            Subscribe::Advance(..) => known.map_or(Timestamp::NONE, |known| known.opened_at),
+        };
+        let (is_kept, known) = (known.is_some_and(|known| !self.is_lost(known)), known.map(|known| known.bookmark));
+        let bookmark = match (step, known) {
+            (Subscribe::Open(None), known) => known.unwrap_or(Bookmark::at(FeedPlace::after(latest))),
+            (Subscribe::Open(Some(from)), Some(known)) if (known.quiet_since..=known.place).contains(&from) => known,
+            // It may have been given commits that it has yet to handle.
+            (Subscribe::Open(Some(from)), Some(known)) if is_kept && from > known.place => known,
+            (Subscribe::Open(Some(from)), _) => Bookmark::at(from),
+            (Subscribe::Advance(..), None) if self.dropped_until.get(&who.name).is_some_and(|&end| now_ms < end) => {
+                return Response::TooOld;
+            }
+            (Subscribe::Advance(new, heard), Some(known)) if new.place <= known.place || heard < opened_at => known,
+            (Subscribe::Advance(new, _), Some(known)) if new.quiet_since <= known.place => {
+                Bookmark { quiet_since: new.quiet_since.min(known.quiet_since), ..new }
+            }
+            (Subscribe::Advance(new, _), _) => new,
+        };
+        let (named, keep_ms) = (who.named, who.keep_ms.max(self.window_ms));
+        let consumer = Consumer { named, parts: who.part.1, share, keep_ms, bookmark, opened_at };
+        if bookmark.place.complete_through() > latest.last_step() {
+            return Response::Invalid("this cluster never issued that timestamp".into());
+        } else if self.is_lost(&consumer) {
+            return Response::TooOld;
+        } else if known.is_none() && !self.make_room(named) {
+            return Response::Invalid("the cluster has too many consumers: drop some".into());
+        }
+        self.heard_at.insert(id.clone(), now_ms);
+        self.update(id, Some(consumer));
+        Response::Bookmark(Box::new(bookmark), latest)
+    }
+
+    pub fn drop_all_parts(&mut self, name: String, now_ms: u64) {
+        let ids: Vec<_> = self.parts_of(&name).map(|(id, _)| id.clone()).collect();
+        self.dropped_until.retain(|_, end| now_ms < *end);
+        self.dropped_until.extend((!ids.is_empty()).then_some((name, now_ms + DROPPED_MS)));
+        ids.into_iter().for_each(|id| self.update(id, None));
+    }
+
+    /// Some shard has, or will be given, this safe point.
+    pub fn collected_below(&mut self, safe_point: Timestamp) {
+        if safe_point > self.bookmarks.floor {
+            self.log(Update::Floor(safe_point));
+        }
+    }
+
+    /// Gives up the consumers that are furthest behind. The history window is never cut.
+    pub fn disk_nearly_full(&mut self, now_ms: u64) {
+        if let Some(oldest) = self.oldest().filter(|_| now_ms >= self.next_cut_at) {
+            self.next_cut_at = now_ms + BETWEEN_CUTS_MS;
+            self.collected_below(before(self.latest, self.window_ms.max(self.lag_ms(oldest) / 2)));
+        }
+    }
+
+    /// Where the history window ends: at the oldest bookmark, or else at `latest`. It forgets the unnamed consumers that
+    /// have been away for a whole window.
+    pub fn window_end(&mut self, latest: Timestamp, now_ms: u64) -> Timestamp {
+        self.latest = latest;
+        // Shards report more often than this, so after such a gap it is this leader that was away.
+        self.listening = (if now_ms > self.listening.1 + PIN_MS { now_ms } else { self.listening.0 }, now_ms);
+        let has_gone = |id| self.silent_ms(id, now_ms) > self.window_ms.max(PIN_MS);
+        let gone = self.bookmarks.consumers.iter().filter(|(id, consumer)| !consumer.named && has_gone(id));
+        Vec::from_iter(gone.map(|(id, _)| id.clone())).into_iter().for_each(|id| self.update(id, None));
+        self.oldest().map_or(latest, |oldest| oldest.min(latest))
+    }
+
+    /// The named ones, and the others while they are behind.
+    pub fn list(&self, now_ms: u64) -> Vec<ConsumerInfo> {
+        let info = |(id @ (name, index), consumer): (&Id, &Consumer)| {
+            let lag_ms = self.lag_ms(consumer.bookmark.place.complete_through());
+            let (lost, silent_ms, keep_ms) = (self.is_lost(consumer), self.silent_ms(id, now_ms), consumer.keep_ms);
+            let part = (*index, consumer.parts);
+            let is_shown = consumer.named || (!lost && lag_ms > self.window_ms);
+            is_shown.then(|| ConsumerInfo { name: name.clone(), part, lag_ms, keep_ms, silent_ms, lost })
+        };
+        self.bookmarks.consumers.iter().filter_map(info).take(2 * MAX_NAMED).collect()
+    }
+
+    fn parts_of(&self, name: &str) -> impl Iterator<Item = (&Id, &Consumer)> + use<'_> {
+        self.bookmarks.consumers.range((name.to_owned(), 0)..=(name.to_owned(), u32::MAX))
+    }
+
+    fn oldest(&self) -> Option<Timestamp> {
+        let kept = self.bookmarks.consumers.values().filter(|consumer| !self.is_lost(consumer));
+        kept.map(|consumer| consumer.bookmark.place.complete_through()).min()
+    }
+
+    fn is_lost(&self, consumer: &Consumer) -> bool {
+        let through = consumer.bookmark.place.complete_through();
+        through < self.bookmarks.floor || self.lag_ms(through) > consumer.keep_ms
+    }
+
+    fn lag_ms(&self, at: Timestamp) -> u64 {
+        self.latest.tick().saturating_sub(at.tick()) / 1000
+    }
+
+    fn silent_ms(&self, id: &Id, now_ms: u64) -> u64 {
+        now_ms.saturating_sub(self.heard_at.get(id).copied().unwrap_or(0).max(self.listening.0))
+    }
+
+    /// A lost consumer is remembered, so that it is told when it returns, until its place is needed.
+    fn make_room(&mut self, named: bool) -> bool {
+        let alike = || self.bookmarks.consumers.iter().filter(|(_, consumer)| consumer.named == named);
+        if self.bookmarks.consumers.len() < MAX_NAMED || alike().count() < if named { MAX_NAMED } else { MAX_UNNAMED } {
+            return true;
+        }
+        let lost = alike().find(|(_, consumer)| self.is_lost(consumer)).map(|(id, _)| id.clone());
+        lost.map(|id| self.update(id, None)).is_some()
+    }
+
+    fn update(&mut self, id: Id, consumer: Option<Consumer>) {
+        if consumer.is_none() {
+            self.heard_at.remove(&id);
+        }
+        if self.bookmarks.consumers.get(&id) != consumer.as_ref() {
+            self.log(Update::Consumer(id, consumer));
+        }
+    }
+
+    fn log(&mut self, update: Update) {
+        self.bookmarks.apply(update.clone());
+        self.updates.push(update);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: u64 = 3_600_000;
+
+    fn at(ms: u64) -> Timestamp {
+        Timestamp::from_tick(ms * 1000)
+    }
+
+    fn place(ms: u64) -> FeedPlace {
+        FeedPlace::after(at(ms))
+    }
+
+    fn who(name: &str) -> Subscriber {
+        let (start, keep_ms) = (Key::new(), DEFAULT_KEEP_MS);
+        Subscriber { name: name.into(), named: true, part: (0, 1), start, end: None, keep_ms }
+    }
+
+    /// With a window of ten minutes, and these consumers at these times.
+    fn with(opened: &[(&str, u64)]) -> Consumers {
+        let mut consumers = Consumers::new(Bookmarks::default(), 600_000, 0);
+        for &(name, ms) in opened {
+            assert_eq!(open(&mut consumers, name, None, ms), Some(place(ms)));
+        }
+        consumers
+    }
+
+    fn open(consumers: &mut Consumers, name: &str, from: Option<u64>, ms: u64) -> Option<FeedPlace> {
+        match consumers.subscribe(who(name), Subscribe::Open(from.map(place)), at(ms), ms) {
+            Response::Bookmark(bookmark, _) => Some(bookmark.place),
+            Response::TooOld => None,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn a_name_is_kept_for_a_day_and_then_told_that_it_is_lost() {
+        let mut consumers = with(&[("outbox", HOUR)]);
+        assert_eq!(consumers.window_end(at(25 * HOUR), 25 * HOUR), at(HOUR));
+        assert_eq!(consumers.window_end(at(26 * HOUR), 26 * HOUR), at(26 * HOUR));
+        assert!(consumers.list(26 * HOUR)[0].lost);
+        assert_eq!(open(&mut consumers, "outbox", None, 26 * HOUR), None);
+        assert_eq!(open(&mut consumers, "outbox", Some(26 * HOUR), 26 * HOUR), Some(place(26 * HOUR)));
+    }
+
+    #[test]
+    fn the_last_commits_cursor_stays_good_through_a_quiet_night_and_an_earlier_one_harms_nothing() {
+        let mut consumers = with(&[("outbox", HOUR)]);
+        for (quiet_since, ms) in [(2 * HOUR, 5 * HOUR), (5 * HOUR, 9 * HOUR), (HOUR, 2 * HOUR)] {
+            let bookmark = Bookmark { place: place(ms), quiet_since: place(quiet_since) };
+            consumers.subscribe(who("outbox"), Subscribe::Advance(bookmark, at(HOUR)), at(9 * HOUR), 9 * HOUR);
+        }
+        consumers.collected_below(at(8 * HOUR));
+        assert_eq!(open(&mut consumers, "outbox", Some(2 * HOUR - 1), 9 * HOUR), None);
+        assert_eq!(open(&mut consumers, "outbox", Some(2 * HOUR), 9 * HOUR), Some(place(9 * HOUR)));
+    }
+
+    #[test]
+    fn a_full_disk_costs_the_consumer_furthest_behind_first_and_never_the_window() {
+        let (mut consumers, now) = (with(&[("a", HOUR), ("b", 8 * HOUR), ("c", 9 * HOUR - 500_000)]), 9 * HOUR);
+        let oldest_after_cut = |cut| {
+            consumers.window_end(at(now), now);
+            consumers.disk_nearly_full(now + cut * BETWEEN_CUTS_MS / 2);
+            consumers.window_end(at(now), now)
+        };
+        let kept = [8 * HOUR, 8 * HOUR, now - 500_000, now - 500_000, now - 500_000];
+        assert_eq!([0, 1, 2, 4, 6].map(oldest_after_cut), kept.map(at));
+    }
+
+    #[test]
+    fn a_late_acknowledgement_does_not_undo_a_step_back() {
+        let mut consumers = with(&[("outbox", 2 * HOUR)]);
+        assert_eq!(open(&mut consumers, "outbox", Some(HOUR), 4 * HOUR), Some(place(HOUR)));
+        // Each opening is a step back from what the last run has handled.
+        for (heard, expected) in [(2 * HOUR, HOUR), (4 * HOUR, HOUR), (5 * HOUR, 3 * HOUR)] {
+            let late = Subscribe::Advance(Bookmark::at(place(3 * HOUR)), at(heard));
+            consumers.subscribe(who("outbox"), late, at(5 * HOUR), 5 * HOUR);
+            assert_eq!(open(&mut consumers, "outbox", None, 5 * HOUR), Some(place(expected)));
+        }
+    }
+
+    #[test]
+    fn a_new_leader_promises_no_history_that_the_last_has_let_go() {
+        let (mut old, mut logged) = (with(&[]), Bookmarks::default());
+        old.collected_below(at(2 * HOUR));
+        old.take_updates().into_iter().for_each(|update| logged.apply(update));
+        assert_eq!(open(&mut Consumers::new(logged, 600_000, 0), "outbox", Some(HOUR), 3 * HOUR), None);
+    }
+
+    #[test]
+    fn a_name_cannot_move_to_another_range_or_split() {
+        let mut consumers = with(&[("outbox", HOUR)]);
+        for other in [Subscriber { start: "b".into(), ..who("outbox") }, Subscriber { part: (1, 2), ..who("outbox") }] {
+            assert!(matches!(consumers.subscribe(other, Subscribe::Open(None), at(HOUR), HOUR), Response::Invalid(_)));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Replaces a leader whose link is congested, if a follower's would not be.
+//!
+//! Invariant: where the followers' links are no wider, the leader stays.
+//!
+//! Such a leader's heartbeats keep coming, only late, so no election begins while its commits take seconds. It cannot
+//! transfer the group either, since that needs its log at the transferee. So its messages name a follower, and say how
+//! much it sends. That follower tries several times as much on its link to the other, and stands at once if that passes.
+//! Nothing more has to cross the congested link.
+
+use super::Consensus;
+use super::followers::Follower;
+use crate::node::io::Io;
+use crate::node::transport::message::Congestion;
+use crate::node::transport::{Demand, PROMPT};
+use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, LINK_TIMEOUT, MS};
+use leasehold_proto::NodeId;
+
+/// A follower's link must be so many times as wide as the leader's load, and as quick as the leader's link.
+const MARGIN: u64 = 4;
+
+/// The leader must have said so for this long. One stall, here or there, is no congestion.
+const LASTING: u64 = 2 * HEARTBEAT;
+
+/// The follower that was not named waits this much longer. The other may not be hearing the leader at all.
+const SECOND_TURN: u64 = 2 * HEARTBEAT;
+
+/// An election this soon after a leader last said so is taken to be because of that.
+const AFTERMATH: u64 = 2 * ELECTION_TIMEOUT;
+
+/// If a successor is soon replaced too, the trouble may be the load's. The next stays this long however its link is, and
+/// each further one far longer.
+const STAY: std::ops::RangeInclusive<u64> = 2_000 * MS..=128_000 * MS;
+
+#[derive(Default)]
+pub(super) struct Complaints {
+    own: Option<Congestion>,
+    /// When its leader's present run of them began, and when it made the last.
+    run: Option<(u64, u64)>,
+    stay: u64,
+    stays_until: u64,
+    /// Another such election before this is a relapse.
+    watched_until: u64,
+}
+
+impl Complaints {
+    /// Returns for how long they have gone on.
+    fn note(&mut self, now: u64) -> u64 {
+        let first = self.run.filter(|&(_, last)| now < last + ELECTION_TIMEOUT).map_or(now, |(first, _)| first);
+        self.run = Some((first, now));
+        now - first
+    }
+
+    pub fn are_recent(&self, now: u64) -> bool {
+        self.run.is_some_and(|(_, last)| now < last + AFTERMATH)
+    }
+
+    /// For a leader that leaves office: whether it was making one.
+    pub fn withdraw(&mut self) -> bool {
+        self.own.take().is_some()
+    }
+
+    pub fn new_leader(&mut self, now: u64) {
+        if self.are_recent(now) {
+            self.stay = if now < self.watched_until { (4 * self.stay).clamp(*STAY.start(), *STAY.end()) } else { 0 };
+            self.stays_until = now + self.stay;
+            self.watched_until = now + self.stay.max(*STAY.start()) + AFTERMATH;
+        }
+        self.run = None;
+    }
+}
+
+impl Consensus {
+    /// For a leader's messages.
+    pub fn congestion(&self) -> Option<Congestion> {
+        self.complaints.own
+    }
+
+    /// How long a leader's messages are now taking to reach a majority and be echoed.
+    pub fn lag(&self, io: &Io) -> u64 {
+        let lag_of = |follower: &Follower| io.transport.lag_of(io.now, follower.id);
+        let lags = self.voting_followers().map(lag_of);
+        lags.filter(|&lag| self.has_majority(|follower| lag_of(follower) <= lag)).min().unwrap_or(0)
+    }
+
+    pub(super) fn tick_congestion(&mut self, io: &Io) {
+        self.complaints.own = self.measure_congestion(io);
+    }
+
+    fn measure_congestion(&self, io: &Io) -> Option<Congestion> {
+        let lag = self.lag(io);
+        // Links that carry nothing are cut, and then there is a way round them or an election.
+        let is_cut = || !self.voting_followers().any(|follower| io.transport.delay_of(io.now, follower.id).is_finite());
+        if lag < LINK_TIMEOUT || io.now < io.waking_until.max(self.complaints.stays_until) || is_cut() {
+            return None;
+        }
+        let fit = self.voting_followers().filter(|it| it.last_ack.fit && !self.members.is_being_removed(it.id));
+        let successor = fit.min_by_key(|follower| follower.last_ack.resting)?.id;
+        let load = (io.transport.meter.rate(lag, PROMPT) + io.reservations.held_bytes() * PROMPT / lag)
+            * io.place.reactors as u64;
+        let [lag, load] = [lag, load].map(|number| number.try_into().unwrap_or(u32::MAX));
+        Some(Congestion { successor, lag, load })
+    }
+
+    /// In a message of this term.
+    pub fn hear_congestion(&mut self, io: &mut Io, from: NodeId, Congestion { successor, lag, load }: Congestion) {
+        let other = self.members().voters.iter().copied().find(|id| ![io.id, from].contains(id));
+        let Some(other) = other.filter(|_| self.leader() == Some(from)) else { return };
+        let (lasted, turn) = (self.complaints.note(io.now), if successor == io.id { 0 } else { SECOND_TURN });
+        let demand = Demand { bytes: load.saturating_mul(MARGIN as u32), round_trip: u64::from(lag) / MARGIN };
+        let is_able = self.is_fit(io) && !self.members.is_being_removed(io.id);
+        if is_able && lasted >= turn && io.transport.passes_trial(io.now, other, demand) && lasted >= turn + LASTING {
+            self.election.invite(io.now, true);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_successor_of_a_successor_has_to_stay() {
+        let mut complaints = Complaints::default();
+        let stays = [1, 2, 4, 12, 100].map(|second| {
+            complaints.note(second * 1_000 * MS);
+            complaints.new_leader(second * 1_000 * MS);
+            complaints.stay / (1_000 * MS)
+        });
+        assert_eq!(stays, [0, 2, 8, 32, 0]);
+    }
+}

@@ -1,0 +1,169 @@
+//! Counters: rows that any number of open transactions add to or take from.
+//!
+//! Invariant: whatever a verdict says, its deltas can be applied, and no reservation is left without cover.
+//!
+//! A row has 5. Ann takes 3 and Bob 2, which gives each a *share*: a lock that only an ordinary lock conflicts with.
+//! Cat is refused. Ann and Bob prewrite their deltas, and each is told a floor. Bob's verdict comes first and says 25,
+//! but Ann may still commit at 20, so his delta waits. With hers the row gets two plain versions, 2 at 20 and 0 at 25.
+//!
+//! Readers therefore find only plain rows. They wait for each floor at or below their timestamp, as for any prewrite.
+//! A floor is above every verdict that the shard has seen, so a debit commits above the credits that covered it.
+
+use super::{Act, Effects, Snapshot, invalid, validate};
+use crate::shard::table::counters::{Counter, Share};
+use crate::shard::table::effect::{Change, Delta, Number};
+use crate::shard::waits::{Call, Until};
+use leasehold_proto::limits::MAX_COUNTERS;
+use leasehold_proto::*;
+use std::borrow::Cow;
+
+/// With this many deltas waiting to be folded, the primaries of the lowest floors are asked to commit later.
+const PUSH_UNFOLDED: usize = 16_000;
+/// Past this many on the shard, a counter that cannot fold takes no more deltas.
+const MAX_UNFOLDED: usize = 100_000;
+
+/// What a request wants of one row.
+#[derive(Clone, Copy)]
+pub enum Claim {
+    /// A share, whatever the counter has.
+    Join,
+    /// A share, if the counter has this much for it. That is negative where the transaction's own credit makes up for it.
+    Reserve(i128),
+    Add(i64),
+}
+
+impl Claim {
+    pub fn of(expect: &Expect) -> Option<Claim> {
+        match *expect {
+            Expect::Share(0) => Some(Claim::Join),
+            Expect::Share(amount) => Some(Claim::Reserve(amount.into())),
+            Expect::Overdraft(credit) => Some(Claim::Reserve(-i128::from(credit))),
+            _ => None,
+        }
+    }
+}
+
+fn claims(request: &Request) -> impl Iterator<Item = (&Key, Claim)> {
+    let (keys, writes) = validate::rows_of(request);
+    let reservations = keys.iter().filter_map(|(key, expect)| Some((key, Claim::of(expect)?)));
+    reservations.chain(writes.iter().filter_map(|write| Some((&write.key, Claim::Add(write.delta?)))))
+}
+
+/// How much more the counter would need to have. An add that only goes below zero needs nothing.
+fn shortfall(s: &Snapshot, claim: Claim, counter: &Counter, txn: TxnId) -> i128 {
+    let share = |txn: Option<TxnId>| txn.and_then(|txn| counter.share(txn)).copied().unwrap_or_default();
+    let holds = &s.state.holds;
+    let (own, kept) = (share(Some(txn)), share(holds.hold_of(txn)));
+    let (covered, reserved) = (own.debit().max(kept.debit()), i128::from(own.reserved) + i128::from(kept.reserved));
+    let debit = match claim {
+        Claim::Reserve(amount) => amount,
+        Claim::Add(amount) if -i128::from(amount) > covered && counter.reserved() > reserved => -i128::from(amount),
+        Claim::Join | Claim::Add(_) => return 0,
+    };
+    let shortfall = debit - covered - counter.available();
+    // What both a hold and its resumer have reserved is subtracted once at most.
+    let twice = |&txn: &TxnId| share(Some(txn)).debit().min(share(holds.hold_of(txn)).debit());
+    match shortfall {
+        ..=0 => shortfall,
+        _ if holds.resumers().len() < counter.shares().len() => shortfall - holds.resumers().map(twice).sum::<i128>(),
+        _ => shortfall - counter.shares().map(|(txn, _)| twice(txn)).sum::<i128>(),
+    }
+}
+
+/// The share of the hold that `txn` resumes.
+fn kept_share(s: &Snapshot, txn: TxnId, key: &[u8]) -> Option<Share> {
+    s.graph().share(s.state.holds.hold_of(txn)?, key)
+}
+
+/// For a key that nobody is in the way of. Gives the row's number if it is not a counter yet.
+pub fn judge<'a>(s: &Snapshot, txn: TxnId, key: &'a Key, claim: Claim, fx: &mut Effects<'a>) -> Act<Option<Number>> {
+    let (counter, stored) = match s.state.counters.get(key) {
+        Some(counter) => (Cow::Borrowed(counter), None),
+        None => {
+            let row = s.rows.newest(key)?;
+            let value = counter::parse(key, row.as_ref().and_then(|row| row.value()).as_deref()).map_err(invalid)?;
+            let stored = Number { value, version: row.map_or(Timestamp::NONE, |row| row.version) };
+            (Cow::Owned(Counter::new(stored)), Some(stored))
+        }
+    };
+    let is_new = counter.share(txn).is_none();
+    if is_new && s.state.table.get(txn).is_some_and(|holder| holder.counters.len() >= MAX_COUNTERS) {
+        return Err(invalid(counter::too_many()));
+    }
+    if shortfall(s, claim, &counter, txn) > 0 {
+        fx.short_of = Some(key);
+        return Err(Response::Insufficient { key: key.clone() }.into());
+    }
+    let Claim::Add(amount) = claim else { return Ok(stored) };
+    let ((lowest, highest), kept) = (counter.bounds(), kept_share(s, txn, key).unwrap_or_default());
+    let reach = if amount < 0 { lowest + kept.debit() } else { highest - kept.credit() } + i128::from(amount);
+    if counter.unfolded() >= PUSH_UNFOLDED {
+        fx.unfolded = Some(key);
+    }
+    match i64::try_from(reach) {
+        Err(_) => Err(invalid(counter::overflow(key))),
+        Ok(_) if counter.unfolded() > 0 && s.state.counters.unfolded() >= MAX_UNFOLDED => {
+            Err(Response::Overloaded.into())
+        }
+        Ok(_) => Ok(stored),
+    }
+}
+
+/// The deltas among these writes that are not prewritten yet.
+pub fn check_deltas<'a>(s: &Snapshot, txn: TxnId, writes: &'a [Mutation], fx: &mut Effects<'a>) -> Act<Vec<Delta<'a>>> {
+    let mut deltas = Vec::new();
+    for (Mutation { key, held, .. }, amount) in writes.iter().filter_map(|write| Some((write, write.delta?))) {
+        match s.graph().share(txn, key) {
+            Some(Share { delta: Some(_), .. }) => continue,
+            None if *held && kept_share(s, txn, key).is_none() => return Err(Response::LockLost.into()),
+            _ => {}
+        }
+        if let Some(blocker) = s.graph().blockers(txn, key, true, s.state.table.find(key)).next() {
+            fx.in_the_way.push(blocker);
+            return Err(s.blocked(key, blocker).into());
+        }
+        deltas.push(Delta { key, amount, stored: judge(s, txn, key, Claim::Add(amount), fx)? });
+    }
+    Ok(deltas)
+}
+
+/// The coordinator is told to commit at or above `min_commit`.
+pub fn prewrite<'a>(s: &Snapshot, txn: Txn, deltas: &[Delta<'a>], min_commit: Timestamp, fx: &mut Effects<'a>) {
+    let floor = if txn.primary == s.shard { Timestamp::NONE } else { min_commit };
+    for &Delta { key, amount, stored } in deltas {
+        let share = Share { delta: Some(amount), floor, ..s.graph().share(txn.id, key).unwrap_or_default() };
+        fx.change(txn.id, Change::Share { key, stored, share });
+    }
+}
+
+/// Gives the hold shares that cover these deltas of `txn`, and all that they covered before. Others count them as
+/// prewritten. But their floor is above any commit, so they are never applied, and nobody waits for them.
+pub fn keep<'a>(s: &Snapshot, hold: TxnId, txn: TxnId, deltas: &[Delta<'a>], fx: &mut Effects<'a>) {
+    for &Delta { key, amount, stored } in deltas {
+        let [kept, own] = [hold, txn].map(|txn| s.graph().share(txn, key).unwrap_or_default());
+        let (reserved, earlier) = (kept.reserved.max(own.reserved), kept.delta.unwrap_or(0));
+        let lowest = amount.min(earlier);
+        let delta = Some(if -i128::from(lowest) > reserved.into() { lowest } else { amount.max(earlier) });
+        let share = Share { seq: u32::MAX, reserved, delta, floor: Share::KEPT };
+        fx.change(hold, Change::Share { key, stored, share });
+    }
+}
+
+/// Holds a request back if it would be refused for want of credits that may have been acknowledged already.
+/// It waits for them as a read at a new timestamp would.
+pub fn await_credits(s: &Snapshot, call: &Call, txn: TxnId) -> Act<()> {
+    let wanting = claims(&call.request).filter_map(|(key, claim)| {
+        let counter = s.state.counters.get(key)?;
+        (1..=counter.credits()).contains(&shortfall(s, claim, counter, txn)).then_some(counter)
+    });
+    let at = call.fresh.unwrap_or(Timestamp(u64::MAX));
+    let creditors = wanting.flat_map(|counter| {
+        counter.in_doubt(at).filter(|&other| counter.share(other).is_some_and(|share| share.credit() > 0))
+    });
+    let writers: Vec<_> = creditors.filter_map(|txn| Some(s.state.table.get(txn)?.txn)).collect();
+    match call.fresh {
+        _ if writers.is_empty() => Ok(()),
+        Some(at) => Err(Until::Resolved { at, writers }.into()),
+        None => Err(Until::Timestamp.into()),
+    }
+}

@@ -1,0 +1,170 @@
+//! Keeps a transaction while no coordinator has it, and lends it to whoever knows its secret.
+//!
+//! Invariant: until its time is up a hold can commit, and only a verdict that somebody asked for ends it.
+//!
+//! Ann's web server detaches her checkout for 30 s. Each shard first keeps what the commit will need. The record then keeps
+//! what that coordinator knew, and the lease ends in 30 s whatever heartbeats come. A webhook on another server resumes it,
+//! which opens a transaction of its own beside the [hold](crate::shard::table::holds). That server dies, and its transaction expires like
+//! any other. The hold is untouched, and the webhook's retry commits both.
+
+use super::verdict::{self, TxnStatus};
+use super::{Act, Effects, NO_MEMORY, Outcome, Snapshot, counter, invalid, resolve, validate};
+use crate::shard::lease::{counts_from, is_stale};
+use crate::shard::table::counters::SHARE_BYTES;
+use crate::shard::table::effect::{Change, List, Prepared, Record, Target};
+use crate::shard::table::holds::Detached;
+use crate::shard::table::{LOCK_BYTES, Slot, TXN_BYTES, TxnState};
+use crate::shard::waits::Until;
+use leasehold_proto::limits::MAX_DETACHED_BYTES;
+use leasehold_proto::*;
+
+pub fn prepare<'a>(s: &Snapshot, prepare: &'a Prepare, slot: Option<&Slot>, fx: &mut Effects<'a>) -> Act {
+    let (&Prepare { txn, terms, ref rows, writes, write_bytes, ttl_ms }, table) = (prepare, &s.state.table);
+    if txn.primary == s.shard {
+        verdict::status_of(s, txn.id, slot)?.require_open()?;
+    }
+    if slot.is_none() {
+        return Ok(if rows.is_empty() && writes == 0 { Response::Done } else { Response::LockLost }.into());
+    }
+    let hold = Txn { id: terms.resumes.map_or(txn.id, |turn| turn.hold), ..txn };
+    let (deltas, mut locks) = (counter::check_deltas(s, txn.id, rows, fx)?, List::new());
+    for Mutation { key, .. } in rows.iter().filter(|row| row.delta.is_none()) {
+        if table.held_by(hold.id, key).is_none() {
+            locks.push(Target::Free(key, table.held_by(txn.id, key).ok_or(Response::LockLost)?.lock.version));
+        }
+    }
+    let needed = TXN_BYTES + writes as usize * LOCK_BYTES.max(SHARE_BYTES) + write_bytes as usize;
+    let kept = table.get(hold.id);
+    let reserved = kept.map_or(0, TxnState::reserved);
+    let keys = rows.iter().map(|row| SHARE_BYTES + row.key.len());
+    let more = needed.saturating_sub(reserved) + if hold == txn { 0 } else { keys.sum() };
+    if more > 0 && !s.has_room(hold.id, 0, more, true) {
+        return Err(NO_MEMORY);
+    }
+    if let (None, Some(turn)) = (kept, terms.resumes) {
+        // Only the resumer has used this shard so far. From here on the two are kin.
+        fx.enter(s, hold, s.cx.now);
+        if txn.primary != s.shard && s.state.holds.kin(txn.id).is_none() {
+            fx.change(txn.id, Change::Resumes { hold: hold.id, turn: turn.number, nonce: None });
+        }
+    }
+    if !locks.is_empty() {
+        // No late release has a higher number.
+        let (seq, none) = (u32::MAX, Timestamp::NONE);
+        fx.change(hold.id, Change::Grant { seq, start_ts: none, floor: none, rows: locks });
+    }
+    counter::keep(s, hold.id, txn.id, &deltas, fx);
+    fx.change(hold.id, Change::Prepare(Prepared { bytes: needed.max(reserved), ttl_ms }));
+    if txn.primary != s.shard {
+        // Its resumers prewrite, so readers need not ask about its votes.
+        fx.change(hold.id, Change::Demote);
+    }
+    Ok(Response::Done.into())
+}
+
+pub fn detach<'a>(s: &Snapshot, detach: &'a Detach, fx: &mut Effects<'a>) -> Act {
+    let &Detach { txn, seq, reading, ttl_ms, start_ts, part, ref saved, secret } = detach;
+    verdict::status(s, txn.id)?.require_open()?;
+    let holder = s.state.table.get(txn.id).expect("it is open");
+    if seq == holder.seq || secret.is_some() && holder.detached().is_some_and(|it| it.secret == secret) {
+        return Ok(Response::Done.into());
+    } else if seq < holder.seq {
+        return Ok(Outcome::Ignore);
+    }
+    let earlier = holder.detached().filter(|_| part > 0).map_or(0, Detached::bytes);
+    let in_turn = part == 0 || holder.detached().is_some_and(|it| it.saved.len() == part as usize);
+    if holder.has_no_owner() || holder.min_commit != Timestamp::NONE || !in_turn {
+        return Err(invalid("the transaction is detached or committing"));
+    }
+    validate::at_most("bytes detached", earlier + saved.len(), MAX_DETACHED_BYTES).map_err(invalid)?;
+    if is_stale(txn.lease_ms, reading, s.cx.now) {
+        return Err(Response::Stale.into());
+    } else if !s.has_room(txn.id, 0, saved.len(), true) {
+        return Err(NO_MEMORY);
+    }
+    fx.change(txn.id, Change::Save { seq, part, saved });
+    let Some(secret) = secret else { return Ok(Response::Done.into()) };
+    let deadline = counts_from(txn.lease_ms, reading, s.cx.now) + u64::from(ttl_ms);
+    fx.change(txn.id, Change::Detach { secret, start_ts, deadline });
+    if s.state.holds.hold_of(txn.id).is_none() {
+        return Ok(Response::Done.into());
+    }
+    Ok(Response::Decided(verdict::roll_back(s, txn.id, AbortReason::Detached, start_ts, fx)).into())
+}
+
+pub fn resume(s: &Snapshot, resume: &Resume, fx: &mut Effects) -> Act {
+    let &Resume { hold, secret, txn, nonce, reading, part, address } = resume;
+    let (state, resumer) = (s.state.holds.get(hold), s.state.holds.resumer_of(hold));
+    if let Some(TxnStatus::Overdue) = resumer.map(|resumer| verdict::status(s, resumer)).transpose()? {
+        return Err(Until::GraceEnds.into());
+    }
+    verdict::status(s, hold)?.require_open()?;
+    let holder = s.state.table.get(hold).expect("it is open");
+    let Some(detached) = holder.detached().filter(|it| it.secret == Some(secret)) else {
+        let wrong = invalid("that is not the transaction's handle: its secret is wrong");
+        return Err(if state.is_some_and(|it| it.spent.contains(&secret)) {
+            Response::NotDetached.into()
+        } else {
+            wrong
+        });
+    };
+    let saved = detached.saved.get(part as usize).ok_or_else(|| invalid("there is no such part"))?;
+    let (lease_ms, is_last) = (holder.txn.lease_ms, part as usize + 1 == detached.saved.len());
+    let mut number = s.state.holds.turn(hold);
+    if resumer != Some(txn) {
+        let is_repeat = (nonce.zip(state.and_then(|state| state.nonce)))
+            .is_some_and(|(new, old)| new.random == old.random && new.attempt >= old.attempt);
+        if !detached.has_no_owner() || resumer.is_some() && !is_repeat {
+            return Err(Response::NotDetached.into());
+        } else if s.state.table.get(txn).is_some() || s.rows.verdict(txn)?.is_some() {
+            return Err(Response::LockLost.into());
+        } else if is_stale(lease_ms, reading, s.cx.now) {
+            return Err(Response::Stale.into());
+        } else if let Some(earlier) = resumer {
+            verdict::roll_back(s, earlier, AbortReason::Requested, Timestamp::NONE, fx);
+            return Ok(Outcome::Again);
+        }
+        let kept = holder.record.as_ref().expect("it is open");
+        let record = Record { address, hold_until: kept.hold_until, ..Record::new(&kept.name, detached.start_ts) };
+        let deadline = counts_from(lease_ms, reading, s.cx.now) + u64::from(lease_ms);
+        verdict::open(s, Txn { id: txn, primary: s.shard, lease_ms }, record, deadline, fx);
+        number += 1;
+        fx.change(txn, Change::Resumes { hold, turn: number, nonce });
+    }
+    let turn = Turn { hold, number, floor: s.timestamps.max_read_ts() };
+    Ok(Response::Resumed(Resumed { lease_ms, turn, saved: Bytes::copy_from_slice(saved), is_last }).into())
+}
+
+/// A resumer's explicit rollback, which counts until another has had its turn.
+pub fn end_hold(s: &Snapshot, turn: Turn, fx: &mut Effects) -> Act {
+    verdict::status(s, turn.hold)?.require_open()?;
+    if s.state.holds.get(turn.hold).is_none_or(|hold| hold.turn != turn.number) {
+        return Ok(Response::Undecided.into());
+    }
+    verdict::rollback(s, turn.hold, Timestamp::NONE, fx)
+}
+
+/// On another shard than the primary, makes a resumer its hold's kin, unless its turn is over.
+pub fn follow_turn(s: &Snapshot, txn: Txn, Turn { hold, number, floor }: Turn, fx: &mut Effects) -> Act<()> {
+    let is_here = s.state.table.get(hold).is_some_and(|it| it.awaits_verdict() && it.txn.primary == txn.primary);
+    if !is_here || s.state.holds.kin(txn.id).is_some() {
+        return Ok(());
+    } else if number <= s.state.holds.turn(hold) {
+        return Err(Response::LockLost.into());
+    }
+    if let Some(earlier) = s.state.holds.resumer_of(hold) {
+        resolve::resolve(s, earlier, Verdict::RolledBack { reason: AbortReason::Requested, floor }, &[], fx);
+        fx.read_at = floor;
+    }
+    if s.state.table.get(txn.id).is_none() {
+        fx.enter(s, txn, s.cx.now);
+    }
+    fx.change(txn.id, Change::Resumes { hold, turn: number, nonce: None });
+    Err(Outcome::Again)
+}
+
+/// Whether the transaction's hold has reserved this much memory for it.
+pub fn is_reserved(s: &Snapshot, txn: TxnId, bytes: usize) -> bool {
+    let hold = s.state.holds.hold_of(txn).and_then(|hold| s.state.table.get(hold));
+    hold.is_some_and(|hold| bytes <= hold.reserved())
+}

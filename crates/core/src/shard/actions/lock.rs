@@ -1,0 +1,375 @@
+//! Grants row locks.
+//!
+//! Invariant: a key has one holder, who hears of it only once the grant is in the log.
+//!
+//! A repeat of a granted request gets the same answer again, and a repeat of a waiting one keeps its
+//! place. A request that a later lock or release has overtaken does nothing. After the verdict the
+//! primary answers with the verdict; another shard may grant a stray lock, which carries no value and
+//! is cleared by a watch.
+//!
+//! A first grant is logged while its start timestamp is still being fetched. No log knows that timestamp, so each shard
+//! that grants asks the oracle itself, and treats the answer as a read of its rows: it raises `max_read_ts`, and is handed
+//! out only under the read ceiling. The coordinator starts at the lowest answer, which all the shards have covered.
+
+use super::counter::{self, Claim};
+use super::verdict::{self, TxnStatus};
+use super::{Act, Effects, Given, NO_MEMORY, OVERLOADED, Outcome, Snapshot, holder, invalid, validate, vote};
+use crate::shard::mvcc::versions::Row;
+use crate::shard::table::counters::Share;
+use crate::shard::table::effect::{Change, List, Number, Record, Target};
+use crate::shard::table::{Held, LOCK_BYTES, Slot, TXN_BYTES, TxnState};
+use crate::shard::waits::queues::{self, Waiter, objection};
+use crate::shard::waits::{Call, Until};
+use crate::shard::{Result, lease};
+use leasehold_proto::limits::{CHUNK_BYTES, MAX_KEYS_BYTES, MAX_LOCKS};
+use leasehold_proto::*;
+
+/// What a request is about to get. Each comes with its key's position in the request.
+#[derive(Default)]
+struct Taking<'a> {
+    rows: List<(usize, Option<Row>)>,
+    targets: List<Target<'a>>,
+    /// Each with its stored number if nobody has a share in it yet.
+    counters: Vec<(usize, Option<Number>)>,
+}
+
+/// A request, with what its transaction has here and the start timestamp that the primary knows.
+#[derive(Clone, Copy)]
+struct Ask<'a, 's> {
+    lock: &'a Lock,
+    holder: Option<&'s TxnState>,
+    start_ts: Timestamp,
+}
+
+pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&Slot>, fx: &mut Effects<'a>) -> Act {
+    let (txn, holder) = (lock.txn, holder(slot));
+    let (start_ts, record) = begin(s, call, lock, slot, fx)?;
+    let ask = Ask { lock, holder, start_ts };
+    check_age(s, ask)?;
+    if lock.wait == Wait::Peek {
+        let free = take_first(s, ask, usize::MAX, fx)?.rows;
+        return Ok(Response::Free(free.into_iter().map(|(index, _)| index as u32).collect()).into());
+    }
+    let (last_seq, waiting) = (holder.map_or(0, |it| it.seq), s.queues.waiter(txn.id).map(|it| &it.request));
+    if lock.seq < last_seq.max(waiting.map_or(0, |waiting| waiting.seq)) {
+        return Ok(Outcome::Ignore);
+    } else if lock.seq == last_seq {
+        return grant_again(s, ask);
+    }
+    let in_line = matches!(lock.wait, Wait::InLine { .. });
+    if let Some(waiting) = waiting {
+        fx.leaves = (!in_line || waiting.keys != lock.keys || waiting.pinned != lock.pinned).then_some(txn.id);
+        return Ok(if fx.leaves.is_some() { Outcome::Again } else { Until::FirstInLine { start_ts }.into() });
+    }
+    let early = start_ts == Timestamp::NONE && may_grant_early(s);
+    // A refused first call leaves nothing behind, so the losers of a sale cost no log write.
+    let taking = match lock.wait {
+        Wait::Skip { limit } => take_first(s, ask, limit as usize, fx)?,
+        _ => {
+            let held: List<_> = lock.keys.iter().map(|(key, _)| s.state.table.find(key)).collect();
+            let blocker = |(key, expect): &(Key, Expect), held| {
+                s.graph().blockers(txn.id, key, expect.share().is_some(), held).next()
+            };
+            let mut obstacles = lock.keys.iter().zip(&held).filter_map(|(it, &held)| Some((&it.0, blocker(it, held)?)));
+            if let Some((key, first)) = obstacles.next() {
+                check_expectations(s, lock, &held)?;
+                check_lines(s, lock)?;
+                let is_new = |key: &&Key| holder.is_none() || s.state.table.held_by(txn.id, key).is_none();
+                let keys = lock.keys.iter().map(|(key, _)| key).filter(is_new).map(|key| &key[..]);
+                check_room(s, ask, keys, queues::memory(lock), record.is_some())?;
+                match record {
+                    // A waiter's timestamp is logged, so that it can be granted while the oracle is away.
+                    Some(_) if early => return Err(Until::Timestamp.into()),
+                    Some((record, deadline)) => _ = verdict::open(s, txn, record, deadline, fx),
+                    None => {}
+                }
+                fx.in_the_way.extend([first].into_iter().chain(obstacles.map(|(_, blocker)| blocker)));
+                return Ok(match lock.wait {
+                    Wait::InLine { .. } => Until::FirstInLine { start_ts }.into(),
+                    _ if lock.yielding && txn.primary != s.shard => Outcome::Advice(s.blocked(key, first)),
+                    _ => s.blocked(key, first).into(),
+                });
+            }
+            take_all(s, ask, held.into_iter(), fx)?
+        }
+    };
+    let keys = taking.targets.iter().filter_map(|it| if let Target::Free(key, _) = *it { Some(key) } else { None });
+    check_room(s, ask, keys, 0, record.is_some())?;
+    let opened = record.map(|(record, deadline)| verdict::open(s, txn, record, deadline, fx));
+    let (granted, oldest) = grant(s, ask, opened, taking, None, fx);
+    Ok(if early {
+        Until::StartTimestamp { granted, entry: 0, oldest }.into()
+    } else {
+        Response::Granted(granted).into()
+    })
+}
+
+/// For a request that has just left its lines, with nobody in its way.
+pub fn hand_over<'a>(s: &Snapshot, waiter: &'a Waiter, fx: &mut Effects<'a>) -> Act {
+    let lock = &waiter.request;
+    let ask = Ask { lock, holder: s.state.table.get(lock.txn.id), start_ts: lock.start_ts };
+    // The safe point may have passed it while it stood in line.
+    check_age(s, ask)?;
+    let taking = take_all(s, ask, lock.keys.iter().map(|(key, _)| s.state.table.find(key)), fx)?;
+    Ok(Response::Granted(grant(s, ask, None, taking, Some(waiter.since), fx).0).into())
+}
+
+/// Answers a first grant, now that its timestamp has come. Had the transaction lost its rows and taken them again, with a
+/// commit in between, it would hold less history back.
+pub(super) fn stamp<'a>(
+    s: &Snapshot,
+    call: &Call,
+    request: &'a Lock,
+    slot: Option<&Slot>,
+    (granted, entry, oldest): (Granted, u64, Timestamp),
+    fx: &mut Effects<'a>,
+) -> Act {
+    let is_held = holder(slot).is_some_and(|holder| holder.oldest == oldest);
+    match call.fresh.and_then(|fresh| Some((fresh, s.timestamps.entry_covering(fresh)?))) {
+        _ if !is_held && request.txn.primary != s.shard => Ok(Response::LockLost.into()),
+        Some((fresh, ceiling)) if is_held => {
+            Ok(Outcome::AnswerAfter(entry.max(ceiling), Response::Granted(Granted { fresh, ..granted })))
+        }
+        _ => lock(s, call, request, slot, fx),
+    }
+}
+
+/// The start timestamp to go on with, and at the primary the record to open, with the end of its lease.
+fn begin(
+    s: &Snapshot,
+    call: &Call,
+    lock: &Lock,
+    slot: Option<&Slot>,
+    fx: &mut Effects,
+) -> Act<(Timestamp, Option<(Record, LeaseTime)>)> {
+    let (txn, lacks_start_ts) = (lock.txn, lock.start_ts == Timestamp::NONE);
+    if txn.primary != s.shard {
+        let is_first = lacks_start_ts && lock.wait == Wait::No;
+        return if is_first && call.fresh.is_none() && sheds(s, lock) {
+            Err(OVERLOADED)
+        } else {
+            Ok((lock.start_ts, None))
+        };
+    }
+    // Before the store is asked for a verdict, so that a refusal costs next to nothing.
+    if lock.open.is_some() && slot.is_none() && (s.out.is_full() || call.fresh.is_none() && sheds(s, lock)) {
+        return Err(OVERLOADED);
+    }
+    let start_ts = match verdict::status_of(s, txn.id, slot)? {
+        TxnStatus::Open { start_ts: Timestamp::NONE } if lacks_start_ts => {
+            *call.fresh.as_ref().inspect(|&&fresh| fx.change(txn.id, Change::Start(fresh))).ok_or(Until::Timestamp)?
+        }
+        // A late copy of the first request may have given the record a later timestamp than the transaction's.
+        TxnStatus::Open { .. } if lock.pinned && !lacks_start_ts => lock.start_ts,
+        TxnStatus::Open { start_ts } => lock.start_ts.max(start_ts),
+        TxnStatus::Overdue => return Err(Until::GraceEnds.into()),
+        TxnStatus::Decided(verdict) => return Err(Response::Decided(verdict).into()),
+        TxnStatus::Unknown => {
+            let open = lock.open.as_ref().ok_or(Response::TooOld)?;
+            if lease::is_stale(txn.lease_ms, open.reading, s.cx.now) {
+                return Err(Response::Stale.into());
+            }
+            let start_ts = match call.fresh {
+                Some(fresh) if lacks_start_ts => fresh,
+                None if lacks_start_ts && !may_grant_early(s) => return Err(Until::Timestamp.into()),
+                _ => lock.start_ts,
+            };
+            let deadline = lease::counts_from(txn.lease_ms, open.reading, s.cx.now) + u64::from(txn.lease_ms);
+            let hold_until = open.max_hold_ms.map(|ms| s.cx.now.saturating_add(ms));
+            let record = Record { address: open.address, hold_until, ..Record::new(open.name.as_bytes(), start_ts) };
+            return Ok((start_ts, Some((record, deadline))));
+        }
+    };
+    Ok((start_ts, None))
+}
+
+/// Whether overload refuses a first request. It spares the first to want a held row, or the handoff would wait for
+/// that one to be admitted. That adds at most one request for each holder.
+fn sheds(s: &Snapshot, lock: &Lock) -> bool {
+    s.turns_away(lock.txn.id) && !s.graph().would_be_next(s.shard, lock)
+}
+
+/// Rows are not tied up for a timestamp while the oracle may be away.
+fn may_grant_early(s: &Snapshot) -> bool {
+    s.oracle.is_prompt(s.cx.micros) && s.timestamps.oracle_estimate(s.cx).is_some()
+}
+
+fn check_age(s: &Snapshot, Ask { start_ts, .. }: Ask) -> Act<()> {
+    let is_too_old = start_ts != Timestamp::NONE && start_ts < s.state.header.retention.oldest;
+    if is_too_old { Err(Response::TooOld.into()) } else { Ok(()) }
+}
+
+/// Whether the transaction can have these new keys too, and `more` bytes.
+fn check_room<'k>(
+    s: &Snapshot,
+    ask: Ask,
+    keys: impl Iterator<Item = &'k [u8]>,
+    mut more: usize,
+    begins: bool,
+) -> Act<()> {
+    let (mut size, held) = ask.holder.map(|it| (it.locks.size(), it.memory())).unwrap_or_default();
+    more += if ask.holder.is_some() { 0 } else { TXN_BYTES };
+    for key in keys {
+        (size.held, size.key_bytes, more) = (size.held + 1, size.key_bytes + key.len(), more + LOCK_BYTES + key.len());
+    }
+    validate::at_most("locks", size.held, MAX_LOCKS).map_err(invalid)?;
+    validate::at_most("bytes of locked keys", size.key_bytes, MAX_KEYS_BYTES).map_err(invalid)?;
+    if more > 0 && !s.has_room(ask.lock.txn.id, held, more, begins) { Err(NO_MEMORY) } else { Ok(()) }
+}
+
+/// The newest committed row.
+fn newest(s: &Snapshot, key: &[u8], held: Option<Held>) -> Result<Option<Row>> {
+    if held.is_some_and(|held| held.lock.version == Timestamp::NONE) { Ok(None) } else { s.rows.newest(key) }
+}
+
+/// The row of the request's key number `index`, if it is as the request wants it.
+fn judge(s: &Snapshot, lock: &Lock, index: usize, held: Option<Held>) -> Act<Option<Row>> {
+    let row = newest(s, &lock.keys[index].0, held)?;
+    let refusal = objection(lock, index, row.as_ref().and_then(Row::bytes), version(&row));
+    refusal.map_or(Ok(row), |refusal| Err(refusal.into()))
+}
+
+/// Refuses a blocked request that could not be granted anyway.
+fn check_expectations(s: &Snapshot, lock: &Lock, held: &[Option<Held>]) -> Act<()> {
+    for (index, ((key, expect), &held)) in lock.keys.iter().zip(held).enumerate() {
+        // Its holder may have committed and been acknowledged already, so the stored value proves nothing.
+        let in_doubt = held.is_some_and(|held| held.is_in_doubt());
+        let is_counter = expect.share().is_some() || s.state.counters.get(key).is_some();
+        if (*expect != Expect::Any || lock.pinned) && !in_doubt && !is_counter {
+            judge(s, lock, index, held)?;
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a request that would not reach the head of a line within its wait.
+fn check_lines(s: &Snapshot, lock: &Lock) -> Act<()> {
+    let Wait::InLine { within_ms, .. } = lock.wait else { return Ok(()) };
+    let is_hopeless = |key: &Key| s.queues.queue(key).is_some_and(|queue| !queue.may_clear(within_ms));
+    let hopeless = s.graph().obstacles(lock).find(|(key, _)| is_hopeless(key));
+    hopeless.map_or(Ok(()), |(key, blocker)| Err(Outcome::Advice(s.blocked(key, blocker))))
+}
+
+impl<'a> Taking<'a> {
+    fn add(&mut self, s: &Snapshot, lock: &'a Lock, index: usize, held: Option<Held>) -> Act<()> {
+        let (key, row) = (&lock.keys[index].0, judge(s, lock, index, held)?);
+        let own = held.and_then(|_| s.state.table.held_by(lock.txn.id, key));
+        self.targets.push(own.map_or(Target::Free(key, version(&row)), |own| Target::Held(own.number)));
+        self.rows.push((index, row));
+        Ok(())
+    }
+}
+
+fn take_all<'a, 's>(
+    s: &Snapshot,
+    Ask { lock, .. }: Ask<'a, '_>,
+    held: impl Iterator<Item = Option<Held<'s>>>,
+    fx: &mut Effects<'a>,
+) -> Act<Taking<'a>> {
+    let mut taking = Taking::default();
+    for (index, ((key, expect), held)) in lock.keys.iter().zip(held).enumerate() {
+        match Claim::of(expect) {
+            Some(claim) => taking.counters.push((index, counter::judge(s, lock.txn.id, key, claim, fx)?)),
+            None => taking.add(s, lock, index, held)?,
+        }
+    }
+    Ok(taking)
+}
+
+/// The first `limit` keys that are free and as expected. Those whose rows it skips are in its way.
+fn take_first<'a>(s: &Snapshot, Ask { lock, .. }: Ask<'a, '_>, limit: usize, fx: &mut Effects) -> Act<Taking<'a>> {
+    let mut taking = Taking::default();
+    for (index, (key, _)) in lock.keys.iter().enumerate() {
+        if taking.rows.len() >= limit {
+            break;
+        }
+        let held = s.state.table.find(key);
+        if let Some(blocker) = s.graph().blockers(lock.txn.id, key, false, held).next() {
+            fx.in_the_way.push(blocker);
+        } else if let Err(failed @ Outcome::Failed(_)) = taking.add(s, lock, index, held) {
+            return Err(failed);
+        }
+    }
+    Ok(taking)
+}
+
+/// `opened` is what history a record that has just been opened holds back, which is also returned for any other.
+/// `waiting_since` is `Some` for a request that stood in line.
+fn grant<'a>(
+    s: &Snapshot,
+    ask @ Ask { lock, holder, .. }: Ask<'a, '_>,
+    opened: Option<Timestamp>,
+    Taking { rows, targets, counters }: Taking<'a>,
+    waiting_since: Option<LeaseTime>,
+    fx: &mut Effects<'a>,
+) -> (Granted, Timestamp) {
+    let (txn, seq, since) = (lock.txn, lock.seq, waiting_since.unwrap_or(s.cx.now));
+    let mut granted = Granted { waited: waiting_since.is_some(), ..granted(s, ask, &rows) };
+    fx.read_at = granted.start_ts;
+    let oldest = opened.or(holder.map(|it| it.oldest)).unwrap_or_else(|| fx.enter(s, txn, since));
+    let keys = rows.iter().map(|(index, _)| &lock.keys[*index].0);
+    if txn.primary != s.shard {
+        granted.floor = vote::floor(s, holder, granted.start_ts, keys.clone());
+    }
+    fx.change(txn.id, Change::Grant { seq, start_ts: granted.start_ts, floor: granted.floor, rows: targets });
+    let mut keys = keys.chain(counters.iter().map(|(index, _)| &lock.keys[*index].0));
+    granted.wanted = keys.any(|key| s.queues.queue(key).is_some());
+    for (index, stored) in counters {
+        let (key, expect) = &lock.keys[index];
+        let (reserved, earlier) = (expect.share().unwrap_or(0), s.graph().share(txn.id, key).unwrap_or_default());
+        fx.change(txn.id, Change::Share { key, stored, share: Share { seq, reserved, ..earlier } });
+    }
+    fx.given = Some(Given { txn, terms: lock.terms, yields: lock.yielding && !granted.wanted });
+    fx.in_the_way.extend(granted.wanted.then_some(txn.id));
+    (granted, oldest)
+}
+
+/// An absent row may have been deleted at any time before the oldest deletion that is kept, so the grant is true only from there.
+fn granted(s: &Snapshot, ask: Ask, rows: &[(usize, Option<Row>)]) -> Granted {
+    let versions = rows.iter().map(|(_, row)| version(row));
+    let start_ts = lasting_start(s, ask, versions.fold(ask.start_ts.max(s.state.header.retention.oldest), Ord::max));
+    let mut bytes = 0;
+    let rows = rows.iter().map(|(index, row)| {
+        let value = match row.as_ref().and_then(Row::value) {
+            None => Found::Absent,
+            Some(_) if bytes >= CHUNK_BYTES => Found::Omitted,
+            Some(value) => {
+                bytes += value.len();
+                Found::Value(value)
+            }
+        };
+        GrantedRow { index: *index as u32, value }
+    });
+    let (fresh, floor) = (Timestamp::NONE, Timestamp::NONE);
+    Granted { start_ts, fresh, floor, rows: rows.collect(), waited: false, wanted: false }
+}
+
+/// Where the start timestamp goes if the rows have brought it to `at`. One that the safe point may pass before the
+/// coordinator can pin it moves on to the present. Another transaction's pin of the same timestamp may lapse.
+fn lasting_start(s: &Snapshot, Ask { lock, start_ts, .. }: Ask, at: Timestamp) -> Timestamp {
+    let is_pinned = || at == start_ts && s.state.header.retention.snapshots.binary_search(&at).is_ok();
+    let stays = start_ts == Timestamp::NONE || lock.pinned || at >= s.timestamps.aging(s.cx) || is_pinned();
+    if stays { at } else { s.timestamps.max_read_ts() }
+}
+
+fn grant_again(s: &Snapshot, ask @ Ask { lock, .. }: Ask) -> Act {
+    let (mut rows, mut floors, mut wanted) = (List::new(), List::new(), false);
+    for (index, (key, expect)) in lock.keys.iter().enumerate() {
+        match s.state.table.held_by(lock.txn.id, key) {
+            _ if expect.share().is_some() && s.graph().share(lock.txn.id, key).is_some() => {}
+            Some(own) if own.lock.seq >= lock.seq || own.lock.has_intent() => {
+                rows.push((index, newest(s, key, Some(own))?));
+                floors.push(own.lock.floor);
+            }
+            _ if matches!(lock.wait, Wait::Skip { .. }) => continue,
+            _ => return Err(Response::LockLost.into()),
+        }
+        wanted |= s.queues.queue(key).is_some();
+    }
+    let floor = floors.iter().max().filter(|_| !floors.contains(&Timestamp::NONE)).copied().unwrap_or_default();
+    Ok(Response::Granted(Granted { wanted, floor, ..granted(s, ask, &rows) }).into())
+}
+
+fn version(row: &Option<Row>) -> Timestamp {
+    row.as_ref().map_or(Timestamp::NONE, |row| row.version)
+}

@@ -1,0 +1,264 @@
+//! What a shard does with each request.
+//!
+//! Invariant: an action changes nothing. It looks at a [`Snapshot`], adds to [`Effects`], and gives an [`Outcome`].
+//!
+//! The leader applies the effects whatever the outcome, and runs the action again when a wait is over. So each action
+//! is harmless when it is repeated, as it must be anyway for a request that arrives late or twice.
+#![expect(clippy::result_large_err, reason = "an early outcome is as large as any other")]
+
+mod commit;
+mod counter;
+mod detach;
+mod feed;
+pub mod inspect;
+pub mod lock;
+mod prewrite;
+mod read;
+mod release;
+pub mod resolve;
+pub mod validate;
+pub mod verdict;
+mod vote;
+
+use super::mvcc::overlay::View;
+use super::oracle::Oracle;
+use super::outbox::Outbox;
+use super::table::budget::Charge;
+use super::table::effect::Change;
+use super::table::state::State;
+use super::table::{Slot, TxnState};
+use super::timestamps::Timestamps;
+use super::waits::graph::Graph;
+use super::waits::parked::Parked;
+use super::waits::queues::WaitQueues;
+use super::waits::{Call, Until};
+use super::withdrawn::Withdrawn;
+use crate::machine::Context;
+use crate::rows::StoreError;
+use leasehold_proto::shed::Priority;
+use leasehold_proto::*;
+use smallvec::SmallVec;
+
+/// The shard as it will be once all of its leader's effects are applied. The leader has logged any expiry that is due
+/// of the request's own transaction.
+pub struct Snapshot<'a> {
+    pub shard: GroupId,
+    pub cx: &'a Context<'a>,
+    pub state: &'a State,
+    pub rows: View<'a>,
+    pub queues: &'a WaitQueues,
+    pub parked: &'a Parked,
+    pub timestamps: &'a Timestamps,
+    pub oracle: &'a Oracle,
+    pub withdrawn: &'a Withdrawn,
+    pub out: &'a Outbox,
+    pub charge: &'a Charge,
+}
+
+#[derive(Default)]
+pub struct Effects<'a> {
+    /// For the log, in order.
+    pub changes: SmallVec<[(TxnId, Change<'a>); 2]>,
+    /// Later commits land above this.
+    pub read_at: Timestamp,
+    /// It gives up its place in line.
+    pub leaves: Option<TxnId>,
+    pub given: Option<Given>,
+    /// Their verdicts are wanted.
+    pub in_the_way: SmallVec<[TxnId; 2]>,
+    /// A counter that refused the request, and one that has many deltas waiting to be folded.
+    pub short_of: Option<&'a Key>,
+    pub unfolded: Option<&'a Key>,
+    /// These writes are true even if their entry never commits.
+    pub certain: &'a [Mutation],
+}
+
+/// A transaction that has been given rows or shares.
+#[derive(Clone, Copy)]
+pub struct Given {
+    pub txn: Txn,
+    pub terms: Terms,
+    /// Its call would give them back to whoever stands in line.
+    pub yields: bool,
+}
+
+/// What a read has found so far, and where it goes on.
+pub enum Unfinished {
+    Get(Vec<Option<Value>>),
+    Scan(read::ScanPage),
+    Commits(feed::CommitsPage),
+    Writes(feed::WritesPage),
+    Locks(inspect::Listing),
+}
+
+impl Unfinished {
+    /// Or else what the call has waited for.
+    fn of(waited: Option<Until>) -> Result<Unfinished, Option<Until>> {
+        if let Some(Until::NextSlice(unfinished)) = waited { Ok(*unfinished) } else { Err(waited) }
+    }
+}
+
+impl From<Unfinished> for Outcome {
+    fn from(unfinished: Unfinished) -> Outcome {
+        Until::NextSlice(Box::new(unfinished)).into()
+    }
+}
+
+pub enum Outcome {
+    /// Sent once all that has been decided so far is durable.
+    Answer(Response),
+    /// Sent once the entry of this number has committed, even if another replica leads by then.
+    AnswerAfter(u64, Response),
+    /// Sent at once. It would be harmless from a deposed leader.
+    Advice(Response),
+    /// Sent once the ceiling covers this timestamp, and the writes that the action looked at are durable.
+    Read(Timestamp, Response),
+    Wait(Until),
+    /// The effects make way for the request, which is then served afresh.
+    Again,
+    /// A later request has overtaken it, or it will be sent again.
+    Ignore,
+    Failed(StoreError),
+}
+
+/// An error is an outcome that ends the action early.
+pub type Act<T = Outcome> = Result<T, Outcome>;
+
+const OVERLOADED: Outcome = Outcome::Advice(Response::Overloaded);
+const NO_MEMORY: Outcome = Outcome::Advice(Response::LockMemoryFull);
+
+impl From<Response> for Outcome {
+    fn from(response: Response) -> Outcome {
+        Outcome::Answer(response)
+    }
+}
+
+impl From<Until> for Outcome {
+    fn from(until: Until) -> Outcome {
+        Outcome::Wait(until)
+    }
+}
+
+impl From<StoreError> for Outcome {
+    fn from(error: StoreError) -> Outcome {
+        Outcome::Failed(error)
+    }
+}
+
+fn invalid(problem: impl Into<String>) -> Outcome {
+    Response::Invalid(problem.into()).into()
+}
+
+pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Effects<'a>) -> Act {
+    let slot = admit(s, call, fx)?;
+    match &call.request {
+        Request::Lock(lock) => match waited {
+            Some(Until::StartTimestamp { granted, entry, oldest }) => {
+                lock::stamp(s, call, lock, slot, (granted, entry, oldest), fx)
+            }
+            _ => lock::lock(s, call, lock, slot, fx),
+        },
+        Request::Release(release) => release::release(s, release, slot, fx),
+        Request::Prewrite(prewrite) => prewrite::prewrite(s, prewrite, slot, fx),
+        Request::Commit(commit) => commit::commit(s, call, commit, waited, slot, fx),
+        Request::Resolve { txn, verdict, carried } => resolve::request(s, *txn, *verdict, carried.as_deref(), fx),
+        &Request::Rollback { txn, start_ts } => verdict::rollback(s, txn, start_ts, fx),
+        &Request::Outcome { txn } => verdict::outcome(s, txn),
+        &Request::Abort { txn } => verdict::abort(s, txn, fx),
+        Request::Prepare(prepare) => detach::prepare(s, prepare, slot, fx),
+        Request::Detach(detach) => detach::detach(s, detach, fx),
+        Request::Resume(resume) => detach::resume(s, resume, fx),
+        &Request::EndHold(turn) => detach::end_hold(s, turn, fx),
+        Request::Get(get) => read::get(s, call, get, waited, fx),
+        Request::Scan(scan) => read::scan(s, call, scan, waited, fx),
+        Request::ListCommits(list) => feed::list_commits(s, call, list, waited, fx),
+        Request::ListWrites(list) => feed::list_writes(s, list, waited, fx),
+        Request::Held { start, end, limit } => inspect::held(s, call, start, end.as_deref(), *limit),
+        Request::Locks { prefix, limit } => inspect::locks(s, prefix, *limit, waited),
+        Request::Leases { txns } => Ok(Response::Leases(inspect::leases(s, txns)).into()),
+        _ => Ok(invalid("a shard does not take this request")),
+    }
+}
+
+/// What is checked of every request. Returns what its transaction has here.
+fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s Slot>> {
+    let (request, table) = (&call.request, &s.state.table);
+    let txn = validate::txn_of(request);
+    let slot = txn.and_then(|txn| table.slot(txn.id));
+    if let (Some(txn), Some(Slot { state: holder, .. })) = (txn, slot) {
+        if holder.txn != txn {
+            return Err(invalid("a transaction cannot change its primary or lease"));
+        }
+        if let Some(verdict) = holder.verdict {
+            return Err(if txn.primary == s.shard { Response::Decided(verdict) } else { Response::LockLost }.into());
+        }
+        if holder.has_no_owner() && !matches!(request, Request::Detach(_)) {
+            return Err(invalid("the transaction is detached"));
+        }
+    }
+    if slot.is_none() && s.withdrawn.covers(request) {
+        return Err(Response::LockLost.into());
+    }
+    if !table.is_indexed() && !matches!(request, Request::Rollback { .. } | Request::Resolve { .. }) {
+        return Err(Until::Indexed.into());
+    }
+    resolve::await_large_commit(s, request)?;
+    if !s.timestamps.is_issued(s.cx, validate::highest_timestamp(request)) {
+        let never_issued = |_| invalid("this cluster never issued that timestamp");
+        return Err(call.fresh.map_or(Until::Timestamp.into(), never_issued));
+    }
+    if let Some((txn, Terms { resumes: Some(turn), .. })) = validate::terms_of(request) {
+        detach::follow_turn(s, txn, turn, fx)?;
+    }
+    txn.map_or(Ok(()), |txn| counter::await_credits(s, call, txn.id))?;
+    Ok(slot)
+}
+
+impl<'a> Snapshot<'a> {
+    fn graph(&self) -> Graph<'a> {
+        Graph { state: self.state, queues: self.queues }
+    }
+
+    /// Whether a read has done as much as it may in one step.
+    fn is_slice_spent(&self) -> bool {
+        self.rows.work() >= slice_rows(self.state)
+    }
+
+    /// For a transaction that is new here.
+    fn turns_away(&self, txn: TxnId) -> bool {
+        self.cx.shed.refuses(Priority::of(txn)) || self.parked.is_crowded(false)
+    }
+
+    /// Whether a transaction that has `held` bytes here may take `more`. One that `begins` is refused a little sooner.
+    fn has_room(&self, txn: TxnId, held: usize, more: usize, begins: bool) -> bool {
+        let shares = [&self.state.table.totals().memory, self.state.carried.memory(), self.queues.memory()];
+        let (share, all) = shares.iter().fold((0, 0), |(share, all), it| (share + it.of(txn), all + it.total()));
+        share + held + 2 * more + if begins { share / 4 } else { 0 } <= self.charge.free(all)
+    }
+
+    fn blocked(&self, key: &Key, blocker: TxnId) -> Response {
+        Response::Blocked { key: key.clone(), holder: self.graph().describe(blocker) }
+    }
+}
+
+/// One step of a read, in rows of a scan. By default it takes about a fifth of a millisecond.
+pub fn slice_rows(state: &State) -> usize {
+    state.table.step_bytes().div_ceil(2_048)
+}
+
+fn holder(slot: Option<&Slot>) -> Option<&TxnState> {
+    slot.map(|slot| &*slot.state)
+}
+
+impl<'a> Effects<'a> {
+    pub fn change(&mut self, txn: TxnId, change: Change<'a>) {
+        self.changes.push((txn, change));
+    }
+
+    /// Makes room for another primary's transaction, which is not here yet. Returns what history it holds back.
+    fn enter(&mut self, s: &Snapshot, Txn { id, primary, lease_ms }: Txn, since: LeaseTime) -> Timestamp {
+        let oldest = s.timestamps.max_read_ts().max(self.read_at);
+        self.change(id, Change::Enter { primary, lease_ms, since, oldest, record: None });
+        oldest
+    }
+}

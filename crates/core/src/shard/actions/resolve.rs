@@ -1,0 +1,89 @@
+//! Carries out a verdict, on the primary's shard or any other.
+//!
+//! Invariant: no lock is cleared or rolled forward without the verdict, and no step is longer for a larger transaction.
+//!
+//! Most transactions go in the one effect that has their verdict. A large one stays in the table, decided, and
+//! the leader clears a step's worth of it in each entry. Meanwhile only the intents of a commit still hold their
+//! rows. Whoever needs one of those waits for it, so nobody sees that the commit is applied in parts.
+
+use super::{Act, Effects, Snapshot, validate, vote};
+use crate::shard::table::TxnState;
+use crate::shard::table::effect::{Change, Values};
+use crate::shard::waits::Until;
+use leasehold_proto::*;
+
+/// Gives its verdict to a transaction of this shard that has none.
+pub(super) fn decide<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, values: Values<'a>, fx: &mut Effects<'a>) {
+    fx.change(txn, finish(s, s.state.table.get(txn), verdict, true, values));
+    if let Some(kin) = s.state.holds.decided_with(txn, verdict) {
+        fx.change(kin, finish(s, s.state.table.get(kin), verdict, true, Values::default()));
+    }
+}
+
+/// From a coordinator. Without the values of the transaction's votes, the shard must ask the primary.
+pub(super) fn request<'a>(
+    s: &Snapshot,
+    txn: TxnId,
+    verdict: Verdict,
+    carried: Option<&'a [Mutation]>,
+    fx: &mut Effects<'a>,
+) -> Act {
+    match carried {
+        None if may_lack_values(s.state.table.get(txn), verdict) => fx.in_the_way.push(txn),
+        _ => resolve(s, txn, verdict, carried.unwrap_or_default(), fx),
+    }
+    Ok(Response::Done.into())
+}
+
+/// Whether the verdict alone may not say what becomes of the transaction's rows here.
+pub fn may_lack_values(holder: Option<&TxnState>, verdict: Verdict) -> bool {
+    matches!(verdict, Verdict::Committed(_)) && holder.is_some_and(TxnState::has_votes)
+}
+
+/// Carries out another primary's verdict.
+pub fn resolve<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, carried: &'a [Mutation], fx: &mut Effects<'a>) {
+    let (table, holds) = (&s.state.table, &s.state.holds);
+    let holder = table.get(txn);
+    if holder.is_some_and(|holder| !holder.awaits_verdict()) {
+        return;
+    }
+    let writes = holder.map(|holder| vote::voted(holder, verdict, carried)).unwrap_or_default();
+    // The vote and the verdict are durable, so a reader need not wait for this entry.
+    fx.certain = if writes.len() == carried.len() { carried } else { &[] };
+    fx.change(txn, finish(s, holder, verdict, false, Values { writes, ..Values::default() }));
+    match holds.decided_with(txn, verdict).and_then(|kin| table.get(kin)).filter(|kin| kin.awaits_verdict()) {
+        Some(kin) => fx.change(kin.txn.id, finish(s, Some(kin), verdict, false, Values::default())),
+        // Whoever waited for this one now waits for the other.
+        None => fx.in_the_way.extend(holds.kin(txn)),
+    }
+}
+
+/// One more step for a transaction that was too large to go with its verdict.
+pub fn clear_step(s: &Snapshot, fx: &mut Effects) {
+    if let Some(holder @ &TxnState { verdict: Some(verdict), .. }) = s.state.table.decided() {
+        fx.change(holder.txn.id, finish(s, Some(holder), verdict, false, Values::default()));
+    }
+}
+
+/// Holds back a request that would find a row held by a commit that is being applied, and would not wait in line for it.
+pub(super) fn await_large_commit(s: &Snapshot, request: &Request) -> Act<()> {
+    let is_unapplied = |key: &Key| s.state.table.find(key).is_some_and(|held| held.holder.verdict.is_some());
+    let waits = matches!(request, Request::Lock(Lock { wait: Wait::InLine { .. }, .. }));
+    let (locks, writes) = validate::rows_of(request);
+    let mut keys = locks.iter().map(|(key, _)| key).chain(writes.iter().map(|write| &write.key));
+    if s.state.table.decided().is_some() && !waits && keys.any(is_unapplied) {
+        return Err(Until::Cleared.into());
+    }
+    Ok(())
+}
+
+fn finish<'a>(
+    s: &Snapshot,
+    holder: Option<&TxnState>,
+    verdict: Verdict,
+    store_verdict: bool,
+    values: Values<'a>,
+) -> Change<'a> {
+    let keep = holder.map_or(0, |holder| s.state.table.last_step(holder)) as u32;
+    Change::Finish { verdict, store_verdict, values, keep }
+}

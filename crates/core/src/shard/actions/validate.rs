@@ -1,0 +1,175 @@
+//! Checks a request against the limits, before it can change anything.
+
+use leasehold_proto::limits::*;
+use leasehold_proto::*;
+use rustc_hash::FxHashSet;
+
+type Checked = Result<(), String>;
+
+/// A request's keys and values go into one log entry, which must fit in a frame with all that it follows.
+const MAX_LOGGED_BYTES: usize = 4 * CHUNK_BYTES;
+
+/// Each costs a read of the store, and other requests wait meanwhile.
+const MAX_ROWS: usize = 4_096;
+
+pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
+    let key_of = |shard: GroupId, key: &Key| {
+        require(!key.is_empty(), "a key cannot be empty")?;
+        at_most("bytes in a key", key.len(), MAX_KEY_BYTES)?;
+        require(map.shard_of(key) == shard, "the key belongs to another shard")
+    };
+    let key = |key: &Key| key_of(shard, key);
+    let writes = |shard: GroupId, start_ts: Timestamp, writes: &[Mutation]| {
+        require(start_ts != Timestamp::NONE, "a write needs a start timestamp")?;
+        all_keys(writes.iter().map(|write| &write.key))?;
+        let mut bytes = 0;
+        for write in writes {
+            key_of(shard, &write.key)?;
+            let value_bytes = write.value.as_ref().map_or(0, Value::len);
+            at_most("bytes in a value", value_bytes, MAX_VALUE_BYTES)?;
+            bytes += write.key.len() + value_bytes;
+        }
+        at_most("bytes written in one request", bytes, MAX_LOGGED_BYTES)
+    };
+    if let Some(txn) = txn_of(request) {
+        require((txn.primary as usize) < map.shards.len(), "the primary is not a shard")?;
+        require((MIN_LEASE_MS..=MAX_LEASE_MS).contains(&txn.lease_ms), "the lease must be from 2 s to 10 min")?;
+    }
+    if let Some((txn, Terms { resumes: Some(turn), .. })) = terms_of(request) {
+        require(turn.hold != txn.id, "a transaction cannot resume itself")?;
+    }
+    match request {
+        Request::Lock(lock) => {
+            sequence(lock.seq)?;
+            all_keys(lock.keys.iter().map(|(key, _)| key))?;
+            at_most("bytes in a name", lock.open.as_ref().map_or(0, |open| open.name.len()), MAX_NAME_BYTES)?;
+            require(!lock.pinned || lock.start_ts != Timestamp::NONE, "a pinned lock needs a start timestamp")?;
+            lock.keys.iter().try_for_each(|(wanted, _)| key(wanted))
+        }
+        Request::Release(release) => {
+            sequence(release.seq)?;
+            all_keys(release.keys.iter())?;
+            all_keys(release.shares.iter().map(|(key, _)| key))
+        }
+        Request::Prewrite(prewrite) => writes(shard, prewrite.start_ts, &prewrite.writes),
+        Request::Commit(commit) => {
+            require(commit.txn.primary == shard, "only the primary takes a commit")?;
+            let is_other = |&other: &GroupId| other != shard && (other as usize) < map.shards.len();
+            let are_others = commit.others.iter().all(is_other) && commit.others.is_sorted_by(|a, b| a < b);
+            require(are_others, "the other shards that it writes must be listed in order")?;
+            // Their own shards cannot refuse them after the verdict.
+            for (other, carried) in &commit.carried {
+                let are_votes = is_other(other)
+                    && carried.iter().all(|write| write.held && write.delta.is_none() && !has_tag(&write.key));
+                require(are_votes && !commit.one_shot, "only the values of votes can be carried")?;
+                at_most("votes on a shard", carried.len(), MAX_VOTES)?;
+                writes(*other, commit.start_ts, carried)?;
+            }
+            require(commit.carried.is_sorted_by(|a, b| a.0 < b.0), "carried values must be in the order of shards")?;
+            let carried = commit.carried.iter().flat_map(|(_, writes)| writes);
+            at_most("bytes carried", carried.map(Mutation::bytes).sum(), MAX_CARRIED_BYTES)?;
+            writes(shard, commit.start_ts, &commit.writes)
+        }
+        Request::Prepare(prepare) => {
+            at_most("writes", prepare.writes as usize, MAX_LOCKS + MAX_COUNTERS)?;
+            at_most("bytes written", prepare.write_bytes as usize, MAX_WRITE_BYTES + MAX_COUNTERS * MAX_KEY_BYTES)?;
+            all_keys(prepare.rows.iter().map(|row| &row.key))?;
+            prepare.rows.iter().try_for_each(|row| key(&row.key))
+        }
+        Request::Detach(detach) => {
+            require(detach.txn.primary == shard, "only the primary takes a detach")?;
+            sequence(detach.seq)?;
+            require(detach.ttl_ms <= MAX_LEASE_MS, "a transaction may be detached for at most 10 min")?;
+            at_most("bytes detached in one request", detach.saved.len(), MAX_LOGGED_BYTES)?;
+            at_most("parts", detach.part as usize, MAX_DETACHED_BYTES / CHUNK_BYTES)
+        }
+        Request::Get(get) => get.keys.iter().try_for_each(key),
+        Request::Leases { txns } => at_most("transactions", txns.len(), MAX_ITEMS),
+        Request::ListCommits(list) => at_most("ranges", list.ranges.0.len(), MAX_RANGES),
+        Request::ListWrites(list) => at_most("transactions", list.txns.len(), MAX_LISTED),
+        Request::Scan(Scan { start, end, .. }) | Request::Held { start, end, .. } => {
+            let longest = start.len().max(end.as_ref().map_or(0, Key::len));
+            // The key that follows the longest key is one byte longer.
+            at_most("bytes in a scan's bound", longest, MAX_KEY_BYTES + 1)
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn txn_of(request: &Request) -> Option<Txn> {
+    match request {
+        Request::Lock(Lock { txn, .. })
+        | Request::Release(Release { txn, .. })
+        | Request::Prepare(Prepare { txn, .. })
+        | Request::Detach(Detach { txn, .. })
+        | Request::Prewrite(Prewrite { txn, .. })
+        | Request::Commit(Commit { txn, .. }) => Some(*txn),
+        _ => None,
+    }
+}
+
+/// The transaction whose fate the request's answer depends on, if this shard is its primary.
+pub fn subject(request: &Request) -> Option<TxnId> {
+    match *request {
+        Request::Rollback { txn, .. } | Request::Outcome { txn } | Request::Abort { txn } => Some(txn),
+        Request::Resume(Resume { hold, .. }) | Request::EndHold(Turn { hold, .. }) => Some(hold),
+        Request::Release(_) => None,
+        _ => txn_of(request).map(|txn| txn.id),
+    }
+}
+
+pub fn terms_of(request: &Request) -> Option<(Txn, Terms)> {
+    match *request {
+        Request::Lock(Lock { txn, terms, .. })
+        | Request::Prewrite(Prewrite { txn, terms, .. })
+        | Request::Prepare(Prepare { txn, terms, .. }) => Some((txn, terms)),
+        _ => None,
+    }
+}
+
+/// The rows that the request locks, and those that it writes.
+pub fn rows_of(request: &Request) -> (&[(Key, Expect)], &[Mutation]) {
+    match request {
+        Request::Lock(lock) => (&lock.keys, &[]),
+        Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. }) => (&[], writes),
+        Request::Prepare(Prepare { rows, .. }) => (&[], rows),
+        _ => (&[], &[]),
+    }
+}
+
+/// The highest timestamp that the request could raise `max_read_ts` to.
+pub fn highest_timestamp(request: &Request) -> Timestamp {
+    let floor = terms_of(request).and_then(|(_, terms)| terms.resumes).map_or(Timestamp::NONE, |turn| turn.floor);
+    floor.max(match request {
+        Request::Lock(Lock { start_ts: at, .. })
+        | Request::Prewrite(Prewrite { start_ts: at, .. })
+        | Request::Rollback { start_ts: at, .. }
+        | Request::Get(Get { at, .. })
+        | Request::ListCommits(ListCommits { after: at, .. })
+        | Request::Scan(Scan { at, .. }) => *at,
+        Request::ListWrites(list) => list.txns.iter().map(|&(at, _)| at).max().unwrap_or_default(),
+        Request::Commit(commit) => commit.start_ts.max(commit.min_commit),
+        Request::Resolve { verdict, .. } => verdict.timestamp(),
+        _ => Timestamp::NONE,
+    })
+}
+
+pub fn at_most(what: &str, count: usize, limit: usize) -> Checked {
+    if count <= limit { Ok(()) } else { Err(format!("{count} {what} is over the limit of {limit}")) }
+}
+
+fn all_keys<'a>(keys: impl ExactSizeIterator<Item = &'a Key> + Clone) -> Checked {
+    at_most("keys in one request", keys.len(), MAX_ROWS)?;
+    let distinct =
+        keys.clone().is_sorted_by(|a, b| a < b) || keys.clone().collect::<FxHashSet<_>>().len() == keys.len();
+    require(distinct, "a request cannot name a key twice")?;
+    at_most("bytes of keys in one request", keys.map(Key::len).sum(), MAX_LOGGED_BYTES)
+}
+
+fn sequence(seq: u32) -> Checked {
+    require((1..u32::MAX).contains(&seq), "the sequence number is out of range")
+}
+
+fn require(holds: bool, problem: &str) -> Checked {
+    if holds { Ok(()) } else { Err(problem.into()) }
+}

@@ -1,0 +1,107 @@
+//! Says where a transaction stands at its primary, and rolls it back unless it has a verdict.
+//!
+//! Invariant: a transaction gets one verdict, and keeps it. One whose lease ran out in silence never commits.
+//!
+//! Verdicts are written only for a transaction that has none, in the primary's log. A rollback leaves
+//! one even where there was no record, or a delayed request could open the transaction afterwards.
+//! A verdict is collected only once the safe point has passed its timestamp, so a caller whose start
+//! timestamp is below the safe point is told "too old" rather than given a guess.
+
+use super::resolve::decide;
+use super::{Act, Effects, Snapshot, invalid};
+use crate::shard::Result;
+use crate::shard::table::Slot;
+use crate::shard::table::effect::{Change, Record, Values};
+use crate::shard::waits::Until;
+use leasehold_proto::*;
+
+pub enum TxnStatus {
+    Open {
+        start_ts: Timestamp,
+    },
+    /// Past its deadline, during a [grace](crate::shard::lease). It is neither expired nor served.
+    Overdue,
+    Decided(Verdict),
+    /// Never opened, or decided so long ago that the verdict is gone.
+    Unknown,
+}
+
+/// A verdict that was made up for want of a record, and may stand where a real one was collected.
+pub fn is_stand_in(verdict: Verdict) -> bool {
+    matches!(verdict, Verdict::RolledBack { reason: AbortReason::NeverOpened, .. })
+}
+
+pub fn status(s: &Snapshot, txn: TxnId) -> Result<TxnStatus> {
+    status_of(s, txn, s.state.table.slot(txn))
+}
+
+pub(super) fn status_of(s: &Snapshot, txn: TxnId, slot: Option<&Slot>) -> Result<TxnStatus> {
+    let Some(Slot { lease, state: holder }) = slot else {
+        return Ok(s.rows.verdict(txn)?.map_or(TxnStatus::Unknown, TxnStatus::Decided));
+    };
+    let Some(record) = &holder.record else { return Ok(TxnStatus::Unknown) };
+    match (holder.verdict, lease) {
+        (Some(verdict), _) => Ok(TxnStatus::Decided(verdict)),
+        (_, Some(lease)) if s.cx.now <= lease.deadline => Ok(TxnStatus::Open { start_ts: record.start_ts }),
+        _ => s.state.holds.resumer_of(txn).map_or(Ok(TxnStatus::Overdue), |resumer| status(s, resumer)),
+    }
+}
+
+impl TxnStatus {
+    /// Ends the action unless the transaction is open.
+    pub(super) fn require_open(self) -> Act<()> {
+        match self {
+            TxnStatus::Open { .. } => Ok(()),
+            TxnStatus::Overdue => Err(Until::GraceEnds.into()),
+            ended => Err(ended.as_told().into()),
+        }
+    }
+
+    fn as_told(&self) -> Response {
+        match *self {
+            TxnStatus::Open { .. } | TxnStatus::Overdue => Response::Undecided,
+            TxnStatus::Decided(verdict) if !is_stand_in(verdict) => Response::Decided(verdict),
+            TxnStatus::Decided(_) | TxnStatus::Unknown => Response::TooOld,
+        }
+    }
+}
+
+/// Creates the record of a transaction whose primary this is. Returns what history it holds back.
+pub(super) fn open(s: &Snapshot, txn: Txn, record: Record, deadline: LeaseTime, fx: &mut Effects) -> Timestamp {
+    let oldest = s.timestamps.passed().filter(|_| record.start_ts == Timestamp::NONE).unwrap_or(record.start_ts);
+    let (Txn { id, primary, lease_ms }, since) = (txn, s.cx.now);
+    fx.change(id, Change::Enter { primary, lease_ms, since, oldest, record: Some((record, deadline)) });
+    oldest
+}
+
+/// For a transaction that has no verdict.
+pub fn roll_back(s: &Snapshot, txn: TxnId, reason: AbortReason, start_ts: Timestamp, fx: &mut Effects) -> Verdict {
+    let verdict = Verdict::RolledBack { reason, floor: s.timestamps.max_read_ts().max(start_ts) };
+    decide(s, txn, verdict, Values::default(), fx);
+    verdict
+}
+
+pub(super) fn outcome(s: &Snapshot, txn: TxnId) -> Act {
+    Ok(status(s, txn)?.as_told().into())
+}
+
+/// At an operator's word, which goes to every shard if the primary is not known. So it makes up no verdict.
+pub(super) fn abort(s: &Snapshot, txn: TxnId, fx: &mut Effects) -> Act {
+    Ok(match status(s, txn)?.as_told() {
+        Response::Undecided => Response::Decided(roll_back(s, txn, AbortReason::Aborted, Timestamp::NONE, fx)).into(),
+        ended => ended.into(),
+    })
+}
+
+pub(super) fn rollback(s: &Snapshot, txn: TxnId, start_ts: Timestamp, fx: &mut Effects) -> Act {
+    let may_be_collected = start_ts != Timestamp::NONE && start_ts < s.state.header.retention.safe_point;
+    let slot = s.state.table.slot(txn);
+    let verdict = match status_of(s, txn, slot)? {
+        TxnStatus::Decided(verdict) if !(is_stand_in(verdict) && may_be_collected) => verdict,
+        TxnStatus::Open { .. } | TxnStatus::Overdue => roll_back(s, txn, AbortReason::Requested, start_ts, fx),
+        TxnStatus::Unknown if slot.is_some() => return Err(invalid("only the primary takes a rollback")),
+        TxnStatus::Unknown if !may_be_collected => roll_back(s, txn, AbortReason::NeverOpened, start_ts, fx),
+        TxnStatus::Unknown | TxnStatus::Decided(_) => return Err(Response::TooOld.into()),
+    };
+    Ok(Response::Decided(verdict).into())
+}

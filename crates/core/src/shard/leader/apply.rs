@@ -1,0 +1,229 @@
+//! Logs an action's effects, and tells the leader's other parts what each change means for them.
+//!
+//! Invariant: whoever hears of a change hears of it only after the entry that has it.
+
+use super::Leader;
+use crate::machine::{Caller, Context, Output, ReplyTo};
+use crate::shard::actions::{Effects, Given};
+use crate::shard::table::effect::{Change, Effect, Prepared, Record, Target, Values};
+use crate::shard::table::state::committed;
+use crate::shard::waits::graph::Graph;
+use crate::shard::waits::parked::Event;
+use leasehold_proto::*;
+
+/// For each delta that finds its counter unable to fold.
+const FLOORS_AT_ONCE: usize = 64;
+
+impl Leader {
+    /// `caller` sent the request.
+    pub(super) fn apply(&mut self, cx: &Context, effects: &mut Effects, caller: Option<Caller>) {
+        self.timestamps.raise(effects.read_at);
+        effects.leaves.and_then(|txn| self.queues.leave(txn));
+        // A hold and its resumer share one verdict.
+        let ended = effects.changes.iter().find_map(|(txn, change)| match *change {
+            Change::Finish { verdict, store_verdict: true, .. } => Some((*txn, verdict)),
+            _ => None,
+        });
+        let for_the_operator = ended.and_then(|(txn, verdict)| self.count_verdict(txn, verdict));
+        effects.changes.iter().for_each(|(txn, change)| self.change(cx, *txn, change));
+        for_the_operator.into_iter().for_each(|ended| self.out.send(ended));
+        effects.certain.iter().for_each(|write| self.overlay.vouch_for(&write.key));
+        if let Some((Given { txn, terms, yields }, caller)) = effects.given.zip(caller)
+            && (yields || txn.primary != self.id)
+            && let Some(holder) = self.state.table.get_mut(txn.id)
+        {
+            let awaited = holder.notices.given_to(caller, yields);
+            self.notify(awaited, Notice::Awaited { group: self.id, txn: txn.id });
+            if terms != Terms::default() {
+                // Its primary may end it while its lease is being renewed.
+                self.questions.may_end(cx.now, txn, None);
+            }
+        }
+        effects.in_the_way.dedup();
+        effects.in_the_way.iter().for_each(|&txn| self.suspect(txn, cx.now));
+        effects.short_of.into_iter().for_each(|key| self.questions.short_of(key));
+        // A coordinator that stops after its prewrite would otherwise hold the fold up for its whole lease.
+        if let Some(counter) = effects.unfolded.and_then(|key| self.state.counters.get(key)) {
+            let at = self.timestamps.max_read_ts();
+            let lowest = counter.in_doubt(at).take(FLOORS_AT_ONCE).filter_map(|txn| self.state.table.get(txn));
+            lowest.for_each(|holder| self.questions.need_promise(cx.now, holder, at));
+        }
+    }
+
+    /// Logs an effect on no transaction in particular.
+    pub(super) fn emit(&mut self, effect: Effect) {
+        self.out.entry().add(&effect);
+        self.state.apply(&effect, &mut self.puts);
+    }
+
+    pub(super) fn change(&mut self, cx: &Context, txn: TxnId, change: &Change) {
+        match *change {
+            Change::Finish { .. } => return self.finish(cx, txn, change),
+            Change::Enter { lease_ms, record: Some((ref record, deadline)), .. } => {
+                self.leases.expect(record.lease(lease_ms, deadline).deadline);
+                self.oracle.expect_commits(cx.micros);
+            }
+            Change::Enter { primary, lease_ms, .. } => {
+                self.questions.may_end(cx.now, Txn { id: txn, primary, lease_ms }, Some(cx.now + u64::from(lease_ms)));
+            }
+            Change::Prepare(Prepared { ttl_ms, .. }) if let Some(holder) = self.state.table.get(txn) => {
+                self.questions.prepared(cx.now, holder.txn, ttl_ms);
+            }
+            Change::Grant { ref rows, .. } => {
+                self.counters.grants += 1;
+                rows.iter().for_each(|row| self.taken(row));
+            }
+            Change::Prewrite { ref writes, .. } => writes.iter().for_each(|write| self.taken(&write.row)),
+            Change::Release { seq, ref numbers } if let Some(holder) = self.state.table.get(txn) => {
+                if holder.txn.primary != self.id {
+                    self.withdrawn.below(txn, seq);
+                }
+                let locks = numbers.iter().filter_map(|&number| holder.locks.get(number as usize));
+                locks.for_each(|lock| self.queues.released(&lock.key));
+            }
+            Change::Share { key, .. } => self.queues.keep(key),
+            Change::Unshare { key } => self.queues.released(key),
+            Change::Demote => {
+                self.counters.demotions += u64::from(self.state.table.get(txn).is_some_and(|it| it.record.is_some()));
+            }
+            Change::Detach { deadline, .. } => {
+                // Renewals that came before the change must not follow it in the log.
+                self.leases.log_now(&mut self.out);
+                self.leases.expect(deadline);
+            }
+            _ => {}
+        }
+        self.log(txn, change);
+    }
+
+    fn log(&mut self, txn: TxnId, change: &Change) {
+        self.state.change(txn, change, &mut self.puts);
+        self.out.entry().add_change(txn, change);
+        self.puts.drain().for_each(|put| self.overlay.put(put, self.out.entries()));
+    }
+
+    fn taken(&mut self, row: &Target) {
+        if let Target::Free(key, _) = row {
+            self.queues.taken(key);
+        }
+    }
+
+    /// Returns a line for the operator's log, if the transaction did not ask for this.
+    fn count_verdict(&mut self, txn: TxnId, verdict: Verdict) -> Option<Output> {
+        let Verdict::RolledBack { reason, .. } = verdict else {
+            self.counters.commits += 1;
+            return None;
+        };
+        self.counters.rollbacks += 1;
+        let is_unasked = matches!(reason, AbortReason::Expired | AbortReason::MaxHold | AbortReason::Aborted);
+        let holder = self.state.table.get(txn).filter(|_| is_unasked)?;
+        let counter = if holder.detached().is_some() { &mut self.counters.lapses } else { &mut self.counters.expiries };
+        *counter += u64::from(reason == AbortReason::Expired);
+        let name = holder.record.as_ref().map(Record::name).unwrap_or_default();
+        Some(Output::Ended { txn, name, lease_ms: holder.txn.lease_ms, reason })
+    }
+
+    /// One step of carrying out a verdict. Another primary's is not logged if its transaction has nothing here.
+    fn finish(&mut self, cx: &Context, txn: TxnId, change: &Change) {
+        let &Change::Finish { verdict, store_verdict, ref values, keep } = change else { return };
+        self.timestamps.raise(verdict.timestamp());
+        let was_decided = self.state.table.get(txn).map(|holder| holder.verdict.is_some());
+        let mut answers = Vec::new();
+        if was_decided != Some(true) {
+            if store_verdict {
+                self.answers.decided(txn, verdict)
+            } else {
+                if let Verdict::RolledBack { .. } = verdict {
+                    self.withdrawn.all(txn);
+                }
+                self.questions.forget(txn)
+            }
+            let answer = if store_verdict { Response::Decided(verdict) } else { Response::LockLost };
+            answers.extend(self.queues.leave(txn).map(|waiter| (waiter.reply, answer)));
+            if let Verdict::RolledBack { reason: AbortReason::Expired, .. } = verdict {
+                self.handoffs.note(Graph { state: &self.state, queues: &self.queues }, cx.now, txn);
+            }
+            // A hold outlives its time only while it is resumed.
+            if let Some(lease) = self.state.holds.hold_of(txn).and_then(|hold| self.state.table.slot(hold)?.lease) {
+                self.leases.expect(lease.deadline);
+            }
+        }
+        if store_verdict || was_decided.is_some() {
+            if self.queues.waiting() > 0 {
+                self.free_rows(txn, verdict, values, keep, &mut answers);
+            }
+            self.log(txn, change);
+            self.parked.wake(Event::News(txn));
+            let bytes = self.state.carried.memory().total();
+            values.carried.iter().for_each(|&(to, _)| self.questions.carries(cx.now, to, bytes));
+        }
+        answers.into_iter().for_each(|(to, answer)| self.out.reply(to, answer));
+        if keep > 0 || was_decided == Some(true) {
+            self.out.hurry();
+            if keep == 0 {
+                self.parked.wake(Event::TableReady);
+            }
+        }
+    }
+
+    /// Offers the rows that a step frees, and turns away the waiters who do not want them as it leaves them.
+    fn free_rows(
+        &mut self,
+        txn: TxnId,
+        verdict: Verdict,
+        values: &Values,
+        keep: u32,
+        answers: &mut Vec<(ReplyTo, Response)>,
+    ) {
+        let (table, queues) = (&self.state.table, &mut self.queues);
+        let holder = table.get(txn);
+        if let Verdict::Committed(at) = verdict {
+            for (key, _, value) in committed(holder, &values.writes, keep) {
+                answers.extend(queues.turn_away(key, value, at));
+                queues.released(key);
+            }
+        }
+        let Some(holder) = holder.filter(|holder| holder.verdict.is_none()) else { return };
+        if keep > 0 {
+            // Few of a large transaction's keys are wanted.
+            let wanted = queues.queues().map(|(key, _)| key).filter(|key| table.held_by(txn, key).is_some());
+            Vec::from_iter(wanted.cloned()).iter().for_each(|key| queues.released(key));
+        } else {
+            holder.locks.from(0).for_each(|(_, lock)| queues.released(&lock.key));
+        }
+        // The two other shares that may be left can be the waiter's and its hold's.
+        let is_nearly_free = |key: &[u8]| self.state.counters.get(key).is_some_and(|it| it.shares().len() <= 3);
+        holder.counters.iter().filter(|key| is_nearly_free(key)).for_each(|key| queues.released(key));
+    }
+
+    /// Logs a new ceiling if the oracle is near the last.
+    pub(super) fn renew_ceiling(&mut self, cx: &Context) {
+        if let Some(ceiling) = self.timestamps.next_ceiling(cx) {
+            self.emit(Effect::ReadCeiling(ceiling));
+            self.timestamps.logged(ceiling, self.out.entries());
+        }
+    }
+
+    /// Holds all further reads back until this leader has shown that it still leads. A primary that has no record
+    /// of a transaction may have collected its verdict, if this leader is deposed and a successor has applied it.
+    pub(super) fn confirm_before_reading(&mut self) {
+        self.emit(Effect::ReadCeiling(self.state.header.read_ceiling));
+        self.timestamps.hold_reads_for(self.out.entries());
+    }
+
+    /// The transaction's verdict is wanted here.
+    pub(super) fn tell_awaited(&mut self, txn: TxnId) {
+        let caller = self.state.table.get_mut(txn).filter(|it| it.record.is_none()).and_then(|it| it.notices.awaited());
+        self.notify(caller, Notice::Awaited { group: self.id, txn });
+    }
+
+    /// Somebody stands in line behind it.
+    pub(super) fn ask_to_yield(&mut self, txn: TxnId) {
+        let caller = self.state.table.get_mut(txn).and_then(|holder| holder.notices.wanted());
+        self.notify(caller, Notice::Wanted { group: self.id, txn });
+    }
+
+    fn notify(&mut self, caller: Option<Caller>, notice: Notice) {
+        self.out.send_now(caller.map(|caller| Output::Notice(caller, notice)));
+    }
+}

@@ -1,0 +1,562 @@
+//! A shard's leader. It owns the parts, and passes each input to the one whose job it is.
+//!
+//! A request goes to its [action](actions). The leader [applies](apply) the effects, and then sends the answer or makes
+//! the request [wait](super::waits). All of it is dropped when the term ends.
+
+mod apply;
+mod status;
+
+use super::actions::inspect::{self, Handoffs};
+use super::actions::verdict::{self, TxnStatus};
+use super::actions::{self, Effects, Outcome, Snapshot, lock, resolve, validate};
+use super::history::{self, Reports};
+use super::inquiries::Inquiries;
+use super::lease::Leases;
+use super::mvcc::overlay::Overlay;
+use super::mvcc::versions::Puts;
+use super::oracle::Oracle;
+use super::outbox::Outbox;
+use super::status::{Answers, Questions};
+use super::table::budget::Charge;
+use super::table::effect::Effect;
+use super::table::state::State;
+use super::timestamps::Timestamps;
+use super::waits::deadlock::{Detector, Remedy};
+use super::waits::graph::Graph;
+use super::waits::listeners::Listeners;
+use super::waits::parked::{Event, Parked};
+use super::waits::queues::WaitQueues;
+use super::waits::{Call, Until};
+use super::withdrawn::Withdrawn;
+use super::{Result, mvcc};
+use crate::machine::*;
+use leasehold_proto::*;
+
+pub struct Leader {
+    id: GroupId,
+    /// The speculative state, and the rows: as they will be once all of this leader's effects are applied.
+    state: State,
+    overlay: Overlay,
+    puts: Puts,
+    charge: Charge,
+    out: Outbox,
+    timestamps: Timestamps,
+    oracle: Oracle,
+    queues: WaitQueues,
+    parked: Parked,
+    withdrawn: Withdrawn,
+    listeners: Listeners,
+    deadlocks: Detector,
+    leases: Leases,
+    inquiries: Inquiries,
+    questions: Questions,
+    answers: Answers,
+    reports: Reports,
+    handoffs: Handoffs,
+    counters: Counters,
+    /// The log index that the store showed at the last flush.
+    visible: u64,
+    /// The woken requests, other than reads, that it has served since then.
+    served_woken: usize,
+}
+
+impl Leader {
+    pub fn new(cx: &Context, id: GroupId, mut state: State, counters: Counters, charge: Charge) -> Leader {
+        state.table.index_step();
+        let mut leader = Leader {
+            id,
+            timestamps: Timestamps::new(&state.header),
+            state,
+            overlay: Overlay::default(),
+            puts: Puts::default(),
+            charge,
+            out: Outbox::default(),
+            oracle: Oracle::default(),
+            queues: WaitQueues::default(),
+            parked: Parked::default(),
+            withdrawn: Withdrawn::default(),
+            listeners: Listeners::default(),
+            deadlocks: Detector::new(id),
+            leases: Leases::new(cx.now),
+            inquiries: Inquiries::default(),
+            questions: Questions::new(cx, id),
+            answers: Answers::default(),
+            reports: Reports::default(),
+            handoffs: Handoffs::default(),
+            counters,
+            visible: 0,
+            served_woken: 0,
+        };
+        leader.advance_oracle();
+        leader
+    }
+
+    pub fn end(self) -> (State, Counters) {
+        (self.state, self.counters)
+    }
+
+    #[cfg(test)]
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    fn snapshot<'a>(&'a self, cx: &'a Context) -> Snapshot<'a> {
+        let Leader { id, state, overlay, queues, parked, timestamps, oracle, withdrawn, out, charge, .. } = self;
+        Snapshot {
+            shard: *id,
+            cx,
+            state,
+            rows: overlay.over(cx.rows),
+            queues,
+            parked,
+            timestamps,
+            oracle,
+            withdrawn,
+            out,
+            charge,
+        }
+    }
+
+    fn graph(&self) -> Graph<'_> {
+        Graph { state: &self.state, queues: &self.queues }
+    }
+
+    pub fn activity(&self, now: LeaseTime) -> Activity {
+        inspect::activity(self.graph(), self.counters, &self.handoffs, self.reports.oldest_holders(), now)
+    }
+
+    pub fn is_part_of_handoff(&self, lock: &Lock) -> bool {
+        let table = &self.state.table;
+        lock.open.is_some() && table.get(lock.txn.id).is_some()
+            || table.is_indexed() && self.graph().would_be_next(self.id, lock)
+    }
+
+    pub fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result {
+        match request {
+            _ if let Err(problem) = validate::request(&request, self.id, cx.map) => {
+                self.out.reply_now(from, Response::Invalid(problem));
+            }
+            Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now)?,
+            Request::Activity => self.out.reply(from, Response::Activity(Box::new(self.activity(cx.now)))),
+            _ => _ = self.serve(cx, Call::new(from, request, cx.micros))?,
+        }
+        Ok(())
+    }
+
+    /// Returns how much it has read.
+    fn serve(&mut self, cx: &Context, mut call: Call) -> Result<usize> {
+        match call.request {
+            Request::Commit(_) => self.oracle.expect_commits(cx.micros),
+            Request::Resume(Resume { hold, .. }) => {
+                self.state.holds.resumer_of(hold).into_iter().for_each(|it| self.expire(cx, it))
+            }
+            _ => {}
+        }
+        validate::subject(&call.request).into_iter().for_each(|txn| self.expire(cx, txn));
+        let (waited, mut effects, snapshot) = (call.waited.take(), Effects::default(), self.snapshot(cx));
+        let (Ok(outcome) | Err(outcome)) = actions::run(&snapshot, &call, waited, &mut effects);
+        let (needs, work) = (snapshot.rows.needed_entry().max(call.needs), snapshot.rows.work());
+        self.apply(cx, &mut effects, Some(call.from.caller));
+        if let Outcome::Wait(Until::FirstInLine { .. }) = outcome {
+            effects.in_the_way.iter().for_each(|&txn| self.ask_to_yield(txn));
+        }
+        drop(effects);
+        match outcome {
+            Outcome::Wait(until @ Until::NextSlice(_)) => {
+                self.wait(cx, Call { slices: call.slices + 1, needs, ..call }, until)
+            }
+            Outcome::Wait(until) => self.wait(cx, Call { slices: 0, ..call }, until),
+            Outcome::Again => {
+                self.hand_off(cx)?;
+                return self.serve(cx, call);
+            }
+            outcome => self.answer(cx, call.from, outcome, needs)?,
+        }
+        Ok(work)
+    }
+
+    /// What the action looked at is true once the entry of the number `needs` has committed.
+    fn answer(&mut self, cx: &Context, to: ReplyTo, outcome: Outcome, needs: u64) -> Result {
+        match outcome {
+            Outcome::Answer(response) => self.out.reply(to, response),
+            Outcome::AnswerAfter(entry, response) => self.out.reply_after(entry, to, response),
+            Outcome::Advice(response) => {
+                self.counters.overloaded +=
+                    u64::from(matches!(response, Response::Overloaded | Response::LockMemoryFull));
+                self.out.reply_now(to, response);
+            }
+            Outcome::Read(at, response) => {
+                self.counters.reads += u64::from(matches!(response, Response::Values { .. } | Response::Rows { .. }));
+                if matches!(&response, Response::Commits(Commits { commits, more: false, .. }) if commits.is_empty()) {
+                    // A ReadIndex round is cheaper than the log entries that keep an idle shard's ceiling ahead.
+                    self.listeners.add(to.caller, at);
+                } else {
+                    self.timestamps.keep_ahead(cx);
+                    self.renew_ceiling(cx);
+                }
+                match self.timestamps.entry_covering(at) {
+                    Some(entry) => self.out.reply_after(entry.max(needs), to, response),
+                    None => self.out.reply(to, response),
+                }
+            }
+            Outcome::Failed(error) => return Err(error),
+            Outcome::Wait(_) | Outcome::Again | Outcome::Ignore => {}
+        }
+        Ok(())
+    }
+
+    /// Sets off whatever the request waits for, and parks it until that has happened.
+    fn wait(&mut self, cx: &Context, mut call: Call, mut until: Until) {
+        let event = match &mut until {
+            &mut Until::FirstInLine { start_ts } => {
+                let Request::Lock(lock) = call.request else { unreachable!("only locks stand in line") };
+                return self.stand_in_line(cx, call.from, Lock { start_ts, ..lock });
+            }
+            Until::Timestamp => Some(Event::Ticket(self.oracle.ask())),
+            Until::StartTimestamp { granted, entry, .. } => {
+                self.renew_ceiling(cx);
+                self.out.count_granted(granted);
+                *entry = self.out.entries();
+                Some(Event::Ticket(self.oracle.ask()))
+            }
+            Until::RecentTimestamp { last_tick } => Some(Event::AnswerOrTick(*last_tick)),
+            Until::Resolved { at, writers } => {
+                for writer in &*writers {
+                    self.tell_awaited(writer.id);
+                    let holder = self.state.table.get(writer.id);
+                    holder.into_iter().for_each(|holder| self.questions.need_promise(cx.now, holder, *at));
+                }
+                writers.last().map(|writer| Event::News(writer.id))
+            }
+            Until::GraceEnds => Some(Event::GraceEnds),
+            Until::Indexed | Until::Cleared => Some(Event::TableReady),
+            Until::Ordered(keys) => {
+                self.state.table.keep_in_order(*keys);
+                Some(Event::TableReady).filter(|_| !self.state.table.is_in_order(*keys))
+            }
+            Until::Applied(entry) => {
+                self.out.hurry();
+                Some(Event::Applied(*entry)).filter(|_| *entry > self.out.applied())
+            }
+            Until::Shown(_) => Some(Event::StoreAdvances),
+            Until::FirstSlice | Until::NextSlice(_) => None,
+        };
+        call.waited = Some(until);
+        self.parked.park(event, call);
+    }
+
+    fn stand_in_line(&mut self, cx: &Context, from: ReplyTo, lock: Lock) {
+        let queued = Response::Queued { start_ts: lock.start_ts };
+        // The holder's commit is probably on its way, and can bring the waiter's record along.
+        if lock.txn.primary == self.id {
+            self.out.reply_soon(from, queued)
+        } else {
+            self.out.reply_now(from, queued)
+        }
+        if let Some(waiter) = self.queues.waiter(lock.txn.id) {
+            // This may be a late copy, by a way that its coordinator has left.
+            self.out.send_now((waiter.reply != from).then_some(Output::Dropped(waiter.reply)));
+            return self.queues.replace(lock, from);
+        }
+        self.counters.lock_waits += 1;
+        self.timestamps.raise(lock.start_ts);
+        self.questions.may_end(cx.now, lock.txn, Some(cx.now + u64::from(lock.txn.lease_ms)));
+        let keys = lock.keys.iter().map(|(key, _)| key);
+        let counters: Vec<_> = keys.filter(|key| self.state.counters.get(key).is_some()).cloned().collect();
+        self.queues.join(lock, from, cx.now);
+        counters.iter().for_each(|key| self.queues.keep(key));
+    }
+
+    /// How many requests, expiries or lookups of verdicts make one step. By default that takes a millisecond or two.
+    fn step_size(&self) -> usize {
+        (actions::slice_rows(&self.state) / 4).max(8)
+    }
+
+    /// After each input: hands on the rows that it freed, serves the requests that it woke, and breaks the cycles that it closed.
+    pub fn settle(&mut self, cx: &Context) -> Result {
+        loop {
+            self.hand_off(cx)?;
+            if self.served_woken < self.step_size()
+                && let Some(call) = self.parked.next_woken(false)
+            {
+                self.served_woken += 1;
+                self.serve_woken(cx, call)?;
+            } else if let Some(txn) = self.queues.next_changed(cx.now) {
+                let remedy = self.deadlocks.probe(Graph { state: &self.state, queues: &self.queues }, txn);
+                self.break_cycle(remedy);
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Rows are read again only once, when the last of their writers is out of the way.
+    fn serve_woken(&mut self, cx: &Context, mut call: Call) -> Result<usize> {
+        if let Some(Until::Resolved { at, writers }) = &mut call.waited {
+            let in_the_way = |txn: &Txn| self.state.table.get(txn.id).is_some_and(|holder| holder.may_commit_by(*at));
+            while writers.pop_if(|txn| !in_the_way(txn)).is_some() {}
+            if let Some(next) = writers.last() {
+                self.parked.park(Some(Event::News(next.id)), call);
+                return Ok(1);
+            }
+        }
+        self.serve(cx, call)
+    }
+
+    /// Offers each row that has come free to the head of its queue.
+    fn hand_off(&mut self, cx: &Context) -> Result {
+        while let Some(txn) = self.queues.next_candidate() {
+            if self.queues.waiter(txn).is_some_and(|it| self.graph().obstacles(&it.request).next().is_some()) {
+                continue;
+            }
+            // A dead waiter is skipped. One that a noted heartbeat may yet save keeps its turn.
+            self.expire(cx, txn);
+            let (Some(waiter), mut effects) = (&self.queues.leave(txn), Effects::default()) else { continue };
+            let (Ok(outcome) | Err(outcome)) = lock::hand_over(&self.snapshot(cx), waiter, &mut effects);
+            self.apply(cx, &mut effects, Some(waiter.reply.caller));
+            self.answer(cx, waiter.reply, outcome, 0)?;
+        }
+        Ok(())
+    }
+
+    fn break_cycle(&mut self, remedy: Option<Remedy>) {
+        match remedy {
+            Some(Remedy::Fail(txn)) if let Some(waiter) = self.queues.leave(txn) => {
+                self.counters.deadlocks += 1;
+                self.out.reply_now(waiter.reply, Response::Deadlock);
+            }
+            Some(Remedy::SendToBack(txn)) => self.queues.send_to_back(txn),
+            _ => {}
+        }
+    }
+
+    /// Runs an action that answers no request.
+    fn act<'a, T>(&mut self, cx: &Context, action: impl FnOnce(&Snapshot, &mut Effects<'a>) -> T) -> T {
+        let mut effects = Effects::default();
+        let result = action(&self.snapshot(cx), &mut effects);
+        self.apply(cx, &mut effects, None);
+        result
+    }
+
+    /// Rolls the transaction back if its lease has run out. Whatever is said of it comes after this.
+    fn expire(&mut self, cx: &Context, txn: TxnId) {
+        while let Some((txn, reason)) = self.leases.expired(&self.state, txn, cx.now) {
+            self.act(cx, |s, effects| verdict::roll_back(s, txn, reason, Timestamp::NONE, effects));
+        }
+    }
+
+    fn check_txn_status(&mut self, cx: &Context, txn: TxnId) -> Result<TxnStatus> {
+        self.expire(cx, txn);
+        verdict::status(&self.snapshot(cx), txn)
+    }
+
+    pub fn heartbeat(&mut self, cx: &Context, from: ReplyTo, beat: Heartbeat, arrived: LeaseTime) -> Result {
+        self.counters.heartbeats += 1;
+        let unrenewed = self.leases.renew(&mut self.state.table, &mut self.questions, &beat, arrived.min(cx.now));
+        let (present, absent): (Vec<_>, _) = unrenewed.into_iter().partition(|&it| self.state.table.get(it).is_some());
+        let mut ended = Vec::new();
+        match self.find_ended(cx, present, &mut ended)? {
+            false => {}
+            true if absent.is_empty() => self.leases.answer(from, ended),
+            true => self.inquiries.add(beat.coordinator, from, absent, ended),
+        }
+        Ok(())
+    }
+
+    /// Returns false if a fate is open. No answer would then be true, and the coordinator sends another heartbeat.
+    fn find_ended(&mut self, cx: &Context, txns: Vec<TxnId>, ended: &mut Vec<(TxnId, Verdict)>) -> Result<bool> {
+        for txn in txns {
+            match self.check_txn_status(cx, txn)? {
+                TxnStatus::Decided(verdict) => ended.push((txn, verdict)),
+                TxnStatus::Overdue => return Ok(false),
+                TxnStatus::Open { .. } | TxnStatus::Unknown => {}
+            }
+        }
+        Ok(true)
+    }
+
+    fn inquire_step(&mut self, cx: &Context) -> Result {
+        let mut left = self.step_size();
+        while left > 0
+            && let Some(mut inquiry) = self.inquiries.next()
+        {
+            let txns = inquiry.absent.split_off(inquiry.absent.len().saturating_sub(left));
+            left -= txns.len();
+            let is_certain = self.find_ended(cx, txns, &mut inquiry.ended)?;
+            if is_certain && inquiry.absent.is_empty() {
+                inquiry.to.iter().for_each(|&to| self.leases.answer(to, inquiry.ended.clone()));
+            }
+            self.inquiries.end_turn(Some(inquiry).filter(|it| is_certain && !it.absent.is_empty()));
+        }
+        Ok(())
+    }
+
+    pub fn message(&mut self, cx: &Context, message: GroupMessage) -> Result {
+        match message {
+            GroupMessage::Question(question) => self.asked(cx, question)?,
+            GroupMessage::Answer { from, txns } => self.answered(cx, from, txns),
+            GroupMessage::Retain(wanted, unresolved) => {
+                let kept = history::retain(&self.state, &self.overlay.over(cx.rows), wanted, &unresolved)?;
+                let max_read_ts = self.timestamps.max_read_ts();
+                kept.into_iter().for_each(|retention| self.emit(Effect::Retain { retention, max_read_ts }));
+            }
+            GroupMessage::Probes(probes) => {
+                for probe in probes {
+                    let remedy = self.deadlocks.probed(Graph { state: &self.state, queues: &self.queues }, probe);
+                    self.break_cycle(remedy);
+                }
+            }
+            GroupMessage::AskHighest { repair } => {
+                let at = self.timestamps.max_read_ts().max(self.state.header.read_ceiling).max(cx.issued);
+                self.out.send(Output::Group(META, Route::Leader, GroupMessage::Highest { from: self.id, repair, at }));
+            }
+            GroupMessage::Highest { .. } | GroupMessage::Pins { .. } | GroupMessage::AdvanceOracle(_) => {}
+        }
+        Ok(())
+    }
+
+    pub fn oracle_answered(&mut self, cx: &Context, ticket: u64, at: Timestamp) {
+        if !self.timestamps.pass(cx, at) {
+            self.advance_oracle();
+        }
+        self.parked.wake_all(Event::Ticket(0)..=Event::Ticket(self.oracle.answer(ticket)), Some(at));
+        self.parked.wake_all(Event::AnswerOrTick(0)..=Event::AnswerOrTick(u64::MAX), None);
+    }
+
+    /// Asks for a timestamp above the inherited ceiling, without waiting for the oracle's clock to get there.
+    fn advance_oracle(&mut self) {
+        let advance = GroupMessage::AdvanceOracle(self.timestamps.inherited());
+        self.out.send_now([Output::Group(META, Route::Leader, advance)]);
+        self.oracle.ask();
+    }
+
+    /// The first of this leader's unapplied entries has committed, and left the change log so.
+    pub fn entry_applied(&mut self, change_log: mvcc::change_log::ChangeLog) {
+        self.out.entry_applied();
+        self.state.header.change_log = change_log;
+        self.parked.wake(Event::Applied(self.out.applied()));
+    }
+
+    /// A new leader of that group knows of no questions and no waits.
+    pub fn leader_changed(&mut self, group: GroupId) {
+        self.questions.leader_changed(group);
+        self.queues.note_all_of(group);
+    }
+
+    /// Nobody is left to hear of a grant, so none of the caller's requests may join a line later.
+    pub fn disconnected(&mut self, caller: Caller) {
+        self.queues.leave_all(caller);
+        self.parked.forget(caller);
+        self.listeners.forget(caller);
+    }
+
+    pub fn tick(&mut self, cx: &Context) {
+        self.leases.tick(cx.now);
+        if !self.leases.in_grace(cx.now) {
+            self.parked.wake(Event::GraceEnds);
+        }
+        self.withdrawn.tick();
+        self.oracle.tick(cx.micros);
+        self.questions.want_debtors(cx.now, &self.state);
+        self.parked.wake(Event::AnswerOrTick(self.oracle.ticks()));
+        self.deadlocks.tick(Graph { state: &self.state, queues: &self.queues }, cx.now);
+        for txn in self.queues.review(cx.now) {
+            let remedy = self.deadlocks.repeat(Graph { state: &self.state, queues: &self.queues }, txn);
+            self.break_cycle(remedy);
+        }
+        if self.timestamps.keeps_ahead(cx) {
+            self.renew_ceiling(cx);
+        }
+        if self.reports.tick(cx.now, self.timestamps.max_read_ts()) {
+            self.oracle.ask();
+        }
+        self.out.hurry();
+    }
+
+    /// Does one step of each job that is too long to do at once.
+    fn background_step(&mut self, cx: &Context) -> Result {
+        if self.state.table.is_indexing() {
+            self.state.table.index_step();
+            self.parked.wake(Event::TableReady);
+        }
+        self.lease_step(cx)?;
+        if let Some(report) = self.reports.step(cx, self.id, &self.state, &self.timestamps) {
+            self.out.send(Output::Group(META, Route::Leader, report));
+        }
+        if !self.out.is_behind() && self.state.table.decided().is_some() {
+            self.act(cx, resolve::clear_step);
+        }
+        self.settle(cx)
+    }
+
+    /// Leases wait for these jobs, so they get a step in every round, however seldom entries leave.
+    fn lease_step(&mut self, cx: &Context) -> Result {
+        let overdue = self.leases.sweep_step(&self.state.table, cx.now, self.step_size());
+        overdue.into_iter().for_each(|txn| self.expire(cx, txn));
+        self.inquire_step(cx)
+    }
+
+    fn has_lease_work(&self, now: LeaseTime) -> bool {
+        self.leases.is_sweeping(now) || !self.inquiries.is_empty() || self.questions.has_work(now)
+    }
+
+    fn has_background_work(&self, now: LeaseTime) -> bool {
+        let table = &self.state.table;
+        self.has_lease_work(now) || self.reports.is_sweeping() || table.is_indexing() || table.decided().is_some()
+    }
+
+    /// Gives reads a few slices. Those that have had none come first, but cannot starve the long ones.
+    fn read_slice(&mut self, cx: &Context) -> Result {
+        if std::mem::replace(&mut self.visible, cx.rows.visible()) != self.visible {
+            self.parked.wake(Event::StoreAdvances);
+        }
+        let mut work = 0;
+        while work < 2 * actions::slice_rows(&self.state)
+            && !self.out.is_full()
+            && let Some(call) = self.parked.next_woken(true)
+        {
+            work += 1 + self.serve_woken(cx, call)?;
+        }
+        if let Some(call) = (!self.out.is_full()).then(|| self.parked.next_unfinished()).flatten() {
+            self.serve(cx, call)?;
+        }
+        Ok(())
+    }
+
+    pub fn flush(&mut self, cx: &Context) -> Result<Batch> {
+        self.background_step(cx)?;
+        self.read_slice(cx)?;
+        self.answers.take(self.id, &self.state.carried, |answer| self.out.send(answer))?;
+        self.overlay.retire(cx.rows);
+        self.counters.renewal_entries += u64::from(self.leases.log_in_turn(cx, &mut self.out));
+        self.charge.set(self.state.memory() + self.queues.memory().total());
+        let draft = self.out.take();
+        let entry = draft.entry.map(|entry| {
+            self.overlay.logged(cx.next_index);
+            self.counters.entries += 1;
+            entry.finish(cx.now)
+        });
+        Ok(Batch { entry, after_commit: draft.after_commit, ..self.advice(cx) })
+    }
+
+    pub fn flush_immediate(&mut self, cx: &Context) -> Result<Batch> {
+        self.lease_step(cx)?;
+        self.settle(cx)?;
+        self.read_slice(cx)?;
+        Ok(self.advice(cx))
+    }
+
+    fn advice(&mut self, cx: &Context) -> Batch {
+        self.served_woken = 0;
+        self.deadlocks.flush(&mut self.out);
+        self.out.send_now(self.questions.ask(cx.now, Graph { state: &self.state, queues: &self.queues }));
+        self.out.send_now(self.listeners.tell(self.state.header.change_log.high));
+        Batch {
+            immediate: self.out.take_immediate(),
+            oracle_ticket: self.oracle.take_ticket(cx.micros),
+            more: self.out.wants_flush() || self.parked.has_woken() || self.has_background_work(cx.now),
+            more_now: self.parked.has_woken() && !self.out.is_full() || self.has_lease_work(cx.now),
+            ..Batch::default()
+        }
+    }
+}

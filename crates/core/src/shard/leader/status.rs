@@ -1,0 +1,107 @@
+//! Answers other shards' [questions](crate::shard::status), and acts on their answers.
+//!
+//! Invariant: a primary promises only what its `max_read_ts` and its log hold it to.
+
+use super::Leader;
+use crate::machine::Context;
+use crate::shard::Result;
+use crate::shard::actions::resolve;
+use crate::shard::actions::verdict::{self, TxnStatus};
+use crate::shard::status::{Need, Question, Status};
+use crate::shard::table::effect::{Change, Effect};
+use crate::shard::waits::parked::Event;
+use leasehold_proto::*;
+
+impl Leader {
+    /// The transaction is in somebody's way.
+    pub(super) fn suspect(&mut self, txn: TxnId, now: LeaseTime) {
+        self.tell_awaited(txn);
+        let holder = self.state.table.get(txn).filter(|holder| holder.verdict.is_none()).map(|holder| holder.txn);
+        let waiter = || Some(self.queues.waiter(txn)?.request.txn);
+        holder.or_else(waiter).into_iter().for_each(|txn| self.questions.wanted(now, txn));
+    }
+
+    pub(super) fn asked(&mut self, cx: &Context, Question { from, route, asked_at, txns }: Question) -> Result {
+        self.counters.watch_messages += 1;
+        for (txn, need) in txns {
+            let status = match need {
+                // A vote is durable before its commit, so a transaction that is not here has had its verdict.
+                Need::Delivery if self.state.table.get(txn).is_some_and(|holder| holder.awaits_verdict()) => {
+                    self.suspect(txn, cx.now);
+                    continue;
+                }
+                Need::Delivery => Status::Delivered,
+                Need::Promise { above, demote } => self.promise(cx, txn, above, demote)?,
+                Need::Verdict => match self.check_txn_status(cx, txn)? {
+                    TxnStatus::Decided(verdict) => Status::Decided(verdict, Vec::new()),
+                    TxnStatus::Open { .. } | TxnStatus::Overdue => {
+                        let leases = self.state.holds.resumer_of(txn).into_iter().chain([txn]);
+                        let end = leases.filter_map(|txn| Some(self.state.table.slot(txn)?.lease?.deadline)).max();
+                        Status::OpenUntil(asked_at.saturating_add(end.unwrap_or(0).saturating_sub(cx.now)))
+                    }
+                    TxnStatus::Unknown if self.state.table.get(txn).is_some() => continue,
+                    TxnStatus::Unknown => {
+                        let reason = AbortReason::NeverOpened;
+                        let verdict = self.act(cx, |s, fx| verdict::roll_back(s, txn, reason, Timestamp::NONE, fx));
+                        Status::Decided(verdict, Vec::new())
+                    }
+                },
+            };
+            self.answers.tell(from, route, txn, status);
+        }
+        Ok(())
+    }
+
+    /// One that has no record commits above `max_read_ts`, if ever. Its votes cannot be demoted, since its opening request
+    /// may be on its way.
+    fn promise(&mut self, cx: &Context, txn: TxnId, at: Timestamp, demote: bool) -> Result<Status> {
+        self.timestamps.raise(at);
+        Ok(match self.check_txn_status(cx, txn)? {
+            TxnStatus::Decided(verdict) => Status::Decided(verdict, Vec::new()),
+            TxnStatus::Unknown => Status::CommitsAbove { at, demoted: false, has_record: false },
+            TxnStatus::Open { .. } | TxnStatus::Overdue => {
+                let was_demoted = self.state.table.get(txn).is_some_and(|holder| holder.demoted);
+                if demote && !was_demoted {
+                    self.change(cx, txn, &Change::Demote);
+                }
+                Status::CommitsAbove { at, demoted: demote || was_demoted, has_record: true }
+            }
+        })
+    }
+
+    /// If this leader is deposed and its successor has resolved a transaction, the primary may have dropped the values or
+    /// the verdict itself. So an answer that lacks either holds reads back.
+    pub(super) fn answered(&mut self, cx: &Context, from: GroupId, txns: Vec<(TxnId, Status)>) {
+        let mut delivered = Vec::new();
+        for (txn, status) in txns {
+            match status {
+                Status::Decided(verdict, carried) => {
+                    let holder = self.state.table.get(txn);
+                    if holder.is_some_and(|holder| holder.awaits_verdict()) && verdict::is_stand_in(verdict)
+                        || carried.is_empty() && resolve::may_lack_values(holder, verdict)
+                    {
+                        self.confirm_before_reading();
+                    }
+                    self.act(cx, |s, effects| resolve::resolve(s, txn, verdict, &carried, effects));
+                }
+                Status::OpenUntil(end) => self.questions.open_until(cx.now, txn, end),
+                Status::CommitsAbove { at, demoted, has_record } => {
+                    let Some(holder) = self.state.table.get_mut(txn) else { continue };
+                    (holder.commits_above, holder.demoted) = (holder.commits_above.max(at), holder.demoted || demoted);
+                    if !holder.counters.is_empty() {
+                        self.change(cx, txn, &Change::RaiseFloors(at));
+                    }
+                    if !has_record {
+                        self.confirm_before_reading();
+                    }
+                    self.parked.wake(Event::News(txn));
+                }
+                Status::Delivered => delivered.extend(self.state.carried.has(from, txn).then_some(txn)),
+            }
+        }
+        self.questions.delivered(from, delivered.len());
+        if !delivered.is_empty() {
+            self.emit(Effect::Delivered { shard: from, txns: delivered });
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Which keys each commit wrote on this shard, in the order in which the shard applied them.
+//!
+//! Invariant: the records are a function of the Raft log alone, and expire with the verdicts.
+//!
+//! The values are not repeated: they are the rows' versions at the commit timestamp. One record takes all the commits
+//! of a log entry, so a busy shard adds little to its store. Records are numbered, and each carries the highest commit
+//! timestamp so far, so a binary search finds where a timestamp begins.
+
+use super::overlay::View;
+use super::versions::Puts;
+use crate::format;
+use crate::rows::{self, HEADER_BYTES, NEWEST, Space, StoreError};
+use crate::shard::Result;
+use leasehold_proto::*;
+use serde::{Deserialize, Serialize};
+
+/// A record is ended early at about this size.
+const RECORD_BYTES: usize = 32 << 10;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct ChangeLog {
+    pub records: u64,
+    /// The highest commit timestamp in them.
+    pub high: Timestamp,
+    /// Commits up to this were applied by a release that kept no change log.
+    pub since: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Item<'a> {
+    /// The items that follow in this record are of this commit.
+    Commit(Timestamp, TxnId),
+    /// This shard decided it, and it also wrote to these.
+    Primary(Vec<GroupId>),
+    Key(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// More of its keys follow in a later record.
+    Continued,
+}
+
+pub struct Record {
+    /// The highest commit timestamp in this record and those before it.
+    pub high: Timestamp,
+    stored: Bytes,
+}
+
+impl Record {
+    pub fn items(&self) -> impl Iterator<Item = Result<Item<'_>>> {
+        format::sequence(&self.stored[HEADER_BYTES..])
+    }
+}
+
+/// Longer than any verdict's key, and after them all.
+fn record_key(number: u64) -> [u8; 24] {
+    let mut key = [u8::MAX; 24];
+    key[16..].copy_from_slice(&number.to_be_bytes());
+    key
+}
+
+impl ChangeLog {
+    /// Notes one step of a commit. `others` is given by the primary, once. A large commit takes several steps.
+    pub fn add<'a>(
+        &mut self,
+        (at, txn): (Timestamp, TxnId),
+        others: Option<&[GroupId]>,
+        keys: impl Iterator<Item = &'a [u8]>,
+        (is_first, is_last): (bool, bool),
+        puts: &mut Puts,
+    ) {
+        let mut keys = keys.peekable();
+        if keys.peek().is_none() && is_first && is_last && others.is_none_or(<[_]>::is_empty) {
+            return;
+        }
+        self.high = self.high.max(at);
+        format::append(&Item::Commit(at, txn), &mut puts.changes);
+        others.into_iter().for_each(|others| format::append(&Item::Primary(others.to_vec()), &mut puts.changes));
+        for key in keys {
+            if puts.changes.len() >= RECORD_BYTES {
+                format::append(&Item::Continued, &mut puts.changes);
+                self.end_record(puts);
+                format::append(&Item::Commit(at, txn), &mut puts.changes);
+            }
+            format::append(&Item::Key(key), &mut puts.changes);
+        }
+        if !is_last {
+            format::append(&Item::Continued, &mut puts.changes);
+        }
+    }
+
+    /// Called after each log entry.
+    pub fn end_record(&mut self, puts: &mut Puts) {
+        if !puts.changes.is_empty() {
+            puts.change_record(&record_key(self.records), self.high);
+            self.records += 1;
+        }
+    }
+
+    /// Whether the store shows all the records that have a commit above `after`, which is not below the safe point.
+    pub fn is_visible(&self, view: &View, after: Timestamp) -> Result<bool> {
+        Ok(self.high <= after || view.change_record(self.records - 1)?.is_some())
+    }
+
+    /// The number of the first record that has a commit above `after`. One that has expired has none.
+    pub fn seek(&self, view: &View, after: Timestamp) -> Result<u64> {
+        let is_above = |number| Result::Ok(view.change_record(number)?.is_some_and(|record| record.high > after));
+        // Most readers are near the end.
+        let (mut first, mut step) = (self.records, 1);
+        while step <= first && is_above(first - step)? {
+            (first, step) = (first - step, step * 2);
+        }
+        while step > 1 {
+            step /= 2;
+            if step <= first && is_above(first - step)? {
+                first -= step;
+            }
+        }
+        Ok(first)
+    }
+}
+
+impl View<'_> {
+    /// One that has a commit above the safe point, and is visible.
+    pub fn kept_change_record(&self, number: u64) -> Result<Record> {
+        self.change_record(number)?.ok_or_else(|| StoreError::Damaged(format!("change record {number} is missing")))
+    }
+
+    fn change_record(&self, number: u64) -> Result<Option<Record>> {
+        let Some(stored) = self.get(Space::Verdicts, &record_key(number), NEWEST)? else { return Ok(None) };
+        let (_, high) = rows::header(&stored).ok_or_else(|| format::malformed("a change record is too short"))?;
+        Ok(Some(Record { high, stored }))
+    }
+}

@@ -1,0 +1,137 @@
+//! How versions and verdicts are spelled in the state store.
+//!
+//! | Space | Key | Timestamp in the header | Rest of the value |
+//! |---|---|---|---|
+//! | `Rows` | the row's key | when it was committed | the value; a deletion has none, and expires |
+//! | `Verdicts` | coordinator, number | the verdict's | the reason for a rollback |
+//! | `Verdicts` | 16 bytes of ones, a number | the highest commit's so far | a record of the [change log](super::change_log) |
+//!
+//! The newest version costs one point read however often the row has changed, and an older one costs a second.
+
+use super::overlay::View;
+use crate::format;
+use crate::rows::{self, EXPIRES, HEADER_BYTES, NEWEST, Put, REPLACES, Space, verdict_key};
+use crate::shard::Result;
+use bytes::BytesMut;
+use leasehold_proto::*;
+
+/// A value of the `Rows` space.
+#[derive(Clone)]
+pub struct Row {
+    flags: u8,
+    pub version: Timestamp,
+    stored: Bytes,
+}
+
+impl Row {
+    pub fn parse(stored: Bytes) -> Result<Row> {
+        let (flags, version) = header(&stored)?;
+        Ok(Row { flags, version, stored })
+    }
+
+    pub fn bytes(&self) -> Option<&[u8]> {
+        (self.flags & EXPIRES == 0).then(|| &self.stored[HEADER_BYTES..])
+    }
+
+    pub fn value(&self) -> Option<Value> {
+        (self.flags & EXPIRES == 0).then(|| self.stored.slice(HEADER_BYTES..))
+    }
+}
+
+fn header(stored: &[u8]) -> Result<(u8, Timestamp)> {
+    rows::header(stored).ok_or_else(|| format::malformed("a value is too short"))
+}
+
+/// Whether a snapshot at `at` can find a value for this stored row, in it or in an older version.
+pub fn may_show(stored: &[u8], at: Timestamp) -> bool {
+    rows::header(stored)
+        .is_some_and(|(flags, version)| if version <= at { flags & EXPIRES == 0 } else { flags & REPLACES != 0 })
+}
+
+/// Writes for the store. They are cut from one buffer, so that each needs no allocation.
+#[derive(Default)]
+pub struct Puts {
+    puts: Vec<Put>,
+    buffer: BytesMut,
+    /// The change log's record that is being written.
+    pub(super) changes: Vec<u8>,
+}
+
+impl Puts {
+    const BUFFER_BYTES: usize = 16 << 10;
+
+    /// `replaced` is the version that the key had, or `NONE`.
+    pub fn row(&mut self, key: &[u8], replaced: Timestamp, value: Option<&[u8]>, at: Timestamp) {
+        let flags = if value.is_some() { 0 } else { EXPIRES } | if replaced == Timestamp::NONE { 0 } else { REPLACES };
+        self.add(Space::Rows, key, flags, at, value.unwrap_or_default());
+    }
+
+    pub fn verdict(&mut self, txn: TxnId, verdict: Verdict) {
+        let mut reason = Vec::new();
+        if let Verdict::RolledBack { reason: why, .. } = verdict {
+            format::append(&why, &mut reason);
+        }
+        self.add(Space::Verdicts, &verdict_key(txn), EXPIRES, verdict.timestamp(), &reason);
+    }
+
+    pub fn change_record(&mut self, key: &[u8], high: Timestamp) {
+        let mut record = std::mem::take(&mut self.changes);
+        self.add(Space::Verdicts, key, EXPIRES, high, &record);
+        record.clear();
+        self.changes = record;
+    }
+
+    fn add(&mut self, space: Space, key: &[u8], flags: u8, at: Timestamp, rest: &[u8]) {
+        let bytes = key.len() + HEADER_BYTES + rest.len();
+        if !self.buffer.try_reclaim(bytes) {
+            self.buffer = BytesMut::with_capacity(bytes.max(Self::BUFFER_BYTES));
+        }
+        [key, &[flags], &at.0.to_be_bytes(), rest].iter().for_each(|part| self.buffer.extend_from_slice(part));
+        let mut value = self.buffer.split().freeze();
+        self.puts.push(Put { space, key: value.split_to(key.len()), value });
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = Put> {
+        self.puts.drain(..)
+    }
+}
+
+fn parse_verdict(stored: &[u8]) -> Result<Verdict> {
+    let (_, at) = header(stored)?;
+    Ok(match &stored[HEADER_BYTES..] {
+        [] => Verdict::Committed(at),
+        reason => Verdict::RolledBack { reason: postcard::from_bytes(reason).map_err(format::malformed)?, floor: at },
+    })
+}
+
+/// The verdict that a write stores, if it stores one.
+pub fn verdict_in(put: &Put) -> Option<(TxnId, Verdict)> {
+    let key = u128::from_be_bytes(put.key[..].try_into().ok().filter(|_| put.space == Space::Verdicts)?);
+    Some((TxnId { coordinator: (key >> 64) as u64, number: key as u64 }, parse_verdict(&put.value).ok()?))
+}
+
+impl View<'_> {
+    pub fn newest(&self, key: &[u8]) -> Result<Option<Row>> {
+        self.get(Space::Rows, key, NEWEST)?.map(Row::parse).transpose()
+    }
+
+    /// The value that the key had at `at`, given its newest row.
+    pub fn value_at(&self, key: &[u8], newest: &Row, at: Timestamp) -> Result<Option<Value>> {
+        if newest.version <= at {
+            return Ok(newest.value());
+        }
+        if newest.flags & REPLACES == 0 {
+            return Ok(None);
+        }
+        self.version_at(key, at)
+    }
+
+    /// The same in one read, where it is likely to have changed since.
+    pub fn version_at(&self, key: &[u8], at: Timestamp) -> Result<Option<Value>> {
+        Ok(self.get(Space::Rows, key, at)?.map(Row::parse).transpose()?.and_then(|old| old.value()))
+    }
+
+    pub fn verdict(&self, txn: TxnId) -> Result<Option<Verdict>> {
+        self.get(Space::Verdicts, &verdict_key(txn), NEWEST)?.map(|stored| parse_verdict(&stored)).transpose()
+    }
+}

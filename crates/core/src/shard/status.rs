@@ -1,0 +1,391 @@
+//! The one question that a shard asks another about a transaction, and its answer.
+//!
+//! Invariant: a transaction's primary is being asked for its verdict by the time that its lease can have run out.
+//!
+//! A *guest* is another primary's transaction that holds or waits here. Its coordinator usually brings the verdict, and
+//! until then names it in its heartbeats. So the primary is asked only
+//!
+//! - for the verdict, when the guest is in somebody's way, has been detached, or has not been named for most of a lease;
+//! - for a promise to commit above a read that has met the guest's intent or vote.
+//!
+//! The primary answers at once, with the time that the lease has left, and again when it has the verdict. A question is
+//! repeated only if it was not answered, if that time is nearly up, or if the primary has a new leader. Neither a name nor
+//! an answer is believed for longer than [`Guest::trust_ms`].
+//!
+//! A primary asks too: a commit that leaves it with [values](super::table::carried) for another shard sets a timer, and one
+//! question then covers all such commits. That shard is asked again only while values are left.
+
+use super::table::carried::Carried;
+use super::table::state::State;
+use super::table::sweep::Sweep;
+use super::table::{LOCK_BYTES, TxnState};
+use super::waits::graph::Graph;
+use crate::machine::{Context, GroupMessage, Output, Route};
+use leasehold_proto::*;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+
+/// How long a verdict is given to come by itself: for whoever wants a guest's rows, and for a reader of its intents.
+const PATIENCE_MS: u64 = 50;
+const READERS_PATIENCE_MS: u64 = 10;
+/// A question about a verdict is repeated after this long. Those that are in no hurry go together, as often.
+const REPEAT_MS: u64 = 500;
+const REPEAT_PROMISE_MS: u64 = 100;
+/// For what is in no hurry, or makes up for a lost answer.
+const SLOW_MS: u64 = 5_000;
+/// About the most transactions in one message.
+const AT_ONCE: usize = 4_096;
+/// The guests that are asked about in one step. Each may cost its primary a lookup and a rollback.
+const GUESTS_AT_ONCE: usize = 256;
+/// With more carried values than this, a primary does not wait long to drop them.
+const CARRIED_BYTES: usize = 16 << 20;
+
+const NEVER: LeaseTime = LeaseTime::MAX;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Question {
+    pub from: GroupId,
+    /// The answer goes back the same way.
+    pub route: Route,
+    /// On the asker's lease clock.
+    pub asked_at: LeaseTime,
+    pub txns: Vec<(TxnId, Need)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Need {
+    /// Now, or once there is one. A transaction that has no record is rolled back.
+    Verdict,
+    /// The verdict, or a promise to commit above this. A reader aborts nobody.
+    Promise { above: Timestamp, demote: bool },
+    /// From its primary, which keeps values for it: has the verdict been carried out?
+    Delivery,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Status {
+    /// With the values that its commit carried for the asker.
+    Decided(Verdict, Vec<Mutation>),
+    /// The verdict will follow, and no lease ends before this time on the asker's clock.
+    OpenUntil(LeaseTime),
+    CommitsAbove {
+        at: Timestamp,
+        demoted: bool,
+        has_record: bool,
+    },
+    Delivered,
+}
+
+struct Guest {
+    txn: Txn,
+    /// Of its latest detach, if it is a hold.
+    ttl_ms: Option<u32>,
+    is_wanted: bool,
+    /// When to ask for the verdict, and how. The route is `None` before the first question, and `Leader` after an answer.
+    ask_at: LeaseTime,
+    route: Option<Route>,
+    promise: Promise,
+    /// That of its entry among the timers. Any other is stale.
+    timer: LeaseTime,
+}
+
+struct Promise {
+    ask_at: LeaseTime,
+    /// The highest read that waits for it.
+    above: Timestamp,
+    /// From then on it is asked for in every way.
+    overdue: LeaseTime,
+}
+
+impl Guest {
+    fn new(txn: Txn) -> Guest {
+        let promise = Promise { ask_at: NEVER, above: Timestamp::NONE, overdue: NEVER };
+        Guest { txn, ttl_ms: None, is_wanted: false, ask_at: NEVER, route: None, promise, timer: NEVER }
+    }
+
+    /// For how long any word that it lives is believed. The word may be from before a detach, which can shorten a lease.
+    /// And a verdict may be lost on its way: somebody may be waiting for it, and no coordinator misses a hold's.
+    fn trust_ms(&self) -> u64 {
+        match (self.ttl_ms.map(u64::from), self.is_wanted) {
+            (Some(ttl_ms), true) => ttl_ms.min(4 * REPEAT_MS),
+            (Some(ttl_ms), false) => ttl_ms.min(2 * SLOW_MS),
+            (None, true) => SLOW_MS,
+            (None, false) => NEVER,
+        }
+    }
+
+    /// Takes word, as of `then`, that its lease lasts until `end`. Nothing else puts a question off. Returns whether this has.
+    fn lives(&mut self, then: LeaseTime, end: LeaseTime) -> bool {
+        let (before, end) = (self.ask_at, end.min(then.saturating_add(self.trust_ms())));
+        self.ask_at = ahead_of(end).max(before);
+        self.ask_at > before
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Guest(TxnId),
+    Deliveries(GroupId),
+}
+
+type Asks = BTreeMap<(GroupId, Route), Vec<(TxnId, Need)>>;
+
+/// Early enough for a second question, to every replica, before a lease ends then.
+fn ahead_of(end: LeaseTime) -> LeaseTime {
+    end.saturating_sub(2 * REPEAT_MS).next_multiple_of(REPEAT_MS)
+}
+
+/// What a shard's leader asks of others.
+#[derive(Default)]
+pub struct Questions {
+    shard: GroupId,
+    guests: FxHashMap<TxnId, Guest>,
+    timers: BinaryHeap<Reverse<(LeaseTime, Timer)>>,
+    /// Finds the guests of earlier terms.
+    inherited: Sweep,
+    /// Counters that have refused somebody since the last tick.
+    short: BTreeSet<Key>,
+    /// For each shard, when to ask it about deliveries. Any other of its timers is stale.
+    deliveries: Vec<LeaseTime>,
+}
+
+impl Questions {
+    pub fn new(cx: &Context, shard: GroupId) -> Questions {
+        let mut questions = Questions { shard, deliveries: vec![NEVER; cx.map.shards.len()], ..Questions::default() };
+        (0..cx.map.shards.len()).for_each(|to| questions.carries(cx.now, to as GroupId, 0));
+        questions.inherited.begin();
+        questions
+    }
+
+    /// Changes a guest, and sees to its timer. None is far off, so those of guests that have left do not pile up.
+    fn edit(&mut self, now: LeaseTime, txn: Txn, edit: impl FnOnce(&mut Guest)) {
+        if txn.primary != self.shard {
+            let guest = self.guests.entry(txn.id).or_insert_with(|| Guest::new(txn));
+            edit(guest);
+            let next = guest.ask_at.min(guest.promise.ask_at).min(now + SLOW_MS);
+            if next < guest.timer {
+                guest.timer = next;
+                self.timers.push(Reverse((next, Timer::Guest(txn.id))));
+            }
+        }
+    }
+
+    /// The transaction holds or waits here, and may end then. `None` if that could be at any time.
+    pub fn may_end(&mut self, now: LeaseTime, txn: Txn, end: Option<LeaseTime>) {
+        let due = ahead_of(end.unwrap_or(now + 3 * REPEAT_MS));
+        self.edit(now, txn, |guest| guest.ask_at = guest.ask_at.min(due));
+    }
+
+    /// It is being detached for so long. Nobody will name it any more, so its primary is asked soon.
+    pub fn prepared(&mut self, now: LeaseTime, txn: Txn, ttl_ms: u32) {
+        self.edit(now, txn, |guest| guest.ttl_ms = Some(ttl_ms));
+        self.may_end(now, txn, Some(now + u64::from(ttl_ms.min(1_000))));
+    }
+
+    /// Its coordinator has named it. `from` says from when a lease of that length counts. Returns whether it is a guest.
+    pub fn named(&mut self, txn: TxnId, from: impl FnOnce(u32) -> LeaseTime) -> bool {
+        let Some(guest) = self.guests.get_mut(&txn) else { return false };
+        // Whoever wants its rows needs the primary to know that.
+        if !guest.is_wanted || guest.route == Some(Route::Leader) {
+            let from = from(guest.txn.lease_ms);
+            guest.lives(from, from + u64::from(guest.txn.lease_ms));
+        }
+        true
+    }
+
+    /// It is in somebody's way.
+    pub fn wanted(&mut self, now: LeaseTime, txn: Txn) {
+        self.edit(now, txn, |guest| {
+            if !std::mem::replace(&mut guest.is_wanted, true) {
+                (guest.ask_at, guest.route) = (guest.ask_at.min(now + PATIENCE_MS), None);
+            }
+        });
+    }
+
+    /// So are those who have reserved part of this counter, from the next [`Questions::want_debtors`] on.
+    pub fn short_of(&mut self, counter: &Key) {
+        self.short.insert(counter.clone());
+    }
+
+    pub fn want_debtors(&mut self, now: LeaseTime, state: &State) {
+        for counter in std::mem::take(&mut self.short).iter().filter_map(|key| state.counters.get(key)) {
+            let debtors = counter.shares().filter(|(_, share)| share.debit() > 0);
+            debtors.filter_map(|(&txn, _)| state.table.get(txn)).for_each(|holder| self.wanted(now, holder.txn));
+        }
+    }
+
+    /// Something waits until the holder cannot commit at or below `at` unseen.
+    pub fn need_promise(&mut self, now: LeaseTime, holder: &TxnState, at: Timestamp) {
+        // An intent's verdict is about to come. A vote's may be a whole payment away.
+        let due = now + if holder.min_commit == Timestamp::NONE { 0 } else { READERS_PATIENCE_MS };
+        self.edit(now, holder.txn, |Guest { promise: Promise { ask_at, above, overdue }, .. }| {
+            if *above <= holder.commits_above {
+                *overdue = due + REPEAT_PROMISE_MS;
+            }
+            if *above < at {
+                (*ask_at, *above) = (due.min(*ask_at), at);
+            }
+        });
+    }
+
+    /// Takes [`Status::OpenUntil`].
+    pub fn open_until(&mut self, now: LeaseTime, txn: TxnId, end: LeaseTime) {
+        if let Some(guest) = self.guests.get_mut(&txn) {
+            guest.route = Some(if guest.lives(now, end) { Route::Leader } else { Route::AllReplicas });
+        }
+    }
+
+    /// Its verdict has come.
+    pub fn forget(&mut self, txn: TxnId) {
+        self.guests.remove(&txn);
+    }
+
+    /// A new leader knows of no earlier question.
+    pub fn leader_changed(&mut self, primary: GroupId) {
+        let asked = self.guests.values_mut().filter(|it| it.txn.primary == primary && it.route.is_some());
+        for guest in asked {
+            if guest.is_wanted || guest.route != Some(Route::Leader) {
+                guest.route = Some(Route::EveryWay);
+            }
+            (guest.ask_at, guest.timer) = (0, 0);
+            self.timers.push(Reverse((0, Timer::Guest(guest.txn.id))));
+        }
+    }
+
+    /// The primary keeps values for that shard, and `bytes` of them for all. The shards take turns, so that dropping their
+    /// values makes no long step.
+    pub fn carries(&mut self, now: LeaseTime, to: GroupId, bytes: usize) {
+        let round = if bytes > CARRIED_BYTES { REPEAT_MS } else { SLOW_MS };
+        if self.deliveries.get(to as usize).is_some_and(|&at| at > now + round) {
+            let turn = round * u64::from(to) / self.deliveries.len() as u64;
+            self.ask_about_deliveries(to, now + round - (now + round - turn) % round);
+        }
+    }
+
+    fn ask_about_deliveries(&mut self, to: GroupId, at: LeaseTime) {
+        self.deliveries[to as usize] = at;
+        self.timers.push(Reverse((at, Timer::Deliveries(to))));
+    }
+
+    /// That shard has said that it no longer needs so many values. If it may have had more, it is asked again.
+    pub fn delivered(&mut self, shard: GroupId, count: usize) {
+        if count > AT_ONCE / 2 {
+            self.ask_about_deliveries(shard, 0);
+        }
+    }
+
+    pub fn has_work(&self, now: LeaseTime) -> bool {
+        self.inherited.is_running() || self.timers.peek().is_some_and(|&Reverse((at, _))| at <= now)
+    }
+
+    /// One step's worth of the questions that are due.
+    pub fn ask(&mut self, now: LeaseTime, graph: Graph) -> impl Iterator<Item = Output> + use<> {
+        let mut inherited = Vec::new();
+        self.inherited.step(graph.state.table.txns(), |it| {
+            inherited.extend(it.state.awaits_verdict().then_some((it.state.txn, it.state.since, it.state.prepared)))
+        });
+        for (txn, since, prepared) in inherited {
+            // The log does not say which may end early.
+            self.may_end(now, txn, Some(since + u64::from(txn.lease_ms)));
+            self.may_end(now, txn, None);
+            self.edit(now, txn, |guest| guest.ttl_ms = prepared.map(|prepared| prepared.ttl_ms));
+        }
+        let (mut asks, mut work, carried) = (Asks::new(), 0, &graph.state.carried);
+        while let Some(&Reverse((at, timer))) = self.timers.peek().filter(|it| it.0.0 <= now && work < GUESTS_AT_ONCE) {
+            self.timers.pop();
+            work += 1;
+            match timer {
+                Timer::Guest(txn) => self.ask_about_guest(now, at, txn, graph, &mut asks),
+                Timer::Deliveries(to) if self.deliveries[to as usize] == at => {
+                    self.deliveries[to as usize] = NEVER;
+                    for txn in carried.txns(to).take(AT_ONCE) {
+                        asks.entry((to, Route::Leader)).or_default().push((txn, Need::Delivery));
+                        self.carries(now, to, carried.memory().total());
+                        work += 1;
+                    }
+                }
+                Timer::Deliveries(_) => {}
+            }
+        }
+        let from = self.shard;
+        asks.into_iter().map(move |((to, route), txns)| {
+            Output::Group(to, route, GroupMessage::Question(Question { from, route, asked_at: now, txns }))
+        })
+    }
+
+    fn ask_about_guest(&mut self, now: LeaseTime, timer: LeaseTime, id: TxnId, graph: Graph, asks: &mut Asks) {
+        let Some(guest) = self.guests.get_mut(&id).filter(|guest| guest.timer == timer) else { return };
+        let (txn, holder) = (guest.txn, graph.state.table.get(id).filter(|holder| holder.awaits_verdict()));
+        if holder.is_none() && graph.queues.waiter(id).is_none() {
+            return self.forget(id);
+        }
+        if guest.ask_at <= now {
+            asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, Need::Verdict));
+            (guest.ask_at, guest.route) = (now + REPEAT_MS, Some(Route::AllReplicas));
+        }
+        if let Promise { ask_at, above, overdue } = guest.promise
+            && ask_at <= now
+        {
+            let holder = holder.filter(|holder| holder.commits_above < above);
+            let route = if now >= overdue { Route::EveryWay } else { Route::Leader };
+            let need = holder.map(|holder| Need::Promise { above, demote: holder.deserves_demotion(now) });
+            need.into_iter().for_each(|need| asks.entry((txn.primary, route)).or_default().push((id, need)));
+            guest.promise.ask_at = need.map_or(NEVER, |_| now + REPEAT_PROMISE_MS);
+        }
+        guest.timer = NEVER;
+        self.edit(now, txn, |_| {});
+    }
+}
+
+/// What a shard's leader owes to others.
+#[derive(Default)]
+pub struct Answers {
+    /// Who waits for each verdict.
+    watchers: FxHashMap<TxnId, Vec<(GroupId, Route)>>,
+    unsent: BTreeMap<(GroupId, Route), Vec<(TxnId, Status)>>,
+}
+
+impl Answers {
+    pub fn tell(&mut self, to: GroupId, mut route: Route, txn: TxnId, status: Status) {
+        match status {
+            Status::OpenUntil(_) => {
+                let watchers = self.watchers.entry(txn).or_default();
+                watchers.retain(|&(shard, _)| shard != to);
+                watchers.push((to, route));
+            }
+            // Nobody else will bring this verdict, and the lease has used up most of the time for it.
+            Status::Decided(Verdict::RolledBack { reason: AbortReason::Expired, .. }, _) if route > Route::Leader => {
+                route = Route::EveryWay;
+            }
+            _ => {}
+        }
+        self.unsent.entry((to, route)).or_default().push((txn, status));
+    }
+
+    pub fn decided(&mut self, txn: TxnId, verdict: Verdict) {
+        for (shard, route) in self.watchers.remove(&txn).unwrap_or_default() {
+            self.tell(shard, route, txn, Status::Decided(verdict, Vec::new()));
+        }
+    }
+
+    /// Each verdict gets its values here. The messages must wait until all that has been decided is certain.
+    pub fn take(&mut self, from: GroupId, carried: &Carried, mut send: impl FnMut(Output)) -> super::Result {
+        while let Some(((to, route), statuses)) = self.unsent.pop_first() {
+            let (mut txns, mut bytes, count) = (Vec::new(), 0, statuses.len());
+            for (sent, (txn, mut status)) in (1..).zip(statuses) {
+                if let Status::Decided(_, values) = &mut status {
+                    *values = carried.get(to, txn)?;
+                    bytes += values.iter().map(|write| write.bytes() + LOCK_BYTES).sum::<usize>();
+                }
+                txns.push((txn, status));
+                if sent == count || txns.len() == AT_ONCE || bytes >= limits::CHUNK_BYTES {
+                    send(Output::Group(to, route, GroupMessage::Answer { from, txns: std::mem::take(&mut txns) }));
+                    bytes = 0;
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! The values that commits have carried to their primary for other shards' votes.
+//!
+//! Invariant: they are kept until their shard has said that its log has the verdict, and go with the verdict until then.
+//!
+//! The coordinator usually delivers them itself, a moment after the commit. So they never reach the primary's state
+//! store, and nothing acknowledges a single delivery: a few seconds later the primary asks the shard about all of them.
+
+use super::budget::Shares;
+use super::{Blob, LOCK_BYTES};
+use crate::format;
+use crate::shard::Result;
+use leasehold_proto::*;
+
+/// Encoded lists of [`Mutation`]s, by the shard that they are for.
+#[derive(Clone, Default)]
+pub struct Carried {
+    values: imbl::OrdMap<(GroupId, TxnId), Blob>,
+    memory: Shares,
+}
+
+pub fn encode(writes: &[Mutation]) -> Blob {
+    let mut bytes = Vec::with_capacity(writes.iter().map(|write| write.bytes() + 8).sum());
+    format::append(&writes, &mut bytes);
+    bytes[..].into()
+}
+
+pub fn memory(writes: &[u8]) -> usize {
+    LOCK_BYTES + writes.len()
+}
+
+impl Carried {
+    pub fn memory(&self) -> &Shares {
+        &self.memory
+    }
+
+    pub fn insert(&mut self, shard: GroupId, txn: TxnId, writes: Blob) {
+        let added = memory(&writes);
+        let replaced = self.values.insert((shard, txn), writes);
+        self.memory.change(txn, replaced.as_deref().map_or(0, memory), added);
+    }
+
+    pub fn remove(&mut self, shard: GroupId, txn: TxnId) {
+        if let Some(writes) = self.values.remove(&(shard, txn)) {
+            self.memory.change(txn, memory(&writes), 0);
+        }
+    }
+
+    pub fn get(&self, shard: GroupId, txn: TxnId) -> Result<Vec<Mutation>> {
+        self.values.get(&(shard, txn)).map_or(Ok(Vec::new()), |writes| format::take(&mut &**writes))
+    }
+
+    pub fn into_values(self) -> impl Iterator<Item = ((GroupId, TxnId), Blob)> {
+        self.values.into_iter()
+    }
+
+    pub fn has(&self, shard: GroupId, txn: TxnId) -> bool {
+        self.values.contains_key(&(shard, txn))
+    }
+
+    /// Those that have values for the shard.
+    pub fn txns(&self, shard: GroupId) -> impl Iterator<Item = TxnId> {
+        let all = self.values.range((shard, TxnId { coordinator: 0, number: 0 })..);
+        all.map_while(move |(&(to, txn), _)| (to == shard).then_some(txn))
+    }
+}

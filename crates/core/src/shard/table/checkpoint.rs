@@ -1,0 +1,83 @@
+//! A shard's state as bytes: the format version, the header, the counters, each transaction followed by its locks,
+//! carried values, and the holds that have been resumed.
+//!
+//! Invariant: a checkpoint is of the moment at which it was begun, however much later its pieces are asked for.
+
+use super::effect::Prepared;
+use super::holds::Hold;
+use super::state::State;
+use super::{Blob, Lease, RowLock, START, TxnState};
+use crate::format;
+use crate::shard::Result;
+use leasehold_proto::{GroupId, TxnId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+enum Item<T, L> {
+    Txn(T, Option<Lease>),
+    Lock(L),
+    Carried(GroupId, TxnId, Blob),
+    Prepared(Prepared),
+    Hold(TxnId, Hold),
+}
+
+/// Each piece is one step's work.
+pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
+    let (txns, mut next) = (state.table.txns().clone(), Some(START));
+    let pieces = std::iter::from_fn(move || {
+        let mut piece = Vec::new();
+        let mut add = |item: Item<&TxnState, &RowLock>| format::append(&item, &mut piece);
+        next = txns.walk(next?, |_, slot, numbers| {
+            if numbers.start == 0 {
+                add(Item::Txn(&slot.state, slot.lease));
+                slot.state.prepared.into_iter().for_each(|prepared| add(Item::Prepared(prepared)));
+            }
+            slot.state.locks.range(numbers).for_each(|lock| add(Item::Lock(lock)));
+        });
+        Some(piece)
+    });
+    let carried = state.carried.clone().into_values().map(|((shard, txn), writes)| Item::Carried(shard, txn, writes));
+    let holds = state.holds.clone().into_items().map(|(txn, hold)| Item::<(), ()>::Hold(txn, hold));
+    let (mut items, step_bytes) = (carried.chain(holds), state.table.txns().step_bytes);
+    let rest = std::iter::from_fn(move || {
+        let mut piece = Vec::new();
+        while piece.len() < step_bytes
+            && let Some(item) = items.next()
+        {
+            format::append(&item, &mut piece);
+        }
+        (!piece.is_empty()).then_some(piece)
+    });
+    let counters = state.counters.clone();
+    let counters = std::iter::once_with(move || {
+        let mut piece = Vec::new();
+        format::append(&counters, &mut piece);
+        piece
+    });
+    std::iter::once(format::encode(&state.header)).chain(counters).chain(pieces).chain(rest)
+}
+
+/// Reads a checkpoint, without its version, into an empty state.
+pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
+    let mut txn = None;
+    state.header = format::take(&mut body)?;
+    state.counters = format::take(&mut body)?;
+    for item in format::sequence::<Item<TxnState, RowLock>>(body) {
+        match item? {
+            Item::Txn(holder, lease) => {
+                txn = Some(holder.txn.id);
+                state.table.insert(holder, lease);
+            }
+            Item::Carried(shard, txn, writes) => state.carried.insert(shard, txn, writes),
+            Item::Prepared(prepared) => {
+                txn.into_iter().for_each(|txn| state.table.edit(txn, |edit| edit.txn.prepared = Some(prepared)));
+            }
+            Item::Hold(txn, hold) => state.holds.insert(txn, hold),
+            Item::Lock(lock) => {
+                let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;
+                state.table.edit(txn, |edit| edit.push(lock));
+            }
+        }
+    }
+    Ok(state)
+}

@@ -1,0 +1,245 @@
+//! The part of a shard that lives in memory, and how effects change it.
+//!
+//! Invariant: the state and the rows written are a function of the log alone.
+//!
+//! Nothing here reads a clock or the store. Locks that come and go between two checkpoints never
+//! reach the state store.
+
+use super::carried::Carried;
+use super::counters::CounterTable;
+use super::effect::{Change, Effect, Record, Target, Values, Write};
+use super::holds::Detached;
+use super::holds::Holds;
+use super::{Blob, Kind, LockTable, RowLock, TxnState};
+use crate::migrate;
+use crate::retention::Retention;
+use crate::shard::mvcc::change_log::ChangeLog;
+use crate::shard::mvcc::versions::Puts;
+use leasehold_proto::*;
+use serde::{Deserialize, Serialize};
+
+/// What belongs to no transaction. Copying it must cost next to nothing.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Header {
+    pub clock: LeaseTime,
+    pub retention: Retention,
+    /// At least the confirmed start timestamp of every transaction whose primary this is.
+    pub high: Timestamp,
+    /// No leader reads above this without a majority's confirmation.
+    pub read_ceiling: Timestamp,
+    /// A speculative state adds nothing to it, and is given the applied one's.
+    pub change_log: ChangeLog,
+}
+
+pub struct State {
+    pub header: Header,
+    pub table: LockTable,
+    pub carried: Carried,
+    pub counters: CounterTable,
+    pub holds: Holds,
+    /// Named by the last [`Effect::Txn`].
+    selected: Option<TxnId>,
+    /// It adds commits to the change log. A speculative state does not.
+    pub logs_changes: bool,
+}
+
+impl State {
+    pub fn new(step_bytes: usize) -> State {
+        State {
+            header: Header::default(),
+            table: LockTable::new(step_bytes),
+            carried: Carried::default(),
+            counters: CounterTable::default(),
+            holds: Holds::default(),
+            selected: None,
+            logs_changes: true,
+        }
+    }
+
+    /// A copy for a new leader to run ahead of its log.
+    pub fn fork(&mut self) -> State {
+        State {
+            header: self.header.clone(),
+            table: self.table.fork(),
+            carried: self.carried.clone(),
+            counters: self.counters.clone(),
+            holds: self.holds.clone(),
+            selected: None,
+            logs_changes: false,
+        }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.table.totals().memory.total() + self.carried.memory().total()
+    }
+
+    /// Frees a small part for each item.
+    pub fn into_garbage(self) -> impl Iterator<Item = ()> {
+        self.table.into_garbage().chain(self.carried.into_values().map(drop))
+    }
+
+    pub fn apply(&mut self, effect: &Effect, puts: &mut Puts) {
+        let header = &mut self.header;
+        match *effect {
+            Effect::Txn(txn) => self.selected = Some(txn),
+            Effect::Change(ref change) => self.selected.into_iter().for_each(|txn| self.change(txn, change, puts)),
+            Effect::Renew { coordinator, ref numbers, from } => {
+                for &number in numbers {
+                    self.table.lease_mut(TxnId { coordinator, number }).map(|lease| lease.renew(from));
+                }
+            }
+            Effect::Retain { ref retention, max_read_ts } => {
+                header.retention.clone_from(retention);
+                header.high = header.high.max(max_read_ts);
+            }
+            Effect::Delivered { shard, ref txns } => txns.iter().for_each(|&txn| self.carried.remove(shard, txn)),
+            Effect::ReadCeiling(ceiling) => header.read_ceiling = header.read_ceiling.max(ceiling),
+        }
+    }
+
+    pub fn change(&mut self, id: TxnId, change: &Change, puts: &mut Puts) {
+        let (high, table, counters) = (&mut self.header.high, &mut self.table, &mut self.counters);
+        match *change {
+            Change::Enter { primary, lease_ms, since, oldest, ref record } => {
+                *high = oldest.max(*high);
+                let lease = record.as_ref().map(|(record, deadline)| record.lease(lease_ms, *deadline));
+                let record = record.as_ref().map(|(record, _)| record.clone());
+                table.insert(TxnState::new(Txn { id, primary, lease_ms }, since, oldest, record), lease);
+            }
+            Change::Start(start_ts) => {
+                *high = start_ts.max(*high);
+                if let Some(record) = table.get_mut(id).and_then(|holder| holder.record.as_mut()) {
+                    record.start_ts = start_ts;
+                }
+            }
+            Change::Grant { seq, start_ts, floor, ref rows } => table.edit(id, |edit| {
+                *high = start_ts.max(*high);
+                edit.txn.seq = edit.txn.seq.max(seq);
+                if edit.txn.lowest_vote == Timestamp::NONE {
+                    edit.txn.lowest_vote = floor;
+                }
+                edit.txn.locks.reserve(rows.len());
+                for &row in rows {
+                    match row {
+                        Target::Held(number) => edit.update(number, |lock| {
+                            lock.seq = lock.seq.max(seq);
+                            lock.floor = if lock.is_vote() { lock.floor } else { floor };
+                        }),
+                        Target::Free(key, version) => {
+                            edit.push(RowLock { seq, floor, ..RowLock::new(key, version, Kind::Locked) });
+                        }
+                    }
+                }
+            }),
+            Change::Release { seq, ref numbers } => table.edit(id, |edit| {
+                edit.txn.seq = edit.txn.seq.max(seq);
+                edit.release(numbers);
+            }),
+            Change::Prewrite { min_commit, ref writes } => table.edit(id, |edit| {
+                if edit.txn.min_commit == Timestamp::NONE {
+                    edit.txn.min_commit = min_commit;
+                }
+                for &Write { row, value } in writes {
+                    let kind = Kind::Intent(value.map(Blob::from));
+                    match row {
+                        Target::Held(number) => edit.update(number, |lock| lock.kind = kind),
+                        Target::Free(key, version) => edit.push(RowLock::new(key, version, kind)),
+                    }
+                }
+            }),
+            Change::Demote => table.get_mut(id).into_iter().for_each(|holder| holder.demoted = true),
+            Change::Finish {
+                verdict,
+                store_verdict,
+                values: Values { ref writes, ref deltas, ref carried, ref others },
+                keep,
+            } => {
+                carried.iter().for_each(|(shard, writes)| self.carried.insert(*shard, id, writes.clone()));
+                *high = verdict.timestamp().max(*high);
+                self.holds.remove(id);
+                if store_verdict {
+                    puts.verdict(id, verdict);
+                }
+                let commit_ts = if let Verdict::Committed(at) = verdict { Some(at) } else { None };
+                table.clear(id, verdict, keep as usize, |holder| {
+                    if let Some(at) = commit_ts.filter(|_| self.logs_changes) {
+                        let shares = holder.into_iter().flat_map(|holder| holder.counters.iter());
+                        let added = shares.filter(|key| counters.adds_to(id, key, at)).map(|key| &key[..]);
+                        let keys = committed(holder, writes, keep).map(|(key, ..)| key);
+                        let keys = keys.chain(deltas.iter().map(|delta| delta.key)).chain(added);
+                        let step = (holder.is_none_or(|holder| holder.verdict.is_none()), keep == 0);
+                        self.header.change_log.add((at, id), store_verdict.then_some(others), keys, step, puts);
+                    }
+                    if let Some(at) = commit_ts {
+                        committed(holder, writes, keep).for_each(|(key, old, value)| puts.row(key, old, value, at));
+                        deltas.iter().for_each(|delta| counters.commit(id, delta, at, puts));
+                    }
+                    for key in holder.into_iter().flat_map(|holder| holder.counters.iter()) {
+                        counters.leave(id, key, commit_ts, puts);
+                    }
+                });
+            }
+            Change::Save { seq, part, saved } => self.edit_record(id, seq, None, |record| {
+                let earlier = record.detached.take().filter(|_| part > 0);
+                record.detached.insert(earlier.unwrap_or_default()).saved.push(saved.into());
+            }),
+            Change::Detach { secret, start_ts, deadline } => {
+                let (hold, mut saved, mut spent) = (self.holds.hold_of(id).unwrap_or(id), None, None);
+                self.edit_record(id, 0, None, |record| saved = record.detached.take());
+                self.edit_record(hold, 0, Some(deadline), |record| {
+                    let detached = Detached { secret: Some(secret), start_ts, ..*saved.unwrap_or_default() };
+                    spent = record.detached.replace(detached.into()).and_then(|earlier| earlier.secret);
+                });
+                self.holds.spend(hold, spent);
+            }
+            Change::ResumeV2 { seq, resumer, address, deadline } => {
+                self.edit_record(id, seq, Some(deadline), |record| migrate::resume(record, resumer, address));
+            }
+            Change::Prepare(prepared) => table.edit(id, |edit| edit.txn.prepared = Some(prepared)),
+            Change::Resumes { hold, turn, nonce } => self.holds.resume(hold, id, turn, nonce),
+            Change::BackdateV2(_) => {}
+            Change::Share { key, stored, share } => table.edit(id, |edit| {
+                if counters.share(id, key, stored, share) {
+                    edit.txn.counters.insert(key);
+                }
+            }),
+            Change::Unshare { key } => table.edit(id, |edit| {
+                counters.leave(id, key, None, puts);
+                edit.txn.counters.remove(key);
+            }),
+            Change::RaiseFloors(at) => {
+                for key in table.get(id).into_iter().flat_map(|holder| holder.counters.iter()) {
+                    counters.raise_floor(id, key, at, puts);
+                }
+            }
+        }
+    }
+
+    /// Changes a record, and with a `deadline` replaces its lease.
+    fn edit_record(&mut self, id: TxnId, seq: u32, deadline: Option<LeaseTime>, change: impl FnOnce(&mut Record)) {
+        let mut lease = None;
+        self.table.edit(id, |edit| {
+            edit.txn.seq = edit.txn.seq.max(seq);
+            let Some(record) = &mut edit.txn.record else { return };
+            change(record);
+            lease = deadline.map(|deadline| record.lease(edit.txn.txn.lease_ms, deadline));
+        });
+        if let (Some(old), Some(new)) = (self.table.lease_mut(id), lease) {
+            *old = new;
+        }
+    }
+}
+
+/// The rows that one [`Change::Finish`] of a commit writes: each key, the version that it had, and its new value.
+pub fn committed<'a>(
+    holder: Option<&'a TxnState>,
+    writes: &'a [Write<'a>],
+    keep: u32,
+) -> impl Iterator<Item = (&'a [u8], Timestamp, Option<&'a [u8]>)> {
+    let locks = holder.into_iter().flat_map(move |holder| holder.locks.from(keep as usize));
+    let intents = locks.filter_map(|(_, lock)| Some((&*lock.key, lock.version, lock.intent()?)));
+    intents.chain(writes.iter().filter_map(move |write| match write.row {
+        Target::Free(key, version) => Some((key, version, write.value)),
+        Target::Held(number) => holder?.locks.get(number as usize).map(|lock| (&*lock.key, lock.version, write.value)),
+    }))
+}

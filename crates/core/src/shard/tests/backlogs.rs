@@ -1,0 +1,90 @@
+//! What piles up in an outage is worked off in short steps.
+
+use super::*;
+
+const PILE: u64 = 5_000;
+/// Lookups, answers or expiries.
+const STEP: usize = 300;
+
+impl Rig {
+    fn beat(&mut self, connection: u64, id: u64, coordinator: u64, numbers: Vec<u64>) {
+        let from = ReplyTo { caller: Caller { node: 1, connection }, id };
+        let beat = Heartbeat { coordinator, reading: self.now, numbers, ..Heartbeat::default() };
+        self.with(|shard, cx| shard.heartbeat(cx, from, beat, cx.now)).unwrap();
+    }
+
+    fn first_lock(&mut self, number: u64, start_ts: Timestamp) {
+        let open = Some(Open { reading: self.now, ..Open::default() });
+        let keys = vec![(Key::from(number.to_string()), Expect::Any)];
+        let (txn, terms) = (txn(number, 0), Terms::default());
+        let lock = Lock { txn, seq: 1, open, start_ts, pinned: false, keys, wait: Wait::No, yielding: false, terms };
+        self.send(number, Request::Lock(lock));
+    }
+
+    /// What each flush sends until the shard is idle. None of them, nor what came before, looks up much.
+    fn steps(&mut self) -> Vec<Vec<Output>> {
+        let mut steps = Vec::new();
+        loop {
+            let batch = self.flush();
+            assert!(self.rows.lookups.take() <= 2 * STEP, "in step {}", steps.len());
+            steps.push(Vec::from_iter(batch.immediate.into_iter().chain(batch.after_commit)));
+            if !batch.more {
+                return steps;
+            }
+        }
+    }
+}
+
+#[test]
+fn heartbeats_that_list_many_unknown_transactions_are_looked_up_once_and_hold_nobody_up() {
+    let mut rig = Rig::new();
+    rig.send(1, Request::Rollback { txn: txn(7, 0).id, start_ts: Timestamp::NONE });
+    rig.settle();
+    for (id, connection) in (10..16).flat_map(|id| [1, 2, 3].map(|connection| (id, connection))) {
+        rig.beat(connection, id, 1, Vec::from_iter(1..=PILE));
+    }
+    rig.beat(4, 99, 2, vec![1]);
+    let steps = rig.steps();
+    assert!(matches!(replies(&steps[1])[..], [(99, Response::Renewed { .. })]), "another coordinator goes between");
+    assert!(steps.len() < 50, "only the latest is looked up");
+    let last = replies(steps.last().unwrap());
+    assert_eq!(last.len(), 3, "each copy is answered");
+    assert!(last.iter().all(|it| matches!(it, (15, Response::Renewed { ended }) if ended.len() == 1)));
+}
+
+#[test]
+fn first_locks_that_waited_for_the_oracle_are_served_in_steps_and_a_commit_passes_them() {
+    let mut rig = Rig::new();
+    rig.lock(txn(1, 0), Expect::Any);
+    rig.settle();
+    let start_ts = rig.timestamp();
+    rig.send(2, Request::Get(Get { at: Timestamp::NONE, keys: vec![SEAT] }));
+    rig.flush();
+    rig.now += 150;
+    (10..10 + PILE).for_each(|number| rig.first_lock(number, Timestamp::NONE));
+    let (txn, min_commit) = (txn(1, 0), Timestamp::NONE);
+    let (writes, carried, others) = Default::default();
+    let commit = Commit { txn, start_ts, min_commit, writes, carried, patience_ms: 200, others, one_shot: false };
+    rig.send(1, Request::Commit(commit));
+    let ticket = rig.flush().oracle_ticket.unwrap();
+    rig.rows.lookups.take();
+    rig.with(|shard, cx| shard.oracle_answered(cx, ticket, Timestamp::from_tick(cx.micros))).unwrap();
+    let steps = rig.steps();
+    assert!(replies(&steps[0]).iter().any(|it| matches!(it, (1, Response::Decided(Verdict::Committed(_))))));
+    let granted = steps.iter().flat_map(|step| replies(step)).filter(|(_, it)| matches!(it, Response::Granted(_)));
+    assert_eq!(granted.count() as u64, PILE);
+}
+
+#[test]
+fn leases_that_end_together_expire_in_steps() {
+    let mut rig = Rig::new();
+    (1..=PILE).for_each(|number| rig.first_lock(number, rig.timestamp()));
+    rig.advance(4_900);
+    rig.rows.lookups.take();
+    rig.now += 110;
+    rig.with(|shard, cx| shard.tick(cx)).unwrap();
+    let ended = |step: &Vec<Output>| step.iter().filter(|it| matches!(it, Output::Ended { .. })).count();
+    let ended = Vec::from_iter(rig.steps().iter().map(ended));
+    assert!(ended.iter().all(|&count| count <= STEP), "{ended:?}");
+    assert_eq!(ended.iter().sum::<usize>() as u64, PILE);
+}

@@ -1,0 +1,40 @@
+//! Who is let into a long line.
+
+use super::*;
+
+/// Whether it is told to wait.
+fn joins(rig: &mut Rig, number: u64, within_ms: u32) -> bool {
+    let wait = Wait::InLine { holding: Holding::Nothing, within_ms };
+    rig.send(number, Request::Lock(rig.lock_request(txn(number, 0), vec![(SEAT, Expect::Any)], wait)));
+    match replies(&rig.advance(10))[..] {
+        [(_, Response::Queued { .. })] => true,
+        [(_, Response::Blocked { key, .. })] if *key == SEAT => false,
+        ref other => panic!("{other:?}"),
+    }
+}
+
+/// A thousand wait, and so many are served, a hundred a second.
+fn line(expect: Expect, served: u64) -> Rig {
+    let mut rig = Rig::new();
+    (1..=1_000).for_each(|buyer| rig.lock(txn(buyer, 0), expect.clone()));
+    rig.advance(10);
+    for holder in 1..=served {
+        rig.send(0, Request::Rollback { txn: txn(holder, 0).id, start_ts: Timestamp::NONE });
+        rig.advance(10);
+    }
+    rig
+}
+
+#[test]
+fn a_newcomer_who_cannot_reach_the_head_in_time_is_refused_at_once() {
+    let mut rig = line(Expect::Any, 200);
+    assert_eq!([joins(&mut rig, 2_001, 7_000), joins(&mut rig, 2_002, 9_000)], [false, true]);
+    rig.advance(2_000);
+    assert!(joins(&mut rig, 2_003, 9_000), "a stall is no reason");
+}
+
+#[test]
+fn a_line_takes_everybody_if_it_has_no_pace_or_one_sale_may_end_it() {
+    assert!(joins(&mut line(Expect::Any, 0), 2_001, 1));
+    assert!(joins(&mut line(Expect::Absent, 200), 2_001, 1));
+}

@@ -1,0 +1,88 @@
+//! Everything that a request may wait for at a shard's leader.
+//!
+//! Invariant: a request that waits is served again when what it waits for happens, and costs nothing until then.
+//!
+//! | When | For what | Where it lies |
+//! |---|---|---|
+//! | Before the shard has it | Room on the leader's link, if it is large | With its coordinator |
+//! | | A new leader's first entry; or its turn, if it is new work and the reactor is behind | In the node's queue |
+//! | Instead of being served | Its rows: [`Until::FirstInLine`] | In the [queues], where the [deadlock] detector looks for cycles |
+//! | | Any other [`Until`] | It is [parked] |
+//! | Once it is served | The entries that its answer depends on, or else a ReadIndex round | In the [outbox](super::outbox), then with the node |
+//! | | For a heartbeat, the verdicts of those that it lists and that have left | Among the [inquiries](super::inquiries) |
+//! | | For a heartbeat, the next entry of renewals | With the [leases](super::lease) |
+//!
+//! All but the first are in the leader's memory alone, and end with its term. A consumer of the feed that finds nothing
+//! does not wait: it is answered, and is then one of the [listeners] for the next commit.
+
+pub mod deadlock;
+pub mod graph;
+pub mod listeners;
+mod pace;
+pub mod parked;
+pub mod queues;
+
+use super::actions::Unfinished;
+use super::mvcc::change_log::ChangeLog;
+use super::table::Keys;
+use crate::machine::ReplyTo;
+use leasehold_proto::{Granted, Request, Timestamp, Txn};
+
+/// What a request waits for.
+pub enum Until {
+    /// A lock request's keys come free, and it is the first in their lines. It has this start timestamp. One that
+    /// [cannot get there in time](pace) is refused instead.
+    FirstInLine { start_ts: Timestamp },
+    /// The oracle issues a timestamp: to start or read at, to check the request's own against, or because this leader is
+    /// new or has used up the steps after its last one.
+    Timestamp,
+    /// The same, for a first grant that has been logged already, in the entry of this number.
+    StartTimestamp { granted: Granted, entry: u64, oldest: Timestamp },
+    /// The shard has a timestamp that is recent enough to [date a commit](super::oracle), or gives up at this tick.
+    RecentTimestamp { last_tick: u64 },
+    /// None of these can commit at or below `at` unseen: each has its verdict here, or its primary has promised to commit
+    /// later. Reads and the feed wait for that, and so does a `take` that needs their credits.
+    Resolved { at: Timestamp, writers: Vec<Txn> },
+    /// A new or stalled leader has [collected heartbeats](super::lease), and knows whether an overdue lease has ended.
+    GraceEnds,
+    /// A new leader has indexed the locks.
+    Indexed,
+    /// These locks are indexed in order too, for a range.
+    Ordered(Keys),
+    /// A large commit that still holds one of the rows has been applied.
+    Cleared,
+    /// The leader's entry of this number has been applied. The feed waits for what was decided before it asked.
+    Applied(u64),
+    /// The state store shows all of this change log.
+    Shown(ChangeLog),
+    /// Its first slice of the leader's time, for a read that may be long. Any read that is woken takes its turn there too.
+    FirstSlice,
+    /// Another, for a read that has turned out to be long. These come after the first slices of others.
+    NextSlice(Box<Unfinished>),
+}
+
+/// A request, from its arrival to its answer.
+pub struct Call {
+    pub from: ReplyTo,
+    pub request: Request,
+    /// On the node's monotonic clock.
+    pub arrived: u64,
+    /// A timestamp that the oracle issued after that, if it has waited for one.
+    pub fresh: Option<Timestamp>,
+    /// What it has last waited for.
+    pub waited: Option<Until>,
+    /// How many slices it has had in a row, and the last of the leader's entries that they depend on.
+    pub slices: u32,
+    pub needs: u64,
+}
+
+impl Call {
+    pub fn new(from: ReplyTo, request: Request, arrived: u64) -> Call {
+        Call { from, request, arrived, fresh: None, waited: None, slices: 0, needs: 0 }
+    }
+
+    pub fn is_read(&self) -> bool {
+        use Request::*;
+        matches!(self.request, Get(_) | Scan(_) | ListCommits(_) | ListWrites(_) | Held { .. } | Locks { .. })
+    }
+}

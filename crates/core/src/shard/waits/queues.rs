@@ -1,0 +1,272 @@
+//! Who waits for which row, in the leader's memory.
+//!
+//! Invariant: a waiter is blocked only by a holder or by an earlier waiter.
+//!
+//! A request stands in the queue of each of its keys, and all queues are in order of arrival. A released
+//! key is *kept* for the head of its queue until that one can take all its keys. A key that has been
+//! free since the queue formed is not kept: otherwise buyers of overlapping seats would form one long
+//! chain, each waiting for a neighbour who holds nothing.
+
+use super::pace::Pace;
+use crate::machine::{Caller, ReplyTo};
+use crate::shard::table::Blob;
+use crate::shard::table::budget::Shares;
+use leasehold_proto::*;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, VecDeque};
+
+/// What a waiter counts for in the budget. It is more than one takes, which keeps their number down.
+const WAITER_BYTES: usize = 4 << 10;
+/// What a queue takes, beside its key.
+const QUEUE_BYTES: usize = 1 << 10;
+
+/// Each line is looked at this often. Most waits that last are behind a payment, and a search is several messages.
+const REVIEW_MS: u64 = 500;
+/// A review repeats this many searches at most, and none that is younger than this.
+const REPEATS: usize = 256;
+const YOUNG_MS: u64 = 100;
+/// It looks this far along a line for a waiter that holds something.
+const LOOK_ALONG: usize = 1_024;
+
+/// What a request counts for while it waits.
+pub fn memory(request: &Lock) -> usize {
+    WAITER_BYTES + request.keys.iter().map(|(key, expect)| QUEUE_BYTES + key.len() + expect.bytes()).sum::<usize>()
+}
+
+/// Why a request does not want its key number `index` once the row has this value and version.
+pub fn objection(lock: &Lock, index: usize, value: Option<&[u8]>, version: Timestamp) -> Option<Response> {
+    let (key, expect) = &lock.keys[index];
+    if !expect.allows(value) {
+        Some(Response::Unexpected { key: key.clone() })
+    } else if lock.pinned && version > lock.start_ts && expect.share().is_none() {
+        Some(Response::Conflict { key: key.clone() })
+    } else {
+        None
+    }
+}
+
+pub struct Waiter {
+    /// With its start timestamp filled in, at the primary.
+    pub request: Lock,
+    pub reply: ReplyTo,
+    pub since: LeaseTime,
+    /// The length of its longest queue when it joined.
+    pub ahead: u32,
+    /// When a search last set out from it.
+    changed: LeaseTime,
+    place: u64,
+}
+
+impl Waiter {
+    pub fn holding(&self) -> Holding {
+        if let Wait::InLine { holding, .. } = self.request.wait { holding } else { Holding::Nothing }
+    }
+}
+
+#[derive(Default)]
+pub struct Queue {
+    places: BTreeMap<u64, TxnId>,
+    /// Those that a write to the row may turn away, each with the key's position in its request.
+    picky: BTreeMap<u64, (TxnId, usize)>,
+    kept: bool,
+    pace: Pace,
+    /// The place after that of the waiter whose search was last repeated.
+    next_repeat: u64,
+}
+
+impl Queue {
+    pub fn waiters(&self) -> impl ExactSizeIterator<Item = TxnId> {
+        self.places.values().copied()
+    }
+
+    /// Whether a newcomer may reach its head in time. One write to the row can turn all the picky away.
+    pub fn may_clear(&self, within_ms: u32) -> bool {
+        self.pace.may_clear(self.places.len() - self.picky.len(), within_ms)
+    }
+}
+
+#[derive(Default)]
+pub struct WaitQueues {
+    waiters: FxHashMap<TxnId, Waiter>,
+    queues: FxHashMap<Key, Queue>,
+    arrivals: u64,
+    memory: Shares,
+    /// Kept keys whose head has not been tried since it became the head.
+    offers: VecDeque<Blob>,
+    /// Waiters that may have closed a cycle.
+    changed: VecDeque<TxnId>,
+    next_review: LeaseTime,
+}
+
+impl WaitQueues {
+    pub fn waiting(&self) -> usize {
+        self.waiters.len()
+    }
+
+    pub fn memory(&self) -> &Shares {
+        &self.memory
+    }
+
+    pub fn waiters(&self) -> impl Iterator<Item = &Waiter> {
+        self.waiters.values()
+    }
+
+    pub fn waiter(&self, txn: TxnId) -> Option<&Waiter> {
+        self.waiters.get(&txn)
+    }
+
+    pub fn queues(&self) -> impl Iterator<Item = (&Key, &Queue)> {
+        self.queues.iter()
+    }
+
+    pub fn queue(&self, key: &[u8]) -> Option<&Queue> {
+        self.queues.get(key)
+    }
+
+    pub fn kept_for(&self, key: &[u8]) -> Option<TxnId> {
+        self.queue(key).filter(|queue| queue.kept)?.waiters().next()
+    }
+
+    /// The transaction must not be waiting already.
+    pub fn join(&mut self, request: Lock, reply: ReplyTo, since: LeaseTime) {
+        self.arrivals += 1;
+        let (place, txn) = (self.arrivals, request.txn.id);
+        let mut ahead = 0;
+        for (index, (key, expect)) in request.keys.iter().enumerate() {
+            let queue = self.queues.entry(key.clone()).or_default();
+            ahead = ahead.max(queue.places.len() as u32);
+            queue.places.insert(place, txn);
+            if request.pinned || *expect != Expect::Any {
+                queue.picky.insert(place, (txn, index));
+            }
+        }
+        self.memory.change(txn, 0, memory(&request));
+        self.waiters.insert(txn, Waiter { request, reply, since, ahead, changed: since, place });
+        self.note_change(txn);
+    }
+
+    /// Swaps a waiting request for one with the same keys, which keeps its place.
+    pub fn replace(&mut self, request: Lock, reply: ReplyTo) {
+        if let Some(waiter) = self.waiters.get_mut(&request.txn.id) {
+            if request.seq > waiter.request.seq {
+                self.changed.push_back(request.txn.id);
+            }
+            (waiter.request, waiter.reply) = (request, reply);
+        }
+    }
+
+    pub fn leave(&mut self, txn: TxnId) -> Option<Waiter> {
+        let waiter = self.waiters.remove(&txn)?;
+        self.memory.change(txn, memory(&waiter.request), 0);
+        for (key, _) in &waiter.request.keys {
+            let Some(queue) = self.queues.get_mut(key) else { continue };
+            let was_head = queue.waiters().next() == Some(txn);
+            queue.places.remove(&waiter.place);
+            queue.picky.remove(&waiter.place);
+            queue.pace.departed();
+            if queue.places.is_empty() {
+                self.queues.remove(key);
+            } else if queue.kept && was_head {
+                self.offers.push_back(Blob::from(&key[..]));
+            }
+        }
+        Some(waiter)
+    }
+
+    pub fn send_to_back(&mut self, txn: TxnId) {
+        if let Some(Waiter { request, reply, since, .. }) = self.leave(txn) {
+            self.join(request, reply, since);
+        }
+    }
+
+    /// Nobody is left to hear of a grant. A live coordinator connects again and rejoins.
+    pub fn leave_all(&mut self, caller: Caller) {
+        let gone: Vec<_> = self.waiters().filter(|w| w.reply.caller == caller).map(|w| w.request.txn.id).collect();
+        gone.into_iter().for_each(|txn| _ = self.leave(txn));
+    }
+
+    /// Takes out every waiter that does not want the row as it now is, and returns their answers.
+    pub fn turn_away(&mut self, key: &[u8], value: Option<&[u8]>, version: Timestamp) -> Vec<(ReplyTo, Response)> {
+        let picky = self.queue(key).into_iter().flat_map(|queue| queue.picky.values());
+        let refuse = |&(txn, index)| Some((txn, objection(&self.waiter(txn)?.request, index, value, version)?));
+        let refused: Vec<_> = picky.filter_map(refuse).collect();
+        refused.into_iter().filter_map(|(txn, refusal)| Some((self.leave(txn)?.reply, refusal))).collect()
+    }
+
+    pub fn released(&mut self, key: &[u8]) {
+        if let Some(queue) = self.queues.get_mut(key) {
+            queue.kept = true;
+            self.offers.push_back(key.into());
+        }
+    }
+
+    /// New shares must not overtake whoever waits to lock a counter, or it could wait for ever.
+    pub fn keep(&mut self, key: &[u8]) {
+        if self.kept_for(key).is_none() {
+            self.released(key);
+        }
+    }
+
+    pub fn taken(&mut self, key: &[u8]) {
+        if let Some(queue) = self.queues.get_mut(key) {
+            queue.kept = false;
+            queue.pace.handed_off();
+        }
+    }
+
+    fn note_change(&mut self, txn: TxnId) {
+        self.changed.push_back(txn);
+    }
+
+    /// Samples each line's pace. Returns the waiters whose searches to repeat, in case a message was lost: for each line
+    /// the next in turn that holds something, and its head. So a long line costs no more than a short one.
+    pub fn review(&mut self, now: LeaseTime) -> Vec<TxnId> {
+        if now < self.next_review {
+            return Vec::new();
+        }
+        self.next_review = now + REVIEW_MS;
+        let mut due = Vec::new();
+        for queue in self.queues.values_mut() {
+            queue.pace.sample(now);
+            let in_turn = queue.places.range(queue.next_repeat..).chain(queue.places.range(..queue.next_repeat));
+            let mut holder = None;
+            for (&place, txn) in in_turn.take(LOOK_ALONG) {
+                queue.next_repeat = place + 1;
+                if self.waiters[txn].holding() != Holding::Nothing {
+                    holder = Some(*txn);
+                    break;
+                }
+            }
+            let head = queue.waiters().next().filter(|_| queue.kept || holder.is_none());
+            due.extend(holder.into_iter().chain(head).map(|txn| (self.waiters[&txn].changed, txn)));
+        }
+        due.retain(|&(changed, _)| now >= changed + YOUNG_MS);
+        due.sort_unstable();
+        due.dedup();
+        due.truncate(REPEATS);
+        due.iter().for_each(|(_, txn)| _ = self.waiters.entry(*txn).and_modify(|waiter| waiter.changed = now));
+        due.into_iter().map(|(_, txn)| txn).collect()
+    }
+
+    pub fn note_all_of(&mut self, primary: GroupId) {
+        let txns = self.waiters.values().map(|waiter| waiter.request.txn);
+        self.changed.extend(txns.filter(|txn| txn.primary == primary).map(|txn| txn.id));
+    }
+
+    pub fn next_changed(&mut self, now: LeaseTime) -> Option<TxnId> {
+        let txn = self.changed.pop_front()?;
+        self.waiters.entry(txn).and_modify(|waiter| waiter.changed = now);
+        Some(txn)
+    }
+
+    /// The next waiter that may be able to take its keys.
+    pub fn next_candidate(&mut self) -> Option<TxnId> {
+        while let Some(key) = self.offers.pop_front() {
+            if let Some(head) = self.kept_for(&key) {
+                self.note_change(head);
+                return Some(head);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,55 @@
+//! The requests that other primaries' transactions have lately taken back.
+//!
+//! Invariant: it only turns away what its coordinator no longer wants, so forgetting any of it is safe.
+//!
+//! A verdict passes a lock request that waits for the disk, or that took another way. It leaves nothing in the table, so
+//! the request would then be granted, and the lock would stay until somebody wants it or its lease is nearly over.
+
+use crate::timing::{MS, TICK};
+use leasehold_proto::{Lock, Prewrite, Request, TxnId};
+use rustc_hash::FxHashMap;
+
+/// A transaction is remembered for one to two generations. Each ends after so many ticks, or transactions.
+const GENERATION_TICKS: u64 = 2_000 * MS / TICK;
+const GENERATION_TXNS: usize = 28_000;
+
+const ALL: u32 = u32::MAX;
+
+#[derive(Default)]
+pub struct Withdrawn {
+    /// The newer first. Each transaction has the lowest sequence number that may still be served.
+    generations: [FxHashMap<TxnId, u32>; 2],
+    ticks: u64,
+}
+
+impl Withdrawn {
+    /// A release has overtaken the lock requests before this one.
+    pub fn below(&mut self, txn: TxnId, seq: u32) {
+        let seq = seq.max(self.lowest(txn));
+        self.generations[0].insert(txn, seq);
+    }
+
+    /// The transaction has been rolled back.
+    pub fn all(&mut self, txn: TxnId) {
+        self.below(txn, ALL);
+    }
+
+    pub fn covers(&self, request: &Request) -> bool {
+        match request {
+            Request::Lock(Lock { txn, seq, .. }) => *seq < self.lowest(txn.id),
+            Request::Prewrite(Prewrite { txn, .. }) => self.lowest(txn.id) == ALL,
+            _ => false,
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.ticks += 1;
+        if self.ticks >= GENERATION_TICKS || self.generations[0].len() >= GENERATION_TXNS {
+            (self.generations[1], self.ticks) = (std::mem::take(&mut self.generations[0]), 0);
+        }
+    }
+
+    fn lowest(&self, txn: TxnId) -> u32 {
+        self.generations.iter().find_map(|generation| generation.get(&txn)).copied().unwrap_or(0)
+    }
+}

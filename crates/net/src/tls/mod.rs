@@ -1,0 +1,274 @@
+//! Mutual TLS, from a folder whose files may be replaced while the process runs.
+//!
+//! Invariant: files that cannot be used never replace those that can, and a certificate that the new files refuse loses
+//! its open connections too.
+//!
+//! New files must accept their own certificate. And since the other processes may still have the old ones, old and new must
+//! accept each other's: an authority changes in rounds.
+//!
+//! A certificate that merely expires keeps them, so that a missed renewal does not stop everything at one instant.
+
+mod files;
+
+use crate::provider::provider;
+use crate::{Credential, Role};
+use files::Files;
+use leasehold_proto::wire::Refusal;
+use parking_lot::Mutex;
+use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
+use rustls::client::WebPkiServerVerifier;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::{AlertDescription, CertificateError, ClientConfig, CommonState, RootCertStore, ServerConfig};
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+use std::{fmt, io};
+
+/// Names a folder for [`Tls::load`].
+pub const TLS_VARIABLE: &str = "LEASEHOLD_TLS";
+
+type Chain = Vec<CertificateDer<'static>>;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("cannot use {} for TLS: {reason}", path.display())]
+pub struct TlsError {
+    path: PathBuf,
+    reason: String,
+}
+
+/// One process's certificate and key, and the authority that it trusts. Clones share them.
+#[derive(Clone)]
+pub struct Tls {
+    dir: Arc<Path>,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    loaded: Arc<Loaded>,
+    /// The certificates that others have shown. Their connections share one credential.
+    seen: HashMap<Chain, Seen>,
+}
+
+struct Seen {
+    credential: Arc<Credential>,
+    /// The log has said that it expires soon.
+    reported: bool,
+}
+
+struct Loaded {
+    files: Files,
+    own: Arc<Credential>,
+    verifier: Arc<dyn ClientCertVerifier>,
+    /// The same without the revocation list.
+    authorities: Arc<dyn ClientCertVerifier>,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+    open_server: Arc<ServerConfig>,
+}
+
+impl Tls {
+    pub const AUTHORITY_FILE: &str = "ca.pem";
+    pub const CERTIFICATE_FILE: &str = "cert.pem";
+    pub const KEY_FILE: &str = "key.pem";
+    /// The certificates that are no longer accepted. A folder need not have it.
+    pub const REVOKED_FILE: &str = "revoked.pem";
+
+    /// Reads a folder that `leasehold certs` wrote.
+    pub fn load(dir: impl AsRef<Path>) -> Result<Tls, TlsError> {
+        let dir = dir.as_ref();
+        let files = Files::read(dir)?;
+        let loaded = Arc::new(attempt(dir.to_owned(), |_| Loaded::new(files))?);
+        // The nodes tell a client what is wrong with its certificate, but nobody would tell them.
+        if loaded.own.access.role == Role::Node {
+            attempt(dir.to_owned(), |_| loaded.check_own())?;
+        }
+        Ok(Tls { dir: dir.into(), state: Arc::new(Mutex::new(State { loaded, seen: HashMap::new() })) })
+    }
+
+    /// Reads the folder again, and says whether it has changed. After an error all is as before.
+    pub fn reload(&self) -> Result<bool, TlsError> {
+        self.replace(Loaded::check_same_authority)
+    }
+
+    /// For a client that a node has refused. It reads its folder only when it dials, and so may have missed some rounds.
+    pub fn reload_after_refusal(&self) -> Result<bool, TlsError> {
+        self.replace(|_, _| Ok(()))
+    }
+
+    fn replace(&self, check: impl FnOnce(&Loaded, &Loaded) -> Result<(), String>) -> Result<bool, TlsError> {
+        let (files, old) = (Files::read(&self.dir)?, self.loaded());
+        if files == old.files {
+            return Ok(false);
+        }
+        let loaded = Arc::new(attempt(self.dir.to_path_buf(), |_| Loaded::new(files))?);
+        attempt(self.dir.to_path_buf(), |_| {
+            loaded.check_own()?;
+            loaded.own.check_replaces(&old.own)?;
+            check(&loaded, &old)
+        })?;
+        let seen: Vec<_> = {
+            let mut state = self.state.lock();
+            state.loaded = loaded.clone();
+            state.seen.retain(|_, seen| Arc::strong_count(&seen.credential) > 1);
+            state.seen.iter().map(|(chain, seen)| (chain.clone(), seen.credential.clone())).collect()
+        };
+        seen.iter().for_each(|(chain, credential)| loaded.review(chain, credential));
+        Ok(true)
+    }
+
+    /// For dialling a node, under [`Tls::server_name`].
+    pub fn client_config(&self) -> Arc<ClientConfig> {
+        self.loaded().client.clone()
+    }
+
+    /// Accepts only callers with a certificate from the authority.
+    pub fn server_config(&self) -> Arc<ServerConfig> {
+        self.loaded().server.clone()
+    }
+
+    /// Also accepts callers with no certificate, who then have no [`Tls::credential`].
+    pub fn open_server_config(&self) -> Arc<ServerConfig> {
+        self.loaded().open_server.clone()
+    }
+
+    /// The name that every node answers to, whatever its address.
+    pub fn server_name() -> ServerName<'static> {
+        ServerName::try_from(Role::Node.dns_name()).expect("it is a DNS name")
+    }
+
+    /// That of the other side of a connection whose handshake is complete, if it has one that is still accepted.
+    pub fn credential(&self, connection: &CommonState) -> Option<Arc<Credential>> {
+        let (chain, state) = (connection.peer_certificates()?, &mut *self.state.lock());
+        if !state.seen.contains_key(chain) {
+            let credential = Arc::new(Credential::read(chain.first()?).ok()?);
+            // The handshake may have begun under older files.
+            state.loaded.review(chain, &credential);
+            state.seen.retain(|_, seen| {
+                Arc::strong_count(&seen.credential) > 1 || seen.credential.expires > SystemTime::now()
+            });
+            state.seen.insert(chain.to_vec(), Seen { credential, reported: false });
+        }
+        let Seen { credential, reported } = state.seen.get_mut(chain)?;
+        if !*reported && let Some(warning) = credential.expiry_warning() {
+            *reported = true;
+            tracing::warn!("the other side's {warning}");
+        }
+        Some(credential.clone()).filter(|credential| !credential.is_withdrawn())
+    }
+
+    /// This process's own.
+    pub fn own(&self) -> Arc<Credential> {
+        self.loaded().own.clone()
+    }
+
+    pub fn role(&self) -> Role {
+        self.own().access.role
+    }
+
+    fn loaded(&self) -> Arc<Loaded> {
+        self.state.lock().loaded.clone()
+    }
+}
+
+impl fmt::Debug for Tls {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Tls").field(&self.dir).finish()
+    }
+}
+
+impl Loaded {
+    fn new(files: Files) -> Result<Loaded, Box<dyn std::error::Error>> {
+        let own = Credential::read(&files.chain[0])?;
+        if own.expires < SystemTime::now() {
+            return Err(format!("certificate {:?} has expired", own.name).into());
+        }
+        let mut roots = RootCertStore::empty();
+        files.authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
+        let (roots, provider) = (Arc::new(roots), provider()?);
+
+        let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_webpki_verifier(servers.with_crls(files.revoked.clone()).build()?)
+            .with_client_auth_cert(files.chain.clone(), files.key.clone_key())?;
+        let server = |verifier| {
+            let mut server = ServerConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(&[&rustls::version::TLS13])?
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(files.chain.clone(), files.key.clone_key())?;
+            // A resumed session would not check again that the certificate is still valid.
+            server.send_tls13_tickets = 0;
+            Ok::<_, rustls::Error>(Arc::new(server))
+        };
+        let clients = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let (authorities, clients) = (clients.clone().build()?, clients.with_crls(files.revoked.clone()));
+        let verifier = clients.clone().build()?;
+        let (server, open_server) = (server(verifier.clone())?, server(clients.allow_unauthenticated().build()?)?);
+        Ok(Loaded { files, own: Arc::new(own), verifier, authorities, client: Arc::new(client), server, open_server })
+    }
+
+    fn check_own(&self) -> Result<(), String> {
+        let (chain, name) = (&self.files.chain, &self.own.name);
+        verify(&*self.authorities, chain, &self.own).map_err(|error| match error {
+            InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature) => {
+                "cert.pem is not from the authority in ca.pem".to_owned()
+            }
+            error => format!("cert.pem would be refused: {error}"),
+        })?;
+        verify(&*self.verifier, chain, &self.own).map_err(|error| match error {
+            InvalidCertificate(CertificateError::Revoked) => format!("revoked.pem revokes {name:?}, in cert.pem"),
+            _ => "revoked.pem is not from the authority of cert.pem".to_owned(),
+        })
+    }
+
+    fn check_same_authority(&self, old: &Loaded) -> Result<(), String> {
+        let accepts = |one: &Loaded, other: &Loaded| verify(&*one.authorities, &other.files.chain, &other.own).is_ok();
+        (accepts(self, old) && accepts(old, self)).then_some(()).ok_or_else(|| {
+            "the new files are of another authority: change to it in three rounds, beginning with both in ca.pem".into()
+        })
+    }
+
+    /// Withdraws or restores a credential.
+    fn review(&self, chain: &[CertificateDer], credential: &Credential) {
+        credential.set_withdrawn(verify(&*self.verifier, chain, credential).is_err());
+    }
+}
+
+/// Whether or not it has expired. A node's certificate is a client's too, since nodes dial each other.
+fn verify(verifier: &dyn ClientCertVerifier, chain: &[CertificateDer], of: &Credential) -> Result<(), rustls::Error> {
+    let at = SystemTime::now().min(of.expires).duration_since(UNIX_EPOCH).unwrap_or_default();
+    verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::since_unix_epoch(at)).map(drop)
+}
+
+/// Turns a dialled connection's TLS error into the [`Refusal`] behind it. Leaves any other error as it is.
+pub fn explain(error: io::Error) -> io::Error {
+    use rustls::InvalidMessage::{InvalidContentType, UnknownProtocolVersion};
+    let cause = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        // The first byte of a plain hello may pass for a record's type.
+        Some(InvalidMessage(InvalidContentType | UnknownProtocolVersion)) => return Refusal::NoTls.into(),
+        Some(InvalidCertificate(CertificateError::ExpiredContext { .. })) => "its certificate has expired".into(),
+        Some(InvalidCertificate(CertificateError::Revoked)) => "its certificate has been revoked".into(),
+        Some(InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature)) => {
+            "its certificate is not from the authority in ca.pem".into()
+        }
+        Some(InvalidCertificate(why)) => format!("its certificate is not accepted: {why}"),
+        Some(AlertReceived(AlertDescription::CertificateExpired)) => {
+            "it refuses this side's certificate as expired or not yet valid".into()
+        }
+        Some(AlertReceived(AlertDescription::CertificateRevoked)) => {
+            "it refuses this side's certificate as revoked".into()
+        }
+        Some(AlertReceived(AlertDescription::UnknownCA | AlertDescription::DecryptError)) => {
+            "it does not trust the authority of this side's certificate".into()
+        }
+        _ => return error,
+    };
+    Refusal::Certificate(cause).into()
+}
+
+fn attempt<T, E: ToString>(path: PathBuf, work: impl FnOnce(&Path) -> Result<T, E>) -> Result<T, TlsError> {
+    work(&path).map_err(|error| TlsError { reason: error.to_string(), path })
+}

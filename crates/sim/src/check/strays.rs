@@ -1,0 +1,50 @@
+//! A lock call that failed or was cancelled soon holds nothing, unless a message may have been lost.
+
+use super::{Findings, Promise};
+use crate::history::{Asked, History, TxnRecord};
+use crate::time::{At, MS, Micros, SECOND};
+use crate::trouble::{Timeline, Trouble};
+
+/// Well under the second after which a shard asks about even the shortest lease.
+pub const GIVEN_BACK: Micros = 500 * MS;
+
+/// A verdict may be lost with its leader. The next asks about the locks that it inherits within a second.
+const INHERITED: Micros = SECOND + GIVEN_BACK;
+
+pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
+    for txn in &history.txns {
+        for &Asked { ref key, identity, began, given_up } in &txn.asked {
+            let due = given_up.saturating_add(GIVEN_BACK);
+            let later = &history.inspections[history.inspections.partition_point(|look| look.at < due)..];
+            for look in later {
+                let (from, until) = (began.saturating_sub(SECOND), look.answered);
+                let is_stray = look.locks.iter().flatten().any(|lock| lock.key == *key && lock.holder == identity);
+                // A resumer that detaches again leaves its rows to its hold.
+                let is_bequeathed = |heir: &TxnRecord| {
+                    let has_detached =
+                        heir.hold == Some(identity) && heir.detach.as_ref().is_some_and(|it| it.asked < until);
+                    has_detached && heir.locks.iter().any(|(held, _)| held == key)
+                };
+                let mut terms = history.terms.range((look.shard, 0)..=(look.shard, u64::MAX));
+                let is_well = |node| {
+                    [Trouble::Node(node), Trouble::Link(txn.app, node)]
+                        .iter()
+                        .all(|&it| timeline.never(it, from, until))
+                };
+                let was_lost = |&(app, at): &(usize, Micros)| app == txn.app && (given_up..due).contains(&at);
+                if is_stray
+                    && !history.misdirected.iter().any(was_lost)
+                    && !history.txns.iter().any(is_bequeathed)
+                    && !terms.any(|(_, &elected)| (began..=until).contains(&elected) && look.at < elected + INHERITED)
+                    && timeline.reached(txn.app, look.shard, from, until)
+                    && timeline.groups().flat_map(|it| timeline.hosts(it)).all(is_well)
+                {
+                    let (given_up, at) = (At(given_up), At(look.at));
+                    let evidence = format!("{identity} gave {key:?} up at {given_up}, and held it at {at}");
+                    findings.broken(Promise::Freed, evidence);
+                }
+            }
+            later.first().into_iter().for_each(|_| findings.tally.count("judged: keys given up"));
+        }
+    }
+}

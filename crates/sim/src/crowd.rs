@@ -1,0 +1,125 @@
+//! Many coordinators at one shard, whose machines carry only so much. It shows what a queue makes of their traffic.
+
+pub use crate::world::Capacity;
+
+use crate::check::Violation;
+use crate::net::Host;
+use crate::time::{MS, Micros, SECOND};
+use crate::trouble::Trouble;
+use crate::world::{Fault, Happening, Setup, TxnIndex, World};
+use leasehold_coordinator::{Answer, Error, Op, Options};
+use leasehold_core::node::Event;
+use leasehold_proto::{Expect, Key, NodeId, Value};
+use rand::Rng;
+use rustc_hash::FxHashMap;
+
+/// What happened in some time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Figures {
+    pub committed: u64,
+    pub refused: u64,
+    pub failed: u64,
+    pub slowest_ms: u64,
+    pub elections: u64,
+    /// Of all coordinators.
+    pub probes: u64,
+    pub repeats: u64,
+    pub relayed: u64,
+    /// At the machine that led at first.
+    pub packets: u64,
+}
+
+pub struct Crowd {
+    world: World,
+    leader: NodeId,
+    /// With when each began.
+    open: FxHashMap<TxnIndex, (Key, Value, Micros)>,
+    figures: Figures,
+}
+
+impl Crowd {
+    pub fn new(seed: u64, coordinators: usize, capacity: Capacity) -> Crowd {
+        let setup = Setup { nodes: 6, shards: 1, round: 100, ..Setup::default() };
+        let mut world = World::new(seed, setup.clone(), setup.map(), false);
+        while world.next(2 * SECOND).is_some() {}
+        // Queues make the network untimely.
+        world.timeline.begin(Trouble::Noise, 0);
+        (0..coordinators).for_each(|_| _ = world.add_app(SECOND, true));
+        let leader = world.leader(0).expect("it has had time");
+        let mut crowd = Crowd { world, leader, open: FxHashMap::default(), figures: Figures::default() };
+        crowd.limit(capacity);
+        crowd
+    }
+
+    /// For each of the shard's machines.
+    pub fn limit(&mut self, capacity: Capacity) {
+        self.world.map.clone().replicas(0).iter().for_each(|&node| self.world.limit(node, capacity));
+    }
+
+    /// Transactions arrive at this rate for so long. Each locks a new row, and writes so many bytes to it.
+    pub fn run(&mut self, ms: u64, per_sec: u64, bytes: usize) -> Figures {
+        let (end, value) = (self.world.now + ms * MS, Value::from(vec![b'.'; bytes]));
+        let before = self.totals();
+        while self.world.now < end {
+            let gap = (2 * SECOND).checked_div(per_sec).map_or(end, |most| self.world.rng.random_range(0..most));
+            let next = end.min(self.world.now + gap);
+            while let Some(happening) = self.world.next(next) {
+                self.hear(happening);
+            }
+            if next < end {
+                self.begin(value.clone());
+            }
+        }
+        let [probes, repeats, relayed, packets] = std::array::from_fn(|at| self.totals()[at] - before[at]);
+        Figures { probes, repeats, relayed, packets, ..std::mem::take(&mut self.figures) }
+    }
+
+    /// The same, while the first leader stands still.
+    pub fn run_paused(&mut self, ms: u64, per_sec: u64, bytes: usize) -> Figures {
+        let pause = Fault::Pause { host: Host::Node(self.leader), suspend: false };
+        self.world.inflict(&pause);
+        let figures = self.run(ms, per_sec, bytes);
+        self.world.relieve(&pause);
+        figures
+    }
+
+    pub fn violations(mut self) -> Vec<Violation> {
+        self.world.judge();
+        self.world.findings.violations
+    }
+
+    fn totals(&self) -> [u64; 4] {
+        let stats = self.world.stats();
+        [stats.probes, stats.resends, stats.relayed, self.world.packets_of(self.leader)]
+    }
+
+    fn begin(&mut self, value: Value) {
+        let app = self.world.rng.random_range(self.world.apps());
+        let txn = self.world.begin(app, Options::default());
+        let key = Key::from(format!("k{txn}"));
+        self.open.insert(txn, (key.clone(), value, self.world.now));
+        self.world.submit(txn, Op::Lock { keys: vec![(key, Expect::Any)], wait: 0 });
+    }
+
+    fn hear(&mut self, happening: Happening) {
+        match happening {
+            Happening::Done(txn, Ok(Answer::Values(_))) => {
+                let (key, value, _) = self.open[&txn].clone();
+                self.world.write(txn, key, Some(value));
+                self.world.submit(txn, Op::Commit { wait: 0 });
+            }
+            Happening::Done(txn, result) => {
+                let (.., began) = self.open.remove(&txn).expect("it ends once");
+                self.figures.slowest_ms = self.figures.slowest_ms.max((self.world.now - began) / MS);
+                match result {
+                    Ok(_) => self.figures.committed += 1,
+                    Err(Error::Overloaded) => self.figures.refused += 1,
+                    Err(_) => self.figures.failed += 1,
+                }
+                self.world.end(txn);
+            }
+            Happening::Logged(_, Event::Leading { group: 0, .. }) => self.figures.elections += 1,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! A limit on the packets and bytes that a node's machine sends and receives.
+//!
+//! Both directions and all connections share one queue, so a heartbeat waits behind all that came before it. Nothing is
+//! dropped, since TCP would send it again. Messages that a connection carries at one instant share a packet.
+
+use super::World;
+use super::links::Packet;
+use crate::net::Host;
+use crate::time::{Micros, SECOND};
+use leasehold_proto::NodeId;
+use leasehold_proto::wire::Lane;
+use rustc_hash::FxHashMap;
+
+/// For each second.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    pub packets: u64,
+    pub bytes: u64,
+}
+
+pub(super) struct Interface {
+    capacity: Capacity,
+    busy_until: Micros,
+    /// When each connection's last packet was made.
+    made_at: FxHashMap<(Host, Host, Lane), Micros>,
+    packets: u64,
+}
+
+impl World {
+    pub fn limit(&mut self, node: NodeId, capacity: Capacity) {
+        let new = || Interface { capacity, busy_until: 0, made_at: FxHashMap::default(), packets: 0 };
+        self.links.interfaces.entry(Host::Node(node)).or_insert_with(new).capacity = capacity;
+    }
+
+    /// Since it was first limited.
+    pub fn packets_of(&self, node: NodeId) -> u64 {
+        self.links.interfaces.get(&Host::Node(node)).map_or(0, |interface| interface.packets)
+    }
+
+    /// When a message that was sent at `sent_at`, and reaches the host's interface now, has passed it.
+    pub(super) fn pass(&mut self, host: Host, packet: &Packet, sent_at: Micros) -> Micros {
+        let Some(interface) = self.links.interfaces.get_mut(&host) else { return self.now };
+        let is_new = interface.made_at.insert((packet.from, packet.to, packet.lane), sent_at) != Some(sent_at);
+        let Capacity { packets, bytes } = interface.capacity;
+        let takes = u64::from(is_new) * SECOND / packets + packet.message.size().0.bytes as u64 * SECOND / bytes;
+        interface.packets += u64::from(is_new);
+        interface.busy_until = interface.busy_until.max(self.now) + takes;
+        interface.busy_until
+    }
+}

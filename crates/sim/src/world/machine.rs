@@ -1,0 +1,139 @@
+//! What can happen to a node's machine and data folder while it is down.
+
+use super::World;
+use crate::disk::{Folder, Tmpfs};
+use crate::time::{Clock, SECOND};
+use crate::trouble::Trouble;
+use leasehold_proto::{GroupId, NodeId};
+use rand::Rng;
+use std::collections::BTreeSet;
+use std::mem::{replace, swap, take};
+
+/// "Old" is as of [`World::back_up`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    Empty,
+    Old,
+    LostLog,
+    OldLog,
+    LostStores,
+    OldStores,
+    BadStore,
+    /// The folder is copied to a new machine, and the node starts there. That loses nothing.
+    Moved,
+    /// It starts on the machine that it last left, which has not booted, with the folder that it left there.
+    MovedBack,
+    /// An operator finds the folder that the last damage replaced.
+    Undone,
+}
+
+impl Damage {
+    pub const ALL: [Damage; 8] = {
+        use Damage::*;
+        [Empty, Old, LostLog, OldLog, LostStores, OldStores, BadStore, MovedBack]
+    };
+}
+
+/// The copies of a node's folder, and what is wrong with the one in use.
+#[derive(Default)]
+pub(super) struct Copies {
+    backup: Folder,
+    replaced: Folder,
+    left: Option<(Folder, Tmpfs, Clock)>,
+    /// Once it has moved back: the groups that have found that out.
+    superseded_in: Option<BTreeSet<GroupId>>,
+    /// The folder has lost data, and the node has not caught up.
+    pub bad: bool,
+    /// It has had no proof, and has not caught up.
+    pub doubted: bool,
+}
+
+impl World {
+    /// The clock of a machine that has just booted.
+    pub(super) fn boot_clock(&mut self) -> Clock {
+        let speed = self.rng.random_range(SECOND - self.setup.drift..=SECOND + self.setup.drift);
+        self.clock(speed)
+    }
+
+    /// The node's process has gone.
+    pub(super) fn stop_machine(&mut self, node: NodeId, power: bool, damage: Option<Damage>) {
+        let (moved, booted) = (damage == Some(Damage::Moved), self.boot_clock());
+        if power || moved || damage == Some(Damage::MovedBack) {
+            self.timeline.begin(Trouble::Boot(node), self.now);
+        }
+        let server = self.server(node);
+        let (copies, clock, medium) = (&mut server.copies, &mut server.process.clock, &mut *server.disk.medium());
+        medium.crash();
+        if power {
+            (medium.tmpfs, *clock) = (Tmpfs::default(), booted);
+        }
+        copies.doubted |= power || damage.is_some();
+        let Some(damage) = damage else { return };
+        copies.bad |= !moved;
+        let replaced = replace(&mut copies.replaced, medium.folder.clone());
+        match damage {
+            Damage::Empty => medium.folder = Folder::default(),
+            Damage::Old => medium.folder = copies.backup.clone(),
+            Damage::LostLog => medium.folder.log = Default::default(),
+            Damage::OldLog => medium.folder.log = copies.backup.log.clone(),
+            Damage::LostStores => medium.folder.stores.clear(),
+            Damage::OldStores => medium.folder.stores = copies.backup.stores.clone(),
+            Damage::BadStore => medium.damage_a_store(),
+            Damage::Moved => {
+                copies.left = Some((medium.folder.clone(), take(&mut medium.tmpfs), replace(clock, booted)))
+            }
+            Damage::MovedBack => {
+                copies.superseded_in = Some(BTreeSet::new());
+                if let Some(left) = &mut copies.left {
+                    swap(&mut medium.folder, &mut left.0);
+                    swap(&mut medium.tmpfs, &mut left.1);
+                    swap(clock, &mut left.2);
+                }
+            }
+            Damage::Undone => medium.folder = replaced,
+        }
+    }
+
+    /// A node that has moved back may serve for a while, if only one peer had heard of its start elsewhere. That peer cannot
+    /// know that nothing came of it, so the disk rightly counts as bad once the two meet.
+    pub(super) fn superseded(&mut self, node: NodeId, group: GroupId) {
+        let copies = &mut self.server(node).copies;
+        if copies.superseded_in.as_mut().is_some_and(|groups| groups.insert(group)) && !copies.bad {
+            (copies.bad, copies.doubted) = (true, true);
+            self.timeline.begin(Trouble::Node(node), self.now);
+            self.mend(node);
+        }
+    }
+
+    pub fn has_moved(&self, node: NodeId) -> bool {
+        self.servers[node as usize - 1].copies.left.is_some()
+    }
+
+    /// Copies the node's folder as a crash would leave it.
+    pub fn back_up(&mut self, node: NodeId) {
+        let server = self.server(node);
+        server.copies.backup = server.disk.medium().folder.clone();
+    }
+
+    /// One of a running node's stores goes bad.
+    pub fn damage_store(&mut self, node: NodeId) {
+        self.note(format_args!("! a store of n{node} goes bad"));
+        self.findings.tally.count("fault: bad disk");
+        self.timeline.begin(Trouble::Node(node), self.now);
+        self.mend(node);
+        let server = self.server(node);
+        server.copies.bad = true;
+        server.disk.medium().damage_a_store();
+    }
+
+    /// Whether some disk has lost data and not yet caught up. A second may lose commits.
+    pub fn has_bad_disk(&self) -> bool {
+        self.servers.iter().any(|server| server.copies.bad)
+    }
+
+    /// Whether the group may rightly wait for an operator: one of its own disks is bad, and a second has no proof.
+    pub fn may_need_operator(&self, group: GroupId) -> bool {
+        let copies = || self.timeline.hosts(group).map(|node| &self.servers[node as usize - 1].copies);
+        copies().any(|it| it.bad) && copies().filter(|it| it.doubted).count() >= 2
+    }
+}

@@ -1,0 +1,24 @@
+# Only her primary hears of the abort, and her lease is long.
+cat: put account/left 1
+cat: commit
+ann: begin lease:1m
+ann: lock seat/A1
+ann: take 1 from account/left
+ann: lock order/7
+pause ann
+ops: abort ann
+bob: take 1 from account/left
+cat: take 1 of order/7
+advance 200ms
+bob: take 1 from account/left
+cat: take 1 of order/7
+---
+cat: committed
+ann: holds seat/A1=free
+ann: has 1 from account/left
+ann: holds order/7=free
+ops: learns that it rolled back (aborted)
+bob: fails (insufficient)
+cat: holds nothing
+bob: has 1 from account/left
+cat: holds order/7=free

@@ -1,0 +1,21 @@
+# Ann's changes come to three more, so Bob may not fill the counter. Nor may Cat have what Ann took.
+boss: add 5 to seat/left
+boss: commit
+ann: take 2 from seat/left
+ann: add 5 to seat/left
+ann: detach 30s
+cat: take 4 from seat/left
+bob: add 9223372036854775802 to seat/left
+bob: commit
+eve: resume ann
+eve: commit
+fay: get seat/left
+---
+boss: committed
+ann: has 2 from seat/left
+ann: detached
+cat: fails (insufficient)
+bob: fails (invalid)
+eve: resumed
+eve: committed
+fay: reads seat/left=8

@@ -1,0 +1,74 @@
+//! Two hundred coordinators at one shard, on machines that carry only so many packets and bytes.
+
+use leasehold_sim::crowd::{Capacity, Crowd};
+
+const AMPLE: Capacity = Capacity { packets: 1_000_000, bytes: 1_000_000_000 };
+
+fn warm() -> Crowd {
+    let mut crowd = Crowd::new(1, 200, AMPLE);
+    let usual = crowd.run(2_000, 1_000, 100);
+    assert_eq!((usual.refused, usual.relayed), (0, 0), "{usual:?}");
+    crowd
+}
+
+#[test]
+fn a_leader_short_of_packets_sends_coordinators_to_its_followers_and_refuses_nobody() {
+    let mut crowd = warm();
+    crowd.limit(Capacity { packets: 6_000, ..AMPLE });
+    let (first, then) = (crowd.run(2_000, 1_000, 100), crowd.run(2_000, 1_000, 100));
+    assert_eq!(
+        [first, then].map(|it| it.refused + it.failed + it.repeats + it.elections),
+        [0; 2],
+        "{first:?} {then:?}"
+    );
+    assert!(then.relayed > 1_000 && then.slowest_ms < 100, "{then:?}");
+    assert_eq!(crowd.violations(), []);
+}
+
+#[test]
+fn a_link_at_several_times_what_it_carries_stays_useful_and_recovers_in_two_seconds() {
+    let mut crowd = warm();
+    // About 1,400 transactions a second.
+    crowd.limit(Capacity { bytes: 1_000_000, ..AMPLE });
+    let full = crowd.run(6_000, 4_000, 100);
+    assert!(full.committed > 6 * 1_000 && full.failed == 0, "{full:?}");
+    crowd.run(2_000, 500, 100);
+    let after = crowd.run(1_000, 500, 100);
+    assert!(after.refused == 0 && after.slowest_ms < 100, "{after:?}");
+    assert_eq!(crowd.violations(), []);
+}
+
+#[test]
+fn a_bulk_load_by_everybody_at_once_fills_the_link_and_deposes_nobody() {
+    let mut crowd = warm();
+    crowd.limit(Capacity { bytes: 100_000_000, ..AMPLE });
+    // Each takes the leader's link for 3 ms, three times.
+    let (begun, rest) = (crowd.run(50, 4_000, 300_000), crowd.run(2_400, 0, 0));
+    assert!(begun.committed + rest.committed > 180 && rest.slowest_ms < 2_300, "{begun:?} {rest:?}");
+    assert_eq!(rest.refused + rest.failed + rest.repeats + rest.elections, 0, "{rest:?}");
+}
+
+#[test]
+fn a_leader_that_stands_still_for_a_moment_keeps_its_coordinators_and_gets_no_repeats() {
+    let mut crowd = warm();
+    let (during, after) = (crowd.run_paused(250, 1_000, 100), crowd.run(1_000, 1_000, 100));
+    assert_eq!(
+        [during, after].map(|it| it.repeats + it.relayed + it.refused + it.elections),
+        [0; 2],
+        "{during:?} {after:?}"
+    );
+    assert!(after.slowest_ms < 300, "{after:?}");
+}
+
+#[test]
+fn a_bulk_load_on_narrow_links_deposes_nobody() {
+    for bytes in [128_000, 1_000_000] {
+        let mut crowd = warm();
+        crowd.limit(Capacity { bytes: 5_000_000, ..AMPLE });
+        let (begun, rest) = (crowd.run(10, 1_300_000_000 / bytes as u64, bytes), crowd.run(12_000, 0, 0));
+        assert_eq!([begun, rest].map(|it| it.elections + it.failed + it.repeats), [0; 2], "{rest:?}");
+        // Each call crosses the leader's link three times, which it keeps four fifths busy.
+        let carried = 3 * rest.committed * bytes as u64;
+        assert!(carried > 30_000_000 && carried > 4_000 * rest.slowest_ms, "{rest:?}");
+    }
+}

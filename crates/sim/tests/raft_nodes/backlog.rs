@@ -1,0 +1,73 @@
+//! A leader with more calls than a round takes. Here each round lasts a millisecond.
+
+use crate::cluster::{Cluster, SHARD};
+use leasehold_proto::*;
+
+const CROWD: u64 = 10_000;
+
+fn first_lock(cluster: &mut Cluster, node: NodeId, number: u64, key: &str) -> u64 {
+    let lock = Lock {
+        txn: Txn { id: TxnId { coordinator: 2, number }, primary: SHARD, lease_ms: 10_000 },
+        seq: 1,
+        open: Some(Open { reading: cluster.reading, ..Open::default() }),
+        start_ts: Timestamp::NONE,
+        pinned: false,
+        keys: vec![(Key::from(key.to_owned()), Expect::Any)],
+        wait: Wait::InLine { holding: Holding::Nothing, within_ms: 30_000 },
+        yielding: false,
+        terms: Terms::default(),
+    };
+    cluster.send(node, SHARD, Request::Lock(lock))
+}
+
+fn with_held_seat() -> Cluster {
+    let mut cluster = Cluster::new(1);
+    cluster.has(1, "seat");
+    let holder = first_lock(&mut cluster, 1, 0, "seat");
+    cluster.wait_for(100, |cluster| matches!(cluster.replies.get(&holder), Some(Response::Granted(_))));
+    cluster
+}
+
+/// Returns the crowd's last call, and then the one for the seat.
+fn rush(cluster: &mut Cluster, node: NodeId) -> (u64, u64) {
+    let last = (1..=CROWD).map(|number| first_lock(cluster, node, number, &number.to_string())).max().unwrap();
+    (last, first_lock(cluster, node, CROWD + 1, "seat"))
+}
+
+/// Tells the leader for so long that calls wait so long.
+fn lag(cluster: &mut Cluster, ms: u64, wait_ms: u64) {
+    for _ in 0..ms {
+        cluster.step();
+        let micros = cluster.now_ms * 1_000;
+        cluster.node(1).waited(micros, wait_ms * 1_000);
+    }
+}
+
+#[test]
+fn the_next_in_line_for_a_row_passes_the_newcomers() {
+    let mut cluster = with_held_seat();
+    lag(&mut cluster, 100, 80);
+    let (last, rival) = rush(&mut cluster, 1);
+    cluster.wait_for(20, |cluster| matches!(cluster.replies.get(&rival), Some(Response::Queued { .. })));
+    assert!(!cluster.replies.contains_key(&last));
+}
+
+#[test]
+fn it_passes_a_new_leaders_backlog_too() {
+    let mut cluster = with_held_seat();
+    cluster.kill(1);
+    cluster.wait_for(1_000, |cluster| cluster.node(2).leads(SHARD));
+    assert_eq!(cluster.leader(SHARD), None, "it does not serve yet");
+    let (last, rival) = rush(&mut cluster, 2);
+    cluster.wait_for(40, |cluster| matches!(cluster.replies.get(&rival), Some(Response::Queued { .. })));
+    assert!(!cluster.replies.contains_key(&last));
+}
+
+#[test]
+fn newcomers_that_are_to_be_refused_leave_their_line_quickly() {
+    let mut cluster = with_held_seat();
+    lag(&mut cluster, 100, 80);
+    let (last, _) = rush(&mut cluster, 1);
+    lag(&mut cluster, 80, 1_000);
+    assert_eq!(cluster.replies.get(&last), Some(&Response::Overloaded));
+}

@@ -1,0 +1,78 @@
+//! Adds runs to a tree: one for each part of a flush, or of a snapshot. It alone changes what a read can find, so it also
+//! keeps the [`super::gaps`].
+
+use super::hash_index::UNINDEXED;
+use super::ingest::Ingesting;
+use super::memtable::Writes;
+use super::part::Part;
+use super::run::Run;
+use super::table::{Entry, Lineage, Residence};
+use super::tree::Tree;
+use super::value_writer::Tail;
+use super::writer::RunWriter;
+use crate::error::Result;
+use bytes::Bytes;
+use leasehold_core::rows::{NEWEST, Space, expired};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// The memtables of one flush.
+pub struct Sealed {
+    pub writes: [Arc<Writes>; 3],
+    /// A follower's keys would only push others out of the hash index.
+    pub is_read: bool,
+}
+
+#[derive(Default)]
+pub struct Flusher {
+    tails: [Tail; 3],
+    pub ingesting: Option<Ingesting>,
+}
+
+impl Flusher {
+    /// Makes the writes durable, and with them the checkpoint if there is one.
+    pub fn flush(&mut self, tree: &Tree, sealed: &Sealed, checkpoint: Option<Bytes>) -> Result<()> {
+        if let Some(thread) = self.ingesting.take() {
+            let filled = thread.join().expect("a thread that panics ends the node")?;
+            tree.commit(None, |version| (version.runs, version.values) = (filled.runs, filled.values.into()))?;
+        }
+        let (version, index) = (tree.version(), &tree.site.caches.index);
+        let stamp = if sealed.is_read { index.new_stamp() } else { UNINDEXED };
+        let (mut gaps, mut runs, mut extents) = (version.gaps.clone(), Vec::new(), Vec::new());
+        for ((part, writes), tail) in Part::ALL.into_iter().zip(&sealed.writes).zip(&mut self.tails) {
+            let sorted = writes.sorted(part.space());
+            if part.space() == Space::Rows && !gaps.is_empty() {
+                let live: Vec<_> =
+                    sorted.iter().filter(|(_, value)| !expired(value, NEWEST)).map(|&(key, _)| key).collect();
+                Arc::make_mut(&mut gaps).fill(&live);
+            }
+            let mut writer = RunWriter::new(&tree.site, part, Residence::Pinned, std::mem::take(tail))
+                .above(&version.runs[part as usize], &version.values);
+            let (mut run, mut lineage) = (Run { stamp, ..Run::default() }, Lineage::default());
+            for &(key, value) in &sorted {
+                writer.add(lineage.follow(Entry::new(key, part.space().version(value), value)))?;
+            }
+            if stamp != UNINDEXED {
+                sorted.iter().for_each(|(key, _)| index.note(version.seed(part), key, stamp));
+            }
+            extents.extend(writer.end_tables(&mut run)?);
+            *tail = writer.into_tail();
+            runs.extend((run.bytes() > 0).then_some((part, run)));
+        }
+        tree.commit(checkpoint, |version| {
+            version.gaps = gaps;
+            extents.into_iter().for_each(|extent| version.add_values(extent));
+            runs.into_iter().for_each(|(part, run)| version.runs[part as usize].insert(0, run));
+        })
+    }
+
+    /// Looks from each key, and from the gap before it, which the same deletions may have lengthened.
+    pub fn find_gaps(&mut self, tree: &Tree, starts: Vec<Bytes>) -> Result<()> {
+        let mut found = Arc::unwrap_or_clone(tree.version());
+        let starts: BTreeSet<_> =
+            starts.iter().flat_map(|start| found.gaps.end_before(start)).chain(starts.clone()).collect();
+        starts.into_iter().try_for_each(|start| found.find_gaps(start))?;
+        tree.amend(|version| version.gaps = found.gaps);
+        Ok(())
+    }
+}

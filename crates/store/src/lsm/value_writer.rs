@@ -1,0 +1,136 @@
+//! Appends to value files.
+//!
+//! Invariant: bytes that a table points to never change, and are durable before that table is.
+//!
+//! Flush after flush goes to one file, until that is a set share of the store. So the files, and the tables' lists of
+//! them, stay few however large the store is. A new file is an emptied one if there is any, since a disk takes longer over
+//! blocks that it has to allocate.
+
+use super::table::{Entry, PIECE_BYTES};
+use super::values::{Extent, Pointer, SUM_BYTES, ValueFile, ValueFiles, checksum};
+use super::writer::Site;
+use crate::error::{At, Result};
+use crate::{file, os};
+use leasehold_core::rows::HEADER_BYTES;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, Weak};
+
+/// A file is full at this fraction of all the store's values, or at the size of a table if that is more.
+const FILE_SHARE: u64 = 32;
+
+/// Emptied files are kept up to this fraction.
+const SPARE_SHARE: u64 = 12;
+
+fn total_bytes(files: &ValueFiles) -> u64 {
+    files.values().map(|extent| extent.bytes).sum()
+}
+
+/// Files that nothing points to any more, with their lengths. A restart takes them for litter.
+#[derive(Default)]
+pub struct Spares(Mutex<Vec<(PathBuf, u64)>>);
+
+impl Spares {
+    /// Takes the `emptied` ones, and removes those that are too many beside the files `in_use`.
+    pub fn keep(&self, emptied: Vec<PathBuf>, in_use: &ValueFiles) -> Result<()> {
+        let measure = |path: PathBuf| Ok((fs::metadata(&path).writing(&path)?.len(), path));
+        let emptied = emptied.into_iter().map(measure).collect::<Result<Vec<_>>>()?;
+        let (mut spares, mut room) = (self.0.lock().unwrap(), total_bytes(in_use) / SPARE_SHARE);
+        spares.extend(emptied.into_iter().map(|(bytes, path)| (path, bytes)));
+        let surplus: Vec<_> = spares
+            .extract_if(.., |(_, bytes)| room.checked_sub(*bytes).inspect(|left| room = *left).is_none())
+            .collect();
+        drop(spares);
+        surplus.iter().try_for_each(|(path, _)| fs::remove_file(path).writing(path))
+    }
+}
+
+/// Where the last writer of a sequence stopped. It does not keep that file from being removed.
+#[derive(Default)]
+pub struct Tail {
+    file: Weak<ValueFile>,
+    end: u64,
+    /// The length that the file had when it was reused.
+    allocated: u64,
+}
+
+impl Tail {
+    pub fn is_in(&self, files: impl Fn(u64) -> bool) -> bool {
+        self.file.upgrade().is_some_and(|file| files(file.number))
+    }
+}
+
+/// Writes to one file.
+pub struct ValueWriter {
+    site: Site,
+    file: Arc<ValueFile>,
+    descriptor: File,
+    allocated: u64,
+    /// Where it began, and where the buffer goes.
+    start: u64,
+    offset: u64,
+    buffer: Vec<u8>,
+}
+
+impl ValueWriter {
+    pub fn open(site: &Site, tail: &Tail, files: &ValueFiles) -> Result<ValueWriter> {
+        let full = (total_bytes(files) / FILE_SHARE).max(site.table_bytes).max(tail.allocated);
+        let (file, offset, allocated) = match tail.file.upgrade().filter(|_| tail.end < full) {
+            Some(file) => (file, tail.end, tail.allocated),
+            None => {
+                let (file, spare) = (ValueFile::new(site, site.new_number()), site.spares.0.lock().unwrap().pop());
+                match &spare {
+                    Some((path, _)) => fs::rename(path, &file.path),
+                    None => File::create_new(&file.path).map(drop),
+                }
+                .writing(&file.path)?;
+                file::sync_parent(&file.path)?;
+                (Arc::new(file), 0, spare.map_or(0, |(_, bytes)| bytes))
+            }
+        };
+        let descriptor = File::options().write(true).open(&file.path).writing(&file.path)?;
+        Ok(ValueWriter { site: site.clone(), file, descriptor, allocated, start: offset, offset, buffer: Vec::new() })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.offset + self.buffer.len() as u64 - self.start
+    }
+
+    /// Returns the entry for the table.
+    pub fn add(&mut self, entry: Entry) -> Result<Entry> {
+        let value = entry.value.clone();
+        let (header, body) = value.split_at(HEADER_BYTES);
+        let (file, offset) = (self.file.number, self.start + self.bytes());
+        let mut stored = [0; HEADER_BYTES + 30];
+        stored[..HEADER_BYTES].copy_from_slice(header);
+        let pointer = Pointer { file, offset, bytes: body.len() + SUM_BYTES };
+        let length = postcard::to_slice(&pointer, &mut stored[HEADER_BYTES..]).expect("three numbers fit").len();
+        let entry = entry.holding(&stored[..HEADER_BYTES + length], true);
+        self.buffer.extend_from_slice(body);
+        self.buffer.extend_from_slice(&checksum(&entry, body));
+        // Pieces end on page boundaries, so no page is written twice or read first.
+        while let piece = PIECE_BYTES - self.offset % PIECE_BYTES
+            && self.buffer.len() as u64 >= piece
+        {
+            self.write(piece as usize)?;
+        }
+        Ok(entry)
+    }
+
+    fn write(&mut self, bytes: usize) -> Result<()> {
+        self.site.pacer.iter().for_each(|pacer| pacer.wait(bytes as u64));
+        let written = self.descriptor.write_all_at(&self.buffer[..bytes], self.offset);
+        written.and_then(|()| os::write_back(&self.descriptor)).writing(&self.file.path)?;
+        self.offset += self.buffer.drain(..bytes).len() as u64;
+        Ok(())
+    }
+
+    /// Makes the values durable.
+    pub fn finish(mut self) -> Result<(Extent, Tail)> {
+        self.write(self.buffer.len())?;
+        self.descriptor.sync_data().writing(&self.file.path)?;
+        let tail = Tail { file: Arc::downgrade(&self.file), end: self.offset, allocated: self.allocated };
+        Ok((Extent { file: self.file, bytes: self.offset }, tail))
+    }
+}

@@ -1,0 +1,162 @@
+//! Large values, which are kept apart from their keys so that a compaction need not move them.
+//!
+//! Invariant: a read returns the value that was written for that key and pointer, or an error. Both go into the checksum,
+//! so what a reused file held before cannot pass.
+//!
+//! A value file is a sequence of records: a value without its header, and a checksum. The table keeps the header, so only
+//! a read that returns the value touches the file.
+
+use super::table::{Caches, Entry};
+use super::writer::Site;
+use crate::error::{At, Result, damaged, unknown};
+use bytes::Bytes;
+use hashbrown::HashMap;
+use leasehold_core::rows::HEADER_BYTES;
+use lsm_tree::GlobalTableId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+pub const SUM_BYTES: usize = 8;
+
+/// A reader that finds records one after another doubles its reads up to this size.
+const MAX_WINDOW_BYTES: usize = 32 << 10;
+
+/// Where a record is. In a table it follows the value's header.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Pointer {
+    pub file: u64,
+    pub offset: u64,
+    pub bytes: usize,
+}
+
+impl Pointer {
+    /// `None` if the entry holds its value itself.
+    pub fn of(entry: &Entry) -> Result<Option<Pointer>> {
+        let parse = || postcard::from_bytes(entry.value.get(HEADER_BYTES..).unwrap_or_default());
+        entry.is_pointer.then(parse).transpose().map_err(|error| unknown("a table".as_ref(), error))
+    }
+}
+
+/// Of a record's value, given the entry that points to it.
+pub fn checksum(entry: &Entry, body: &[u8]) -> [u8; SUM_BYTES] {
+    xxh3_64_with_seed(body, xxh3_64_with_seed(entry.key(), xxh3_64(&entry.value))).to_le_bytes()
+}
+
+pub struct ValueFile {
+    pub number: u64,
+    pub path: PathBuf,
+    caches: Arc<Caches>,
+    id: GlobalTableId,
+}
+
+impl ValueFile {
+    pub fn new(site: &Site, number: u64) -> ValueFile {
+        let (path, id) = (site.folder.join(format!("{number}.values")), (site.caches.new_id(), number).into());
+        ValueFile { number, path, caches: site.caches.clone(), id }
+    }
+
+    fn descriptor(&self) -> Result<Arc<File>> {
+        if let Some(file) = self.caches.files.access_for_blob_file(&self.id) {
+            return Ok(file);
+        }
+        let file = Arc::new(File::open(&self.path).reading(&self.path)?);
+        self.caches.files.insert_for_blob_file(self.id, file.clone());
+        Ok(file)
+    }
+}
+
+impl Drop for ValueFile {
+    /// An open descriptor would keep a deleted file's space.
+    fn drop(&mut self) {
+        self.caches.files.remove_for_blob_file(&self.id);
+    }
+}
+
+/// A file, and how much of it had been written at some moment.
+#[derive(Clone)]
+pub struct Extent {
+    pub file: Arc<ValueFile>,
+    pub bytes: u64,
+}
+
+/// By number.
+pub type ValueFiles = BTreeMap<u64, Extent>;
+
+/// What has been read of one file.
+#[derive(Default)]
+struct Window {
+    offset: u64,
+    bytes: Vec<u8>,
+    /// Where the last record that was wanted ends.
+    next: u64,
+}
+
+/// Reads values in the order of their keys. Those that were flushed together are neighbours in their file.
+pub struct ValueReader {
+    files: Arc<ValueFiles>,
+    windows: HashMap<u64, Window>,
+    value: Vec<u8>,
+}
+
+impl ValueReader {
+    pub fn new(files: Arc<ValueFiles>) -> ValueReader {
+        ValueReader { files, windows: HashMap::new(), value: Vec::new() }
+    }
+
+    pub fn value<'a>(&'a mut self, entry: &'a Entry) -> Result<&'a [u8]> {
+        let Some(pointer) = Pointer::of(entry)? else { return Ok(&entry.value) };
+        let Extent { file, bytes: written } = extent(&self.files, pointer)?;
+        if pointer.bytes > MAX_WINDOW_BYTES {
+            self.value = read_one(file, entry, pointer)?;
+            return Ok(&self.value);
+        }
+        let (window, end) = (self.windows.entry(pointer.file).or_default(), pointer.offset + pointer.bytes as u64);
+        if pointer.offset < window.offset || end > window.offset + window.bytes.len() as u64 {
+            let follows = (window.next..window.next + MAX_WINDOW_BYTES as u64 / 8).contains(&pointer.offset);
+            let ahead = if follows { (2 * window.bytes.len()).min(MAX_WINDOW_BYTES) } else { 0 };
+            window.offset = pointer.offset;
+            window.bytes.resize(ahead.min(written.saturating_sub(pointer.offset) as usize).max(pointer.bytes), 0);
+            let read = file.descriptor()?.read_exact_at(&mut window.bytes, window.offset);
+            read.inspect_err(|_| window.bytes.clear()).reading(&file.path)?;
+        }
+        window.next = end;
+        let body =
+            check(&file.path, entry, &window.bytes[(pointer.offset - window.offset) as usize..][..pointer.bytes])?;
+        self.value.clear();
+        [&entry.value[..HEADER_BYTES], body].iter().for_each(|part| self.value.extend_from_slice(part));
+        Ok(&self.value)
+    }
+}
+
+/// It is a copy, so a value that is kept does not keep its whole block.
+pub fn read(files: &ValueFiles, entry: &Entry) -> Result<Bytes> {
+    match Pointer::of(entry)? {
+        Some(pointer) => Ok(read_one(&extent(files, pointer)?.file, entry, pointer)?.into()),
+        None => Ok(Bytes::copy_from_slice(&entry.value)),
+    }
+}
+
+fn read_one(file: &ValueFile, entry: &Entry, pointer: Pointer) -> Result<Vec<u8>> {
+    let mut value = vec![0; HEADER_BYTES + pointer.bytes];
+    let (header, record) = value.split_at_mut(HEADER_BYTES);
+    header.copy_from_slice(&entry.value[..HEADER_BYTES]);
+    file.descriptor()?.read_exact_at(record, pointer.offset).reading(&file.path)?;
+    check(&file.path, entry, record)?;
+    value.truncate(value.len() - SUM_BYTES);
+    Ok(value)
+}
+
+fn extent(files: &ValueFiles, pointer: Pointer) -> Result<&Extent> {
+    let unlisted = || damaged("a table".as_ref(), format_args!("it points to the unlisted file {}", pointer.file));
+    files.get(&pointer.file).ok_or_else(unlisted)
+}
+
+fn check<'a>(path: &Path, entry: &Entry, record: &'a [u8]) -> Result<&'a [u8]> {
+    let checked = record.split_last_chunk().filter(|(body, sum)| **sum == checksum(entry, body));
+    checked.map(|(body, _)| body).ok_or_else(|| damaged(path, "a value fails its checksum"))
+}
