@@ -3,7 +3,9 @@
 use crate::harness::*;
 use crate::model::*;
 use leasehold_core::node::disk::{Disk, StoreId};
+use leasehold_core::retention::Retention;
 use leasehold_core::rows::{Put, Space};
+use leasehold_proto::Timestamp;
 
 const SEED: u64 = 8;
 const COPY: StoreId = StoreId { generation: 2, ..STORE };
@@ -37,18 +39,27 @@ fn an_export_that_is_dropped_lets_go_of_merged_tables() {
     let root = tempfile::tempdir().unwrap();
     let mut node = Node::open(root.path());
     let mut store = node.disk.open(STORE).unwrap().store;
-    let stores = root.path().join("data/stores");
-    (1..=300).for_each(|index| store.write(index, entry(SEED, index)));
-    let mut export = store.export(100);
+    let tables = || {
+        let paths = files(&root.path().join("data/stores")).into_iter().map(|(path, _)| path);
+        Vec::from_iter(paths.filter(|path| path.extension() == Some("table".as_ref())))
+    };
+    let rows = |deleted, at| {
+        let put = |row: u32| Put { space: Space::Rows, key: row.to_string().into(), value: value(deleted, at, b"") };
+        (0..100).map(put).collect()
+    };
+    store.write(1, rows(false, 1));
+    let mut export = store.export(1);
     next_batch(&mut *export).unwrap();
-    (301..=3_000).for_each(|index| store.write(index, entry(SEED, index % 300)));
-    checkpoint(&mut *store, 3_000);
-    let mut held = files(&stores);
-    held.retain(|(path, _)| path.extension() == Some("table".as_ref()));
+    let held = tables();
+    assert!(!held.is_empty());
+
+    // Once every row is deleted and forgotten, a compaction is due, and leaves no table.
+    store.write(2, rows(true, 2));
+    checkpoint(&mut *store, 2);
+    store.set_retention(&Retention::at(Timestamp(3)));
+    eventually("only the export has tables", || tables() == held);
     drop(export);
-    let oldest =
-        held.iter().filter_map(|(path, _)| Some((path.file_stem()?.to_str()?.parse::<u64>().ok()?, path))).min();
-    eventually("the oldest table has gone", || !oldest.unwrap().1.exists());
+    eventually("its tables have gone", || tables().is_empty());
 }
 
 #[test]
