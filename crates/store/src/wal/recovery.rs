@@ -4,16 +4,18 @@
 //! numbered, records are numbered, and the last record names the oldest segment that it needs, so
 //! nothing can go missing unnoticed except from the very end. The node's marker notices that.
 //!
-//! Of the segments that wait to be recycled it reads nothing, and of the spare ones only the start.
+//! Of the segments that wait to be recycled it reads nothing, and of the spare ones only the start. Neither kind has a
+//! record that counts, so one that is damaged or missing costs nothing.
 
 use super::index::Index;
 use super::record::Head;
 use super::segment::{self, BLOCK_BYTES, Contents, Segment};
 use super::writer::Tail;
-use crate::error::{Result, damaged};
+use crate::error::{At, Result, damaged};
 use crate::file;
 use bytes::Bytes;
 use leasehold_core::rows::StoreError;
+use std::fs;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 
@@ -27,6 +29,7 @@ pub struct Found {
 /// What reading alone finds.
 struct Log {
     index: Index,
+    /// The segments to keep.
     files: Range<u64>,
     newest: Option<Head>,
     /// The segment with the newest record, and where in it that record is.
@@ -54,6 +57,12 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
     };
     // So may the newest segment's name.
     file::sync_parent(&tail.segment.path)?;
+    for path in
+        segment::list(folder)?.into_iter().filter(|number| !files.contains(number)).map(|it| segment::path(folder, it))
+    {
+        fs::remove_file(&path).writing(&path)?;
+        file::sync_parent(&path)?;
+    }
     Ok(Found { index, files, tail, spares })
 }
 
@@ -68,23 +77,26 @@ pub fn node_record(folder: &Path) -> Result<Option<Bytes>> {
 /// `None` if there is no segment.
 fn read(folder: &Path) -> Result<Option<Log>> {
     let numbers = segment::list(folder)?;
-    let Some((&first, &last)) = numbers.first().zip(numbers.last()) else { return Ok(None) };
+    let Some(&last) = numbers.last() else { return Ok(None) };
     let mut index = Index::default();
     let mut newest: Option<Head> = None;
     let mut written: Option<(Contents, Range<usize>)> = None;
     let mut spares = Vec::new();
-    let needed = needed_segments(folder, first..=last)?;
-    if let Some((missing, _)) =
-        (first.min(*needed.start())..).zip(&numbers).find(|(expected, found)| expected != *found)
-    {
-        return Err(damaged(&segment::path(folder, missing), "it is missing"));
-    }
+    let needed = needed_segments(folder, &numbers)?;
+    let recyclable = (0..*needed.start()).rev().take_while(|number| numbers.binary_search(number).is_ok());
+    let mut files = recyclable.last().unwrap_or(*needed.start())..last + 1;
     for number in *needed.start()..=last {
         // A spare that was next in turn may have had its first record damaged.
         let was_next =
             spares.is_empty() && written.as_ref().is_none_or(|(last, record)| Segment::is_full(last.bytes, record.end));
-        let read = if needed.contains(&number) || was_next { Contents::read } else { Contents::read_start };
-        let contents = read(folder, number)?;
+        let contents = if needed.contains(&number) || was_next {
+            Contents::read(folder, number)?
+        } else if let Some(spare) = read_start_if_sound(folder, number)? {
+            spare
+        } else {
+            files.end = number;
+            break;
+        };
         let mut start = None;
         let end = contents.records(|record, offset| {
             if !spares.is_empty() || newest.is_some_and(|head| head.serial + 1 != record.head.serial) {
@@ -99,13 +111,21 @@ fn read(folder: &Path) -> Result<Option<Log>> {
             None => spares.push(contents),
         }
     }
-    Ok(Some(Log { index, files: first..last + 1, newest, written, spares }))
+    Ok(Some(Log { index, files, newest, written, spares }))
 }
 
-/// From the oldest that the newest record needs, to the one that has that record.
-fn needed_segments(folder: &Path, existing: RangeInclusive<u64>) -> Result<RangeInclusive<u64>> {
-    for number in existing.rev() {
-        if Contents::read_start(folder, number)?.is_begun() {
+fn read_start_if_sound(folder: &Path, number: u64) -> Result<Option<Contents>> {
+    match Contents::read_start(folder, number) {
+        Err(StoreError::Damaged(_)) => Ok(None),
+        contents => contents.map(Some),
+    }
+}
+
+/// From the oldest that the newest record needs, to the one that has that record. If a later segment is damaged and had
+/// records, this one is full, and so reading goes on into the damage.
+fn needed_segments(folder: &Path, existing: &[u64]) -> Result<RangeInclusive<u64>> {
+    for &number in existing.iter().rev() {
+        if read_start_if_sound(folder, number)?.is_some_and(|contents| contents.is_begun()) {
             let mut oldest = None;
             Contents::read(folder, number)?.records(|record, _| {
                 oldest = Some(record.head.oldest);

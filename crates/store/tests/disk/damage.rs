@@ -2,9 +2,10 @@
 
 use crate::harness::*;
 use crate::model::*;
-use leasehold_core::node::disk::Disk;
+use leasehold_core::node::disk::{Change, Disk, Entry};
 use rand::prelude::*;
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 const SEED: u64 = 5;
@@ -55,7 +56,11 @@ fn harmed_copy(folder: &[(PathBuf, Vec<u8>)], part: &str, rng: &mut SmallRng) ->
 fn a_harmed_log_comes_back_whole_or_says_that_it_is_behind() {
     let (folder, mut rng) = (used_folder(), SmallRng::seed_from_u64(1));
     let mut set_aside = 0;
-    for _ in 0..150 {
+    // Much harm meets a segment that is not needed, so it goes on until enough has not.
+    for trial in 0..1_000 {
+        if trial >= 150 && set_aside > 50 {
+            break;
+        }
         let root = harmed_copy(&folder, "data/log", &mut rng);
         let mut node = Node::open(root.path());
         assert!([0, WRITES - 1, WRITES].contains(&node.sequence), "the log stops at {}", node.sequence);
@@ -67,6 +72,64 @@ fn a_harmed_log_comes_back_whole_or_says_that_it_is_behind() {
         node.sync().unwrap();
     }
     assert!(set_aside > 50, "only {set_aside} were noticed");
+}
+
+/// Returns a WAL of `WRITES` writes, and its segments: some that it no longer needs, the one that it does, and three spares.
+fn log_with_unneeded_segments() -> (tempfile::TempDir, Vec<PathBuf>) {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let segments = || {
+        let paths = files(&root.path().join("data/log")).into_iter().map(|(path, _)| path);
+        Vec::from_iter(paths.filter(|path| path.extension() == Some("segment".as_ref())))
+    };
+    // Each entry fills a segment, and all are needed until the last but two writes, so none is reused.
+    for index in 1..=WRITES {
+        let entry = Entry { index, term: 1, members: false, data: vec![1; 65 << 10].into() };
+        node.write(match index {
+            1..=4 => vec![Change::Append(0, vec![entry])],
+            _ if index == WRITES - 2 => {
+                eventually("the spares are ready", || segments().len() == 8);
+                vec![Change::Append(0, vec![Entry { index: 1, data: Default::default(), ..entry }])]
+            }
+            _ => Vec::new(),
+        });
+        node.sync().unwrap();
+    }
+    drop(node);
+    let segments = segments();
+    (root, segments)
+}
+
+#[test]
+fn harm_to_a_segment_costs_the_log_only_if_that_has_a_record_which_counts() {
+    let harms: [fn(&Path); 3] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::File::options().write(true).open(path).unwrap().set_len(8_192).unwrap(),
+        |path| fs::File::options().write(true).open(path).unwrap().write_all(b"harm").unwrap(),
+    ];
+    let (original, segments) = log_with_unneeded_segments();
+    assert_eq!(segments.len(), 8);
+    for (harm, (number, victim)) in harms.iter().flat_map(|harm| segments.iter().enumerate().map(move |it| (harm, it)))
+    {
+        let root = tempfile::tempdir().unwrap();
+        let copy = |path: &Path| root.path().join(path.strip_prefix(original.path()).unwrap());
+        fs::create_dir_all(root.path().join("data/log")).unwrap();
+        files(&original.path().join("data")).iter().for_each(|(path, _)| _ = fs::copy(path, copy(path)).unwrap());
+        harm(&copy(victim));
+        let mut node = Node::open(root.path());
+        let is_needed = number == 4;
+        assert_eq!(node.sequence, if is_needed { 0 } else { WRITES }, "segment {number}");
+        assert_eq!(root.path().join("data/log.damaged").exists(), is_needed);
+
+        // It goes on through every file that is left.
+        for _ in 0..10 {
+            node.write(vec![Change::Node(vec![2; 65 << 10].into())]);
+            node.sync().unwrap();
+        }
+        let written = node.sequence;
+        drop(node);
+        assert_eq!(Node::open(root.path()).sequence, written);
+    }
 }
 
 #[test]
