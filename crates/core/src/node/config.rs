@@ -25,6 +25,8 @@ pub struct Tuning {
     pub retained_bytes: u64,
     /// How much applied log a replica keeps in memory.
     pub cached_bytes: usize,
+    /// A follower whose disk or store has stopped takes no more entries than this into memory.
+    pub max_cached_bytes: usize,
     pub lock_table: TableTuning,
     pub snapshot_chunk_bytes: usize,
     /// For all the snapshots that a node sends, and for what followers that were away gain on its log.
@@ -44,6 +46,7 @@ impl Default for Tuning {
             checkpoint_ms: 300_000,
             retained_bytes: 128 << 20,
             cached_bytes: 1 << 20,
+            max_cached_bytes: 256 << 20,
             lock_table: TableTuning::default(),
             snapshot_chunk_bytes: 128 << 10,
             snapshot_bytes_per_sec: 48 << 20,

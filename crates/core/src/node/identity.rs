@@ -45,20 +45,24 @@ impl Node {
             ),
         };
         let start = rng.random::<u64>() | 1 << 32;
-        let (disk, throttle) = (SharedDisk::new(disk, position), Throttle::new(config.tuning.snapshot_bytes_per_sec));
-        let empty = |number| {
-            let (config, rng) = (config.clone(), SmallRng::seed_from_u64(rng.random()));
-            Node::empty(config, number, start, micros, rng, disk.clone(), throttle.clone())
-        };
-        let mut reactors: Vec<_> = (0..config.reactors).map(empty).collect();
-        let (first, mut replicas) = (&mut reactors[0], Vec::new());
         let mut orphans = recovered.stores;
+        let mut replicas = Vec::new();
         for replica in recovered.replicas {
             let mut record = ReplicaRecord::decode(&replica.record)?;
             record.recovery = record.recovery.max(recovery);
             orphans.retain(|store| (store.group, Some(store.generation)) != (replica.group, record.generation));
             replicas.push((replica.group, record, replica.last_index));
         }
+        // Without a checkpoint it is a copy of nothing, such as a snapshot that was arriving. The next one needs its room.
+        let is_partial = |store: &mut StoreId| disk.open(*store).is_ok_and(|opened| opened.checkpoint.is_none());
+        Vec::from_iter(orphans.extract_if(.., is_partial)).into_iter().for_each(|store| disk.destroy(store));
+        let (disk, throttle) = (SharedDisk::new(disk, position), Throttle::new(config.tuning.snapshot_bytes_per_sec));
+        let empty = |number| {
+            let (config, rng) = (config.clone(), SmallRng::seed_from_u64(rng.random()));
+            Node::empty(config, number, start, micros, rng, disk.clone(), throttle.clone())
+        };
+        let mut reactors: Vec<_> = (0..config.reactors).map(empty).collect();
+        let first = &mut reactors[0];
         (first.io.id, first.io.map, first.io.founding) = (id, map.into(), founding);
         first.greetings.follow_map(id, &first.io.map, &first.io.map);
         first.share_out(replicas, orphans);

@@ -106,8 +106,10 @@ impl Replica {
         if self.raft.is_leader() {
             self.exec.serve(io, &mut self.raft);
             self.raft.continue_transfer(io, self.exec.is_drained());
-            let old_entries = self.raft.send_old_entries(io);
-            if let Err(error) = old_entries.and_then(|()| self.sender.send(io, &mut self.raft, self.exec.state())) {
+            if let Err(error) = self.raft.send_old_entries(io) {
+                self.exec.give_up_old_entries(io, &mut self.raft, error);
+            }
+            if let Err(error) = self.sender.send(io, &mut self.raft, self.exec.state()) {
                 self.exec.fail(io, &mut self.raft, error);
             }
         }

@@ -31,6 +31,8 @@ pub struct Medium {
     /// The most that a store's writes take to become visible.
     store_lag: Micros,
     pub stores_stalled: bool,
+    /// What each store has yet to flush, besides the writes that it does not show yet.
+    pub unflushed_bytes: usize,
     pub is_nearly_full: bool,
     /// What [`Disk::stop`] was given, until the process has gone.
     pub stopped: Option<String>,
@@ -61,6 +63,8 @@ pub struct Log {
     node: Option<Bytes>,
     records: BTreeMap<GroupId, Bytes>,
     entries: BTreeMap<GroupId, VecDeque<Entry>>,
+    /// An entry that fails its checksum.
+    pub damaged: Option<(GroupId, u64)>,
 }
 
 impl Log {
@@ -154,6 +158,7 @@ impl MemoryDisk {
             applied: Vec::new(),
             store_lag,
             stores_stalled: false,
+            unflushed_bytes: 0,
             is_nearly_full: false,
             stopped: None,
             reads: Vec::new(),
@@ -193,6 +198,9 @@ impl Disk for MemoryDisk {
         let entries = medium.folder.log.entries.get(&group).ok_or_else(missing)?;
         let first = entries.binary_search_by_key(&low, |entry| entry.index).map_err(|_| missing())?;
         entries.back().filter(|last| high <= last.index + 1).ok_or_else(missing)?;
+        if medium.folder.log.damaged.is_some_and(|(of, index)| of == group && (low..high).contains(&index)) {
+            return Err(StoreError::Damaged("an entry fails its checksum".into()));
+        }
         let mut bytes = 0;
         let fitting = entries.range(first..).take_while(|entry| {
             bytes += entry.data.len();

@@ -217,7 +217,8 @@ impl Store for MemoryStore {
             Job::Write(puts) => puts.iter().map(|put| put.key.len() + put.value.len()).sum(),
             Job::Checkpoint(_) => 0,
         };
-        self.with(|files, _| files.open.jobs.iter().map(bytes).sum())
+        let unflushed = self.disk.medium().unflushed_bytes;
+        unflushed + self.with(|files, _| files.open.jobs.iter().map(bytes).sum::<usize>())
     }
 }
 

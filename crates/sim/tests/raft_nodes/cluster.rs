@@ -18,6 +18,8 @@ pub struct Cluster {
     pub rng: SmallRng,
     pub now_ms: u64,
     hosts: Vec<Host>,
+    /// For the nodes that start from now on.
+    pub tuning: Tuning,
     /// To be delivered in the next step.
     pub in_flight: Vec<PeerMessage>,
     /// The links that lose everything, as sender and receiver.
@@ -47,10 +49,19 @@ impl Cluster {
     pub fn with_nodes(seed: u64, count: NodeId, shards: u32) -> Cluster {
         let rng = SmallRng::seed_from_u64(seed);
         let (hosts, in_flight, cuts, congested, delayed, events, replies) = Default::default();
+        let tuning = Tuning {
+            checkpoint_bytes: 4_000,
+            retained_bytes: 4_000,
+            cached_bytes: 1_000,
+            snapshot_chunk_bytes: 300,
+            dead_after_ms: 5_000,
+            ..Tuning::default()
+        };
         let mut cluster = Cluster {
             rng,
             now_ms: 0,
             hosts,
+            tuning,
             in_flight,
             cuts,
             congested,
@@ -85,14 +96,7 @@ impl Cluster {
     }
 
     pub fn start(&mut self, id: NodeId) {
-        let tuning = Tuning {
-            checkpoint_bytes: 4_000,
-            retained_bytes: 4_000,
-            cached_bytes: 1_000,
-            snapshot_chunk_bytes: 300,
-            dead_after_ms: 5_000,
-            ..Tuning::default()
-        };
+        let tuning = self.tuning.clone();
         let config =
             Config { address: format!("n{id}:1"), zone: String::new(), seed: self.rng.random(), reactors: 1, tuning };
         let (micros, host) = (self.now_ms * 1_000, self.host(id));

@@ -3,6 +3,7 @@
 mod backlog;
 mod balance;
 mod cluster;
+mod disks;
 mod garbled;
 mod greetings;
 mod scale;

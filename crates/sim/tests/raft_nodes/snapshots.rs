@@ -33,6 +33,21 @@ fn many_chunks_travel_in_one_round_trip() {
 }
 
 #[test]
+fn restarts_leave_no_part_of_a_snapshot_on_the_disk() {
+    let mut cluster = wiped(11);
+    let stores = |cluster: &mut Cluster| {
+        cluster.host(3).disk.medium().folder.stores.keys().filter(|id| id.group == SHARD).count()
+    };
+    for _ in 0..3 {
+        cluster.wait_for(10_000, |cluster| stores(cluster) == 1);
+        cluster.kill(3);
+        cluster.start(3);
+        assert_eq!((stores(&mut cluster), has_caught_up(&mut cluster)), (0, false));
+    }
+    cluster.wait_for(10_000, has_caught_up);
+}
+
+#[test]
 fn a_transfer_goes_round_a_cut_link() {
     let mut cluster = wiped(12);
     cluster.pass(3);

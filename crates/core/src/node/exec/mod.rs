@@ -144,6 +144,23 @@ impl Executor {
         raft.resign(io, "its store is damaged");
     }
 
+    /// An old entry that a follower needs cannot be read. The store has what it did, so the log goes, up to a checkpoint
+    /// past it, and the follower gets a snapshot.
+    pub fn give_up_old_entries(&mut self, io: &mut Io, raft: &mut Consensus, error: StoreError) {
+        let (StoreError::Damaged(why), Ok(state)) = (&error, &mut self.state) else {
+            return self.fail(io, raft, error);
+        };
+        let index = state.checkpointed();
+        match raft.log().at(index).filter(|_| index > raft.log().base().index) {
+            Some(base) => {
+                io.tell(raft.group, format!("dropped its log up to entry {index}, since {why}"));
+                raft.trim(io, base);
+                state.forget_checkpoints(index);
+            }
+            None => state.hasten_checkpoint(),
+        }
+    }
+
     fn give_up_store(&mut self, io: &mut Io, group: GroupId, error: StoreError) {
         self.state = Err(format!("its store is damaged: {error}"));
         match error {
@@ -177,7 +194,7 @@ impl Executor {
         if let Err(error) = self.try_apply(io, raft) {
             self.fail(io, raft, error);
         }
-        raft.evict(self.state.as_ref().map_or(u64::MAX, State::applied), io.tuning.cached_bytes);
+        raft.evict(io, self.state.as_ref().map_or(u64::MAX, State::applied));
     }
 
     fn try_apply(&mut self, io: &mut Io, raft: &Consensus) -> Result<(), StoreError> {

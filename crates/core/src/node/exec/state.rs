@@ -1,5 +1,6 @@
 //! A replica's machine and rows, with how far they have come.
 
+use super::OVERLOAD_BYTES;
 use crate::machine::{Checkpoint, Machine};
 use crate::meta::Meta;
 use crate::node::disk::{Entry, Store};
@@ -15,6 +16,9 @@ use std::collections::VecDeque;
 
 /// A replica stops applying while its store has this much to write.
 const MAX_BACKLOG: usize = 128 << 20;
+
+/// A store has stalled once a backlog for which work is refused has not shrunk for this long. A flush takes less.
+const FLUSH_TIMEOUT: u64 = 2_000 * MS;
 
 /// A machine, which may be the meta group's.
 pub trait Replicated: Machine {
@@ -47,6 +51,8 @@ pub struct State {
     written: u64,
     /// The store's, at the last tick.
     backlog: usize,
+    /// When that last shrank, or was small.
+    relieved_at: u64,
     /// What the store showed when it last made progress or had nothing to do, and when that was.
     progress: (u64, u64),
     /// The log applied since the store was opened.
@@ -87,6 +93,7 @@ impl State {
             applied: at.index,
             written: 0,
             backlog: 0,
+            relieved_at: io.now,
             progress: (0, io.now),
             bytes: 0,
             checkpointed: at.index,
@@ -105,6 +112,10 @@ impl State {
         self.due = (self.bytes + bytes * percent, io.now.saturating_add(delay.saturating_mul(percent)));
     }
 
+    pub fn hasten_checkpoint(&mut self) {
+        self.due.1 = 0;
+    }
+
     /// Of all that has been applied.
     pub fn checkpoint(&self, io: &Io, raft: &Consensus) -> (LogEnd, Checkpoint) {
         let at = raft.log().at(self.applied).expect("the log is trimmed only behind what is applied");
@@ -117,8 +128,12 @@ impl State {
     pub fn tick(&mut self, io: &mut Io, raft: &Consensus) -> Result<(), StoreError> {
         self.checkpointed = self.checkpointed.max(self.store.checkpointed()?);
         let visible = self.store.visible();
-        self.backlog = self.store.backlog();
-        if !self.is_full() && (visible >= self.written || visible > self.progress.0) {
+        let before = std::mem::replace(&mut self.backlog, self.store.backlog());
+        if self.backlog < before || self.backlog <= OVERLOAD_BYTES {
+            self.relieved_at = io.now;
+        }
+        let is_flushing = io.now < self.relieved_at + FLUSH_TIMEOUT;
+        if !self.is_full() && is_flushing && (visible >= self.written || visible > self.progress.0) {
             self.progress = (visible, io.now);
         }
         if let Some(retention) = self.machine.retention() {

@@ -85,8 +85,13 @@ pub(super) struct CatchUp {
 }
 
 impl Consensus {
+    /// An entry that cannot be read for one follower holds up no other.
     pub fn send_old_entries(&mut self, io: &mut Io) -> Result<(), StoreError> {
-        (0..self.followers.len()).try_for_each(|at| self.send_old_entries_to(io, at))
+        let mut sent = Ok(());
+        for at in 0..self.followers.len() {
+            sent = sent.and(self.send_old_entries_to(io, at));
+        }
+        sent
     }
 
     fn send_old_entries_to(&mut self, io: &mut Io, at: usize) -> Result<(), StoreError> {

@@ -23,6 +23,9 @@ const RETRY: u64 = HEARTBEAT;
 /// A candidate's patience doubles this often, for voters with slow disks.
 const MAX_DOUBLINGS: u32 = 5;
 
+/// And up to this many times more, once for each vote that comes after it has given up.
+const MAX_LATE_DOUBLINGS: u32 = 4;
+
 /// A transferee begins with this many. It has no rival, and asking again would throw away the votes that are being synced.
 const INVITED_DOUBLINGS: u32 = 2;
 
@@ -89,6 +92,8 @@ pub(super) struct Election {
     in_line: bool,
     /// Terms that it has stood in since it last had a leader.
     attempts: u32,
+    /// Votes that it has got for those terms when it no longer stood in them.
+    late_votes: u32,
     convalescent_until: u64,
 }
 
@@ -168,6 +173,10 @@ impl Election {
         }
     }
 
+    pub fn vote_came_late(&mut self) {
+        self.late_votes = (self.late_votes + 1).min(MAX_LATE_DOUBLINGS);
+    }
+
     pub fn stalled(&mut self, now: u64) {
         self.convalescent_until = now + CONVALESCENCE;
     }
@@ -200,12 +209,13 @@ impl Election {
         let old = Some(std::mem::replace(&mut self.known, (term, leader))).filter(|&old| old != (term, leader))?;
         (self.invited, self.in_line) = (false, false);
         if leader != 0 {
-            (self.seen, self.attempts) = ((self.seen.0 + u64::from(self.seen.1 != term), term), 0);
+            self.seen = (self.seen.0 + u64::from(self.seen.1 != term), term);
+            (self.attempts, self.late_votes) = (0, 0);
         }
         Some(old)
     }
 
     fn patience(&self) -> u64 {
-        RETRY << self.attempts.clamp(1, MAX_DOUBLINGS)
+        RETRY << self.attempts.clamp(1, MAX_DOUBLINGS + self.late_votes)
     }
 }

@@ -150,6 +150,10 @@ impl Consensus {
         self.raft.state == StateRole::Leader
     }
 
+    fn is_candidate(&self) -> bool {
+        self.raft.state == StateRole::Candidate
+    }
+
     /// For a replica that does not serve.
     pub fn role(&self) -> Role {
         match self.raft.state {
@@ -312,10 +316,14 @@ impl Consensus {
         self.raft.raft_log.commit_to(index);
     }
 
-    /// Shrinks the cache of entries, keeping those that are not yet applied and durable.
-    pub fn evict(&mut self, applied: u64, bytes: usize) {
-        let through = applied.min(self.persisted());
-        self.raft.mut_store().evict(through, bytes);
+    /// Shrinks the cache of entries. It keeps those that are not durable, and as many as it may of those not yet applied.
+    pub fn evict(&mut self, io: &Io, applied: u64) {
+        let persisted = self.persisted();
+        self.raft.mut_store().evict(applied.min(persisted), io.tuning.cached_bytes);
+        // Only a further entry can commit these or replace them, so they must leave room for one.
+        if applied >= self.committed() {
+            self.raft.mut_store().evict(persisted, io.tuning.max_cached_bytes);
+        }
     }
 
     /// Drops the entries up to `base`.

@@ -12,9 +12,6 @@ use crate::node::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
 use leasehold_proto::NodeId;
 use raft::eraftpb::{Message, MessageType};
 
-/// A follower whose disk or store has stopped takes no more entries than this into memory.
-const MAX_CACHED_BYTES: usize = 256 << 20;
-
 impl Consensus {
     /// Returns a snapshot's message, if it comes from this term's leader or from one of this leader's followers.
     pub fn receive(&mut self, io: &mut Io, from: NodeId, term: u64, in_doubt: bool, body: Body) -> Option<Body> {
@@ -25,6 +22,9 @@ impl Consensus {
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, Ballot { from, term, pre, log }),
             Body::Vote { pre, granted } => {
+                if !pre && granted && self.leader().is_none() && (term < self.term() || !self.is_candidate()) {
+                    self.election.vote_came_late();
+                }
                 let kind =
                     if pre { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
                 self.step(io, kind, Message { from, term, reject: !granted, ..Default::default() });
@@ -96,7 +96,7 @@ impl Consensus {
             && ends().all(|end| end.in_range() && end.term <= term)
             && ends().zip(ends().skip(1)).all(|(a, b)| b.index == a.index + 1 && b.term >= a.term)
             && entries.iter().all(|entry| !entry.members || members::of_entry(entry).is_some());
-        if !well_formed || self.log().cached_bytes() > MAX_CACHED_BYTES {
+        if !well_formed || self.log().cached_bytes() > io.tuning.max_cached_bytes {
             return;
         }
         // A disk that an operator gave up on may come back, with rows from commits that the group has lost.

@@ -1,0 +1,117 @@
+//! A shard with a working majority serves, whatever its disks have been through.
+
+use crate::cluster::{Cluster, SHARD};
+use leasehold_core::node::Tuning;
+use leasehold_proto::NodeId;
+
+/// Node 1 leads.
+fn tuned(seed: u64, change: impl FnOnce(&mut Tuning)) -> Cluster {
+    let mut cluster = Cluster::new(seed);
+    change(&mut cluster.tuning);
+    (1..=3).for_each(|id| cluster.kill(id));
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.wait_for(2_000, |cluster| cluster.leader(SHARD) == Some(1));
+    cluster
+}
+
+fn agree(cluster: &mut Cluster, nodes: &[NodeId]) -> bool {
+    let applied = |&id: &NodeId| cluster.replica(id, SHARD).unwrap().applied;
+    let last = |leader| cluster.replica(leader, SHARD).unwrap().last_index;
+    cluster.leader(SHARD).is_some_and(|leader| nodes.iter().map(applied).all(|applied| applied == last(leader)))
+}
+
+/// Node 1 logs far more than a follower takes into memory, and hears nothing of it.
+fn with_long_tail(followers_hear: bool) -> Cluster {
+    let mut cluster = tuned(1, |tuning| tuning.max_cached_bytes = 10_000);
+    assert!(cluster.put(1, "seat"));
+    cluster.cuts.extend([(2, 1), (3, 1)].into_iter().chain([(1, 2), (1, 3)].into_iter().filter(|_| !followers_hear)));
+    for row in 0..30 {
+        let write = cluster.writing(&format!("{row:01000}"));
+        cluster.send(1, SHARD, write);
+        cluster.step();
+    }
+    cluster
+}
+
+#[test]
+fn a_long_tail_that_is_not_committed_leaves_room_for_the_entry_that_commits_it() {
+    let mut cluster = with_long_tail(true);
+    cluster.kill(1);
+    cluster.wait_for(2_000, |cluster| agree(cluster, &[2, 3]));
+    assert!(cluster.has(2, "seat") && cluster.put(2, "order"));
+}
+
+#[test]
+fn a_long_tail_that_is_not_committed_leaves_room_for_the_entry_that_replaces_it() {
+    let mut cluster = with_long_tail(false);
+    cluster.wait_for(2_000, |cluster| cluster.leader(SHARD).is_some_and(|leader| leader != 1));
+    cluster.cuts.clear();
+    cluster.wait_for(2_000, |cluster| agree(cluster, &[1, 2, 3]));
+}
+
+#[test]
+fn a_follower_whose_log_has_stalled_takes_a_bounded_amount() {
+    let mut cluster = tuned(2, |tuning| tuning.max_cached_bytes = 10_000);
+    cluster.host(3).log_stalled = true;
+    let before = cluster.replica(3, SHARD).unwrap().last_index;
+    (0..100).for_each(|row| assert!(cluster.put(1, &format!("{row:01000}"))));
+    assert!(cluster.replica(3, SHARD).unwrap().last_index < before + 20);
+}
+
+#[test]
+fn a_follower_gets_a_snapshot_for_an_old_entry_that_is_damaged() {
+    for checkpoint_bytes in [4_000, 1 << 30] {
+        let mut cluster =
+            tuned(3, |tuning| (tuning.checkpoint_bytes, tuning.retained_bytes) = (checkpoint_bytes, 1 << 30));
+        cluster.kill(3);
+        assert!(cluster.put(1, "old"));
+        let old = cluster.replica(1, SHARD).unwrap().last_index;
+        (0..100).for_each(|row| assert!(cluster.put(1, &format!("{row:0100}"))));
+        assert_eq!(cluster.replica(1, SHARD).unwrap().checkpointed > old, checkpoint_bytes == 4_000);
+        cluster.host(1).disk.medium().folder.log.damaged = Some((SHARD, old));
+        cluster.kill(2);
+        cluster.start(3);
+        cluster.wait_for(3_000, |cluster| agree(cluster, &[1, 3]));
+        assert!(cluster.has(1, "old") && cluster.put(1, "new"));
+    }
+}
+
+#[test]
+fn a_leader_whose_store_shows_its_writes_but_cannot_flush_them_gives_way() {
+    let mut cluster = tuned(4, |_| ());
+    // Node 2 is next in line, and no better.
+    [1, 2].into_iter().for_each(|id| cluster.host(id).disk.medium().unflushed_bytes = 64 << 20);
+    cluster.wait_for(4_000, |cluster| cluster.leader(SHARD) == Some(3));
+    assert!(cluster.put(3, "seat"));
+}
+
+#[test]
+fn a_leader_whose_store_flushes_slowly_stays() {
+    let mut cluster = tuned(4, |_| ());
+    let term = cluster.replica(1, SHARD).unwrap().term;
+    for mib in [64, 48, 64, 48, 64, 48] {
+        cluster.host(1).disk.medium().unflushed_bytes = mib << 20;
+        cluster.pass(900);
+    }
+    assert_eq!(cluster.replica(1, SHARD).unwrap().term, term);
+}
+
+#[test]
+fn a_voter_whose_syncs_take_seconds_elects_a_leader() {
+    for sync_ms in [1_800, 4_000] {
+        let mut cluster = tuned(5, |_| ());
+        cluster.host(3).log_stalled = true;
+        cluster.kill(1);
+        // A sync covers what was written before it began.
+        let mut syncing = None;
+        cluster.wait_for(60_000, |cluster| {
+            let now = cluster.now_ms;
+            if let Some((sequence, _)) = syncing.take_if(|&mut (_, began)| now >= began + sync_ms) {
+                cluster.host(3).disk.medium().sync(sequence);
+                cluster.node(3).synced(now * 1_000, sequence);
+            }
+            syncing = syncing.or(cluster.host(3).disk.medium().unsynced().map(|sequence| (sequence, now)));
+            cluster.leader(SHARD).is_some()
+        });
+    }
+}
