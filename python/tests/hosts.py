@@ -1,11 +1,14 @@
 """Usage: hosts.py NAME GATEWAY KEY. Uses the client in a process of one kind, and prints what came of it."""
 
+import asyncio
+import itertools
 import os
 import random
 import signal
 import sys
 import time
 from collections.abc import Callable
+from typing import Any
 
 name, gateway, key = sys.argv[1:]
 if name == "green_threads":
@@ -78,6 +81,29 @@ def signal_handlers() -> None:
         while len(handled) < 200:
             db.get(key)
     print("works")
+
+
+def signal_in_the_first_call() -> None:
+    """A handler asks for the client's event loop at each step, in turn, of a first call that is making it."""
+
+    def step(*_: object) -> Any:
+        nonlocal steps
+        if (steps := steps - 1) == 0:
+            loops.add(leasehold._blocking._loop())
+        return step
+
+    loops: set[object]
+    steps = 0
+    for turn in itertools.count(1):
+        steps, loops = turn, set()
+        asyncio.set_event_loop_policy(None)
+        sys.settrace(step)
+        loop = leasehold._blocking._loop()
+        sys.settrace(None)
+        if steps > 0:
+            return attempt(own_client)
+        assert loops == {loop}
+        leasehold._blocking._loops.clear()
 
 
 class LastWords:

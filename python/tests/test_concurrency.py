@@ -23,7 +23,9 @@ def host(name: str, cluster: Cluster, key: str) -> list[str]:
     return ended.stdout.splitlines()
 
 
-@pytest.mark.parametrize("name", ["fork_before_the_first_call", "fork_after_closing", "signal_handlers"])
+@pytest.mark.parametrize(
+    "name", ["fork_before_the_first_call", "fork_after_closing", "signal_handlers", "signal_in_the_first_call"]
+)
 def test_it_works(cluster: Cluster, key: str, name: str) -> None:
     assert set(host(name, cluster, key)) == {"works"}
 

@@ -3,13 +3,13 @@
 So pings are answered while the application's own thread is busy, and an open transaction costs no thread.
 """
 
+import _thread
 import asyncio
 import contextlib
 import functools
 import os
 import queue
 import sys
-import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
 from types import TracebackType
@@ -26,8 +26,12 @@ T = TypeVar("T")
 P = ParamSpec("P")
 
 _STUCK_SECONDS = 10
+_STUCK = (
+    "the Leasehold client's thread is stuck, so this call counts as interrupted. It may need a lock that this"
+    " thread holds, as in a signal handler or a finalizer: set a flag there, and call the client afterwards"
+)
 
-_loops: dict[int, tuple[asyncio.AbstractEventLoop, threading.Thread]] = {}
+_loops: dict[int, tuple[asyncio.AbstractEventLoop, int]] = {}
 """One for each process, since threads do not survive a fork. No lock guards it: a signal could find that held."""
 
 
@@ -36,15 +40,32 @@ def _loop() -> asyncio.AbstractEventLoop:
     if sys.is_finalizing():
         raise errors.Invalid("Python is shutting down, and has stopped the client's thread. Make the call from atexit")
     if os.getpid() not in _loops:
-        loop = asyncio.new_event_loop()
-        thread = threading.Thread(target=loop.run_forever, name="leasehold", daemon=True)
-        thread.start()
-        if _loops.setdefault(os.getpid(), (loop, thread)) != (loop, thread):
-            loop.call_soon_threadsafe(loop.stop)
+        # `threading` and `asyncio` take locks to make a thread or a loop, and a signal handler's call would need them.
+        started: queue.SimpleQueue[Exception | None] = queue.SimpleQueue()
+        _thread.start_new_thread(_run_loop, (started,))
+        try:
+            failure = started.get(timeout=_STUCK_SECONDS)
+        except queue.Empty:
+            raise RuntimeError(_STUCK) from None
+        if failure is not None:
+            raise failure
     loop, thread = _loops[os.getpid()]
-    if thread is threading.current_thread():
+    if thread == _thread.get_ident():
         raise errors.Invalid("a finalizer cannot call the client from the client's own thread. Use a `with` block")
     return loop
+
+
+def _run_loop(started: queue.SimpleQueue[Exception | None]) -> None:
+    """Of the loops that first calls start at once, one runs."""
+    try:
+        loop = asyncio.new_event_loop()
+    except Exception as error:
+        return started.put(error)
+    with contextlib.closing(loop):
+        chosen, _ = _loops.setdefault(os.getpid(), (loop, _thread.get_ident()))
+        started.put(None)
+        if chosen is loop:
+            loop.run_forever()
 
 
 def _finish(coroutine: Coroutine[Any, Any, T], interrupted: Callable[[], None] = lambda: None) -> T:
@@ -92,10 +113,7 @@ def _wait(loop: asyncio.AbstractEventLoop, ended: queue.SimpleQueue[T]) -> T:
             return ended.get(timeout=1)
         probes.append(None)
         loop.call_soon_threadsafe(probes.clear)
-    raise RuntimeError(
-        "the Leasehold client's thread is stuck, so this call counts as interrupted. It may need a lock that this"
-        " thread holds, as in a signal handler or a finalizer: set a flag there, and call the client afterwards"
-    )
+    raise RuntimeError(_STUCK)
 
 
 def _clean_up(coroutine: Coroutine[Any, Any, None]) -> None:
