@@ -85,6 +85,8 @@ def signal_handlers() -> None:
 
 def signal_in_the_first_call() -> None:
     """A handler asks for the client's event loop at each step, in turn, of a first call that is making it."""
+    loops: set[object] = set()
+    steps = 0
 
     def step(*_: object) -> Any:
         nonlocal steps
@@ -92,8 +94,6 @@ def signal_in_the_first_call() -> None:
             loops.add(leasehold._blocking._loop())
         return step
 
-    loops: set[object]
-    steps = 0
     for turn in itertools.count(1):
         steps, loops = turn, set()
         asyncio.set_event_loop_policy(None)
