@@ -68,7 +68,7 @@ pub struct Cluster {
     /// The operator's certificate.
     tls: Option<Tls>,
     /// Locked while the cluster runs.
-    _lock: File,
+    lock: File,
 }
 
 impl Cluster {
@@ -88,8 +88,7 @@ impl Cluster {
         let node_args =
             [vec![format!("--cores={cores}")], options.node_args.clone(), tls_args(options.certs.as_deref(), "node")?]
                 .concat();
-        let mut cluster =
-            Cluster { dir, binary, nodes: Vec::new(), gateway: None, shards: layout.shards, tls, _lock: lock };
+        let mut cluster = Cluster { dir, binary, nodes: Vec::new(), gateway: None, shards: layout.shards, tls, lock };
         for address in &layout.addresses {
             let links = options.proxied.then(|| Links::new(&layout.addresses)).transpose()?;
             cluster.spawn_new(address, &node_args, links)?;
@@ -287,6 +286,8 @@ impl Drop for Cluster {
         self.nodes.clear();
         // Its process ids would come to name other programs.
         let _ = fs::remove_file(self.dir.join(MANIFEST));
+        // Closing it is not enough while another thread's child, between fork and exec, has a copy.
+        let _ = self.lock.unlock();
     }
 }
 
