@@ -25,6 +25,11 @@ use std::sync::{Arc, OnceLock};
 
 const FOOTER_BYTES: u64 = 1024;
 
+/// A block, and a partition of the index, has this size, or room for so many keys if that is more. The top of the index
+/// stays in memory, and has a key for each partition.
+const BLOCK_BYTES: usize = 4 << 10;
+const KEYS_IN_BLOCK: usize = 16;
+
 /// Tables and values go to the disk in pieces of this size. A WAL sync may have to wait for one.
 pub const PIECE_BYTES: u64 = 256 << 10;
 
@@ -264,7 +269,9 @@ pub enum Residence {
 
 pub struct TableWriter {
     site: Site,
-    writer: Writer,
+    /// Absent only while its block size changes.
+    writer: Option<Writer>,
+    block_bytes: usize,
     path: PathBuf,
     file: File,
     summary: Summary,
@@ -289,7 +296,8 @@ impl TableWriter {
         };
         let summary = Summary { number, first_expiry: NEWEST, first_version: NEWEST, ..Summary::default() };
         let file = File::open(&path).writing(&path)?;
-        Ok(TableWriter { site: site.clone(), writer, file, path, summary, written_back: 0 })
+        let (site, writer) = (site.clone(), Some(writer));
+        Ok(TableWriter { site, writer, block_bytes: 0, file, path, summary, written_back: 0 })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -322,14 +330,26 @@ impl TableWriter {
             self.site.pacer.iter().for_each(|pacer| pacer.wait(piece));
             os::write_back(&self.file).writing(&self.path)?;
         }
+        self.make_room_for(entry.stored_key.len());
         let kind = if entry.is_pointer { ValueType::Indirection } else { ValueType::Value };
         let entry = InternalValue::from_components(entry.stored_key, entry.value, entry.version.0, kind);
-        self.writer.write(entry).writing(&self.path)
+        self.writer.as_mut().expect("it is put back at once").write(entry).writing(&self.path)
+    }
+
+    /// The library looks at both sizes with each entry, so they may grow in the middle of a table.
+    fn make_room_for(&mut self, key_bytes: usize) {
+        let bytes = BLOCK_BYTES.max(KEYS_IN_BLOCK * key_bytes);
+        if bytes > self.block_bytes {
+            self.block_bytes = bytes;
+            let resize =
+                |writer: Writer| writer.use_data_block_size(bytes as u32).use_meta_partition_size(bytes as u32);
+            self.writer = self.writer.take().map(resize);
+        }
     }
 
     /// Makes the table durable. It must have an entry.
     pub fn finish(mut self) -> Result<Table> {
-        self.writer.finish().writing(&self.path)?;
+        self.writer.expect("it is put back at once").finish().writing(&self.path)?;
         (self.summary.bytes, self.summary.footer_sum) = measure(&self.path)?;
         let mut table = Table::new(&self.site, self.summary);
         (table.summary.first_key, table.summary.last_key) = table.read_key_range()?;

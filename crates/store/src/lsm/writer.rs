@@ -12,8 +12,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-/// How many replaced versions are looked up one by one.
-const SAMPLES: u64 = 8;
+/// How many of the versions that overwrites replace are looked up one by one, and how many of those that deletions do.
+const SAMPLES: [u64; 2] = [8, 512];
 
 /// Tables end early once their new values are this many times the size of a table.
 const VALUE_TABLES: u64 = 8;
@@ -97,12 +97,13 @@ impl RunWriter {
     }
 
     /// Estimates the size of what an entry replaces, since a small one may free a large one. It looks up the first few, then
-    /// every second for twice as long, and so on. Each stands for those that it skips.
+    /// one in two for twice as long, and so on. Each stands for those that it skips. It picks them at random, since large and
+    /// small rows may take turns.
     fn replaced_bytes(&mut self, key: &[u8], is_deletion: bool) -> Result<u64> {
         let count = &mut self.replacing[usize::from(is_deletion)];
         *count += 1;
-        let stride = (*count / SAMPLES).next_power_of_two();
-        let found = if count.is_multiple_of(stride) { run::get(self.below.iter(), key, NEWEST)? } else { None };
+        let stride = (*count / SAMPLES[usize::from(is_deletion)]).next_power_of_two();
+        let found = if rand::random_range(0..stride) == 0 { run::get(self.below.iter(), key, NEWEST)? } else { None };
         let Some(found) = found else { return Ok(0) };
         Ok((found.bytes() + Pointer::of(&found)?.map_or(0, |pointer| pointer.bytes as u64)) * stride)
     }

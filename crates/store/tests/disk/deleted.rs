@@ -80,3 +80,43 @@ fn scans_match_a_model_while_ranges_are_deleted_and_filled_again() {
     }
     assert!(jumped > 50, "only {jumped} scans jumped");
 }
+
+#[test]
+fn deleted_large_rows_free_their_space_though_they_take_turns_with_small_ones() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let (mut store, _) = node.open_store().unwrap();
+    let put = |key: String, value| Put { space: Space::Rows, key: key.into(), value };
+    let order = |order: u64, deleted, at, pdf: &[u8]| {
+        [("pdf", pdf), ("state", b"")].map(|(row, bytes)| put(format!("{order:03}/{row}"), value(deleted, at, bytes)))
+    };
+    let new = |put: Put| Put { value: [&[0], &put.value[1..]].concat().into(), ..put };
+    store.write(1, (0..5_000).map(|seat| new(put(format!("seat/{seat}"), value(false, 1, b"")))).collect());
+    store.write(2, (0..100).flat_map(|number| order(number, false, 2, &[7; 10_000])).map(new).collect());
+    checkpoint(&mut *store, 2);
+    store.write(3, (0..100).flat_map(|number| order(number, true, 3, b"")).collect());
+    checkpoint(&mut *store, 3);
+    store.set_retention(&Retention::at(Timestamp(4)));
+    eventually("their space is free", || bytes_in(&root.path().join("data/stores")) < 500_000);
+}
+
+#[test]
+fn long_keys_do_not_fill_a_tables_index() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let (mut store, _) = node.open_store().unwrap();
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let keys = Vec::from_iter([vec![0].into()].into_iter().chain((0..4).map(|_| noise(rng, 4_000))));
+    // One table, which begins with a short key.
+    let put = |key: &bytes::Bytes| Put { space: Space::Verdicts, key: key.clone(), value: value(true, 1, b"") };
+    let mut sorted = Vec::from_iter(keys.iter().map(put));
+    sorted.sort_by(|one, other| one.key.cmp(&other.key));
+    store.ingest(sorted);
+    checkpoint(&mut *store, 1);
+    assert!(keys.iter().all(|key| store.get(Space::Verdicts, key, NEWEST).unwrap().is_some()));
+    let tables = files(&root.path().join("data/stores"));
+    let tables = tables.iter().filter(|(path, _)| path.extension() == Some("table".as_ref()));
+    let bytes = Vec::from_iter(tables.flat_map(|(path, _)| std::fs::read(path).unwrap()));
+    let copies = |key: &bytes::Bytes| memchr::memmem::find_iter(&bytes, &key[100..200]).count();
+    assert_eq!(keys[1..].iter().filter(|key| copies(key) > 1).count(), 1, "only the last key is in the index");
+}
