@@ -9,6 +9,7 @@ use crate::target::{patiently, runtime};
 use anyhow::{Context, Result, ensure};
 use leasehold::{Client, Committed, Cursor, Key, Range, Since, Timestamp, WatchOptions};
 use leasehold_flags as flags;
+use leasehold_local::Interrupts;
 use serde_json::json;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -63,6 +64,9 @@ fn part(text: &str) -> Result<(usize, usize)> {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let result = runtime(2)?.block_on(async {
+        // A container's first process ignores the signals that it does not catch. A stuck reader must not delay this task.
+        let mut interrupts = Interrupts::catch()?;
+        tokio::spawn(async move { std::process::exit(interrupts.next().await.status().into()) });
         tokio::select! {
             result = print(&args) => result,
             Ok(()) = reader_has_left() => Ok(ExitCode::SUCCESS),

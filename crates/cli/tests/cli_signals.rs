@@ -57,3 +57,13 @@ fn a_hangup_ends_a_command_unless_it_runs_under_nohup() {
     assert_eq!(plain.process.wait(PATIENCE).unwrap().code(), Some(143));
     under_nohup.ok(&["put seat ann", "commit"]);
 }
+
+/// As a container's first process it would never get one that it does not catch.
+#[test]
+fn watch_catches_the_signal_that_ends_it() {
+    let site = Site::start(1, 1);
+    let mut watch = Talk::start(site.command(&["watch", "--progress"]));
+    watch.line();
+    watch.process.terminate();
+    assert_eq!(watch.process.wait(PATIENCE).unwrap().code(), Some(143));
+}

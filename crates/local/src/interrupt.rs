@@ -45,7 +45,11 @@ impl Interrupts {
 
 impl Interrupt {
     pub fn exit_code(self) -> ExitCode {
-        ExitCode::from(if self == Interrupt::CtrlC { 130 } else { 143 })
+        self.status().into()
+    }
+
+    pub fn status(self) -> u8 {
+        if self == Interrupt::CtrlC { 130 } else { 143 }
     }
 }
 
