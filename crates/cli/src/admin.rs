@@ -69,15 +69,24 @@ pub fn run(command: Admin) -> Result<ExitCode> {
 }
 
 fn add(dialler: &Dialler, address: &str) -> Result<String> {
-    let status = (dialler.open(address, PATIENCE).and_then(|mut session| node_status(&mut session)))
-        .with_context(|| format!("{address} does not answer: start `leasehold node` there first"))?;
+    let ask = |address| dialler.open(address, PATIENCE).and_then(|mut session| node_status(&mut session));
+    let status =
+        ask(address).with_context(|| format!("{address} does not answer: start `leasehold node` there first"))?;
     let map = Survey::take(dialler)?.map;
-    let is_member = status.cluster == map.cluster && map.node(status.node).is_some_and(|node| !node.draining);
+    // The cluster knows a node by the address that it advertises.
+    let listed = map.nodes.iter().find(|node| node.address == status.address);
+    let is_listed_one = listed.is_none_or(|node| (map.cluster, node.id) == (status.cluster, status.node));
+    ensure!(
+        status.address == address || ask(&status.address).map_or(is_listed_one, |other| other.start == status.start),
+        "{address} advertises {}, which is another node's address: correct its --advertise",
+        spell(&status.address)
+    );
+    let is_member = listed.is_some_and(|node| !node.draining);
     ensure!(
         [0, map.cluster].contains(&status.cluster),
         "{address} has been in another cluster: start it on an empty folder"
     );
-    tell_meta(dialler, Command::AddNode { address: status.address, zone: status.zone })?;
+    tell_meta(dialler, Command::AddNode { address: status.address.clone(), zone: status.zone.clone() })?;
     // Only now, since the map that was read may not show a drain yet.
     if is_member {
         return Ok(format!("{address} is in the cluster already."));

@@ -92,3 +92,17 @@ fn only_an_explicit_yes_accepts_the_risk_of_an_empty_disk() {
     site.ok(&["accept-risk", &wiped.address, "--yes"]);
     assert_eq!(site.ok(&["get", "seat"]), "ann\n");
 }
+
+#[test]
+fn a_node_that_advertises_a_members_address_is_not_added() {
+    let mut site = Site::start(3, 1);
+    let member = site.cluster.endpoints().remove(0);
+    let flags = ["node", "--dir", "fresh", "--listen", "127.0.0.1:0", "--zone", "new", "--advertise", &member];
+    let mut fresh = Talk::start(site.command(&flags));
+    let new = fresh.listening_on();
+    assert!(site.refused(&["add-node", &new]).contains("--advertise"));
+    site.cluster.kill(0);
+    assert!(site.refused(&["add-node", &new]).contains("--advertise"));
+    let status = eventually(|| site.run(&["status", "--json"]), |ran| ran.code == 0);
+    assert!(!status.out.contains("\"new\""), "{}", status.out);
+}

@@ -106,6 +106,8 @@ pub struct ReplicaStatus {
     pub last_index: u64,
     pub committed: u64,
     pub applied: u64,
+    /// It leads, or has applied what its leader had committed a few seconds ago.
+    pub is_current: bool,
     pub checkpointed: u64,
     /// Why it is not yet a full member, in words for the operator.
     pub waiting: Option<String>,

@@ -183,7 +183,7 @@ fn label(replica: &ReplicaStatus) -> String {
     if replica.group == META { "meta".to_owned() } else { replica.group.to_string() }
 }
 
-/// A node is ready when every replica on it is a full member of a group whose leader it can reach.
+/// A node is ready when every replica on it is a full and current member of a group whose leader it can reach.
 fn not_ready(status: &NodeStatus, reached: &[NodeId]) -> Option<String> {
     if status.cluster == 0 {
         return Some("the node is in no cluster".to_owned());
@@ -192,6 +192,7 @@ fn not_ready(status: &NodeStatus, reached: &[NodeId]) -> Option<String> {
         let why = match (&replica.waiting, replica.leader) {
             (Some(why), _) => why,
             (None, None) => "it has no leader",
+            (None, Some(_)) if !replica.is_current => "it is catching up with its leader",
             (None, Some(leader)) if leader == status.node || reached.contains(&leader) => return None,
             (None, Some(_)) => "this node cannot connect to its leader",
         };

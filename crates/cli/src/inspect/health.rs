@@ -9,9 +9,6 @@ use leasehold_proto::{GroupId, META, NodeId, NodeInfo, Role};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
-/// A follower this many entries behind its leader is catching up, and not just a moment late.
-const FAR_BEHIND: u64 = 20_000;
-
 #[derive(Serialize)]
 pub struct Health {
     pub cluster: String,
@@ -83,8 +80,10 @@ pub enum State {
     Leader,
     Follower,
     Candidate,
-    /// It is being copied, or is far behind.
+    /// It is being copied, or is seconds behind.
     CatchingUp,
+    /// Its group has a leader, which it does not hear.
+    CutOff,
     Recovering,
     Down,
     /// Its node is up, and would not tell.
@@ -169,14 +168,15 @@ fn node(survey: &Survey, info: &NodeInfo) -> Node {
 
 fn group(survey: &Survey, id: GroupId) -> Group {
     let leader = survey.leader(id);
-    let committed = leader.map_or(0, |(_, status)| status.committed);
     let replica = |&node: &NodeId| {
         let status = survey.replica(node, id);
-        let state = match status.map(|status| (status.role, committed.saturating_sub(status.applied))) {
+        let state = match status.map(|status| (status.role, status)) {
             None if matches!(survey.nodes.get(&node), Some(Err(Absence::Refused(_)))) => State::Unknown,
             None if survey.nodes.get(&node).is_none_or(Result::is_err) => State::Down,
             Some((Role::Recovering, _)) => State::Recovering,
-            None | Some((Role::Learner, _) | (_, FAR_BEHIND..)) => State::CatchingUp,
+            None | Some((Role::Learner, _)) => State::CatchingUp,
+            Some((_, status)) if leader.is_some() && status.leader.is_none() => State::CutOff,
+            Some((_, status)) if leader.is_some() && !status.is_current => State::CatchingUp,
             Some((Role::Candidate, _)) => State::Candidate,
             Some(_) if leader.is_some_and(|(leader, _)| leader == node) => State::Leader,
             Some(_) => State::Follower,
@@ -203,7 +203,7 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
         addresses.sort();
         addresses.join(" and ")
     };
-    let (down, behind) = (addresses(State::Down), addresses(State::CatchingUp));
+    let [down, behind, cut_off] = [State::Down, State::CatchingUp, State::CutOff].map(addresses);
     let recovering = group.having(State::Recovering).min_by_key(|replica| &replica.address);
     let why = |replica: &Replica| {
         format!("{} is recovering ({})", replica.address, replica.waiting.as_deref().unwrap_or("it is being rebuilt"))
@@ -212,6 +212,10 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
         (Some(_), Some(replica)) => {
             (format!("serving, but {}.", why(replica)), "Wait: it catches up by itself.".into())
         }
+        (Some(_), None) if !cut_off.is_empty() => (
+            format!("serving, but {cut_off} does not hear the leader."),
+            "Check the network between the nodes before you stop one.".into(),
+        ),
         (Some(_), None) if behind.is_empty() => return None,
         (Some(_), None) => {
             (format!("serving, while {behind} catches up."), "Wait before you stop another node.".into())

@@ -57,6 +57,10 @@ impl Survey {
                     Ok(contact.status)
                 }
                 Some(Ok(contact)) if contact.status.cluster == 0 => Err(down("it is empty and has not joined yet")),
+                Some(Ok(contact)) if contact.status.cluster != map.cluster => Err(down(&format!(
+                    "its folder is of another cluster, {:016x}. Stop that cluster's nodes, and empty the folder",
+                    contact.status.cluster
+                ))),
                 Some(Err(error)) => Err(match Refusal::of(&error) {
                     None | Some(Refusal::Protocol) => down(&error.to_string()),
                     Some(refusal) => Absence::Refused(refusal.clone()),

@@ -117,8 +117,10 @@ impl Host {
 /// Starts the moves that are due. Repairs come first, and balance waits until all nodes are well or given up.
 pub fn plan(map: &mut ClusterMap, health: &Health) {
     let epoch = map.epoch + 1;
+    // An operator who drains a silent node has given it up.
+    let is_drained = |id| health.silent.contains(&id) && map.nodes.iter().any(|node| node.id == id && node.draining);
     for doomed in map.moves.iter_mut().filter(|under_way| under_way.from != under_way.to) {
-        if health.dead.contains(&doomed.to) {
+        if health.dead.contains(&doomed.to) || is_drained(doomed.to) {
             (doomed.from, doomed.epoch) = (doomed.to, epoch);
         }
     }
@@ -261,6 +263,21 @@ mod tests {
         moved(&mut map, late_report);
         settle(&mut map, &health);
         assert!(map.groups().all(|group| map.replicas(group).len() == 3) && held(&map, 4) == 0);
+    }
+
+    #[test]
+    fn a_move_to_a_silent_node_is_called_off_once_that_is_drained() {
+        let mut map = cluster(&[""; 3], 4);
+        add(&mut map, "");
+        plan(&mut map, &Health::default());
+        let health = Health { silent: vec![4], dead: vec![] };
+        plan(&mut map, &health);
+        assert!(!map.moves.is_empty() && map.moves.iter().all(|under_way| under_way.from != under_way.to));
+        command(&mut map, Command::Drain { node: 4 }).unwrap();
+        plan(&mut map, &health);
+        assert!(map.moves.iter().all(|under_way| under_way.from == under_way.to));
+        settle(&mut map, &health);
+        command(&mut map, Command::RemoveNode { node: 4 }).unwrap();
     }
 
     #[test]

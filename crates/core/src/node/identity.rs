@@ -118,6 +118,7 @@ impl Node {
             woken: Vec::new(),
             leaders: Default::default(),
             greetings: Default::default(),
+            suitors: Default::default(),
             relay: Default::default(),
             after_sync: Default::default(),
             orphans: Vec::new(),
@@ -153,7 +154,12 @@ impl Node {
     /// A peer has dialled this empty node as `id`.
     pub(super) fn join(&mut self, id: NodeId, map: ClusterMap, starts: Vec<u64>) {
         let founding = Founding { map, starts };
-        if self.init(founding.clone()).is_err() && founding.map.is_valid() && founding.map.node(id).is_some() {
+        let is_wanted = self.suitors.accepts(self.io.now, self.started_at, founding.map.cluster);
+        if self.init(founding.clone()).is_err()
+            && is_wanted
+            && founding.map.is_valid()
+            && founding.map.node(id).is_some()
+        {
             self.join_as(id, founding.map);
         }
     }

@@ -36,6 +36,7 @@ mod replica;
 mod reservations;
 mod shared_disk;
 mod snapshot;
+mod suitors;
 mod transport;
 mod upgrade;
 mod wal;
@@ -81,6 +82,8 @@ pub struct Node {
     woken: Vec<GroupId>,
     leaders: Leaders,
     greetings: greetings::Greetings,
+    /// While it is in no cluster.
+    suitors: suitors::Suitors,
     relay: relay::Relay,
     /// Commands that are done once a log write is.
     after_sync: VecDeque<(u64, ReplyTo)>,

@@ -184,6 +184,7 @@ impl Replica {
             last_index: raft.log_end().index,
             committed: raft.committed(),
             applied: self.exec.execution().applied.unwrap_or(0),
+            is_current: raft.is_current(io.now),
             checkpointed,
             waiting,
             elections: raft.elections(),

@@ -115,3 +115,19 @@ fn a_voter_whose_syncs_take_seconds_elects_a_leader() {
         });
     }
 }
+
+#[test]
+fn a_follower_is_current_only_while_it_has_what_its_leader_has_lately_committed() {
+    let mut cluster = tuned(6, |tuning| (tuning.retained_bytes, tuning.snapshot_bytes_per_sec) = (1 << 30, 50_000));
+    let is_current = |cluster: &mut Cluster| cluster.replica(3, SHARD).unwrap().is_current;
+    cluster.kill(3);
+    (0..200).for_each(|row| assert!(cluster.put(1, &format!("{row:01000}"))));
+    cluster.start(3);
+    assert!(cluster.wait_for(60_000, is_current) > 1_000);
+    assert!(agree(&mut cluster, &[1, 3]));
+    for row in 0..2_000 {
+        assert!(cluster.put(1, &row.to_string()) && is_current(&mut cluster));
+    }
+    cluster.cuts.extend([(1, 3), (2, 3)]);
+    cluster.wait_for(3_100, |cluster| !is_current(cluster));
+}

@@ -48,3 +48,20 @@ fn a_late_map_from_between_two_moves_takes_no_voters_replica_away() {
     assert!(!cluster.events.iter().any(is_dropped), "{:#?}", cluster.events);
     assert!(cluster.put(7, "row"));
 }
+
+#[test]
+fn an_empty_node_rejoins_its_cluster_though_a_machine_of_an_earlier_one_dials_it() {
+    for delay in (0..1_000).step_by(100) {
+        let (mut old, mut new) = (Cluster::new(41), Cluster::new(42));
+        [1, 2].into_iter().for_each(|id| old.kill(id));
+        old.pass(5_000 + delay);
+        new.pass(2_000);
+        new.wipe(1);
+        new.wait_for(5_000, |new| {
+            old.step();
+            new.in_flight.extend(old.in_flight.iter().filter(|message| message.to == 1).cloned());
+            new.node(1).identity().is_some()
+        });
+        assert_eq!(new.node(1).identity(), Some((43, 1)));
+    }
+}

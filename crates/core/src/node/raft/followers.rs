@@ -130,12 +130,15 @@ impl Consensus {
     pub fn send_heartbeats(&mut self) {
         self.everyone = self.members().all().map(|id| self.matched(id)).min().unwrap_or(0);
         let (everyone, has_store) = (self.everyone, self.execution.applied.is_some());
-        let (base, round) = (self.log().base().index, self.read_index.round());
+        let (base, committed, round) = (self.log().base().index, self.committed(), self.read_index.round());
         for at in 0..self.followers.len() {
             let to = self.followers[at].id;
             let matched = self.matched(to);
             let commit = self.log().at(matched.min(self.committed())).unwrap_or_default();
-            self.send(to, Body::Heartbeat(RaftHeartbeat { commit, matched, everyone, has_store, base, round }));
+            self.send(
+                to,
+                Body::Heartbeat(RaftHeartbeat { commit, committed, matched, everyone, has_store, base, round }),
+            );
         }
     }
 

@@ -15,6 +15,7 @@ mod congestion;
 mod election;
 mod followers;
 mod incarnation;
+mod lag;
 mod log;
 mod members;
 mod read_index;
@@ -36,6 +37,7 @@ use congestion::Complaints;
 use election::Election;
 use followers::Follower;
 use incarnation::Incarnations;
+use lag::Lag;
 use leasehold_proto::{GroupId, NodeId, Role};
 use members::Membership;
 use raft::eraftpb::{ConfState, HardState, Message, MessageType};
@@ -106,6 +108,7 @@ pub(super) struct Consensus {
     everyone: u64,
     /// Its leader's log begins after this entry.
     leaders_base: u64,
+    lag: Lag,
     /// The term and the leader that last resigned. Its work may still be on its way, and must put off no election.
     resigned: (u64, NodeId),
 }
@@ -132,6 +135,7 @@ impl Consensus {
             followers: Vec::new(),
             everyone: 0,
             leaders_base: 0,
+            lag: Lag::default(),
             resigned: (0, 0),
         };
         consensus.begin_incarnation(io);
@@ -193,6 +197,11 @@ impl Consensus {
     /// Whether only a snapshot can bring it up to date.
     pub fn is_behind(&self) -> bool {
         self.log_end().index < self.leaders_base
+    }
+
+    /// Whether it leads, or has what a leader had committed a moment ago.
+    pub fn is_current(&self, now: u64) -> bool {
+        self.is_leader() || self.execution.applied.is_some_and(|applied| self.lag.is_small(now, applied))
     }
 
     /// The store that its record names.

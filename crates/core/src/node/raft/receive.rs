@@ -62,7 +62,8 @@ impl Consensus {
     fn hear_leader(&mut self, io: &mut Io, from: NodeId, body: Body) -> Option<Body> {
         match body {
             Body::Append { prev, commit, entries } => self.append(io, from, prev, commit, entries),
-            Body::Heartbeat(RaftHeartbeat { commit, matched, everyone, has_store, base, round }) => {
+            Body::Heartbeat(RaftHeartbeat { commit, committed, matched, everyone, has_store, base, round }) => {
+                self.lag.hear(io.now, committed, self.execution.applied.unwrap_or(0));
                 if has_store && self.execution.applied.is_none() {
                     self.actions.push_back(Action::SnapshotAvailable);
                 }

@@ -259,6 +259,8 @@ pub(in crate::node) enum Body {
 pub(in crate::node) struct RaftHeartbeat {
     /// The receiver commits this entry if it has it.
     pub commit: LogEnd,
+    /// The leader's commit index, which may be past the receiver's log.
+    pub committed: u64,
     /// How much log the receiver has acknowledged.
     pub matched: u64,
     /// How much log every member has acknowledged.

@@ -1,0 +1,12 @@
+# `status` and `/ready` called a node well that was cut off or far behind
+
+**Found by** an independent tester of the operator's tools. With one node cut off from its peers, `status` said healthy, and the next planned stop was an outage. A node that lacked 40 MB of log answered `/ready` 18 s early.
+
+**Cause.** `status` counted any replica within 20,000 entries as ready, also one that knew no leader. A follower could not know its own lag, since a heartbeat's commit index is cut down to what the follower has.
+
+**Fix.** Heartbeats also carry the leader's own commit index. A follower is *current* while it has applied what was committed 3 s ago. Both `status` and `/ready` go by that, in place of the count of entries.
+A replica that knows no leader while its group has one is `cut_off`.
+
+**Test.** `a_follower_is_current_only_while_it_has_what_its_leader_has_lately_committed`.
+
+**Cost.** A few bytes in each Raft heartbeat. A returning node is ready a heartbeat later.
