@@ -48,6 +48,8 @@ pub struct Coordinator {
     /// The last time given. The coordinator's own time follows it forward, and never back.
     given: Micros,
     pin_at: Option<Micros>,
+    /// The meta group keeps its last pins until it is told otherwise.
+    has_pins: bool,
     /// The old snapshots of transactions that it has detached, with their names, and until when it pins them. Their
     /// primaries take that over only at their next report.
     handed_on: Vec<(Timestamp, String, Micros)>,
@@ -75,6 +77,7 @@ impl Coordinator {
             timers: BTreeSet::new(),
             given: now,
             pin_at: None,
+            has_pins: false,
             handed_on: Vec::new(),
             shut_out: None,
         }
@@ -256,6 +259,10 @@ impl Coordinator {
         let (txn, until) = (&entry.txn, self.world.now() + PIN_MS * MS);
         if txn.phase == Phase::Detached && txn.is_old(&self.world, until) {
             self.handed_on.push((txn.start_ts, txn.options.name.clone(), until));
+        }
+        // The process may be about to end.
+        if self.has_pins && self.entries.is_empty() && self.handed_on.is_empty() {
+            self.pin_history();
         }
         Some(entry)
     }
@@ -444,12 +451,11 @@ impl Coordinator {
         let handed_on = self.handed_on.iter().map(|(at, name, _)| (*at, name));
         let held = old.chain(handed_on);
         let pins = Pins::of(held.map(|(at, name)| (at, self.world.config.id, &**name)));
-        if !pins.snapshots.is_empty() {
-            self.world.router.open(
-                Owner::Until(now + period),
-                Target::Leader(META),
-                Request::Pin(Pins { sequence: now, ..pins }),
-            );
+        let had_pins = std::mem::replace(&mut self.has_pins, !pins.snapshots.is_empty());
+        if had_pins || self.has_pins {
+            let until = if self.has_pins { now + period } else { self.world.give_up_at() };
+            let pins = Pins { sequence: now, coordinator: self.world.config.id, ..pins };
+            self.world.router.open(Owner::Until(until), Target::Leader(META), Request::Pin(pins));
         }
     }
 

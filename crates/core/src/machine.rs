@@ -64,6 +64,8 @@ pub enum GroupMessage {
         from: GroupId,
         pins: Pins,
         unresolved: Vec<Txn>,
+        /// The longest that one of its leases has run without a renewal.
+        unrenewed_ms: u32,
         safe_point: Timestamp,
     },
     /// To the meta group: issue only timestamps above this from now on.

@@ -53,7 +53,7 @@ pub enum Request {
     Unreserve {
         call: u64,
     },
-    /// To [`META`]: keeps these snapshots readable for [`PIN_MS`]. [`Response::Done`].
+    /// To [`META`]: keeps these snapshots readable, in place of the coordinator's last, for longer than any lease. [`Response::Done`].
     Pin(Pins),
     Lock(Lock),
     Release(Release),
@@ -140,7 +140,7 @@ impl Request {
     }
 }
 
-/// How long the meta group honours a [`Request::Pin`].
+/// Within this time every live coordinator repeats its [`Request::Pin`], and every shard reports twice.
 pub const PIN_MS: u64 = 6_000;
 
 /// From a node.

@@ -6,6 +6,7 @@
 //! The history window is measured back from the oldest bookmark, not from now. That costs nothing while all consumers are
 //! current, and lets each go on from a cursor that it saved a little before its bookmark.
 
+use super::timeline::Timeline;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -66,19 +67,14 @@ pub struct Consumers {
     listening: (u64, u64),
     heard_at: BTreeMap<Id, u64>,
     dropped_until: BTreeMap<String, u64>,
-    latest: Timestamp,
     next_cut_at: u64,
-}
-
-fn before(at: Timestamp, ms: u64) -> Timestamp {
-    Timestamp::from_tick(at.tick().saturating_sub(ms.saturating_mul(1000)))
 }
 
 impl Consumers {
     pub fn new(bookmarks: Bookmarks, window_ms: u64, now_ms: u64) -> Consumers {
-        let (updates, heard_at, dropped_until, latest, next_cut_at) = Default::default();
+        let (updates, heard_at, dropped_until, next_cut_at) = Default::default();
         let listening = (now_ms, now_ms);
-        Consumers { bookmarks, updates, window_ms, listening, heard_at, dropped_until, latest, next_cut_at }
+        Consumers { bookmarks, updates, window_ms, listening, heard_at, dropped_until, next_cut_at }
     }
 
     /// To be logged before any answer leaves.
@@ -86,9 +82,9 @@ impl Consumers {
         std::mem::take(&mut self.updates)
     }
 
-    /// `latest` is a new timestamp.
-    pub fn subscribe(&mut self, who: Subscriber, step: Subscribe, latest: Timestamp, now_ms: u64) -> Response {
-        self.latest = latest;
+    /// The timeline's latest timestamp is a new one.
+    pub fn subscribe(&mut self, who: Subscriber, step: Subscribe, time: &Timeline, now_ms: u64) -> Response {
+        let latest = time.latest();
         let (id, share) = ((who.name.clone(), who.part.0), who.share());
         if who.name.is_empty() || who.name.len() > limits::MAX_NAME_BYTES {
             return Response::Invalid(format!("a consumer's name has 1 to {} bytes", limits::MAX_NAME_BYTES));
@@ -109,7 +105,8 @@ impl Consumers {
             Subscribe::Open(_) => latest,
             Subscribe::Advance(..) => known.map_or(Timestamp::NONE, |known| known.opened_at),
         };
-        let (is_kept, known) = (known.is_some_and(|known| !self.is_lost(known)), known.map(|known| known.bookmark));
+        let (is_kept, known) =
+            (known.is_some_and(|known| !self.is_lost(known, time)), known.map(|known| known.bookmark));
         let bookmark = match (step, known) {
             (Subscribe::Open(None), known) => known.unwrap_or(Bookmark::at(FeedPlace::after(latest))),
             (Subscribe::Open(Some(from)), Some(known)) if (known.quiet_since..=known.place).contains(&from) => known,
@@ -129,9 +126,9 @@ impl Consumers {
         let consumer = Consumer { named, parts: who.part.1, share, keep_ms, bookmark, opened_at };
         if bookmark.place.complete_through() > latest.last_step() {
             return Response::Invalid("this cluster never issued that timestamp".into());
-        } else if self.is_lost(&consumer) {
+        } else if self.is_lost(&consumer, time) {
             return Response::TooOld;
-        } else if known.is_none() && !self.make_room(named) {
+        } else if known.is_none() && !self.make_room(named, time) {
             return Response::Invalid("the cluster has too many consumers: drop some".into());
         }
         self.heard_at.insert(id.clone(), now_ms);
@@ -154,30 +151,31 @@ impl Consumers {
     }
 
     /// Gives up the consumers that are furthest behind. The history window is never cut.
-    pub fn disk_nearly_full(&mut self, now_ms: u64) {
-        if let Some(oldest) = self.oldest().filter(|_| now_ms >= self.next_cut_at) {
+    pub fn disk_nearly_full(&mut self, time: &Timeline, now_ms: u64) {
+        if let Some(oldest) = self.oldest(time).filter(|_| now_ms >= self.next_cut_at) {
             self.next_cut_at = now_ms + BETWEEN_CUTS_MS;
-            self.collected_below(before(self.latest, self.window_ms.max(self.lag_ms(oldest) / 2)));
+            self.collected_below(time.before(time.latest(), self.window_ms.max(time.age_ms(oldest) / 2)));
         }
     }
 
-    /// Where the history window ends: at the oldest bookmark, or else at `latest`. It forgets the unnamed consumers that
+    /// Where the history window ends: at the oldest bookmark, or else now. It forgets the unnamed consumers that
     /// have been away for a whole window.
-    pub fn window_end(&mut self, latest: Timestamp, now_ms: u64) -> Timestamp {
-        self.latest = latest;
+    pub fn window_end(&mut self, time: &Timeline, now_ms: u64) -> Timestamp {
+        let latest = time.latest();
         // Shards report more often than this, so after such a gap it is this leader that was away.
         self.listening = (if now_ms > self.listening.1 + PIN_MS { now_ms } else { self.listening.0 }, now_ms);
         let has_gone = |id| self.silent_ms(id, now_ms) > self.window_ms.max(PIN_MS);
         let gone = self.bookmarks.consumers.iter().filter(|(id, consumer)| !consumer.named && has_gone(id));
         Vec::from_iter(gone.map(|(id, _)| id.clone())).into_iter().for_each(|id| self.update(id, None));
-        self.oldest().map_or(latest, |oldest| oldest.min(latest))
+        self.oldest(time).map_or(latest, |oldest| oldest.min(latest))
     }
 
     /// The named ones, and the others while they are behind.
-    pub fn list(&self, now_ms: u64) -> Vec<ConsumerInfo> {
+    pub fn list(&self, time: &Timeline, now_ms: u64) -> Vec<ConsumerInfo> {
         let info = |(id @ (name, index), consumer): (&Id, &Consumer)| {
-            let lag_ms = self.lag_ms(consumer.bookmark.place.complete_through());
-            let (lost, silent_ms, keep_ms) = (self.is_lost(consumer), self.silent_ms(id, now_ms), consumer.keep_ms);
+            let lag_ms = time.age_ms(consumer.bookmark.place.complete_through());
+            let (lost, silent_ms, keep_ms) =
+                (self.is_lost(consumer, time), self.silent_ms(id, now_ms), consumer.keep_ms);
             let part = (*index, consumer.parts);
             let is_shown = consumer.named || (!lost && lag_ms > self.window_ms);
             is_shown.then(|| ConsumerInfo { name: name.clone(), part, lag_ms, keep_ms, silent_ms, lost })
@@ -189,18 +187,14 @@ impl Consumers {
         self.bookmarks.consumers.range((name.to_owned(), 0)..=(name.to_owned(), u32::MAX))
     }
 
-    fn oldest(&self) -> Option<Timestamp> {
-        let kept = self.bookmarks.consumers.values().filter(|consumer| !self.is_lost(consumer));
+    fn oldest(&self, time: &Timeline) -> Option<Timestamp> {
+        let kept = self.bookmarks.consumers.values().filter(|consumer| !self.is_lost(consumer, time));
         kept.map(|consumer| consumer.bookmark.place.complete_through()).min()
     }
 
-    fn is_lost(&self, consumer: &Consumer) -> bool {
+    fn is_lost(&self, consumer: &Consumer, time: &Timeline) -> bool {
         let through = consumer.bookmark.place.complete_through();
-        through < self.bookmarks.floor || self.lag_ms(through) > consumer.keep_ms
-    }
-
-    fn lag_ms(&self, at: Timestamp) -> u64 {
-        self.latest.tick().saturating_sub(at.tick()) / 1000
+        through < self.bookmarks.floor || time.age_ms(through) > consumer.keep_ms
     }
 
     fn silent_ms(&self, id: &Id, now_ms: u64) -> u64 {
@@ -208,12 +202,12 @@ impl Consumers {
     }
 
     /// A lost consumer is remembered, so that it is told when it returns, until its place is needed.
-    fn make_room(&mut self, named: bool) -> bool {
+    fn make_room(&mut self, named: bool, time: &Timeline) -> bool {
         let alike = || self.bookmarks.consumers.iter().filter(|(_, consumer)| consumer.named == named);
         if self.bookmarks.consumers.len() < MAX_NAMED || alike().count() < if named { MAX_NAMED } else { MAX_UNNAMED } {
             return true;
         }
-        let lost = alike().find(|(_, consumer)| self.is_lost(consumer)).map(|(id, _)| id.clone());
+        let lost = alike().find(|(_, consumer)| self.is_lost(consumer, time)).map(|(id, _)| id.clone());
         lost.map(|id| self.update(id, None)).is_some()
     }
 
@@ -242,6 +236,12 @@ mod tests {
         Timestamp::from_tick(ms * 1000)
     }
 
+    fn time(ms: u64) -> Timeline {
+        let mut timeline = Timeline::new(Default::default(), 0);
+        timeline.advance(0, at(ms));
+        timeline
+    }
+
     fn place(ms: u64) -> FeedPlace {
         FeedPlace::after(at(ms))
     }
@@ -261,7 +261,7 @@ mod tests {
     }
 
     fn open(consumers: &mut Consumers, name: &str, from: Option<u64>, ms: u64) -> Option<FeedPlace> {
-        match consumers.subscribe(who(name), Subscribe::Open(from.map(place)), at(ms), ms) {
+        match consumers.subscribe(who(name), Subscribe::Open(from.map(place)), &time(ms), ms) {
             Response::Bookmark(bookmark, _) => Some(bookmark.place),
             Response::TooOld => None,
             other => panic!("{other:?}"),
@@ -271,9 +271,9 @@ mod tests {
     #[test]
     fn a_name_is_kept_for_a_day_and_then_told_that_it_is_lost() {
         let mut consumers = with(&[("outbox", HOUR)]);
-        assert_eq!(consumers.window_end(at(25 * HOUR), 25 * HOUR), at(HOUR));
-        assert_eq!(consumers.window_end(at(26 * HOUR), 26 * HOUR), at(26 * HOUR));
-        assert!(consumers.list(26 * HOUR)[0].lost);
+        assert_eq!(consumers.window_end(&time(25 * HOUR), 25 * HOUR), at(HOUR));
+        assert_eq!(consumers.window_end(&time(26 * HOUR), 26 * HOUR), at(26 * HOUR));
+        assert!(consumers.list(&time(26 * HOUR), 26 * HOUR)[0].lost);
         assert_eq!(open(&mut consumers, "outbox", None, 26 * HOUR), None);
         assert_eq!(open(&mut consumers, "outbox", Some(26 * HOUR), 26 * HOUR), Some(place(26 * HOUR)));
     }
@@ -283,7 +283,7 @@ mod tests {
         let mut consumers = with(&[("outbox", HOUR)]);
         for (quiet_since, ms) in [(2 * HOUR, 5 * HOUR), (5 * HOUR, 9 * HOUR), (HOUR, 2 * HOUR)] {
             let bookmark = Bookmark { place: place(ms), quiet_since: place(quiet_since) };
-            consumers.subscribe(who("outbox"), Subscribe::Advance(bookmark, at(HOUR)), at(9 * HOUR), 9 * HOUR);
+            consumers.subscribe(who("outbox"), Subscribe::Advance(bookmark, at(HOUR)), &time(9 * HOUR), 9 * HOUR);
         }
         consumers.collected_below(at(8 * HOUR));
         assert_eq!(open(&mut consumers, "outbox", Some(2 * HOUR - 1), 9 * HOUR), None);
@@ -294,9 +294,8 @@ mod tests {
     fn a_full_disk_costs_the_consumer_furthest_behind_first_and_never_the_window() {
         let (mut consumers, now) = (with(&[("a", HOUR), ("b", 8 * HOUR), ("c", 9 * HOUR - 500_000)]), 9 * HOUR);
         let oldest_after_cut = |cut| {
-            consumers.window_end(at(now), now);
-            consumers.disk_nearly_full(now + cut * BETWEEN_CUTS_MS / 2);
-            consumers.window_end(at(now), now)
+            consumers.disk_nearly_full(&time(now), now + cut * BETWEEN_CUTS_MS / 2);
+            consumers.window_end(&time(now), now)
         };
         let kept = [8 * HOUR, 8 * HOUR, now - 500_000, now - 500_000, now - 500_000];
         assert_eq!([0, 1, 2, 4, 6].map(oldest_after_cut), kept.map(at));
@@ -309,7 +308,7 @@ mod tests {
         // Each opening is a step back from what the last run has handled.
         for (heard, expected) in [(2 * HOUR, HOUR), (4 * HOUR, HOUR), (5 * HOUR, 3 * HOUR)] {
             let late = Subscribe::Advance(Bookmark::at(place(3 * HOUR)), at(heard));
-            consumers.subscribe(who("outbox"), late, at(5 * HOUR), 5 * HOUR);
+            consumers.subscribe(who("outbox"), late, &time(5 * HOUR), 5 * HOUR);
             assert_eq!(open(&mut consumers, "outbox", None, 5 * HOUR), Some(place(expected)));
         }
     }
@@ -326,7 +325,10 @@ mod tests {
     fn a_name_cannot_move_to_another_range_or_split() {
         let mut consumers = with(&[("outbox", HOUR)]);
         for other in [Subscriber { start: "b".into(), ..who("outbox") }, Subscriber { part: (1, 2), ..who("outbox") }] {
-            assert!(matches!(consumers.subscribe(other, Subscribe::Open(None), at(HOUR), HOUR), Response::Invalid(_)));
+            assert!(matches!(
+                consumers.subscribe(other, Subscribe::Open(None), &time(HOUR), HOUR),
+                Response::Invalid(_)
+            ));
         }
     }
 }

@@ -1,14 +1,16 @@
 //! The meta group: timestamps, the cluster map and the GC safe point.
 //!
-//! Only the map, the oracle's bound and the consumers' bookmarks are replicated. The rest is rebuilt by each leader from what
-//! the shards and coordinators keep telling it.
+//! Only the map, the oracle's bound, the timeline, the coordinators' pins and the consumers' bookmarks are replicated. The rest
+//! is rebuilt by each leader from what the shards keep telling it.
 
 mod consumers;
 mod oracle;
+mod pins;
 pub(crate) mod placement;
 mod planner;
 mod repair;
 mod safe_point;
+mod timeline;
 
 pub(crate) use planner::Health;
 
@@ -19,9 +21,11 @@ use crate::rows::{Put, StoreError};
 use consumers::{Bookmarks, Consumers};
 use leasehold_proto::*;
 use oracle::Oracle;
+use pins::AllPinned;
 use repair::Repair;
 use safe_point::SafePoint;
 use serde::{Deserialize, Serialize};
+use timeline::{Mark, Marks, Timeline};
 
 /// Half of all ticks, which leaves 71 years.
 const FURTHEST_SKIP: Timestamp = Timestamp(u64::MAX / 2);
@@ -39,6 +43,10 @@ struct MetaState {
     repaired: u64,
     #[serde(skip)]
     bookmarks: Bookmarks,
+    #[serde(skip)]
+    marks: Marks,
+    #[serde(skip)]
+    pinned: AllPinned,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +55,8 @@ enum Effect {
     Map(Box<ClusterMap>),
     Repaired(u64),
     Consumer(consumers::Update),
+    Mark(Mark),
+    Pins(pins::Update),
 }
 
 struct Leader {
@@ -58,6 +68,7 @@ struct Leader {
     /// While there is one, the oracle is silent.
     repair: Option<Repair>,
     repaired: u64,
+    timeline: Timeline,
     safe_point: SafePoint,
     consumers: Consumers,
     effects: Vec<Effect>,
@@ -71,10 +82,8 @@ pub struct Meta {
 
 impl Meta {
     pub fn new(map: ClusterMap) -> Meta {
-        Meta {
-            applied: MetaState { map, bound: 1, clock: 0, repaired: 0, bookmarks: Bookmarks::default() },
-            leader: None,
-        }
+        let (bookmarks, marks, pinned) = Default::default();
+        Meta { applied: MetaState { map, bound: 1, clock: 0, repaired: 0, bookmarks, marks, pinned }, leader: None }
     }
 
     pub fn map(&self) -> &ClusterMap {
@@ -95,7 +104,7 @@ impl Meta {
 
     /// For the leader: some node is short of disk.
     pub(crate) fn disk_nearly_full(&mut self, micros: u64) {
-        self.leader.iter_mut().for_each(|leader| leader.consumers.disk_nearly_full(micros / 1000));
+        self.leader.iter_mut().for_each(|leader| leader.consumers.disk_nearly_full(&leader.timeline, micros / 1000));
     }
 
     /// For the leader: starts the moves that are due.
@@ -125,6 +134,7 @@ impl Leader {
         self.notice_repair(cx);
         let (at, bound) = self.repair.is_none().then(|| self.oracle.issue(cx.micros))?;
         self.effects.extend(bound.map(Effect::Bound));
+        self.timeline.advance(cx.micros / 1000, at);
         Some(at)
     }
 
@@ -156,6 +166,8 @@ impl Machine for Meta {
                 Effect::Map(map) if map.is_valid() => self.applied.map = *map,
                 Effect::Repaired(term) => self.applied.repaired = term,
                 Effect::Consumer(update) => self.applied.bookmarks.apply(update),
+                Effect::Mark(mark) => self.applied.marks.add(mark),
+                Effect::Pins(update) => self.applied.pinned.apply(update),
                 Effect::Map(_) => return Err(format::malformed("the cluster map is not valid")),
             }
         }
@@ -163,7 +175,8 @@ impl Machine for Meta {
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        format::encode(&(&self.applied, self.applied.repaired, &self.applied.bookmarks)).into()
+        let MetaState { repaired, bookmarks, marks, pinned, .. } = &self.applied;
+        format::encode(&(&self.applied, repaired, bookmarks, marks, pinned)).into()
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
@@ -175,7 +188,7 @@ impl Machine for Meta {
             self.applied.repaired = format::take(&mut rest)?;
         }
         if !rest.is_empty() {
-            self.applied.bookmarks = format::take(&mut rest)?;
+            (self.applied.bookmarks, self.applied.marks, self.applied.pinned) = format::take(&mut rest)?;
         }
         Ok(())
     }
@@ -190,7 +203,8 @@ impl Machine for Meta {
 
     fn activity(&self, now: LeaseTime) -> Activity {
         let Some(leader) = &self.leader else { return Activity::default() };
-        let (oldest_snapshot, consumers) = (leader.safe_point.oldest.clone(), leader.consumers.list(now));
+        let (oldest_snapshot, consumers) =
+            (leader.safe_point.oldest.clone(), leader.consumers.list(&leader.timeline, now));
         Activity { oldest_snapshot, consumers, ..Activity::default() }
     }
 
@@ -199,13 +213,15 @@ impl Machine for Meta {
     }
 
     fn lead(&mut self, cx: &Context) {
+        let timeline = Timeline::new(self.applied.marks.clone(), cx.micros / 1000);
         self.leader = Some(Leader {
             map: self.applied.map.clone(),
             oracle: Oracle::new(self.applied.bound, cx.micros),
             planned: Default::default(),
             repair: None,
             repaired: self.applied.repaired,
-            safe_point: SafePoint::new(cx.micros / 1000),
+            safe_point: SafePoint::new(self.applied.pinned.clone(), timeline.now_ms()),
+            timeline,
             consumers: Consumers::new(self.applied.bookmarks.clone(), self.applied.map.history_ms, cx.now),
             effects: Vec::new(),
             batch: Batch::default(),
@@ -234,9 +250,9 @@ impl Machine for Meta {
                 leader.skip_past(cx, past);
                 Response::Done
             }
-            Request::Pin(pins) => leader.safe_point.pin(pins, cx.micros / 1000),
+            Request::Pin(pins) => leader.safe_point.coordinators.pin(pins, leader.timeline.now_ms()),
             Request::Subscribe(who, step) => match leader.timestamp(cx) {
-                Some(latest) => leader.consumers.subscribe(*who, step, latest, cx.now),
+                Some(_) => leader.consumers.subscribe(*who, step, &leader.timeline, cx.now),
                 None => return Ok(()),
             },
             Request::Command(ref command) if let Command::DropConsumer { name } = &**command => {
@@ -262,12 +278,12 @@ impl Machine for Meta {
         let Some(leader) = &mut self.leader else { return Ok(()) };
         let shards = self.applied.map.shards.len();
         match message {
-            GroupMessage::Pins { from, pins, unresolved, safe_point } if (from as usize) < shards => {
+            GroupMessage::Pins { from, pins, unresolved, unrenewed_ms, safe_point } if (from as usize) < shards => {
                 leader.consumers.collected_below(safe_point);
-                leader.safe_point.report(from, pins, unresolved, cx.micros / 1000);
-                let Some(latest) = leader.timestamp(cx) else { return Ok(()) };
-                let (map, window_end) = (&self.applied.map, leader.consumers.window_end(latest, cx.now));
-                if let Some(retention) = leader.safe_point.retention(map, latest, window_end, cx.micros / 1000) {
+                leader.safe_point.report(from, pins, unresolved, unrenewed_ms.into(), leader.timeline.now_ms());
+                let Some(_) = leader.timestamp(cx) else { return Ok(()) };
+                let window_end = leader.consumers.window_end(&leader.timeline, cx.now);
+                if let Some(retention) = leader.safe_point.retention(&self.applied.map, &leader.timeline, window_end) {
                     leader.consumers.collected_below(retention.safe_point);
                     let retain = match leader.safe_point.unresolved(from) {
                         txns if txns.len() <= limits::MAX_ITEMS => GroupMessage::Retain(retention, txns),
@@ -301,7 +317,10 @@ impl Machine for Meta {
         leader.notice_repair(cx);
         match &mut leader.repair {
             Some(repair) => repair.ask(cx.micros, &mut leader.batch.immediate),
-            None => leader.effects.extend(leader.oracle.reserve(cx.micros).map(Effect::Bound)),
+            None => {
+                leader.effects.extend(leader.oracle.reserve(cx.micros).map(Effect::Bound));
+                leader.timeline.advance(cx.micros / 1000, leader.oracle.reading(cx.micros));
+            }
         }
         Ok(())
     }
@@ -316,6 +335,12 @@ impl Machine for Meta {
         let Some(leader) = &mut self.leader else { return Ok(Batch::default()) };
         leader.oracle.end_round();
         leader.effects.extend(leader.consumers.take_updates().into_iter().map(Effect::Consumer));
+        leader.effects.extend(leader.safe_point.coordinators.take_updates().into_iter().map(Effect::Pins));
+        // The oracle's bound makes an entry every half second.
+        if !leader.effects.is_empty() && leader.repair.is_none() {
+            leader.timeline.advance(cx.micros / 1000, leader.oracle.reading(cx.micros));
+            leader.effects.extend(leader.timeline.mark().map(Effect::Mark));
+        }
         let effects = std::mem::take(&mut leader.effects);
         let entry = (!effects.is_empty()).then(|| format::encode(&(cx.now, effects)));
         Ok(Batch { entry, ..std::mem::take(&mut leader.batch) })

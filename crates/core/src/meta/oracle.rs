@@ -4,7 +4,7 @@
 //! every commit that stepped up from those.
 //!
 //! A leader logs a bound ahead of what it issues, and its successor starts from that bound. Ticks
-//! follow the leader's monotonic clock from there, so no wall clock can move them, or the safe point.
+//! follow the leader's monotonic clock from there, so no wall clock can move them.
 
 use leasehold_proto::Timestamp;
 
@@ -48,6 +48,11 @@ impl Oracle {
     pub fn set_forward(&mut self, past: Timestamp, micros: u64) {
         self.advance(past);
         (self.began, self.steady_after) = ((self.clock(micros).max(past.tick()), micros), self.last);
+    }
+
+    /// Where it stands: no later timestamp is below this, and no earlier one above.
+    pub fn reading(&self, micros: u64) -> Timestamp {
+        self.last.max(Timestamp::from_tick(self.clock(micros)))
     }
 
     fn clock(&self, micros: u64) -> u64 {

@@ -2,20 +2,21 @@
 //!
 //! Invariant: nothing goes that a lock, a record, a live snapshot or a [consumer](super::consumers) needs.
 //!
-//! The safe point moves only once every shard has reported to this leader or is taken for silent, and once this
-//! leader has led for as long as a pin lasts, so that it has heard from every live coordinator that has one.
+//! A young snapshot has no pin, and only the history window keeps it. So the window is measured back from when everybody who may
+//! have one was last heard from: each shard, and each coordinator with a lease that still runs. A new leader waits until
+//! it has heard from all shards.
 //!
-//! A silent shard holds back only verdicts, which its locks may need, and last deletions, which its transactions'
-//! commits are checked against. Replaced versions go on being collected: live coordinators pin their own snapshots.
+//! A shard that has been away for longer than any lease or hold lasts is silent. It then holds back only verdicts, which its locks may
+//! need, and last deletions, which its transactions' commits are checked against.
 
+use super::pins::{AllPinned, Coordinators, SILENT_MS};
+use super::timeline::Timeline;
 use crate::retention::Retention;
 use leasehold_proto::*;
 use std::collections::BTreeMap;
 
-const MAX_COORDINATORS: usize = 10_000;
-
-/// A shard that has not reported for this long is silent.
-const SILENT_MS: u64 = 15_000;
+/// A report may be a late copy for this long after a newer one.
+const LATE_COPY_MS: u64 = 15_000;
 
 /// The reports are gone through no more often than this, however many shards there are.
 const SUMMARY_MS: u64 = 250;
@@ -23,8 +24,11 @@ const SUMMARY_MS: u64 = 250;
 pub struct SafePoint {
     leading_since: u64,
     shards: BTreeMap<GroupId, Report>,
-    /// Each coordinator's pins, and when they lapse.
-    coordinators: BTreeMap<u64, (Pins, u64)>,
+    pub coordinators: Coordinators,
+    /// All that coordinators have pinned in the last round and in this one. In a round every shard reports, and so takes
+    /// over the snapshots that have been detached.
+    rounds: [Pins; 2],
+    round_began: u64,
     summary: Summary,
     /// As of the last summary.
     pub oldest: Option<OldestSnapshot>,
@@ -34,7 +38,9 @@ struct Report {
     pins: Pins,
     /// The old transactions of other primaries that have locks there.
     unresolved: Vec<Txn>,
-    silent_at: u64,
+    came_at: u64,
+    /// The longest that one of its leases had run without a renewal.
+    unrenewed_ms: u64,
 }
 
 #[derive(Default)]
@@ -45,68 +51,59 @@ struct Summary {
     unresolved: BTreeMap<GroupId, Vec<TxnId>>,
 }
 
+impl Report {
+    fn is_live(&self, now_ms: u64) -> bool {
+        now_ms < self.came_at + SILENT_MS
+    }
+}
+
+fn merge<'a>(all: impl Iterator<Item = &'a Pins>) -> Pins {
+    let all = Vec::from_iter(all);
+    let mut merged = Pins::of(all.iter().flat_map(|pins| &pins.snapshots).map(|&at| (at, 0, "")));
+    all.iter().filter_map(|pins| pins.from).for_each(|from| merged.keep_from(from));
+    merged
+}
+
 impl SafePoint {
-    pub fn new(now_ms: u64) -> SafePoint {
-        let (shards, coordinators, summary) = Default::default();
-        SafePoint { leading_since: now_ms, shards, coordinators, summary, oldest: None }
+    /// All times are the timeline's.
+    pub fn new(pinned: AllPinned, now_ms: u64) -> SafePoint {
+        let ((shards, rounds, summary), coordinators) = (Default::default(), Coordinators::new(pinned));
+        SafePoint { leading_since: now_ms, shards, coordinators, rounds, round_began: now_ms, summary, oldest: None }
     }
 
-    pub fn report(&mut self, shard: GroupId, pins: Pins, unresolved: Vec<Txn>, now_ms: u64) {
-        if self.shards.get(&shard).is_some_and(|last| last.pins.sequence > pins.sequence && now_ms < last.silent_at) {
+    pub fn report(&mut self, shard: GroupId, pins: Pins, unresolved: Vec<Txn>, unrenewed_ms: u64, now_ms: u64) {
+        let is_newer = |last: &Report| last.pins.sequence > pins.sequence && now_ms < last.came_at + LATE_COPY_MS;
+        if self.shards.get(&shard).is_some_and(is_newer) {
             return;
         }
-        let last = self.shards.insert(shard, Report { pins, unresolved, silent_at: now_ms + SILENT_MS });
-        if last.is_none_or(|last| now_ms >= last.silent_at) {
+        let last = self.shards.insert(shard, Report { pins, unresolved, came_at: now_ms, unrenewed_ms });
+        if last.is_none_or(|last| !last.is_live(now_ms)) {
             // It was made without this shard.
             self.summary.good_until = 0;
         }
     }
 
-    pub fn pin(&mut self, pins: Pins, now_ms: u64) -> Response {
-        if pins.snapshots.len() > MAX_PINS || !pins.snapshots.is_sorted() || pins.name.len() > limits::MAX_NAME_BYTES {
-            Response::Invalid("the pins are too many or out of order, or their name is too long".into())
-        } else if self.coordinators.get(&pins.coordinator).is_some_and(|(last, _)| last.sequence > pins.sequence) {
-            Response::Done
-        } else if self.coordinators.len() < MAX_COORDINATORS || self.coordinators.contains_key(&pins.coordinator) {
-            self.coordinators.insert(pins.coordinator, (pins, now_ms + PIN_MS));
-            Response::Done
-        } else {
-            Response::Overloaded
-        }
-    }
-
-    /// The history window is measured back from `window_end`.
-    pub fn retention(
-        &mut self,
-        map: &ClusterMap,
-        latest: Timestamp,
-        window_end: Timestamp,
-        now_ms: u64,
-    ) -> Option<Retention> {
-        if now_ms >= self.summary.good_until {
+    /// The history window is measured back from `window_end` at the latest.
+    pub fn retention(&mut self, map: &ClusterMap, time: &Timeline, window_end: Timestamp) -> Option<Retention> {
+        if time.now_ms() >= self.summary.good_until {
             let mut unresolved = BTreeMap::<GroupId, Vec<TxnId>>::new();
             for txn in self.shards.values().flat_map(|report| &report.unresolved) {
                 unresolved.entry(txn.primary).or_default().push(txn.id);
             }
-            let retention = self.summarize(map, latest, window_end, now_ms);
-            self.summary = Summary { good_until: now_ms + SUMMARY_MS, retention, unresolved };
+            let retention = self.summarize(map, time, window_end);
+            self.summary = Summary { good_until: time.now_ms() + SUMMARY_MS, retention, unresolved };
         }
         self.summary.retention.clone()
     }
 
-    fn summarize(
-        &mut self,
-        map: &ClusterMap,
-        latest: Timestamp,
-        window_end: Timestamp,
-        now_ms: u64,
-    ) -> Option<Retention> {
-        self.coordinators.retain(|_, (_, lapses)| *lapses > now_ms);
-        let of_coordinators = || self.coordinators.values().map(|(pins, _)| pins);
-        let all = || self.shards.values().map(|report| &report.pins).chain(of_coordinators());
-        let oldest = all().filter_map(|pins| Some((*pins.snapshots.first()?, pins))).min_by_key(|&(at, _)| at);
+    fn summarize(&mut self, map: &ClusterMap, time: &Timeline, window_end: Timestamp) -> Option<Retention> {
+        let now_ms = time.now_ms();
+        self.coordinators.forget_lapsed(now_ms);
+        let of_shards = || self.shards.values().map(|report| &report.pins);
+        let open = of_shards().chain(self.coordinators.heard(now_ms.saturating_sub(PIN_MS)));
+        let oldest = open.filter_map(|pins| Some((*pins.snapshots.first()?, pins))).min_by_key(|&(at, _)| at);
         self.oldest = oldest.map(|(at, pins)| OldestSnapshot {
-            age_ms: latest.tick().saturating_sub(at.tick()) / 1000,
+            age_ms: time.age_ms(at),
             coordinator: pins.coordinator,
             name: pins.name.clone(),
         });
@@ -114,10 +111,19 @@ impl SafePoint {
         if now_ms < self.leading_since + if all_reported { PIN_MS } else { SILENT_MS } {
             return None;
         }
-        let window = Timestamp::from_tick(window_end.tick().checked_sub(map.history_ms.saturating_mul(1000))?);
+        let live = || self.shards.values().filter(|report| report.is_live(now_ms));
+        if live().all(|report| report.came_at > self.round_began) {
+            (self.rounds, self.round_began) = ([std::mem::take(&mut self.rounds[1]), Pins::default()], now_ms);
+        }
+        self.rounds[1] = merge(self.coordinators.heard(0).chain([&self.rounds[1]]));
+        let unheard_ms = live().map(|report| now_ms - report.came_at + report.unrenewed_ms).max().unwrap_or(0);
+        let window = time
+            .before(window_end, map.history_ms)
+            .min(time.before(time.latest(), map.history_ms.saturating_add(unheard_ms)));
+        let all = || of_shards().chain(&self.rounds);
         let Pins { snapshots, from, .. } = Pins::of(all().flat_map(|pins| &pins.snapshots).map(|&at| (at, 0, "")));
-        let live = self.shards.values().filter(|report| now_ms < report.silent_at).map(|report| &report.pins);
-        let safe_point = live.chain(of_coordinators()).filter_map(|pins| pins.from).chain(from).fold(window, Ord::min);
+        let live = live().map(|report| &report.pins).chain(&self.rounds);
+        let safe_point = live.filter_map(|pins| pins.from).chain(from).fold(window, Ord::min);
         let unreported = (!all_reported).then_some(Timestamp::NONE);
         let verdicts = all().filter_map(|pins| pins.from).chain(unreported).fold(safe_point, Ord::min);
         let oldest = snapshots.first().map_or(verdicts, |&at| at.min(verdicts));
@@ -138,13 +144,14 @@ mod tests {
     fn a_late_copy_of_older_pins_unpins_nothing() {
         let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 1_000).unwrap();
         let pins = |sequence, at| Pins { sequence, snapshots: vec![Timestamp(at)], ..Pins::default() };
-        let mut safe_point = SafePoint::new(0);
+        let (mut safe_point, mut time) =
+            (SafePoint::new(AllPinned::default(), 0), Timeline::new(Default::default(), 0));
         for sequence in [2, 1] {
-            safe_point.pin(pins(sequence, sequence), PIN_MS);
-            safe_point.report(0, pins(sequence, 10 + sequence), Vec::new(), PIN_MS);
+            safe_point.coordinators.pin(pins(sequence, sequence), PIN_MS);
+            safe_point.report(0, pins(sequence, 10 + sequence), Vec::new(), 0, PIN_MS);
         }
-        let latest = Timestamp::from_tick(9_000_000);
-        let retention = safe_point.retention(&map, latest, latest, PIN_MS).unwrap();
+        (1..=PIN_MS).for_each(|ms| time.advance(ms, Timestamp::from_tick(ms * 1000)));
+        let retention = safe_point.retention(&map, &time, time.latest()).unwrap();
         assert_eq!(retention.snapshots, [2, 12].map(Timestamp));
     }
 }

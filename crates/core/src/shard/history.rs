@@ -3,11 +3,13 @@
 //! Invariant: an open transaction can read at its start timestamp, and a verdict outlasts its transaction's locks.
 //!
 //! A young transaction simply holds the safe point back. An old one is reported by itself, so that it keeps only its
-//! snapshot and its verdict.
+//! snapshot and its verdict. Only its coordinator knows exactly where it reads, and pins that, until a detach tells the record. So
+//! while a coordinator is silent and its lease runs, the history window stands still.
 
 use super::Result;
 use super::mvcc::overlay::View;
 use super::oldest::OldestHolders;
+use super::table::TxnState;
 use super::table::state::State;
 use super::table::sweep::Sweep;
 use super::timestamps::Timestamps;
@@ -29,6 +31,7 @@ pub struct Reports {
     /// Of the transactions that the sweep has seen so far: the old ones, and where the others begin.
     old: Vec<TxnId>,
     young_from: Timestamp,
+    unrenewed_ms: u32,
 }
 
 impl Reports {
@@ -46,6 +49,7 @@ impl Reports {
         if is_due {
             self.next = now + REPORT_MS;
             self.young_from = std::mem::replace(&mut self.earlier_read_ts, max_read_ts);
+            self.unrenewed_ms = 0;
             self.sweep.begin();
         }
         is_due
@@ -60,13 +64,17 @@ impl Reports {
         timestamps: &Timestamps,
     ) -> Option<GroupMessage> {
         let (aging, max_read_ts) = (timestamps.aging(cx), timestamps.max_read_ts());
-        let Reports { sweep, holders, old, young_from, .. } = self;
+        let Reports { sweep, holders, old, young_from, unrenewed_ms, .. } = self;
         if !sweep.is_running() {
             return None;
         }
         sweep.step(state.table.txns(), |slot| {
             holders.visit(&slot.state);
-            match slot.state.oldest {
+            if let Some(lease) = slot.lease.filter(|_| !slot.state.has_no_owner()) {
+                let left = lease.deadline.saturating_sub(cx.now).try_into().unwrap_or(u32::MAX);
+                *unrenewed_ms = lease.ms.saturating_sub(left).max(*unrenewed_ms);
+            }
+            match slot.state.oldest.min(start_ts(&slot.state)) {
                 oldest if oldest < aging && old.len() < MAX_PINS => old.push(slot.state.txn.id),
                 oldest => *young_from = oldest.min(*young_from),
             }
@@ -82,15 +90,26 @@ impl Reports {
                 continue;
             };
             let name = std::str::from_utf8(&record.name).unwrap_or_default();
-            let start_ts = holder.detached().map_or(record.start_ts, |detached| detached.start_ts).max(holder.oldest);
-            snapshots.extend([holder.oldest, start_ts].map(|at| (at, holder.txn.id.coordinator, name)));
+            snapshots.extend([holder.oldest, start_ts(holder)].map(|at| (at, holder.txn.id.coordinator, name)));
         }
         let mut pins = Pins::of(snapshots.into_iter());
         pins.keep_from(*young_from);
         pins.sequence = max_read_ts.0;
-        let safe_point = state.header.retention.safe_point;
-        (*young_from != Timestamp::NONE).then_some(GroupMessage::Pins { from, pins, unresolved, safe_point })
+        let (safe_point, unrenewed_ms) = (state.header.retention.safe_point, *unrenewed_ms);
+        (*young_from != Timestamp::NONE).then_some(GroupMessage::Pins {
+            from,
+            pins,
+            unresolved,
+            unrenewed_ms,
+            safe_point,
+        })
     }
+}
+
+/// As far as this shard knows it. That of a detach may be below `oldest`, since it may have come from another shard.
+fn start_ts(holder: &TxnState) -> Timestamp {
+    let detached = holder.detached().map(|detached| detached.start_ts).filter(|&at| at != Timestamp::NONE);
+    detached.unwrap_or(holder.record.as_ref().map_or(Timestamp::NONE, |record| record.start_ts).max(holder.oldest))
 }
 
 /// What is kept of that which the meta group wants. Another shard still has locks of the `unresolved` transactions.

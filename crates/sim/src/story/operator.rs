@@ -3,6 +3,7 @@
 //! | Command | Does |
 //! |---|---|
 //! | `add spare`, `drain NODE`, `accept risk at NODE` | The first spare is `spare1`, node 13 |
+//! | `skip 48h` | Sets the oracle forward to there, as a restore does |
 //! | `fill NODE` | Its disk is nearly full |
 //! | `stop NODE` | It transfers its groups, as at SIGTERM |
 //! | `await NODE WORDS..` | Lets time pass until the node logs these words |
@@ -15,7 +16,7 @@ use super::words::{self, Words};
 use crate::time::{MS, Micros, SECOND};
 use crate::world::address;
 use leasehold_core::node::Event;
-use leasehold_proto::{Command, GroupId, META, NodeId, Request};
+use leasehold_proto::{Command, GroupId, META, NodeId, Request, Timestamp};
 
 impl Story {
     pub(super) fn operate(&mut self, words: &Words) {
@@ -31,6 +32,10 @@ impl Story {
             ["accept", "risk", "at", who] => {
                 let node = self.node(who);
                 self.world.ask(node, 0, META, Request::Command(Command::AcceptRisk { group: None }.into()));
+            }
+            ["skip", time] => {
+                let (leader, past) = (self.world.leader(META).expect("a meta leader"), words::duration(time));
+                self.world.ask(leader, 0, META, Request::SkipPast(Timestamp::from_tick(past)));
             }
             ["fill", who] => {
                 let node = self.node(who);

@@ -1,4 +1,4 @@
-# Ann commits, and the seat's shard is then silent for far longer than history is kept, also to a new meta leader.
+# Ann commits, and the seat's shard is then silent for far longer than history is kept or any hold lasts, also to a new meta leader.
 history 3s
 cat: get order/7
 cat: rollback
@@ -10,7 +10,7 @@ ann: commit
 kill ann
 kill seat
 kill meta.leader
-advance 40s
+advance 700s
 ---
 cat: reads order/7=free
 cat: rolled back

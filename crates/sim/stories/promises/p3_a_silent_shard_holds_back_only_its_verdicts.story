@@ -1,4 +1,4 @@
-# Ann commits, and the seat's shard is then silent for far longer than history is kept.
+# Ann commits, and the seat's shard is then silent for far longer than history is kept or any hold lasts.
 history 3s
 cat: get order/7
 cat: rollback
@@ -9,7 +9,7 @@ ann: stop at BeforeResolve
 ann: commit
 kill ann
 kill seat
-advance 40s
+advance 700s
 ---
 cat: reads order/7=free
 cat: rolled back

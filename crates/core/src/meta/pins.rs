@@ -1,0 +1,91 @@
+//! The snapshots that coordinators have pinned.
+//!
+//! Invariant: a pin lasts until its coordinator lets it go, or has been silent for longer than any lease, under any leader.
+
+use leasehold_proto::*;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+const MAX_COORDINATORS: usize = 10_000;
+
+/// Pins that stay the same are logged again this often.
+const RENEW_MS: u64 = 30_000;
+
+/// How long a coordinator or a shard may be silent, and still have an open transaction that it has told nobody of since.
+pub const SILENT_MS: u64 = limits::MAX_LEASE_MS as u64 + 2 * RENEW_MS;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pinned {
+    pins: Pins,
+    /// On the [timeline](super::timeline).
+    heard_at: u64,
+}
+
+impl Pinned {
+    /// One that has let go is remembered only so that a late copy pins nothing again.
+    fn has_lapsed(&self, now_ms: u64) -> bool {
+        now_ms >= self.heard_at + if self.pins.snapshots.is_empty() { PIN_MS } else { SILENT_MS }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Update(u64, Option<Pinned>);
+
+/// The replicated part, by coordinator.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct AllPinned(BTreeMap<u64, Pinned>);
+
+impl AllPinned {
+    pub fn apply(&mut self, Update(coordinator, pinned): Update) {
+        match pinned {
+            Some(pinned) => self.0.insert(coordinator, pinned),
+            None => self.0.remove(&coordinator),
+        };
+    }
+}
+
+/// The leader's part.
+pub struct Coordinators {
+    /// As its own log will leave them, but for the renewals.
+    all: AllPinned,
+    updates: Vec<Update>,
+}
+
+impl Coordinators {
+    pub fn new(all: AllPinned) -> Coordinators {
+        Coordinators { all, updates: Vec::new() }
+    }
+
+    /// To be logged before any answer leaves.
+    pub fn take_updates(&mut self) -> Vec<Update> {
+        std::mem::take(&mut self.updates)
+    }
+
+    pub fn pin(&mut self, pins: Pins, now_ms: u64) -> Response {
+        let last = self.all.0.get(&pins.coordinator);
+        if pins.snapshots.len() > MAX_PINS || !pins.snapshots.is_sorted() || pins.name.len() > limits::MAX_NAME_BYTES {
+            return Response::Invalid("the pins are too many or out of order, or their name is too long".into());
+        } else if last.is_some_and(|last| last.pins.sequence > pins.sequence) {
+            return Response::Done;
+        } else if last.is_none() && self.all.0.len() >= MAX_COORDINATORS {
+            return Response::Overloaded;
+        }
+        let is_logged = last.is_some_and(|Pinned { pins: last, heard_at }| {
+            (&last.snapshots, last.from, heard_at / RENEW_MS) == (&pins.snapshots, pins.from, now_ms / RENEW_MS)
+        });
+        let update = Update(pins.coordinator, Some(Pinned { pins, heard_at: now_ms }));
+        self.updates.extend((!is_logged).then(|| update.clone()));
+        self.all.apply(update);
+        Response::Done
+    }
+
+    pub fn forget_lapsed(&mut self, now_ms: u64) {
+        let lapsed = self.all.0.extract_if(.., |_, pinned| pinned.has_lapsed(now_ms));
+        self.updates.extend(lapsed.map(|(coordinator, _)| Update(coordinator, None)));
+    }
+
+    /// The pins of those that have been heard from at `since` or later.
+    pub fn heard(&self, since: u64) -> impl Iterator<Item = &Pins> {
+        self.all.0.values().filter(move |pinned| pinned.heard_at >= since).map(|pinned| &pinned.pins)
+    }
+}
