@@ -3,14 +3,17 @@
 import contextlib
 import json
 import os
+import socket
 import subprocess
 import sys
 import time
+import urllib.request
 import uuid
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
+from proxy import Proxy
 
 import leasehold
 
@@ -42,7 +45,8 @@ class Cluster:
         self.endpoints = ",".join(node["address"] for node in described["nodes"])
 
     def locks(self, prefix: str) -> list[dict[str, object]]:
-        output = subprocess.check_output([BINARY, "locks", prefix, "--json", "--endpoints", self.endpoints])
+        direct = os.environ | {"LEASEHOLD_ROUTES": ""}
+        output = subprocess.check_output([BINARY, "locks", prefix, "--json", "--endpoints", self.endpoints], env=direct)
         return list(json.loads(output)["locks"])
 
 
@@ -50,6 +54,34 @@ class Gateway:
     def __init__(self, spawn: Spawn, endpoints: str, *arguments: str) -> None:
         self.process = spawn(BINARY, "gateway", "--listen", "127.0.0.1:0", "--endpoints", endpoints, *arguments)
         self.address = read_line(self.process).removeprefix("Listening on ").removesuffix(".")
+
+
+class MeteredGateway(Gateway):
+    def __init__(self, spawn: Spawn, endpoints: str) -> None:
+        # Its port stays taken, for all but the gateway, until that listens.
+        with socket.socket() as place:
+            place.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            place.bind(("127.0.0.1", 0))
+            self._metrics = f"127.0.0.1:{place.getsockname()[1]}"
+            super().__init__(spawn, endpoints, "--metrics", self._metrics)
+
+    def page(self, path: str) -> list[str]:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{self._metrics}{path}") as page:
+            return list(page.read().decode().splitlines())
+
+    def metrics(self) -> list[str]:
+        return self.page("/metrics")
+
+
+@pytest.fixture
+def ways(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Iterator[list[Proxy]]:
+    """The gateways that the test starts reach the nodes through these."""
+    nodes = cluster.endpoints.split(",")
+    with contextlib.ExitStack() as stack:
+        proxies = [stack.enter_context(Proxy(node)) for node in nodes]
+        routes = (f"{node}={proxy.address}" for node, proxy in zip(nodes, proxies, strict=True))
+        monkeypatch.setenv("LEASEHOLD_ROUTES", ",".join(routes))
+        yield proxies
 
 
 @pytest.fixture(scope="session")

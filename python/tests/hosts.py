@@ -1,6 +1,7 @@
 """Usage: hosts.py NAME GATEWAY KEY. Uses the client in a process of one kind, and prints what came of it."""
 
 import asyncio
+import atexit
 import itertools
 import os
 import random
@@ -54,6 +55,16 @@ def fork_after_closing() -> None:
         in_children(own_client)
 
 
+def fork_with_a_watch_and_an_error_kept() -> None:
+    with leasehold.Client(gateway) as db:
+        kept: list[object] = [db.watch(prefix=key)]
+        try:
+            db.outcome("no token")
+        except leasehold.Invalid as error:
+            kept.append(error)
+    in_children(own_client)
+
+
 def fork_in_a_transaction() -> None:
     with leasehold.Client(gateway, lease=2) as db, db.transaction() as txn:
         txn.lock([key])
@@ -104,6 +115,12 @@ def signal_in_the_first_call() -> None:
             return attempt(own_client)
         assert loops == {loop}
         leasehold._blocking._loops.clear()
+
+
+def commit_from_atexit() -> None:
+    txn = leasehold.Client(gateway).transaction()
+    atexit.register(attempt, txn.commit)
+    txn.lock([key])
 
 
 class LastWords:

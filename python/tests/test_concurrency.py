@@ -24,7 +24,15 @@ def host(name: str, cluster: Cluster, key: str) -> list[str]:
 
 
 @pytest.mark.parametrize(
-    "name", ["fork_before_the_first_call", "fork_after_closing", "signal_handlers", "signal_in_the_first_call"]
+    "name",
+    [
+        "fork_before_the_first_call",
+        "fork_after_closing",
+        "fork_with_a_watch_and_an_error_kept",
+        "signal_handlers",
+        "signal_in_the_first_call",
+        "commit_from_atexit",
+    ],
 )
 def test_it_works(cluster: Cluster, key: str, name: str) -> None:
     assert set(host(name, cluster, key)) == {"works"}

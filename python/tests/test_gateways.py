@@ -1,17 +1,19 @@
 """Gateways that die, stop or ask for certificates, and what else they serve."""
 
 import asyncio
+import concurrent.futures
+import contextlib
 import gc
 import signal
 import socket
 import subprocess
 import threading
-import urllib.request
+import time
 from pathlib import Path
 
 import grpc
 import pytest
-from conftest import BINARY, Cluster, Gateway, Spawn, eventually, read_line
+from conftest import BINARY, Cluster, Gateway, MeteredGateway, Spawn, eventually, read_line
 from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 from grpc_reflection.v1alpha.proto_reflection_descriptor_database import ProtoReflectionDescriptorDatabase
@@ -153,18 +155,44 @@ def test_health_and_reflection_and_the_generated_code_is_current(cluster: Cluste
     assert list(served.message_type) == list(generated.message_type), "run python/generate"
 
 
+def test_echoes_that_cross_the_last_answer_are_read(cluster: Cluster) -> None:
+    """Frames that nobody reads count against their connection, so the gateway must not reset a finished stream."""
+
+    def frame(kind: int, flags: int, stream: int, body: bytes) -> bytes:
+        return len(body).to_bytes(3) + bytes([kind, flags]) + stream.to_bytes(4) + body
+
+    def read_until(kind: int, flag: int) -> list[int]:
+        kinds = []
+        while (head := replies.read(9))[3] != kind or not head[4] & flag:
+            kinds.append(head[3])
+            replies.read(int.from_bytes(head[:3]))
+        replies.read(int.from_bytes(head[:3]))
+        return kinds
+
+    data, headers, reset, settings, ping = 0, 1, 3, 4, 6
+    fields = {":method": "POST", ":scheme": "http", ":path": "/leasehold.v1.Gateway/Transact"}
+    literals = "".join(f"\0{chr(len(name))}{name}{chr(len(value))}{value}" for name, value in fields.items())
+    rollback = gateway_pb2.Request(rollback=gateway_pb2.Empty()).SerializeToString()
+    host, port = cluster.gateway.split(":")
+    with socket.create_connection((host, int(port)), timeout=30) as client, client.makefile("rb") as replies:
+        client.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(settings, 0, 0, b""))
+        client.sendall(
+            frame(headers, 4, 1, literals.encode()) + frame(data, 0, 1, len(rollback).to_bytes(5) + rollback)
+        )
+        assert data in read_until(headers, 1)
+        for _ in range(2):
+            client.sendall(frame(ping, 0, 0, bytes(8)))
+            assert reset not in read_until(ping, 1)
+
+
 def test_metrics_count_commits_and_errors(cluster: Cluster, spawn: Spawn, key: str) -> None:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
-    gateway = Gateway(spawn, cluster.endpoints, "--metrics", address)
+    gateway = MeteredGateway(spawn, cluster.endpoints)
     with leasehold.Client(gateway.address) as db, db.transaction() as txn:
         txn.put(key, "1")
         with pytest.raises(leasehold.Unexpected):
             txn.lock_if({key + "absent": "there"})
-    fetch = urllib.request.build_opener(urllib.request.ProxyHandler({})).open
-    with fetch(f"http://{address}/metrics") as metrics, fetch(f"http://{address}/ready") as ready:
-        lines = metrics.read().decode().splitlines()
-        assert ready.status == 200
+    lines = gateway.metrics()
+    assert gateway.page("/ready")
     assert "leasehold_gateway_commit_seconds_count 1" in lines
     assert 'leasehold_gateway_errors_total{kind="unexpected"} 1' in lines
 
@@ -253,3 +281,77 @@ def test_nothing_invites_a_retry_while_a_commit_is_in_doubt(cluster: Cluster, db
 
     with Proxy(cluster.gateway) as proxy:
         asyncio.run(main())
+
+
+@pytest.mark.parametrize("call", ["take", "lock"])
+def test_a_grant_that_comes_with_the_word_of_its_expiry_is_not_confirmed(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, ways: list[Proxy], key: str, call: str
+) -> None:
+    def buy(one: str) -> None:
+        txn = app.transaction()
+        with contextlib.suppress(leasehold.RolledBack, leasehold.Unavailable):
+            txn.take(one, 2) if call == "take" else txn.lock([one])
+            assert txn.commit() is not None, "it was granted, and then had nothing to commit"
+
+    keys = [f"{key}{number}" for number in range(12)]
+    for one in keys:
+        db.put(one, "10")
+    gateway = Gateway(spawn, cluster.endpoints, "--threads", "1")
+    with leasehold.Client(gateway.address, lease=2) as app, concurrent.futures.ThreadPoolExecutor(len(keys)) as pool:
+        # So that heartbeats flow, and no first lock has to ask for its shard's clock.
+        others = [app.transaction() for _ in keys]
+        for one, other in zip(keys, others, strict=True):
+            other.lock([one + "/other"])
+        time.sleep(1)
+        for way in ways:
+            way.replies.clear()
+        buyers = [pool.submit(buy, one) for one in keys]
+        time.sleep(4.5)
+        # It then reads all the replies together.
+        gateway.process.send_signal(signal.SIGSTOP)
+        for way in ways:
+            way.heal()
+        time.sleep(0.2)
+        gateway.process.send_signal(signal.SIGCONT)
+        for buyer in buyers:
+            buyer.result()
+
+
+def test_it_leaves_a_gateway_that_is_cut_off_from_the_cluster(
+    cluster: Cluster, spawn: Spawn, ways: list[Proxy], key: str
+) -> None:
+    with leasehold.Client([Gateway(spawn, cluster.endpoints).address, cluster.gateway], timeout=60) as db:
+        for way in ways:
+            way.requests.clear()
+        assert db.run(lambda txn: txn.get(key), attempts=2) is None
+
+
+def test_it_leaves_a_paused_gateway_though_each_call_is_cancelled(cluster: Cluster, spawn: Spawn, key: str) -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client([paused.address, cluster.gateway], timeout=4) as db, asyncio.timeout(30):
+            await db.put(key, "ann")
+            paused.process.send_signal(signal.SIGSTOP)
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    if await asyncio.wait_for(db.get(key), 1) == b"ann":
+                        return
+
+    paused = Gateway(spawn, cluster.endpoints)
+    asyncio.run(main())
+
+
+def test_a_rollback_during_the_first_call_does_not_send_that_elsewhere(cluster: Cluster, key: str) -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client([cluster.gateway] * 2) as db:
+            txn = db.transaction()
+            async with db.transaction() as holder:
+                await holder.lock([key])
+                waiting = asyncio.create_task(txn.lock([key]))
+                await asyncio.to_thread(eventually, lambda: any(lock["waiters"] for lock in cluster.locks(key)))
+                await txn.rollback()
+            with pytest.raises(leasehold.RolledBack) as ended:
+                await waiting
+            assert not ended.value.transient
+            await asyncio.to_thread(eventually, lambda: cluster.locks(key) == [])
+
+    asyncio.run(main())

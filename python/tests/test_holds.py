@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import queue
 import subprocess
 import time
 
 import pytest
-from conftest import BINARY, Cluster, Gateway, Spawn
+from conftest import BINARY, Cluster, Gateway, MeteredGateway, Spawn, eventually
 from proxy import Proxy
 
 import leasehold
@@ -42,8 +43,8 @@ def test_a_hold_outlives_its_gateway_and_its_resumer_keeps_it(
         db.resume(handle[:-1])
 
 
-def paid_hold(db: leasehold.Client, key: str) -> str:
-    with db.transaction(lease=2) as txn:
+def paid_hold(db: leasehold.Client, key: str, lease: float = 2) -> str:
+    with db.transaction(lease=lease) as txn:
         txn.put(key, "ann")
         return txn.detach(60)
 
@@ -148,3 +149,69 @@ def test_run_does_not_repeat_what_was_ended_on_purpose(cluster: Cluster, db: lea
     with leasehold.Client(cluster.gateway, max_hold=1) as strict, pytest.raises(leasehold.Expired, match="max_hold"):
         strict.run(slow)
     assert attempts == ["aborted", "slow"]
+
+
+@pytest.mark.parametrize("then", ["commit", "read"])
+def test_run_does_not_repeat_what_was_aborted_before_its_gateway_died(
+    cluster: Cluster, spawn: Spawn, key: str, monkeypatch: pytest.MonkeyPatch, then: str
+) -> None:
+    def work(txn: leasehold.Transaction) -> None:
+        attempts.append(txn.lock([key]))
+        if len(attempts) == 1:
+            subprocess.run([BINARY, "abort", key, "--endpoints", cluster.endpoints], check=True)
+            doomed.process.kill()
+            doomed.process.wait()
+        if then == "read":
+            txn.get(key + "price")
+
+    monkeypatch.setattr("leasehold._gateways._shuffle", lambda _: None)
+    doomed = Gateway(spawn, cluster.endpoints)
+    attempts: list[object] = []
+    with (
+        leasehold.Client([doomed.address, cluster.gateway], lease=600) as db,
+        pytest.raises(leasehold.RolledBack, match="operator") as aborted,
+    ):
+        db.run(work)
+    assert (len(attempts), aborted.value.transient) == (1, False)
+
+
+def test_a_detach_that_is_interrupted_as_it_ends_keeps_nothing(
+    cluster: Cluster, db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt(_: object, ended: queue.SimpleQueue[object]) -> None:
+        ended.get()
+        raise KeyboardInterrupt
+
+    txn = db.transaction()
+    txn.lock([key])
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("leasehold._blocking._wait", interrupt)
+        txn.detach(600)
+    eventually(lambda: cluster.locks(key) == [])
+
+
+@pytest.mark.parametrize("resumed", [False, True])
+def test_a_cancelled_detach_ends_only_a_hold_that_nobody_can_resume(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, resumed: bool
+) -> None:
+    async def main() -> str | None:
+        async with leasehold.aio.Client(proxy.address, lease=600, timeout=600) as app:
+            txn = await app.resume(paid_hold(db, key, lease=600)) if resumed else app.transaction()
+            await txn.lock([key + "more"])
+            proxy.replies.clear()
+            detach = asyncio.create_task(txn.detach(600))
+            await asyncio.to_thread(eventually, lambda: "leasehold_gateway_open_transactions 0" in gateway.metrics())
+            detach.cancel()
+            await asyncio.wait([detach])
+            proxy.heal()
+            if resumed:
+                await txn.give_back()
+            else:
+                await asyncio.to_thread(eventually, lambda: db.held(prefix=key) == [])
+            return txn.next_handle
+
+    gateway = MeteredGateway(spawn, cluster.endpoints)
+    with Proxy(gateway.address) as proxy:
+        if handle := asyncio.run(main()):
+            db.resume(handle).commit()
+    assert db.get(key) == (b"ann" if resumed else None)

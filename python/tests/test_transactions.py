@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import gc
+import math
 import tracemalloc
 
 import pytest
@@ -96,6 +97,10 @@ def test_misuse_is_named(db: leasehold.Client, key: str) -> None:
         db.transaction(lease=0).get(key)
     with pytest.raises(leasehold.Invalid, match="token"):
         db.outcome("nonsense")
+    with pytest.raises(TypeError, match="integer"):
+        db.transaction().skip_locked([key], None)  # type: ignore[arg-type]
+    with pytest.raises(TypeError, match="handle"):
+        db.resume(None)  # type: ignore[arg-type]
     with db.transaction() as txn, pytest.raises(TypeError, match="list of keys"):
         txn.lock(key)
     with pytest.raises(leasehold.Invalid, match="has ended"):
@@ -130,9 +135,31 @@ def test_run_does_not_repeat_work_that_committed_by_itself(db: leasehold.Client,
         txn.commit()
         raise leasehold.Unavailable("from some later call")
 
-    with pytest.raises(leasehold.Unavailable):
+    with pytest.raises(leasehold.Unavailable) as later:
         db.run(work)
-    assert runs == [1]
+    assert (runs, later.value.transient) == ([1], False)
+
+
+def test_a_second_commit_gives_the_result_of_the_first(db: leasehold.Client, key: str) -> None:
+    empty, winner, loser = db.transaction(), db.transaction(), db.transaction()
+    for txn in winner, loser:
+        txn.put(key, txn.get(key) or "mine")
+    assert winner.commit() == winner.commit() is not None
+    assert empty.commit() is empty.commit() is None
+    for _ in range(2):
+        with pytest.raises(leasehold.Conflict) as conflict:
+            loser.commit()
+        assert conflict.value.keys == [key.encode()]
+
+
+def test_a_client_without_a_time_limit_gets_outcomes(cluster: Cluster) -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client(cluster.gateway, timeout=math.inf) as db, asyncio.timeout(30):
+            async with db.transaction() as txn:
+                token = await txn.token()
+            assert await db.outcome(token) is leasehold.Outcome.COMMITTED
+
+    asyncio.run(main())
 
 
 def test_asyncio_holds_many_transactions_open_and_cancels_cleanly(cluster: Cluster, key: str) -> None:

@@ -39,17 +39,17 @@ pub async fn execute(db: &Client, txn: &mut Transaction, call: Call, outbox: &Ou
         Call::Lock(call) => {
             let taken = lock(txn, call).await?;
             // With a lock held, the token costs no round trip, and saves the application one.
-            let token = if taken.is_empty() { None } else { txn.token().await.ok() };
+            // It fails if the transaction was rolled back as the grant came.
+            let token = if taken.is_empty() { String::new() } else { txn.token().await?.to_string() };
             rows.extend(taken).await;
-            Response { token: token.map(|token| token.to_string()).unwrap_or_default(), ..rows.finish() }
+            Response { token, ..rows.finish() }
         }
         Call::Take(api::Take { key, amount, wait_ms }) => {
             match wait_ms {
                 Some(wait) => txn.take_within(key, amount, Duration::from_millis(wait.into())).await?,
                 None => txn.take(key, amount).await?,
             }
-            let token = txn.token().await.map(|token| token.to_string()).unwrap_or_default();
-            Response { token, ..Kind::Done(Empty {}).into() }
+            Response { token: txn.token().await?.to_string(), ..Kind::Done(Empty {}).into() }
         }
         Call::Held(api::Held { start, end, limit }) => {
             let keys = db.held(Range { start, end }, limit.unwrap_or(u64::MAX).min(MAX_HELD_KEYS) as usize).await?;

@@ -5,7 +5,7 @@ use crate::api::outcome::State;
 use crate::api::{self, GetOutcomeRequest, Request, Response, WatchRequest};
 use crate::connection::Caller;
 use crate::metrics::Metrics;
-use crate::transact::transact;
+use crate::transact::{read_to_end, transact};
 use crate::watch::{acknowledge, watch};
 use leasehold::limits::MAX_FRAME_BYTES;
 use leasehold::{Client, Error, Outcome, WatchMemory};
@@ -81,8 +81,10 @@ impl Gateway for Service {
         let (service, caller) = (self.on_behalf_of(&request)?, Caller::of(&request).clone());
         service.metrics.open.inc();
         tokio::spawn(async move {
-            transact(&service, &caller, request.into_inner(), outbox).await;
+            let mut inbox = request.into_inner();
+            transact(&service, &caller, &mut inbox, outbox).await;
             service.metrics.open.dec();
+            read_to_end(inbox).await;
         });
         Ok(tonic::Response::new(ReceiverStream::new(responses)))
     }
@@ -95,16 +97,16 @@ impl Gateway for Service {
         let GetOutcomeRequest { token, settle } = request.into_inner();
         let token = token.parse().map_err(|_| Status::invalid_argument("that is not a transaction's token"))?;
         let outcome = if settle { db.settle(token).await } else { db.outcome(token).await };
-        let (state, timestamp) = match outcome {
-            Ok(Outcome::Committed(at)) => (State::Committed, at.0),
-            Ok(Outcome::RolledBack(_)) => (State::RolledBack, 0),
-            Ok(Outcome::Undecided) => (State::Undecided, 0),
-            Err(Error::TooOld) => (State::TooOld, 0),
+        let (state, timestamp, cause) = match outcome {
+            Ok(Outcome::Committed(at)) => (State::Committed, at.0, None),
+            Ok(Outcome::RolledBack(reason)) => (State::RolledBack, 0, Some(Error::RolledBack(reason).into())),
+            Ok(Outcome::Undecided) => (State::Undecided, 0, None),
+            Err(Error::TooOld) => (State::TooOld, 0, None),
             Err(error @ Error::ForeignToken { .. }) => return Err(Status::invalid_argument(error.to_string())),
             Err(Error::Forbidden(why)) => return Err(Status::permission_denied(why)),
             Err(Error::Incompatible(why)) => return Err(Status::failed_precondition(why)),
             Err(error) => return Err(Status::unavailable(error.to_string())),
         };
-        Ok(tonic::Response::new(api::Outcome { state: state.into(), timestamp }))
+        Ok(tonic::Response::new(api::Outcome { state: state.into(), timestamp, cause }))
     }
 }

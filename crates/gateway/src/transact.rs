@@ -29,7 +29,7 @@ use tonic::Streaming;
 /// For a stream's first message to arrive, and for room to send its last.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-pub async fn transact(service: &Service, caller: &Caller, mut inbox: Streaming<Request>, outbox: Outbox) {
+pub async fn transact(service: &Service, caller: &Caller, inbox: &mut Streaming<Request>, outbox: Outbox) {
     let last = match timeout(PATIENCE, inbox.message()).await {
         Ok(Ok(Some(first))) => Ok(run(service, caller, first, inbox, &outbox).await),
         Ok(Err(status)) => Err(status),
@@ -40,12 +40,18 @@ pub async fn transact(service: &Service, caller: &Caller, mut inbox: Streaming<R
     }
 }
 
+/// Takes the echoes that cross a stream's last answer. The `h2` crate counts each small frame that is never read against
+/// its connection, and in the end closes that with all its transactions.
+pub async fn read_to_end<T>(mut inbox: Streaming<T>) {
+    _ = timeout(PATIENCE, async { while let Ok(Some(_)) = inbox.message().await {} }).await;
+}
+
 /// Returns the stream's last message, if anyone is there to read it.
 async fn run(
     service: &Service,
     caller: &Caller,
     mut first: Request,
-    inbox: Streaming<Request>,
+    inbox: &mut Streaming<Request>,
     outbox: &Outbox,
 ) -> Option<Response> {
     let Service { db, metrics, write_room, .. } = service;

@@ -10,7 +10,6 @@ import functools
 import os
 import queue
 import sys
-import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
@@ -168,8 +167,16 @@ class Transaction:
     take = _blocking(_Inner.take)
     start_ts = _blocking(_Inner.start_ts)
     token = _blocking(_Inner.token)
-    detach = _blocking(_Inner.detach)
     commit = _blocking(_Inner.commit)
+
+    def detach(self, ttl: float) -> str:
+        """Keeps the locks and the writes for `ttl` seconds, with no process to renew them. Gives the handle to resume.
+
+        It first locks the rows that are written, and fails as a commit would. What it accepts can commit.
+        From then on every call raises `Detached`, and leaving the `with` block does nothing.
+        """
+        self._inner._check_open()
+        return _finish(self._inner.detach(ttl), self._inner._lose_handle)
 
     def rollback(self) -> None:
         """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit.
@@ -311,7 +318,8 @@ class Client:
                         txn.lock(retries.contested)
                     return work(txn)
             except errors.Error as error:
-                time.sleep(retries.delay_after(txn._inner, error))
+                if not _finish(retries.prepare(txn._inner, error)):
+                    raise
 
     def get(self, key: Data) -> bytes | None:
         """Reads the latest committed value."""

@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator
 from typing import TypeAlias, TypeVar
 
 import grpc
+from google.protobuf.message import Message
 
 from leasehold import _process, errors
 from leasehold._endpoint import Endpoint
@@ -20,8 +21,7 @@ _Transact: TypeAlias = "grpc.aio.StreamStreamMultiCallable[pb.Request, pb.Respon
 _Call: TypeAlias = "grpc.aio.StreamStreamCall[pb.Request, pb.Response]"
 _Watch: TypeAlias = "grpc.aio.UnaryStreamMultiCallable[pb.WatchRequest, pb.Commits]"
 WatchCall: TypeAlias = "grpc.aio.UnaryStreamCall[pb.WatchRequest, pb.Commits]"
-_Question = TypeVar("_Question")
-_Answer = TypeVar("_Answer")
+_Answer = TypeVar("_Answer", bound=Message)
 
 _OPTIONS: list[tuple[str, int | str]] = [
     # A gateway that comes back is used again within a second, not gRPC's two minutes, even at a new IP address.
@@ -50,6 +50,8 @@ class Channel:
         self.endpoint = endpoint
         self.silent = False
         """A call has timed out on it. After a cut, TCP may wait as long again before it resends."""
+        self.asked_at: float | None = None
+        """When the first stream was opened since the gateway was last heard."""
         self._channel: grpc.aio.Channel | None = None
         self._streams: set[Stream] = set()
         self._questions: set[grpc.aio.Call] = set()
@@ -58,9 +60,13 @@ class Channel:
 
     def open(self) -> "Stream":
         stream = Stream(self)
+        self.asked_at = self.asked_at or now()
         self._streams.add(stream)
         stream.reader.add_done_callback(lambda _: self._streams.discard(stream))
         return stream
+
+    def unanswered_for(self) -> float:
+        return now() - self.asked_at if self.asked_at else 0.0
 
     def transact(self, requests: AsyncIterator[pb.Request]) -> _Call:
         method = "/leasehold.v1.Gateway/Transact"
@@ -75,24 +81,32 @@ class Channel:
         return watch(request)
 
     async def get_outcome(self, request: pb.GetOutcomeRequest, seconds: float) -> pb.Outcome:
-        method = "/leasehold.v1.Gateway/GetOutcome"
-        ask = self._connect().unary_unary(method, pb.GetOutcomeRequest.SerializeToString, pb.Outcome.FromString)
-        return await self._answer(ask(request, timeout=seconds), seconds)
+        if isinstance(answer := await self._ask("GetOutcome", request, pb.Outcome, seconds), errors.Error):
+            raise answer
+        return answer
 
     async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> None:
-        method = "/leasehold.v1.Gateway/Acknowledge"
-        ask = self._connect().unary_unary(method, pb.AcknowledgeRequest.SerializeToString, pb.Acknowledged.FromString)
-        if (answer := await self._answer(ask(request, timeout=seconds), seconds)).HasField("error"):
+        if isinstance(answer := await self._ask("Acknowledge", request, pb.Acknowledged, seconds), errors.Error):
+            raise answer
+        if answer.HasField("error"):
             raise errors._from_message(answer.error)
 
-    async def _answer(self, call: "grpc.aio.UnaryUnaryCall[_Question, _Answer]", seconds: float) -> _Answer:
-        deadline = now() + seconds
-        self._questions.add(call)
+    async def _ask(self, name: str, request: Message, kind: type[_Answer], seconds: float) -> _Answer | errors.Error:
+        """Returns its error: a traceback through this frame would keep the call, and so gRPC, alive."""
+        deadline, method = now() + seconds, f"/leasehold.v1.Gateway/{name}"
+        ask: grpc.aio.UnaryUnaryMultiCallable[Message, _Answer]
+        ask = self._connect().unary_unary(method, type(request).SerializeToString, kind.FromString)
+        self._questions.add(call := ask(request, timeout=seconds))
         try:
             return await call
         except grpc.aio.AioRpcError as error:
             self.silent |= error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
-            raise await self.explain(error, deadline - now()) from None
+            return await self.explain(error, deadline - now())
+        except asyncio.CancelledError:
+            # gRPC also raises this for a call whose channel was closed.
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise
+            return errors.Unavailable(f"the connection to gateway {self.endpoint.address} was closed")
         finally:
             self._questions.discard(call)
 
@@ -217,8 +231,10 @@ class Stream:
         try:
             await call.initial_metadata()
             self._accepted = True
+            if not call.done():
+                self._channel.asked_at = None
             async for response in call:
-                self.heard_at, answered = now(), True
+                self.heard_at, self._channel.asked_at, answered = now(), None, True
                 if response.HasField("ping"):
                     self.send(pb.Request(pong=response.ping.number))
                     self.in_doubt = response.ping.lease_in_doubt

@@ -4,16 +4,25 @@ import asyncio
 import contextlib
 import os
 import random
+import weakref
 from collections.abc import Iterable
+from typing import TYPE_CHECKING
 
 from leasehold import _process, errors
 from leasehold._channel import Channel, now
 from leasehold._endpoint import Endpoint, Tls
-from leasehold._values import Outcome
 from leasehold.v1 import gateway_pb2 as pb
+
+if TYPE_CHECKING:
+    from leasehold._watch import Watch
 
 # Not the module's generator, which applications seed alike.
 _shuffle = random.SystemRandom().shuffle
+
+ROLLBACK_SECONDS = 1.0
+"""How long a rollback waits for its own gateway, and then for the others."""
+_LONGEST_TIMEOUT = 1e8
+"""Three years. gRPC takes a deadline that it cannot represent for one that has passed."""
 
 
 class Gateways:
@@ -32,12 +41,13 @@ class Gateways:
         folder = tls or os.environ.get("LEASEHOLD_TLS")
         secure = Tls(folder) if folder else None
         self._endpoints = [Endpoint(address, secure) for address in listed]
-        self.timeout = timeout
+        self.timeout = min(timeout, _LONGEST_TIMEOUT)
         self._loop: asyncio.AbstractEventLoop | None = None
         self._channels: list[Channel] = []
         """The one in use comes first."""
         self._replaced: dict[asyncio.Task[None], Channel] = {}
         self._settling: set[asyncio.Task[None]] = set()
+        self.watches: weakref.WeakSet[Watch] = weakref.WeakSet()
         self._closed = False
 
     def __len__(self) -> int:
@@ -58,6 +68,10 @@ class Gateways:
     def current(self) -> Channel:
         if self._closed:
             raise errors.Invalid("the client is closed")
+        # Calls that the application cancels sooner than they would time out must not keep it on a dead gateway.
+        if (channel := self._channels[0]).unanswered_for() > self.timeout / 2:
+            channel.silent = True
+            self.failed(channel)
         return self._channels[0]
 
     def failed(self, channel: Channel) -> None:
@@ -69,7 +83,7 @@ class Gateways:
             self._replaced[closing] = channel
             closing.add_done_callback(self._replaced.pop)
 
-    async def outcome(self, token: str, *, settle: bool) -> Outcome:
+    async def outcome(self, token: str, *, settle: bool) -> pb.Outcome:
         """Asks each gateway in turn until the timeout. No error of this is transient: the work may have committed."""
         self.enter()
         deadline = now() + self.timeout
@@ -84,10 +98,10 @@ class Gateways:
                 continue
             if answer.state == pb.Outcome.TOO_OLD:
                 raise errors.TooOld("the store no longer remembers that transaction")
-            return Outcome(answer.state)
+            return answer
 
-    async def roll_back(self, token: str, seconds: float) -> None:
-        """Frees the locks of a transaction whose own stream cannot. After `seconds` it goes on in the background."""
+    def roll_back(self, token: str) -> asyncio.Task[None]:
+        """Frees, in the background, the locks of a transaction whose own stream cannot."""
 
         async def settle() -> None:
             with contextlib.suppress(errors.Error):
@@ -97,7 +111,7 @@ class Gateways:
         task = asyncio.create_task(settle())
         self._settling.add(task)
         task.add_done_callback(self._settling.discard)
-        await asyncio.wait([task], timeout=seconds)
+        return task
 
     async def _ask_each(self, request: pb.GetOutcomeRequest, deadline: float) -> pb.Outcome:
         for _ in self._endpoints[1:]:
@@ -114,13 +128,21 @@ class Gateways:
             raise
 
     async def close(self) -> None:
-        self._closed = True
         if _process.is_forked() or self._loop is None:
+            self._closed = True
             return
-        self.enter()
+        try:
+            self.enter()
+            if self._settling:
+                await asyncio.wait(self._settling, timeout=ROLLBACK_SECONDS)
+        finally:
+            self._closed = True
         for task in self._settling:
             task.cancel()
         await asyncio.gather(*self._settling, return_exceptions=True)
+        # One that the application keeps would keep gRPC alive, and so a forked child from working.
+        for watch in self.watches:
+            watch._drop()
         for channel in [*self._channels, *self._replaced.values()]:
             await channel.close()
         await asyncio.gather(*self._replaced)

@@ -1,8 +1,10 @@
 """When `run` tries again.
 
-Invariant: work runs again only if its last attempt is known not to have committed.
+Invariant: work runs again only if its last attempt is known not to have committed, and was not ended on purpose.
 """
 
+import asyncio
+import contextlib
 import random
 
 from leasehold import errors
@@ -16,12 +18,18 @@ class Retries:
         self.contested: set[bytes] = set()
         """The keys to lock first, so that the next attempt waits in line and does not conflict again."""
 
-    def delay_after(self, txn: Transaction, error: errors.Error) -> float:
-        """Seconds to wait before the next attempt. Raises `error` if there must be none."""
-        self._failures += 1
-        if not error.transient or txn._may_have_committed or txn._detached or self._failures >= self._attempts:
-            raise error
-        if isinstance(error, errors.Conflict):
-            self.contested.update(error.keys)
-            return 0.0
-        return random.uniform(0, 0.002 * 2 ** min(self._failures, 9))
+    async def prepare(self, txn: Transaction, error: errors.Error) -> bool:
+        """Waits until the next attempt may begin. False if there must be none."""
+        if txn._may_have_committed or txn._detached:
+            error.transient = False
+        while error.transient and (failures := self._failures + 1) < self._attempts:
+            self._failures = failures
+            if isinstance(error, errors.Conflict):
+                self.contested.update(error.keys)
+                return True
+            await asyncio.sleep(random.uniform(0, 0.002 * 2 ** min(failures, 9)))
+            # An answer that does not come costs an attempt.
+            with contextlib.suppress(errors.Unavailable, errors.Overloaded):
+                await txn._check_not_ended_on_purpose()
+                return True
+        return False

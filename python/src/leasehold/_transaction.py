@@ -8,6 +8,8 @@ the transaction back unless the commit got there first, and says which.
 
 import asyncio
 import contextlib
+import copy
+import operator
 import secrets
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
@@ -16,12 +18,11 @@ from typing import Self, TypeVar
 
 from leasehold import errors
 from leasehold._channel import Channel, Stream, now
-from leasehold._gateways import Gateways
+from leasehold._gateways import ROLLBACK_SECONDS, Gateways
 from leasehold._values import (
     Data,
     Expect,
     Key,
-    Outcome,
     Row,
     encode,
     encode_keys,
@@ -33,8 +34,6 @@ from leasehold._values import (
 from leasehold.v1 import gateway_pb2 as pb
 
 _CHUNK_BYTES = 1 << 20
-# How long a rollback waits for its own gateway, and then for the others.
-_ROLLBACK_SECONDS = 1.0
 
 _Item = TypeVar("_Item")
 
@@ -50,6 +49,11 @@ def _in_parts(items: Iterable[_Item], size_of: Callable[[_Item], int]) -> list[l
         parts[-1].append(item)
         size += size_of(item)
     return parts
+
+
+def _deliberate(outcome: pb.Outcome) -> errors.Error | None:
+    """The error for a transaction that an operator or its `max_hold` has ended."""
+    return errors._from_message(outcome.cause) if outcome.HasField("cause") and not outcome.cause.transient else None
 
 
 class Transaction:
@@ -90,6 +94,10 @@ class Transaction:
         self._decided = False
         """A gateway has said how it ended."""
         self._failure: errors.Error | None = None
+        self._was_empty = False
+        """Its commit had nothing to send."""
+        self._commit_ts: int | None = None
+        self._commit_failure: errors.Error | None = None
 
     async def __aenter__(self) -> Self:
         return self
@@ -138,7 +146,7 @@ class Transaction:
 
     async def skip_locked(self, keys: Mapping[Key, Data | Expect] | Iterable[Data], limit: int) -> list[Row]:
         """Locks the first `limit` keys that nobody holds and that are as expected, without waiting."""
-        return await self._rows(pb.Request(lock=pb.Lock(keys=lock_keys(keys), skip_locked=limit)))
+        return await self._rows(pb.Request(lock=pb.Lock(keys=lock_keys(keys), skip_locked=operator.index(limit))))
 
     def put(self, key: Data, value: Data) -> None:
         """Buffers a write. If it breaks a limit, the next call raises `Invalid` and nothing commits."""
@@ -180,9 +188,14 @@ class Transaction:
         try:
             handle = (await self._call(pb.Request(detach=pb.Detach(ttl_ms=milliseconds(ttl)))))[0].handle
         except errors.Unavailable:
+            if self._next_handle is None and self._stream is None:
+                self._lose_handle()
             if self._next_handle is None or not await self._has_detached(self._next_handle):
                 raise
             handle = self._next_handle
+        except asyncio.CancelledError:
+            self._lose_handle()
+            raise
         self._detached = True
         self._finish()
         return handle
@@ -201,24 +214,32 @@ class Transaction:
         return stream.in_doubt or now() - stream.heard_at > self._lease * 0.8
 
     async def commit(self) -> int | None:
-        """Gives the commit timestamp, or `None` if there was nothing to commit or it was settled afterwards.
+        """Gives the commit timestamp, or `None` if there was nothing to commit.
 
-        After a commit that was interrupted or raised `CommitUnknown`, another only settles that one.
+        A second call gives the first one's result, and settles that if it was interrupted or raised `CommitUnknown`.
         """
         if self._finished and self._in_doubt:
-            return await self._settle(self._token, errors.Unavailable("its commit was not answered"))
+            await self._settle(errors.Unavailable("its commit was not answered"))
+        if self._was_empty or (self._may_have_committed and self._decided):
+            return self._commit_ts
+        if self._commit_failure is not None:
+            raise copy.copy(self._commit_failure)
         if self._busy or self._finished or self._in_doubt:
             self._check_open()
         try:
             self._check_open()
-            if not self._wrote and not self._token:
-                return None
-            self._gateways.enter()
-            token = await self.token()
-            self._may_have_committed = True
-            return await self._commit(token)
-        except errors.Error:
-            await self.give_back()
+            if self._wrote or self._token:
+                self._gateways.enter()
+                await self.token()
+                await self._commit()
+            else:
+                self._was_empty = True
+            return self._commit_ts
+        except BaseException as error:
+            if isinstance(error, errors.Error):
+                await self.give_back()
+            if not self._may_have_committed:
+                self._commit_failure = copy.copy(self._as_failure(error))
             raise
         finally:
             self._finish()
@@ -247,7 +268,7 @@ class Transaction:
     async def _end(self, request: pb.Request) -> None:
         if self._finished or self._may_have_committed:
             return
-        seconds = min(self._gateways.timeout / 2, _ROLLBACK_SECONDS)
+        seconds = min(self._gateways.timeout / 2, ROLLBACK_SECONDS)
         try:
             if self._token and not self._decided:
                 self._decided = await self._send_rollback(request, seconds)
@@ -255,13 +276,31 @@ class Transaction:
             self._finish()
         if self._token and not self._decided:
             with contextlib.suppress(errors.Error):
-                await self._gateways.roll_back(self._token, seconds)
+                await asyncio.wait([self._gateways.roll_back(self._token)], timeout=seconds)
 
     @property
     def _in_doubt(self) -> bool:
         return self._may_have_committed and not self._decided
 
+    async def _check_not_ended_on_purpose(self) -> None:
+        """For one that has failed. An operator's abort or its `max_hold` may have come first, unheard."""
+        if self._token and (error := _deliberate(await self._gateways.outcome(self._token, settle=True))):
+            raise error
+
+    def _lose_handle(self) -> None:
+        """A detach may have happened whose handle the application will not get."""
+        if self._handle:
+            # Settling its token would end the hold, which the old handle or `next_handle` can still resume.
+            self._decided = True
+        elif self._token:
+            self._detached = self._finished = False
+            self._failure = self._failure or self._rolled_back("a call was interrupted")
+            self._gateways.roll_back(self._token)
+        self._interrupt()
+
     async def _resume(self, handle: str) -> Self:
+        if not isinstance(handle, str):
+            raise TypeError(f"a handle must be a str, not {type(handle).__name__}")
         self._handle = handle
         if not self._options.HasField("resume_nonce"):
             self._options.resume_nonce = secrets.randbits(64)
@@ -308,33 +347,40 @@ class Transaction:
         self._hold_ended = request.HasField("rollback")
         return True
 
-    async def _commit(self, token: str) -> int | None:
+    async def _commit(self) -> None:
+        self._may_have_committed = True
         try:
             answer = (await self._exchange(pb.Request(commit=pb.Empty())))[0]
         except errors.Error as error:
-            return await self._settle(token, error)
+            return await self._settle(error)
         if answer.error.kind == "unknown":
-            return await self._settle(token, errors.Unavailable(answer.error.message))
+            return await self._settle(errors.Unavailable(answer.error.message))
         self._decided, self._may_have_committed = True, answer.HasField("committed")
-        return self._accept(answer).committed.timestamp
+        self._commit_ts = self._accept(answer).committed.timestamp
 
-    async def _settle(self, token: str, cause: errors.Error) -> int | None:
+    async def _settle(self, cause: errors.Error) -> None:
         try:
-            outcome = await self._gateways.outcome(token, settle=True)
+            outcome = await self._gateways.outcome(self._token, settle=True)
         except errors.Error as error:
-            raise errors.CommitUnknown(token) from error
-        if outcome is Outcome.UNDECIDED:
-            raise errors.CommitUnknown(token) from cause
-        self._decided, self._may_have_committed = True, outcome is Outcome.COMMITTED
-        if outcome is Outcome.ROLLED_BACK:
-            raise self._rolled_back(f"the transaction was rolled back: {cause}")
-        return None
+            raise errors.CommitUnknown(self._token) from error
+        if outcome.state == pb.Outcome.COMMITTED:
+            self._decided, self._commit_ts = True, outcome.timestamp
+        elif outcome.state == pb.Outcome.ROLLED_BACK:
+            self._decided, self._may_have_committed = True, False
+            failure = _deliberate(outcome) or self._rolled_back(f"the transaction was rolled back: {cause}")
+            self._commit_failure = failure
+            raise copy.copy(failure)
+        else:
+            raise errors.CommitUnknown(self._token) from cause
 
     def _rolled_back(self, why: str) -> errors.Error:
         """An application that took a resumer's rollback for its hold's would refund a card."""
         if self._handle:
             return errors.Unavailable(f"{why}, but the hold may still be there: resume it again")
         return errors.RolledBack(why)
+
+    def _as_failure(self, error: BaseException) -> errors.Error:
+        return error if isinstance(error, errors.Error) else self._rolled_back("a call was interrupted")
 
     def _write(self, write: pb.Write) -> None:
         self._check_open()
@@ -370,6 +416,9 @@ class Transaction:
         return answers
 
     def _accept(self, answer: pb.Response) -> pb.Response:
+        if self._channel and {answer.error.kind, answer.ended.kind} & {"unavailable", "incompatible"}:
+            # It may be the gateway that is cut off.
+            self._gateways.failed(self._channel)
         if answer.HasField("ended"):
             self._decided, self._failure = True, errors._from_message(answer.ended)
             raise self._failure
@@ -393,7 +442,7 @@ class Transaction:
                 left -= min(now() - began, left / 2)
             return await self._attempt(requests, left)
         except BaseException as error:
-            self._failure = error if isinstance(error, errors.Error) else self._rolled_back("a call was interrupted")
+            self._failure = self._as_failure(error)
             raise
         finally:
             self._busy = False
@@ -403,6 +452,8 @@ class Transaction:
             self._channel = self._gateways.current()
             self._stream = self._channel.open()
             self._on_drop = weakref.finalize(self, self._stream.cancel)
+            # Or it would end the transaction before an `atexit` handler could commit it.
+            self._on_drop.atexit = False
             self._options.resume_attempt += bool(self._handle)
             requests[0].options.CopyFrom(self._options)
         stream = self._stream
@@ -416,6 +467,8 @@ class Transaction:
             self._on_drop()
             self._stream = None
             if isinstance(error, errors.Unavailable):
+                if self._finished:
+                    raise errors.RolledBack("the transaction was ended during this call", transient=False) from None
                 self._gateways.failed(self._channel)
             raise
         self._answered = True

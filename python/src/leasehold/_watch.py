@@ -40,6 +40,7 @@ class Watch:
 
     def __init__(self, gateways: Gateways, request: pb.WatchRequest, manual_ack: bool) -> None:
         self._gateways, self._request = gateways, request
+        gateways.watches.add(self)
         self._loop = asyncio.get_running_loop()
         self._open: tuple[Channel, WatchCall] | None = None
         self._partial: list[Row] = []

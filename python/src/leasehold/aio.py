@@ -3,7 +3,6 @@
 Pings are answered by a task, so an event loop that is blocked for a whole lease loses its locks.
 """
 
-import asyncio
 import os
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Self, TypeVar
@@ -73,7 +72,8 @@ class Client:
                         await txn.lock(retries.contested)
                     return await work(txn)
             except errors.Error as error:
-                await asyncio.sleep(retries.delay_after(txn, error))
+                if not await retries.prepare(txn, error):
+                    raise
 
     async def get(self, key: Data) -> bytes | None:
         """Reads the latest committed value."""
@@ -127,11 +127,11 @@ class Client:
 
     async def outcome(self, token: str) -> Outcome:
         """What became of a transaction, whichever client ran it."""
-        return await self._gateways.outcome(token, settle=False)
+        return Outcome((await self._gateways.outcome(token, settle=False)).state)
 
     async def settle(self, token: str) -> Outcome:
         """Like `outcome`, but rolls an undecided transaction back, so the answer is final."""
-        return await self._gateways.outcome(token, settle=True)
+        return Outcome((await self._gateways.outcome(token, settle=True)).state)
 
     async def close(self) -> None:
         """Open transactions are rolled back."""

@@ -237,7 +237,7 @@ class GetOutcomeRequest(_message.Message):
     def __init__(self, token: _Optional[str] = ..., settle: bool = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("state", "timestamp")
+    __slots__ = ("state", "timestamp", "cause")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         STATE_UNSPECIFIED: _ClassVar[Outcome.State]
@@ -252,9 +252,11 @@ class Outcome(_message.Message):
     TOO_OLD: Outcome.State
     STATE_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
     state: Outcome.State
     timestamp: int
-    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., timestamp: _Optional[int] = ...) -> None: ...
+    cause: Error
+    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., timestamp: _Optional[int] = ..., cause: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
     __slots__ = ("start", "end", "cursor", "after", "part", "parts", "name", "keep_ms")

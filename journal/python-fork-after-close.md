@@ -1,0 +1,11 @@
+# A child forked after `close` was refused
+
+**Found by** an independent tester of the clients, whose parent still had a watch or an error in a variable.
+
+**Cause.** Either kept a gRPC call alive, and with it gRPC's threads.
+
+**Fix.** Closing a client drops its watches' calls, and no error's traceback passes through a frame that has one.
+
+**Test.** `test_it_works[fork_with_a_watch_and_an_error_kept]`.
+
+**Cost.** None.
