@@ -321,8 +321,8 @@ fn a_zombie_commits() {
     paused(9_000).commit("ann", 5).shows(&[Kind::ZombieCommit]);
     paused(8_000).commit("ann", 5).passes();
     let outage = |story: Story| story.fault("kill", "a", &[], 3_000..8_000).fault("kill", "b", &[], 3_000..8_000);
-    outage(paused(9_000)).commit("ann", 5).passes();
-    outage(paused(15_000)).commit("ann", 5).shows(&[Kind::ZombieCommit]);
+    outage(paused(8_000)).commit("ann", 5).passes();
+    outage(paused(9_000)).commit("ann", 5).shows(&[Kind::ZombieCommit]);
     let without_a_lock = Story::new().get("ann", 1, "x", "").fault("pause", "ann", &[], 2_000..20_000);
     without_a_lock.at(20_000).put("ann", "x").commit("ann", 5).passes();
 }

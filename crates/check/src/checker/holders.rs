@@ -9,10 +9,7 @@ use super::conditions::{Conditions, HANDOFF};
 use super::model::{Call, History, Key, Line, Moment, Txn, TxnId};
 use super::report::{Findings, Kind};
 use super::versions::Versions;
-use crate::history::{Failure, Micros, Outcome, SECOND};
-
-/// How far past its lease P6 pauses a coordinator.
-const ZOMBIE: Micros = 8 * SECOND;
+use crate::history::{Failure, Outcome};
 
 /// A transaction certainly had a lock at some instant of `from..=until`, or, as a hold, at all of them.
 struct Span {
@@ -142,16 +139,12 @@ fn snapshot_kept(txn: &Txn, conditions: &Conditions, findings: &mut Findings) {
     }
 }
 
-/// P6 needs no majority. With one, P4 already has the lease over by its own, shorter limit.
+/// P6 needs no majority.
 fn zombie(txn: &Txn, committed: Option<Line>, conditions: &Conditions, findings: &mut Findings) {
     let asked = txn.commit.or(txn.detach.map(|detach| detach.asked));
     let (Some(first), Some(lease), Some(commit)) = (txn.first_held, txn.lease, asked) else { return };
-    let fatal = conditions.silences(txn).iter().find(|silence| {
-        let start = silence.start(lease).max(first.t);
-        let silent_until = silence.until.min(commit.t);
-        start + lease + ZOMBIE <= silent_until
-            || (start + lease + HANDOFF <= silent_until && conditions.majority(silence.from, start + lease + HANDOFF))
-    });
+    let mut silences = conditions.silences(txn).iter();
+    let fatal = silences.find(|it| it.start(lease).max(first.t) + lease + HANDOFF <= it.until.min(commit.t));
     let Some(silence) = fatal.filter(|_| !txn.writes.is_empty() || txn.detach.is_some()) else { return };
     findings.judged.p6_zombies += 1;
     if let Some(proof) = committed.or(txn.detach.and_then(|detach| Some(detach.answered?.line))) {

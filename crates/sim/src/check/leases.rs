@@ -8,8 +8,8 @@ use leasehold_coordinator::Error;
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::{AbortReason, Verdict};
 
-/// P6 refuses a coordinator that was silent this long past its lease, as long as nodes' clocks run.
-const ZOMBIE: Micros = 8 * SECOND;
+/// How late a replica's first reading of the lease clock may be.
+const FIRST_READING: Micros = 400 * MS;
 
 /// How far replicas' lease clocks may be from true time, on a timely network.
 pub const CLOCK_ERROR: Micros = 50 * MS;
@@ -74,10 +74,11 @@ impl Run<'_> {
         let due = silence.from + lease(txn);
         let sound = self.timeline.majority(primary, silence.from.saturating_sub(SECOND), due + HANDOFF);
         // A clock that stood still may be behind until it next hears a peer.
+        let exact = due + heartbeat_interval_ms(txn.lease_ms) * MS + CLOCK_ERROR;
         let limit = match (sound, self.timeline.clocks_ran(primary, 0, silence.until)) {
-            (true, true) => due + heartbeat_interval_ms(txn.lease_ms) * MS + CLOCK_ERROR,
+            (true, true) => exact,
             (true, false) => due + HANDOFF,
-            (false, true) => due + ZOMBIE,
+            (false, true) => exact + FIRST_READING,
             (false, false) => return,
         };
         let detach = txn.detach.as_ref();
