@@ -4,6 +4,9 @@
 //!
 //! The address at which a name last answered is tried first, so a slow resolver delays no reconnection. If that fails or
 //! is slow the name is looked up, and its addresses are raced, each with a head start on the next.
+//!
+//! A dial fails after [`STALL`], so that its caller turns elsewhere. The link may only be slow, so the attempt runs on, and
+//! the next dial races it too.
 
 use crate::causes::dial_error;
 use crate::socket::Socket;
@@ -20,10 +23,13 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
-use tokio::time::{error::Elapsed, sleep, timeout};
+use tokio::time::{Instant, error::Elapsed, sleep, sleep_until};
 use tokio_rustls::TlsConnector;
+use tokio_util::task::AbortOnDropHandle;
 
 const HEAD_START: Duration = Duration::from_millis(100);
+/// How long an attempt runs on. A node waits no longer for a hello.
+const SLOW_ATTEMPT: Duration = Duration::from_secs(10);
 const READ_BYTES: usize = 16 << 10;
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -37,6 +43,14 @@ pub(crate) struct Dialer {
     tls: Option<Tls>,
     purpose: Purpose,
     last_answered: Mutex<FxHashMap<String, SocketAddr>>,
+    slow: Arc<Mutex<Vec<Attempt>>>,
+}
+
+struct Attempt {
+    target: SocketAddr,
+    hello: Hello,
+    began: Instant,
+    task: AbortOnDropHandle<io::Result<Connection>>,
 }
 
 impl Dialer {
@@ -49,7 +63,7 @@ impl Dialer {
             .map(Tls::load)
             .transpose()
             .map_err(|error| Error::Invalid(error.to_string()))?;
-        Ok(Dialer { routes, tls, purpose: settings.purpose, last_answered: Mutex::default() })
+        Ok(Dialer { routes, tls, purpose: settings.purpose, last_answered: Mutex::default(), slow: Arc::default() })
     }
 
     /// Those of its certificate, if they are limited.
@@ -86,8 +100,8 @@ impl Dialer {
         let (mut lookup, mut due) = (std::pin::pin!(lookup), true);
         loop {
             if due && let Some(target) = untried.pop() {
-                let attempt = timeout(STALL, connect(target, self.tls.clone(), hello.clone()));
-                attempts.spawn(async move { Ok((target, attempt.await.map_err(stalled)??)) });
+                let attempt = attempt(self.slow.clone(), target, self.tls.clone(), hello.clone());
+                attempts.spawn(async move { Ok((target, attempt.await?)) });
                 due = false;
             }
             if attempts.is_empty() && looked_up {
@@ -133,6 +147,31 @@ impl Dialer {
 
 pub(crate) fn stalled(_: Elapsed) -> io::Error {
     io::ErrorKind::TimedOut.into()
+}
+
+/// Leaves in `slow` the oldest attempt that is still running.
+async fn attempt(
+    slow: Arc<Mutex<Vec<Attempt>>>,
+    target: SocketAddr,
+    tls: Option<Tls>,
+    hello: Hello,
+) -> io::Result<Connection> {
+    slow.lock().retain(|it| it.began.elapsed() < SLOW_ATTEMPT);
+    let mut earlier = slow.lock().extract_if(.., |it| it.target == target && it.hello == hello).next();
+    let task = AbortOnDropHandle::new(tokio::spawn(connect(target, tls, hello.clone())));
+    let mut own = Attempt { target, hello, began: Instant::now(), task };
+    loop {
+        tokio::select! {
+            outcome = &mut own.task => return outcome?,
+            Some(outcome) = async { Some((&mut earlier.as_mut()?.task).await) } => match outcome {
+                Ok(Ok(connection)) => return Ok(connection),
+                _ => earlier = None,
+            },
+            () = sleep_until(own.began + STALL) => break,
+        }
+    }
+    slow.lock().push(earlier.unwrap_or(own));
+    Err(io::ErrorKind::TimedOut.into())
 }
 
 async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello) -> io::Result<Connection> {
@@ -247,6 +286,17 @@ mod tests {
             race(&dialer, Duration::ZERO, vec![silent.local_addr().unwrap(), wrong, right]).await.unwrap(),
             right
         );
+    }
+
+    #[tokio::test]
+    async fn a_node_that_answers_after_a_dial_has_failed_is_reached_by_the_next() {
+        let dialer = Dialer::new(&ClientBuilder::default()).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let far = listener.local_addr().unwrap();
+        assert_eq!(race(&dialer, Duration::ZERO, vec![far]).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        let (mut first, _) = listener.accept().await.unwrap();
+        send(&mut first, &Hello::new(0, None, Lane::Work)).await.unwrap();
+        assert_eq!(race(&dialer, Duration::ZERO, vec![far]).await.unwrap(), far);
     }
 
     #[tokio::test]
