@@ -90,10 +90,18 @@ struct Shard {
     renewed: Beat,
     /// When to repeat a piggybacked heartbeat that has brought no renewal.
     repeat_at: Option<Micros>,
+    /// When its members were last listed, and when the first of those that were too young then is an interval old.
+    listed_at: Micros,
+    young_due: Option<Micros>,
     own_lane_until: Micros,
 }
 
 impl Shard {
+    fn plan_for_the_young(&mut self) {
+        let young = self.members.values().filter(|member| member.listed_from > self.listed_at);
+        self.young_due = young.map(|member| member.listed_from.max(member.since + member.interval)).min();
+    }
+
     /// The messages that list its members: none if all are too young. They count as renewed once all of them have been.
     /// `guests` has the time from which each one's lease counts.
     fn list(
@@ -244,9 +252,13 @@ impl Heartbeats {
         // Shards that would soon be due go along. They all end up in step, and share packets.
         let any_due = self.shards.iter().any(|shard| shard.due.is_some_and(|due| due <= now));
         for group in 0..self.shards.len() {
-            let shard = &self.shards[group];
+            let shard = &mut self.shards[group];
+            // Most have ended by now.
+            if shard.young_due.is_some_and(|due| due <= now) {
+                shard.plan_for_the_young();
+            }
             let early = if any_due && shard.unanswered.is_empty() { shard.interval / 2 } else { 0 };
-            if shard.due.is_some_and(|due| due <= now + early) {
+            if shard.due.is_some_and(|due| due <= now + early) || shard.young_due.is_some_and(|due| due <= now) {
                 self.beat(router, group as GroupId);
             } else if shard.repeat_at.is_some_and(|at| at <= now) {
                 let (due, shard) = (shard.due, &mut self.shards[group]);
@@ -260,14 +272,15 @@ impl Heartbeats {
     }
 
     fn plan(&mut self) {
-        self.due = self.shards.iter().filter_map(|shard| shard.repeat_at.or(shard.due).min(shard.due)).min();
+        self.due = self.shards.iter().flat_map(|shard| [shard.due, shard.repeat_at, shard.young_due]).flatten().min();
     }
 
     fn beat(&mut self, router: &mut Router, group: GroupId) {
         self.start_naming(group, router.now);
         let (guests, interval) = self.live_guests(group, router.now);
         let (now, shard) = (router.now, &mut self.shards[group as usize]);
-        shard.repeat_at = None;
+        (shard.repeat_at, shard.listed_at) = (None, now);
+        shard.plan_for_the_young();
         let Some(interval) = shard.members.values().map(|member| member.interval).chain(interval).min() else {
             shard.unanswered.clear();
             shard.silent = false;
@@ -331,6 +344,7 @@ impl Heartbeats {
             (shard.silent, shard.repeat_at) = (false, None);
             if !stale {
                 shard.renewed = beat;
+                router.check_map(reply.group);
             }
         } else if !beat.to_all {
             router.search(Target::Leader(reply.group));

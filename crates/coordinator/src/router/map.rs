@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 /// How often the map is asked for, and how often nodes outside a group are asked about it.
 const MAP_PACE: Micros = 200 * MS;
+/// How often a coordinator whose leases are being renewed makes sure of its map.
+const MAP_CHECK: Micros = 2_000 * MS;
 /// How many nodes are asked at a time, of those that may know a newer map or give a timestamp.
 pub(super) const AT_A_TIME: usize = 3;
 
@@ -26,6 +28,19 @@ impl Router {
             self.looked_at = self.now;
             for node in self.next_in_turn(self.map.clone().replicas(group)) {
                 self.send(node, Lane::Pulse, Call::new(OWN_ID, group, Request::Probe));
+            }
+        }
+    }
+
+    /// Asks for the epoch, which a renewal does not give. Once its leader is dead, the group's other replicas may all be new.
+    pub fn check_map(&mut self, group: GroupId) {
+        if self.now - self.looked_at >= MAP_CHECK {
+            self.looked_at = self.now;
+            let probe = Call::new(OWN_ID, group, Request::Probe);
+            if self.flows(group) {
+                self.hold(probe);
+            } else if let Some(node) = self.heartbeat_way(group) {
+                self.send(node, Lane::Pulse, probe);
             }
         }
     }
