@@ -40,6 +40,11 @@ impl Answers {
         self.count
     }
 
+    /// For how long the first has waited.
+    pub fn wait(&self, now: u64) -> u64 {
+        self.pending.front().map_or(0, |first| now - first.since)
+    }
+
     /// `logged`: the log's last entry is theirs.
     pub fn hold(&mut self, now: u64, raft: &mut Consensus, logged: bool, outputs: Vec<Output>) {
         if !outputs.is_empty() {

@@ -1,26 +1,31 @@
-//! Lease heartbeats that reach a replica which is not serving.
+//! Lease heartbeats that reach a replica which cannot log them now: it is not serving, or its commits are late.
 //!
-//! Invariant: a heartbeat that a replica in touch with the majority has noted reaches the leader,
-//! with the time at which it arrived.
+//! Invariant: a heartbeat that a replica has noted reaches the leader, with the time at which it arrived, once that
+//! replica is in touch with the majority.
 //!
-//! The replica forwards it to all the others, and each of those hands it to the leader that it knows.
-//! All of them keep it for a while, and send it again to every new leader.
+//! The replica forwards it to all the others, and each of those hands it to the leader that it knows. All of them keep it
+//! until the log has got well past it, and send it again to every new leader. A replica that hears no peer forwards
+//! nothing meanwhile: its coordinators can neither commit nor roll back, so a leader must be free to expire them.
 //!
 //! A replica that has stood still reads a coordinator's repeats one after the other. They all echo the same
 //! reading, so the last renews as much as all of them, and only that is passed on.
 
-use super::Executor;
+use super::{Executor, State};
 use crate::machine::{Caller, ReplyTo};
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
 use crate::node::transport::message::{Body, LeaseHeartbeat};
-use crate::timing::MS;
+use crate::timing::{FAILOVER, MS};
 use leasehold_proto::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
 
-/// Many times longer than a group with a majority goes without a leader.
-const KEEP: u64 = 6_000 * MS;
+/// A note goes once the log has got this far past it, and as long again has passed. The first entries of a leader that
+/// follows an outage are past all notes, and have none of them.
+const KEEP: u64 = 3_000 * MS;
+
+/// A leader whose answers have waited this long for the log notes heartbeats too. It is less than any interval.
+const LATE: u64 = 300 * MS;
 
 /// The oldest notes go first beyond this.
 const MAX_BYTES: usize = 8 << 20;
@@ -68,6 +73,10 @@ pub(super) struct Forwarded {
     /// How many of the first have been sent.
     sent: usize,
     bytes: usize,
+    /// When a peer was last heard.
+    pub heard_at: u64,
+    /// When the last applied entry was written, as it was last looked up, and when that was.
+    logged: (u64, u64),
 }
 
 impl Forwarded {
@@ -78,10 +87,9 @@ impl Forwarded {
         if let Some(replaced) = self.notes.pop_back_if(|last| note.replaces(last)) {
             self.bytes -= replaced.size();
         }
-        let now = note.noted_at;
         self.bytes += note.size();
         self.notes.push_back(note);
-        self.expire(now);
+        self.drop_before(0);
     }
 
     /// Sends all again, but of a heartbeat that came to several replicas only the first to arrive. Its lease counts from
@@ -98,8 +106,16 @@ impl Forwarded {
         self.sent = 0;
     }
 
-    pub fn expire(&mut self, now: u64) {
-        while let Some(note) = self.notes.pop_front_if(|note| self.bytes > MAX_BYTES || now >= note.noted_at + KEEP) {
+    /// `logged_at`: when the last applied entry was written.
+    fn expire(&mut self, now: u64, logged_at: u64) {
+        if now >= self.logged.1 + KEEP {
+            let (earlier, _) = std::mem::replace(&mut self.logged, (logged_at, now));
+            self.drop_before(earlier.saturating_sub(KEEP));
+        }
+    }
+
+    fn drop_before(&mut self, time: u64) {
+        while let Some(note) = self.notes.pop_front_if(|note| self.bytes > MAX_BYTES || note.noted_at < time) {
             if let Some(id) = note.id() {
                 self.known.remove(&id);
             }
@@ -112,12 +128,23 @@ impl Forwarded {
 impl Executor {
     /// From a coordinator.
     pub fn heartbeat(&mut self, io: &mut Io, raft: &mut Consensus, from: ReplyTo, beat: Heartbeat) {
-        if self.is_serving() {
+        if self.is_serving() && self.commit_delay(io.now) < LATE {
             self.with_machine(io, raft, |machine, cx| machine.heartbeat(cx, from, beat, cx.now));
         } else {
             self.forwarded.add(Note { from, beat, noted_at: io.now, arrived: None, elsewhere: false, is_spare: false });
             io.reply(from, raft.group, self.term_and_clock(io, raft), Response::Noted);
+            // The round's other work may judge its leases.
+            if self.is_serving() {
+                self.forward_heartbeats(io, raft);
+            }
         }
+    }
+
+    /// A replica without a store cannot tell how far the log has got, and goes by the time alone.
+    pub(super) fn expire_notes(&mut self, micros: u64) {
+        let behind = |state: &State| self.clock.now(micros).saturating_sub(state.machine.logged_clock());
+        let behind = self.state.as_ref().map_or(0, behind).saturating_mul(MS);
+        self.forwarded.expire(micros, micros.saturating_sub(behind));
     }
 
     /// From another replica.
@@ -139,7 +166,8 @@ impl Executor {
     /// Gives the heartbeats that it has not yet forwarded to the other replicas, or to its own machine.
     pub fn forward_heartbeats(&mut self, io: &mut Io, raft: &mut Consensus) {
         let now = self.clock.now(io.now);
-        if self.forwarded.sent == self.forwarded.notes.len() || now == 0 || self.is_starting() {
+        let is_deaf = !self.is_serving() && io.now > self.forwarded.heard_at + FAILOVER;
+        if self.forwarded.sent == self.forwarded.notes.len() || now == 0 || self.is_starting() || is_deaf {
             return;
         }
         let unsent = self.forwarded.notes.range_mut(self.forwarded.sent..).filter(|note| !note.is_spare).map(|note| {
@@ -152,14 +180,12 @@ impl Executor {
         unsent.sort_by_key(|(heartbeat, _)| heartbeat.arrived);
         let (others, leader) = (raft.others(io), raft.leader());
         for (heartbeat, elsewhere) in unsent {
-            if self.is_serving() {
-                let LeaseHeartbeat { from, beat, arrived } = heartbeat;
-                self.with_machine(io, raft, |machine, cx| machine.heartbeat(cx, from, beat, arrived.min(now)));
-                continue;
-            }
+            self.forwarded.known.insert((heartbeat.from.caller, heartbeat.from.id, heartbeat.arrived));
             for &to in others.iter().filter(|&&to| !elsewhere || leader == Some(to)) {
                 raft.send(to, Body::LeaseHeartbeat(Box::new(heartbeat.clone())));
             }
+            let LeaseHeartbeat { from, beat, arrived } = heartbeat;
+            self.with_machine(io, raft, |machine, cx| machine.heartbeat(cx, from, beat, arrived.min(now)));
         }
     }
 }
@@ -194,6 +220,18 @@ mod tests {
         notes.send_again();
         let needed = notes.notes.iter().filter(|note| !note.is_spare);
         assert_eq!(Vec::from_iter(needed.flat_map(|note| note.arrived)), [10, 20, 21], "the last was never sent");
+    }
+
+    #[test]
+    fn a_note_goes_only_well_after_the_log_has_passed_it() {
+        let (mut notes, from) = (Forwarded::default(), ReplyTo { caller: Caller { node: 1, connection: 1 }, id: 1 });
+        let beat = Heartbeat::default();
+        notes.add(Note { from, beat, noted_at: KEEP, arrived: None, elsewhere: false, is_spare: false });
+        let kept = [(10, 0), (20, 2), (30, 30), (31, 31)].map(|(now, logged_at)| {
+            notes.expire(now * KEEP, logged_at * KEEP);
+            notes.notes.len()
+        });
+        assert_eq!(kept, [1, 1, 1, 0]);
     }
 
     #[test]

@@ -102,6 +102,7 @@ impl Executor {
 
     /// A first reading must be `fresh`. The clock would otherwise lose all the time that it lay in a socket.
     pub fn hear_clock(&mut self, micros: u64, reading: Reading, fresh: bool) {
+        self.forwarded.heard_at = micros;
         self.clock.hear(micros, reading, fresh && !self.is_serving());
     }
 
@@ -218,7 +219,7 @@ impl Executor {
 
     /// `receiving`: a snapshot is on its way.
     pub fn tick(&mut self, io: &mut Io, raft: &mut Consensus, receiving: bool) {
-        self.forwarded.expire(io.now);
+        self.expire_notes(io.now);
         self.leader.iter_mut().for_each(Leader::tick);
         match &mut self.state {
             Ok(state) => match state.tick(io, raft) {

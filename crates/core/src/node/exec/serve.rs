@@ -108,6 +108,11 @@ impl Executor {
         self.leader.as_ref().is_none_or(|leader| leader.answers.count() == 0)
     }
 
+    /// For how long an answer has been waiting for a majority.
+    pub(super) fn commit_delay(&self, now: u64) -> u64 {
+        self.leader.as_ref().map_or(0, |leader| leader.answers.wait(now))
+    }
+
     fn serving(&mut self) -> Option<&mut State> {
         let serving = self.is_serving();
         self.state().filter(|_| serving)
