@@ -35,6 +35,8 @@ pub(crate) struct Merge {
     /// Bytes that `rows` may still grow by. The last row may take it past that.
     room: usize,
     rows: Vec<(Key, Value)>,
+    /// The committed values of the rows to which the transaction's deltas have been added.
+    under_deltas: BTreeMap<Key, Option<Value>>,
     /// It stopped at `limit`, or for lack of room.
     full: bool,
 }
@@ -56,8 +58,20 @@ impl Merge {
         };
         let cursors = shards.map(|shard| Cursor { shard, rows: Vec::new(), resume: Some(start.clone()), asking: None });
         let (reading, cursors) = (Reading::new(world, at), cursors.collect());
-        let (merged_to, rows) = (start.clone(), Vec::new());
-        Merge { reading, cursors, own_writes: false, start, merged_to, end, limit, room, rows, full: false }
+        let (merged_to, rows, under_deltas) = (start.clone(), Vec::new(), BTreeMap::new());
+        Merge {
+            reading,
+            cursors,
+            own_writes: false,
+            start,
+            merged_to,
+            end,
+            limit,
+            room,
+            rows,
+            under_deltas,
+            full: false,
+        }
     }
 
     pub fn awaits(&self, call: u64) -> bool {
@@ -71,11 +85,13 @@ impl Merge {
     /// Adds its result to the read set. A scan that stopped early has seen nothing past its last row.
     pub fn remember(&self, txn: &mut Transaction, world: &mut World, rows: &[(Key, Value)]) {
         let past_last = rows.last().filter(|_| self.full).map(|(last, _)| [last, &[0][..]].concat().into());
-        if !txn.counters.is_empty() && rows.iter().any(|(key, _)| txn.delta(key).is_some()) {
-            // The committed values under its own deltas have not been kept.
-            txn.pin(world);
-        } else if !self.cursors.is_empty() {
-            txn.remember_range(world, self.start.clone(), past_last.or(self.end.clone()), rows);
+        let committed = |(key, seen): &(Key, Value)| {
+            Some((key.clone(), self.under_deltas.get(key).map_or(Some(seen), Option::as_ref)?.clone()))
+        };
+        let without_deltas = (!self.under_deltas.is_empty()).then(|| Vec::from_iter(rows.iter().filter_map(committed)));
+        if !self.cursors.is_empty() {
+            let end = past_last.or(self.end.clone());
+            txn.remember_range(world, self.start.clone(), end, without_deltas.as_deref().unwrap_or(rows));
         }
     }
 
@@ -126,6 +142,7 @@ impl Merge {
         for (key, _) in counters.filter(|_| self.own_writes) {
             let at = self.rows.partition_point(|(other, _)| other < key);
             let committed = self.rows.get(at).is_some_and(|(other, _)| other == key).then(|| self.rows.remove(at).1);
+            self.under_deltas.insert(key.clone(), committed.clone());
             self.rows.splice(at..at, txn.with_delta(key, committed).map(|value| (key.clone(), value)));
         }
         let fitting = self.rows[merged..].iter().take_while(|(key, value)| {
