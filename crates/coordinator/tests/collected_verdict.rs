@@ -1,4 +1,4 @@
-//! A coordinator that sent a commit and then slept for longer than verdicts are kept.
+//! A coordinator that slept for longer than verdicts are kept, before or after it sent a commit.
 
 use leasehold_coordinator::*;
 use leasehold_proto::*;
@@ -7,20 +7,23 @@ use std::sync::Arc;
 /// What a primary makes up when a stray lock is watched after the real verdict has been collected.
 const STAND_IN: Verdict = Verdict::RolledBack { reason: AbortReason::NeverOpened, floor: Timestamp(9 << 20) };
 
-/// Locks one key, writes another and commits, against a shard that answers as `late` does once the
+/// Locks one key, writes another, sleeps and commits, against a shard that answers as `late` does once the
 /// record is open.
-fn commit(late: impl Fn(&Request) -> Option<Response>) -> Result<Answer, Error> {
+fn commit(sleep: Micros, late: impl Fn(&Request) -> Option<Response>) -> Result<Answer, Error> {
     let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 60_000).unwrap();
     let mut coordinator = Coordinator::new(Config::new(1), Arc::new(map), 0);
     let handle = coordinator.begin(Options::default()).unwrap();
     coordinator.write(handle, "order".into(), Some("ann".into())).unwrap();
     coordinator.submit(0, handle, Op::Lock { keys: vec![("seat".into(), Expect::Any)], wait: 0 });
-    for now in (0..20_000_000).step_by(10_000) {
+    let mut now = 0;
+    while now < sleep + 20_000_000 {
+        now += 10_000;
         coordinator.tick(now);
         while let Some(output) = coordinator.poll() {
             let (node, Call { id, group, request, .. }) = match output {
                 Output::Send { node, call, .. } => (node, call),
                 Output::Done { result: Ok(Answer::Values(_)), .. } => {
+                    now += sleep;
                     coordinator.submit(now, handle, Op::Commit { wait: 5_000_000 });
                     continue;
                 }
@@ -58,7 +61,7 @@ fn commit(late: impl Fn(&Request) -> Option<Response>) -> Result<Answer, Error> 
 
 #[test]
 fn a_heartbeat_does_not_turn_it_into_a_rollback() {
-    let result = commit(|request| match request {
+    let result = commit(0, |request| match request {
         Request::Heartbeat(beat) => {
             Some(Response::Renewed { ended: vec![(beat.listed().next().unwrap().1, STAND_IN)] })
         }
@@ -69,7 +72,7 @@ fn a_heartbeat_does_not_turn_it_into_a_rollback() {
 
 #[test]
 fn nor_does_the_lock_call_that_follows_a_blocked_copy_of_the_commit() {
-    let result = commit(|request| match request {
+    let result = commit(0, |request| match request {
         Request::Commit(_) => {
             let holder = Holder { txn: TxnId { coordinator: 9, number: 9 }, primary: 0, name: None };
             Some(Response::Blocked { key: "order".into(), holder: holder.into() })
@@ -78,4 +81,23 @@ fn nor_does_the_lock_call_that_follows_a_blocked_copy_of_the_commit() {
         _ => None,
     });
     assert!(matches!(result, Err(Error::Unknown { .. })), "{result:?}");
+}
+
+#[test]
+fn a_zombie_that_had_sent_no_commit_knows_that_it_has_not_committed() {
+    let result = commit(3_600_000_000, |request| {
+        matches!(request, Request::Commit(_) | Request::Outcome { .. }).then_some(Response::TooOld)
+    });
+    assert_eq!(result, Err(Error::RolledBack(AbortReason::Expired)));
+}
+
+#[test]
+fn one_whose_record_is_still_open_commits() {
+    let at = Timestamp(2 << 20);
+    let result = commit(3_600_000_000, |request| match request {
+        Request::Outcome { .. } => Some(Response::Undecided),
+        Request::Commit(_) => Some(Response::Decided(Verdict::Committed(at))),
+        _ => None,
+    });
+    assert_eq!(result, Ok(Answer::Timestamp(at)));
 }

@@ -5,6 +5,9 @@
 //! the primary to roll back and reports what it hears. If it hears nothing the outcome is unknown, and
 //! nothing is touched.
 //!
+//! A primary that has collected a verdict cannot tell a zombie's first commit request from a repeat. So while the lease is in
+//! doubt the coordinator first asks whether the transaction is still open.
+//!
 //! Written keys that are not held are locked as they are written. If one has a holder, a transaction
 //! that has shown no identity starts again and locks all its keys in order. Any other keeps what it
 //! has, and waits for the keys that it lacks.
@@ -23,6 +26,8 @@ enum Stage {
     Starting,
     /// The record is being opened, if there is none, while the prewrites are on their way.
     Prewriting,
+    /// Asking whether the record is still open, since this time.
+    Checking(Micros),
     Locking(Box<Acquire>),
     Committing,
     /// The commit request met a holder.
@@ -42,6 +47,8 @@ pub(crate) struct Committing {
     /// It has read nothing, so any start timestamp will do.
     blind: bool,
     is_dated: bool,
+    /// Until then the primary's word that the record is open will do.
+    checked_until: Micros,
 }
 
 impl Committing {
@@ -55,6 +62,7 @@ impl Committing {
             may_restart: txn.phase == Phase::Fresh,
             blind: txn.start_ts == Timestamp::NONE && !txn.pinned,
             is_dated: txn.start_ts == Timestamp::NONE || txn.written().next().is_none(),
+            checked_until: 0,
         };
         if !txn.start_ending() && txn.phase != Phase::CommittedEmpty {
             commit.reading.failure = Some(Error::RolledBack(AbortReason::Requested));
@@ -66,9 +74,19 @@ impl Committing {
         if let Stage::Locking(acquire) = &mut self.stage { Some(acquire) } else { None }
     }
 
+    pub fn is_checking(&self) -> bool {
+        matches!(self.stage, Stage::Checking(_))
+    }
+
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         match (&mut self.stage, reply.response) {
             (_, Response::Leader { .. } | Response::Decided(_)) => return,
+            (&mut Stage::Checking(since), Response::Undecided) => {
+                (self.stage, self.checked_until) = (Stage::Prewriting, since.saturating_add(world.config.timeout));
+            }
+            (Stage::Checking(_), Response::TooOld) => {
+                self.reading.failure = Some(Error::RolledBack(AbortReason::Expired))
+            }
             (Stage::Prewriting, Response::Granted(_)) => {}
             (Stage::Prewriting, Response::Prewritten { min_commit }) => self.prewrites.prewritten(reply.id, min_commit),
             (stage @ (Stage::Prewriting | Stage::Committing), Response::Blocked { key, holder }) => {
@@ -198,6 +216,11 @@ impl Committing {
                 self.lock(txn, world, unheld(txn, &self.prewrites.last));
                 return Ok(None);
             }
+            Stage::Prewriting if world.now() >= self.checked_until && may_have_lapsed(txn, world) => {
+                let Txn { id, primary, .. } = txn.identity().txn;
+                txn.call(world, Target::Leader(primary), Request::Outcome { txn: id });
+                self.stage = Stage::Checking(world.now());
+            }
             Stage::Prewriting => {
                 self.prewrites.send(txn, world);
                 if txn.stops_at(world, Step::PrewriteSent) {
@@ -215,7 +238,7 @@ impl Committing {
                     }
                 }
             }
-            Stage::Committing | Stage::Settling(_) => {}
+            Stage::Checking(_) | Stage::Committing | Stage::Settling(_) => {}
         }
         pending(world, self.reading.give_up_at).map(Some)
     }
@@ -268,6 +291,12 @@ impl Committing {
         self.stage = Stage::Committing;
         txn.stops_at(world, Step::CommitSent)
     }
+}
+
+/// Whether to ask the primary before the next step of a commit that has not been sent.
+fn may_have_lapsed(txn: &mut Transaction, world: &World) -> bool {
+    let can_ask = world.config.check_lease && txn.identity().opened && !txn.commit_sent() && !txn.has_calls();
+    can_ask && txn.lease(world, world.now()) == Lease::InDoubt
 }
 
 /// The keys of `writes` that have not been granted, in order.

@@ -155,6 +155,7 @@ impl Running {
                     txn.call(world, Target::Leader(primary), Request::Outcome { txn: id });
                     return;
                 }
+                Response::Undecided if matches!(self, Running::Commit(commit) if commit.is_checking()) => {}
                 Response::Undecided => reply.response = Response::LockLost,
                 _ => {}
             }
