@@ -96,9 +96,29 @@ fn a_script_never_commits_part_of_a_transaction() {
         let oks: Vec<_> = ran.lines().iter().map(|answer| answer["ok"] == true).collect();
         assert_eq!((ran.code, oks), (1, vec![true, true, false, false, true]));
     }
-    assert!(site.script("begin\nlock a\nput a 1\n").err.contains("rolled back"));
+    let unfinished = site.script("begin\nlock a\nput a 1\n");
+    assert!(unfinished.code == 1 && unfinished.err.contains("rolled back"), "{unfinished:?}");
     assert_eq!(site.ok(&["scan"]), "");
     assert_eq!(site.report(&["locks"])["locks"], json!([]));
+}
+
+#[test]
+fn a_script_commits_without_a_take_or_a_lock_only_if_it_is_told_to() {
+    let site = Site::start(1, 4);
+    let mut holder = site.shell(&[]);
+    holder.ok(&["begin", "lock guard"]);
+    for (line, kind) in [("take ann 100", "insufficient"), ("lock guard", "lock_timeout")] {
+        let mut shell = site.shell(&["--lock-wait", "1ms"]);
+        shell.ok(&["begin", "add bob 100"]);
+        assert_eq!(shell.ask(line)["kind"], kind);
+        assert_eq!([&shell.ask("detach 1m")["ok"], &shell.ask("commit")["ok"]], [false; 2]);
+    }
+    assert_eq!(site.ok(&["scan"]), "");
+
+    let mut program = site.shell(&["--commit-despite-errors"]);
+    program.ok(&["begin"]);
+    assert_eq!(program.ask("take ann 100")["kind"], "insufficient");
+    program.ok(&["put bob waits", "commit"]);
 }
 
 #[test]
@@ -108,6 +128,7 @@ fn the_writes_after_a_mistyped_begin_do_not_commit_one_by_one() {
         let ran = site.script(format!("{begin}\nput a 1\nadd b 1\ncommit\n"));
         assert!(ran.lines().iter().all(|answer| answer["ok"] == false), "{ran:?}");
     }
+    assert_eq!(site.script(b"begin # caf\xe9\nput a 1\ncommit\n").lines()[1]["ok"], false);
     assert_eq!(site.ok(&["scan"]), "");
 
     assert_eq!(site.script("ptu a 1\nput b 2\n").lines()[1]["ok"], true);

@@ -75,3 +75,15 @@ fn max_hold_ends_a_holder_that_is_alive() {
     bob.ok(&["begin", "lock seat a b c", "put seat bob", "commit"]);
     assert!(ann.ask("commit")["error"].as_str().unwrap().contains("max_hold"));
 }
+
+#[test]
+fn a_resumer_whose_detach_gets_no_answer_is_told_the_other_handle() {
+    let mut site = Site::start(1, 1);
+    let mut shell = site.shell(&[]);
+    let handle = shell.ok(&["begin", "lock seat", "detach 5m"])["handle"].as_str().unwrap().to_owned();
+    shell.ok(&[&format!("resume {handle}")]);
+    site.cluster.pause(0);
+    shell.send("detach 5m");
+    let answer = shell.answer();
+    assert!(answer["error"].as_str().unwrap().contains("its handle is"), "{answer}");
+}

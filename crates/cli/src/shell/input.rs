@@ -14,8 +14,8 @@ const MAX_LINE_BYTES: usize = 8 * MAX_VALUE_BYTES;
 
 pub enum Line {
     Text(String),
-    /// It cannot be a statement, and has been skipped.
-    Bad(anyhow::Error),
+    /// It cannot be a statement, and has been skipped. With what can be read of it.
+    Bad(anyhow::Error, String),
     End,
 }
 
@@ -93,9 +93,12 @@ fn next_line(input: impl BufRead) -> Result<Line> {
             Some(_) => {}
         }
     }
+    let bad = |error, line: &[u8]| Line::Bad(error, String::from_utf8_lossy(line).into());
     if line.len() > MAX_LINE_BYTES {
-        return Ok(Line::Bad(anyhow!("the line is over the limit of {MAX_LINE_BYTES} bytes")));
+        return Ok(bad(anyhow!("the line is over the limit of {MAX_LINE_BYTES} bytes"), &line));
     }
-    let not_text = |_| Line::Bad(anyhow!(r"the line is not UTF-8: save it as that, and write other bytes as \xNN"));
+    let not_text = |error: std::string::FromUtf8Error| {
+        bad(anyhow!(r"the line is not UTF-8: save it as that, and write other bytes as \xNN"), error.as_bytes())
+    };
     Ok(String::from_utf8(line).map_or_else(not_text, Line::Text))
 }

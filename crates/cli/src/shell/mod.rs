@@ -19,10 +19,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 use syntax::{Statement, word};
 
-/// How long an interrupted commit may still take to give its outcome.
+/// How long an interrupted commit or detach may still take to give its outcome.
 const LAST_ANSWER: Duration = Duration::from_secs(2);
 
-/// Run transactions from a terminal or a pipe. From a pipe, exits with 1 if any line failed
+/// Run transactions from a terminal or a pipe. From a pipe, exits with 1 if any line failed or a transaction is left open
 #[derive(clap::Args)]
 #[command(after_help = syntax::HELP)]
 pub struct Args {
@@ -34,6 +34,9 @@ pub struct Args {
     /// Roll a transaction back this long after its first lock, even if this shell is alive [default: never]
     #[arg(long, value_parser = flags::duration, value_name = "TIME")]
     max_hold: Option<Duration>,
+    /// Let a piped transaction commit after a failed lock or take, for a program that reads each answer
+    #[arg(long)]
+    commit_despite_errors: bool,
     /// The name that `leasehold locks` shows
     #[arg(long, default_value = "leasehold shell")]
     name: String,
@@ -46,7 +49,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let builder = args.max_hold.into_iter().fold(builder, ClientBuilder::max_hold);
     args.common.target.with_client(builder, async |db| {
         let mut session = Session::new(db.clone());
-        let result = converse(&mut session, args.common.json).await;
+        let result = converse(&mut session, args.common.json, args.commit_despite_errors).await;
         if session.is_open() {
             eprintln!("The open transaction was {}.", session.fate_if_dropped());
         }
@@ -54,7 +57,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-async fn converse(session: &mut Session, json: bool) -> Result<ExitCode> {
+async fn converse(session: &mut Session, json: bool, despite_errors: bool) -> Result<ExitCode> {
     let terminal = stdin().is_terminal();
     let (input, mut interrupts) = (Input::start(terminal)?, Interrupts::catch()?);
     if terminal {
@@ -66,43 +69,37 @@ async fn converse(session: &mut Session, json: bool) -> Result<ExitCode> {
             line = input.line(if session.in_transaction() { "leasehold*> " } else { "leasehold> " }) => line?,
             interrupt = interrupts.next() => return Ok(interrupt.exit_code()),
         };
-        let statement = match line {
-            Line::Text(text) => syntax::parse(&text).inspect_err(|_| {
-                if syntax::resembles_begin(&text) {
-                    session.fail_begin();
-                }
-            }),
-            Line::Bad(error) => Err(error),
+        let (statement, text) = match line {
+            Line::Text(text) => (syntax::parse(&text), text),
+            Line::Bad(error, text) => (Err(error), text),
             Line::End => break,
         };
-        let answer = match statement {
+        let (answer, statement) = match statement {
             Ok(None) => continue,
             Ok(Some(Statement::Exit)) => break,
             Ok(Some(statement)) => {
-                let may_commit = statement == Statement::Commit || !session.in_transaction() && statement.writes();
-                let mut running = std::pin::pin!(session.execute(statement));
-                tokio::select! {
-                    answer = &mut running => answer,
-                    interrupt = interrupts.next() => {
-                        let answer = if may_commit {
-                            tokio::time::timeout(LAST_ANSWER, running).await.unwrap_or(Err(output::CutShort.into()))
-                        } else {
-                            Err(anyhow!("interrupted"))
-                        };
-                        if !terminal || interrupt != Interrupt::CtrlC {
-                            print(&answer, json)?;
-                            return Ok(interrupt.exit_code());
-                        }
-                        answer
-                    }
+                let (answer, interrupt) = execute(session, statement.clone(), &mut interrupts).await;
+                if let Some(interrupt) = interrupt.filter(|&interrupt| !terminal || interrupt != Interrupt::CtrlC) {
+                    print(&answer, json)?;
+                    return Ok(interrupt.exit_code());
                 }
+                (answer, Some(statement))
             }
-            Err(error) => Err(error),
+            Err(error) => {
+                if syntax::resembles_begin(&text) {
+                    session.fail_begin();
+                }
+                (Err(error), None)
+            }
         };
         if !terminal && let Err(error) = &answer {
             failed = true;
-            if matches!(error.downcast_ref(), None | Some(leasehold::Error::Invalid(_))) {
-                session.mark_incomplete();
+            match (error.downcast_ref(), statement) {
+                (None | Some(leasehold::Error::Invalid(_)), _) => session.mark_incomplete(),
+                _ if despite_errors => {}
+                (_, Some(Statement::Lock(keys))) => session.mark_unlocked(keys),
+                (_, Some(statement)) if statement.writes() => session.mark_incomplete(),
+                _ => {}
             }
         }
         print(&answer, json)?;
@@ -111,7 +108,32 @@ async fn converse(session: &mut Session, json: bool) -> Result<ExitCode> {
     if !terminal && !answered {
         eprintln!("The input had no statement to run.");
     }
-    Ok(if failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    Ok(if failed || !terminal && session.in_transaction() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// Also gives the signal that came meanwhile.
+async fn execute(
+    session: &mut Session,
+    statement: Statement,
+    interrupts: &mut Interrupts,
+) -> (Result<Answer>, Option<Interrupt>) {
+    let may_commit = statement == Statement::Commit || !session.in_transaction() && statement.writes();
+    let detaches = matches!(statement, Statement::Detach(_));
+    let next_handle = session.next_handle().filter(|_| detaches);
+    let mut running = std::pin::pin!(session.execute(statement));
+    let (answer, interrupt) = tokio::select! {
+        answer = &mut running => (answer, None),
+        interrupt = interrupts.next() => {
+            let last = if may_commit || detaches { tokio::time::timeout(LAST_ANSWER, running).await.ok() } else { None };
+            let cut_short = if may_commit { output::CutShort.into() } else { anyhow!("interrupted") };
+            (last.unwrap_or(Err(cut_short)), Some(interrupt))
+        }
+    };
+    let explain = |error: anyhow::Error| match next_handle {
+        Some(handle) => error.context(format!("if the hold was detached all the same, its handle is {handle}")),
+        None => error,
+    };
+    (answer.map_err(explain), interrupt)
 }
 
 fn print(answer: &Result<Answer>, json: bool) -> std::io::Result<()> {

@@ -3,12 +3,13 @@
 //! Invariant: what a script puts between `begin` and `commit` is written whole or not at all.
 //!
 //! A script cannot see its errors. So after a failed `begin` or `resume` its writes do not commit one by one,
-//! and a transaction that has had a line refused as bad input does not commit without it.
+//! and a transaction does not commit without a line that was refused, unless that only read, or its keys have been locked since.
 
 use super::syntax::{HELP, Statement};
 use crate::data::{PAGE_ROWS, write_one};
 use anyhow::{Result, bail, ensure};
 use leasehold::{Client, HoldHandle, Key, Page, Range, Timestamp, Transaction, TxnOptions, Value};
+use std::collections::BTreeSet;
 
 /// A scan's answer is held in memory.
 const MAX_SCAN_BYTES: usize = 64 << 20;
@@ -34,15 +35,26 @@ enum State {
 pub struct Session {
     db: Client,
     state: State,
-    /// A line of the open transaction was bad input.
+    /// A line of the open transaction was refused.
     incomplete: bool,
+    /// The keys that it has failed to lock.
+    unlocked: BTreeSet<Key>,
     /// It has resumed a hold.
     resumed: bool,
+    /// It has begun a detach, which may have given such a hold another handle.
+    detaching: bool,
 }
 
 impl Session {
     pub fn new(db: Client) -> Session {
-        Session { db, state: State::Idle, incomplete: false, resumed: false }
+        Session {
+            db,
+            state: State::Idle,
+            incomplete: false,
+            unlocked: BTreeSet::new(),
+            resumed: false,
+            detaching: false,
+        }
     }
 
     pub fn in_transaction(&self) -> bool {
@@ -61,12 +73,26 @@ impl Session {
     }
 
     pub fn fate_if_dropped(&self) -> &'static str {
-        if self.resumed { "given back, and its handle works again" } else { "rolled back" }
+        match (self.resumed, self.detaching) {
+            (false, _) => "rolled back",
+            (true, false) => "given back, and its handle works again",
+            (true, true) => "given back",
+        }
+    }
+
+    /// The handle that a detach would give to the hold that is resumed.
+    pub fn next_handle(&self) -> Option<HoldHandle> {
+        if let State::Open(txn) = &self.state { txn.next_handle() } else { None }
     }
 
     /// Keeps the open transaction, if there is one, from committing.
     pub fn mark_incomplete(&mut self) {
         self.incomplete = self.in_transaction();
+    }
+
+    /// The same, until it has locked these keys after all.
+    pub fn mark_unlocked(&mut self, keys: Vec<Key>) {
+        self.unlocked.extend(keys);
     }
 
     pub async fn execute(&mut self, statement: Statement) -> Result<Answer> {
@@ -114,13 +140,16 @@ impl Session {
             (Statement::Get(key), State::Open(txn)) => Ok(Answer::Value(txn.get(key).await?)),
             (Statement::Scan(start, end), State::Open(txn)) => scan(txn, Range { start, end }).await,
             (Statement::Detach(ttl), State::Open(txn)) => {
-                ensure!(!self.incomplete, "the transaction was not detached, because one of its lines was refused");
+                let is_whole = !self.incomplete && self.unlocked.is_empty();
+                ensure!(is_whole, "the transaction was not detached, because one of its lines was refused");
+                self.detaching = true;
                 let handle = txn.detach(ttl).await?;
                 self.state = State::Idle;
                 Ok(Answer::Detached(handle))
             }
             (Statement::Lock(keys), State::Open(txn)) => {
                 let values = txn.lock(&keys).await?;
+                keys.iter().for_each(|key| _ = self.unlocked.remove(key));
                 Ok(Answer::Rows(keys.into_iter().zip(values).collect()))
             }
         }
@@ -138,7 +167,7 @@ impl Session {
     }
 
     async fn open(&mut self, open: impl AsyncFnOnce(&Client) -> leasehold::Result<Transaction>) -> Result<Answer> {
-        (self.state, self.incomplete, self.resumed) = (State::BeginFailed, false, false);
+        *self = Session { state: State::BeginFailed, ..Session::new(self.db.clone()) };
         let txn = open(&self.db).await?;
         let start_ts = txn.start_ts();
         self.state = State::Open(Box::new(txn));
@@ -147,7 +176,7 @@ impl Session {
 
     async fn commit(&mut self) -> Result<Answer> {
         let Some(txn) = self.take() else { bail!("nothing was committed, because the transaction did not begin") };
-        if self.incomplete {
+        if self.incomplete || !self.unlocked.is_empty() {
             txn.give_back().await?;
             bail!("the transaction was {}, because one of its lines was refused", self.fate_if_dropped());
         }

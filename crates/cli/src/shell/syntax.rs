@@ -25,7 +25,7 @@ Outside a transaction, put, delete, add and take commit at once.
 Locking a newer row moves a transaction forward in time, unless it is pinned or a row that it read has changed.
 Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslash as \\."#;
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
     Begin {
         pinned: bool,
