@@ -3,6 +3,7 @@
 mod client_support;
 
 use client_support::{Store, some};
+use leasehold::proto::{Request, Txn};
 use leasehold::testing::Step;
 use leasehold::{AbortReason, Client, Error, Outcome, Token, Transaction};
 use leasehold_local::Flow;
@@ -124,4 +125,75 @@ async fn another_cluster_never_calls_a_token_rolled_back() {
     let old = Token { cluster: None, ..open.token().await.unwrap() };
     assert_eq!(home.db.settle(old).await, Ok(Outcome::RolledBack(AbortReason::Requested)));
     assert!(matches!(home.db.outcome("1-1-99-1-r".parse().unwrap()).await, Err(Error::ForeignToken { .. })));
+}
+
+#[tokio::test]
+async fn run_fails_if_a_write_came_too_late_to_be_saved() {
+    let store = Store::small().await;
+    for detaches in [false, true] {
+        let result = store.db.run(async |mut txn| {
+            txn.put(format!("order/{detaches}"), "paid");
+            if detaches {
+                txn.detach(Duration::from_secs(60)).await?;
+            } else {
+                txn.commit_in_place().await?;
+            }
+            txn.put("receipt", "sent");
+            Ok::<_, Error>(())
+        });
+        assert_eq!(result.await.unwrap_err().kind(), if detaches { "detached" } else { "committed" });
+    }
+}
+
+/// How many attempts `run` makes if the first meets a conflict, and then fails with what `fail` makes of that.
+async fn attempts<E: From<Error> + std::fmt::Debug>(store: &Store, fail: impl Fn(Error) -> E) -> u32 {
+    let attempts = std::cell::Cell::new(0);
+    let result = store.db.run(async |mut txn| {
+        if attempts.replace(attempts.get() + 1) > 0 {
+            return Ok(());
+        }
+        let upgrade = format!("upgrade/{}", txn.take_start_ts().await?.0);
+        txn.get(&upgrade).await?;
+        store.put(&upgrade, "bob").await;
+        Err(fail(txn.lock([upgrade]).await.unwrap_err()))
+    });
+    assert_eq!(result.await.is_ok(), attempts.get() > 1);
+    attempts.get()
+}
+
+#[tokio::test]
+async fn run_repeats_the_stores_errors_however_they_are_wrapped_and_never_the_applications() {
+    #[derive(Debug)]
+    enum Failure {
+        Busy,
+        CardDeclined,
+    }
+    impl From<Error> for Failure {
+        fn from(_: Error) -> Failure {
+            Failure::Busy
+        }
+    }
+    let store = Store::small().await;
+    assert_eq!(attempts(&store, Failure::from).await, 2);
+    assert_eq!(attempts(&store, Box::<dyn std::error::Error>::from).await, 2);
+    assert_eq!(attempts(&store, |error| anyhow::Error::from(error).context("no upgrade")).await, 2);
+    assert_eq!(attempts(&store, |_| Failure::CardDeclined).await, 1);
+    assert_eq!(attempts(&store, |_| anyhow::anyhow!("the card was declined")).await, 1);
+}
+
+#[tokio::test]
+async fn run_does_not_repeat_an_aborted_attempt_that_failed_for_another_reason() {
+    let store = Store::small().await;
+    let (seat, price) = (store.key("seat", 0), store.key("price", 1));
+    let result = store.db.run(async |mut txn| {
+        txn.lock([&seat]).await?;
+        txn.get(&price).await?;
+        store.put(&price, "dearer").await;
+        let conflict = txn.lock([&price]).await;
+        let Txn { id, primary, .. } = txn.identity().unwrap();
+        store.db.call_leader(primary, Request::Abort { txn: id }).await?;
+        assert!(matches!(conflict, Err(Error::Conflict { .. })), "this is a second attempt");
+        conflict
+    });
+    assert_eq!(result.await, Err(Error::RolledBack(AbortReason::Aborted)));
 }

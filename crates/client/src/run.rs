@@ -3,7 +3,9 @@
 //! Invariant: work runs again only if its last attempt is known not to have committed.
 
 use crate::{Client, Error, Key, Transaction, TxnOptions};
+use leasehold_proto::{Request, Response, Txn, Verdict};
 use std::collections::BTreeSet;
+use std::fmt::Debug;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -44,9 +46,11 @@ impl Client {
     /// After a conflict the next attempt locks the contested keys first. Each attempt repeats the
     /// closure's side effects. An unknown commit is returned, never repeated. A transaction that the closure
     /// has detached is left as it is.
+    ///
+    /// The closure's error is retried only if it is that of its latest call, passed on by `?` or wrapped so that `Debug` shows it.
     pub async fn run<T, E, F>(&self, work: impl FnMut(Attempt) -> F) -> Result<T, E>
     where
-        E: From<Error>,
+        E: From<Error> + Debug,
         F: Future<Output = Result<T, E>>,
     {
         self.run_with(TxnOptions::default(), work).await
@@ -54,37 +58,53 @@ impl Client {
 
     pub async fn run_with<T, E, F>(&self, options: TxnOptions, mut work: impl FnMut(Attempt) -> F) -> Result<T, E>
     where
-        E: From<Error>,
+        E: From<Error> + Debug,
         F: Future<Output = Result<T, E>>,
     {
         let mut contested = BTreeSet::new();
         let mut attempts = 0;
         loop {
-            let (error, cause) = match self.attempt(&options, &contested, &mut work).await {
+            let Failure { error, cause, txn } = match self.attempt(&options, &contested, &mut work).await {
                 Ok(value) => return Ok(value),
                 Err(failure) => failure,
             };
             attempts += 1;
-            match cause.filter(|cause| cause.is_transient() && attempts < ATTEMPTS) {
-                Some(Error::Conflict { keys }) => contested.extend(keys),
-                Some(_) => tokio::time::sleep(Duration::from_micros(rand::random_range(0..2_000 << attempts))).await,
-                None => return Err(error),
+            let Some(cause) = cause.filter(|cause| cause.is_transient() && attempts < ATTEMPTS) else {
+                return Err(error);
+            };
+            drop(error);
+            if let Some(ended) = self.ended_on_purpose(txn).await {
+                return Err(ended.into());
+            }
+            match cause {
+                Error::Conflict { keys } => contested.extend(keys),
+                _ => tokio::time::sleep(Duration::from_micros(rand::random_range(0..2_000 << attempts))).await,
             }
         }
     }
 
-    /// Fails with the error to report, and the store's error behind it if there is one.
+    /// An attempt can fail for another reason before it hears of an abort, or of the end of its `max_hold`.
+    async fn ended_on_purpose(&self, txn: Option<Txn>) -> Option<Error> {
+        let Txn { id, primary, .. } = txn?;
+        match self.call_leader(primary, Request::Outcome { txn: id }).await.ok()?.response {
+            Response::Decided(Verdict::RolledBack { reason, .. }) => {
+                Some(Error::RolledBack(reason)).filter(|error| !error.is_transient())
+            }
+            _ => None,
+        }
+    }
+
     async fn attempt<T, E, F>(
         &self,
         options: &TxnOptions,
         contested: &BTreeSet<Key>,
         work: &mut impl FnMut(Attempt) -> F,
-    ) -> Result<T, (E, Option<Error>)>
+    ) -> Result<T, Failure<E>>
     where
-        E: From<Error>,
+        E: From<Error> + Debug,
         F: Future<Output = Result<T, E>>,
     {
-        let failed = |error: Error| (E::from(error.clone()), Some(error));
+        let failed = |error: Error| Failure { error: E::from(error.clone()), cause: Some(error), txn: None };
         let mut txn = self.begin_with(options.clone()).await.map_err(failed)?;
         txn.lock(contested).await.map_err(failed)?;
         let (handle, (lender, mut returned)) = (txn.session.handle, oneshot::channel());
@@ -96,10 +116,35 @@ impl Client {
             let kept = Error::Invalid("the closure given to `run` kept its transaction".into());
             return Err(failed(commit_error().unwrap_or(kept)));
         };
-        let value = result.map_err(|error| commit_error().map_or((error, txn.failure.take()), failed))?;
-        match txn.commit().await {
-            Ok(_) | Err(Error::Detached) => Ok(value),
-            Err(error) => Err(failed(error)),
-        }
+        let failure = match result {
+            Ok(value) => match txn.commit_in_place().await {
+                Ok(_) => return Ok(value),
+                Err(Error::Detached) if txn.session.status().is_some_and(|it| !it.refused_write) => return Ok(value),
+                Err(error) => failed(error),
+            },
+            Err(error) => {
+                let cause = txn.failure.take().filter(|cause| passes_on(&error, cause));
+                commit_error().map_or(Failure { error, cause, txn: None }, failed)
+            }
+        };
+        Err(Failure { txn: txn.identity(), ..failure })
     }
+}
+
+struct Failure<E> {
+    /// What to report.
+    error: E,
+    /// The store's error behind it.
+    cause: Option<Error>,
+    txn: Option<Txn>,
+}
+
+/// Whether the application's error stands for the store's, and is not one of its own that came after it.
+///
+/// An arbitrary `E` cannot be downcast, but it can be printed. Derived `Debug` shows a wrapped error's, and `anyhow` its message.
+fn passes_on<E: From<Error> + Debug>(error: &E, cause: &Error) -> bool {
+    let shown = format!("{error:?}");
+    shown.contains(&format!("{cause:?}"))
+        || shown.contains(&cause.to_string())
+        || shown == format!("{:?}", E::from(cause.clone()))
 }

@@ -192,6 +192,8 @@ pub struct Status {
     pub lease_ms: u32,
     /// A lock call or the commit has waited for, been blocked by or skipped another holder.
     pub met_holder: bool,
+    /// A write or an add was refused, and its caller was not told.
+    pub refused_write: bool,
 }
 
 /// The coordinator's view of a lease. It is advice: only the primary's shard measures leases.

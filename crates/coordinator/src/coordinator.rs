@@ -217,12 +217,11 @@ impl Coordinator {
     }
 
     /// Gives up the running operation. A lock call gives back what it got, and a commit that has not
-    /// been sent is rolled back. A lock call or a take is undone even if it has just ended.
+    /// been sent is rolled back. A lock call, a take or a first detach is undone even if it has just ended.
     pub fn cancel(&mut self, now: Micros, handle: Handle) {
         self.set_time(now);
         if let Some(entry) = self.entries.get_mut(&handle) {
-            entry.txn.undo_last_take(&mut self.world);
-            entry.txn.give_back_last_granted(&mut self.world);
+            entry.txn.undo_unheard(&mut self.world);
         }
         self.stop_running(now, handle);
     }
@@ -230,8 +229,7 @@ impl Coordinator {
     fn stop_running(&mut self, now: Micros, handle: Handle) {
         self.set_time(now);
         let Some(entry) = self.entries.get_mut(&handle) else { return };
-        (entry.deferred, entry.txn.last_take) = (None, None);
-        entry.txn.last_granted.clear();
+        (entry.deferred, entry.txn.unheard) = Default::default();
         if let Some(running) = entry.running.take() {
             running.give_up(&mut entry.txn, &mut self.world);
             self.advance(handle);
@@ -268,7 +266,7 @@ impl Coordinator {
     }
 
     pub fn status(&self, now: Micros, handle: Handle) -> Option<Status> {
-        let txn = &self.entries.get(&handle)?.txn;
+        let Entry { txn, refused_write, .. } = &**self.entries.get(&handle)?;
         Some(Status {
             identity: txn.identity.as_ref().map(|identity| identity.txn),
             hold: txn.turn().map(|turn| turn.hold),
@@ -276,6 +274,7 @@ impl Coordinator {
             lease: txn.lease(&self.world, self.own_time(now)),
             lease_ms: txn.options.lease_ms,
             met_holder: txn.met_holder,
+            refused_write: refused_write.is_some(),
         })
     }
 
@@ -396,7 +395,11 @@ impl Coordinator {
         }
         match result {
             Some(_) if entry.ended => drop(self.forget(handle)),
-            Some(result) => {
+            Some(mut result) => {
+                // A write that came after the commit is not saved, so a repeat of the commit must not succeed.
+                if let (Some(error), Some(_)) = (&entry.refused_write, entry.txn.committed_at()) {
+                    result = Err(Error::clone(error));
+                }
                 let result = result.map_err(|error| entry.txn.commit_error().unwrap_or(entry.txn.of_hold(error)));
                 world.router.outputs.push_back(Output::Done { handle, result });
             }

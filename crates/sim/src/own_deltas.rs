@@ -1,6 +1,7 @@
-//! A transaction's calls on counters, in random order, against a map in which each takes effect at once.
+//! A transaction's calls on counters, in random order, against a map in which each takes effect at once, or not at
+//! all if it is cancelled.
 
-use crate::time::SECOND;
+use crate::time::{MS, SECOND};
 use crate::world::{Happening, Setup, TxnIndex, World};
 use leasehold_coordinator::{Answer, Error, Op, Options};
 use leasehold_proto::{Expect, Key, Value};
@@ -15,6 +16,8 @@ const WAIT: u64 = SECOND;
 struct Model {
     rows: BTreeMap<Key, Value>,
     held: BTreeSet<Key>,
+    /// The rows whose shards may have a share for it.
+    taken_from: BTreeSet<Key>,
 }
 
 impl Model {
@@ -56,6 +59,7 @@ impl Model {
                 return Err(Error::Insufficient { key });
             }
             Op::Take { key, amount, .. } => {
+                self.taken_from.insert(key.clone());
                 self.add(key, -(amount as i64));
                 Answer::Done
             }
@@ -81,6 +85,30 @@ fn run(world: &mut World, txn: TxnIndex, op: Op) -> Result<Answer, Error> {
     }
 }
 
+fn idle(world: &mut World, time: u64) {
+    let end = world.now + time;
+    while world.next(end).is_some() {}
+}
+
+/// At once, on its way, or when its answer is.
+fn cancel(world: &mut World, txn: TxnIndex, op: Op, rng: &mut SmallRng) {
+    world.cancel_at_answer(txn);
+    world.submit(txn, op);
+    idle(world, [0, rng.random_range(0..3 * MS), SECOND / 8].choose(rng).copied().unwrap());
+    world.cancel(txn);
+}
+
+/// The keys that shards have locked, and those of which they have reserved something.
+fn granted(world: &mut World) -> (BTreeSet<Key>, BTreeSet<Key>) {
+    idle(world, SECOND / 8);
+    let first = world.history.inspections.len();
+    world.inspect();
+    idle(world, 20 * MS);
+    let locks = world.history.inspections[first..].iter().flat_map(|look| look.locks.as_ref().unwrap());
+    let keys = |shares| locks.clone().filter(move |it| it.reserved.is_some() == shares).map(|it| it.key.clone());
+    (keys(false).collect(), keys(true).collect())
+}
+
 #[test]
 fn every_call_sees_the_transactions_own_deltas_alike() {
     let setup = Setup::default();
@@ -88,8 +116,7 @@ fn every_call_sees_the_transactions_own_deltas_alike() {
     let (app, mut committed) = (world.add_app(SECOND, true), Model::default());
     for seed in 0..1_500 {
         // The last one's verdict reaches its other shards.
-        let settled = world.now + if seed == 0 { 2 * SECOND } else { SECOND / 8 };
-        while world.next(settled).is_some() {}
+        idle(&mut world, if seed == 0 { 2 * SECOND } else { SECOND / 8 });
         let (rng, mut steps) = (&mut SmallRng::seed_from_u64(seed), Vec::new());
         let (txn, mut model) = (world.begin(app, Options::default()), committed.clone());
         for _ in 0..rng.random_range(1..10) {
@@ -117,6 +144,13 @@ fn every_call_sees_the_transactions_own_deltas_alike() {
                 12..15 => Op::Lock { keys: vec![model.expectation(&committed, name, rng)], wait: WAIT },
                 _ => Op::SkipLocked { keys: KEYS.map(|key| model.expectation(&committed, key, rng)).into(), limit: 2 },
             };
+            if rng.random_ratio(1, 4) {
+                steps.push(format!("cancel {op:?}"));
+                cancel(&mut world, txn, op, rng);
+                let (held, shared) = granted(&mut world);
+                assert!(held == model.held && shared.is_subset(&model.taken_from), "seed {seed}: {steps:#?}");
+                continue;
+            }
             steps.push(format!("{op:?}"));
             let expected = model.answer(op.clone());
             assert_eq!(run(&mut world, txn, op), expected, "seed {seed}, from {:?}: {steps:#?}", committed.rows);

@@ -354,9 +354,8 @@ impl Acquire {
                 Found::Value(value) => Some(value.clone()),
                 Found::Omitted => fetched.next().flatten(),
             };
-            // A delta becomes a write of the sum, which rests on the lock.
-            if self.wants_values && txn.delta(key).is_none() {
-                txn.last_granted.push(key.clone());
+            if self.wants_values {
+                txn.note_before(key);
             }
             txn.hold(key.clone(), value);
         }

@@ -138,7 +138,9 @@ impl Detaching {
         let Txn { id, primary, .. } = txn.identity().txn;
         let hold = txn.turn().map_or(id, |turn| turn.hold);
         txn.let_go(world);
-        (txn.identity, txn.phase) = (None, Phase::Detached);
+        // A resumer's application has been told the handle beforehand.
+        txn.unheard.detached = txn.identity.take().filter(|identity| identity.resumes.is_none()).map(Box::new);
+        txn.phase = Phase::Detached;
         Progress::Done(HoldHandle { cluster: world.router.map.cluster, txn: hold, primary, secret: self.secret })
     }
 

@@ -5,7 +5,6 @@
 //! Where the transaction knows the row, because it holds or has written it, a delta is a plain write of the sum.
 
 use super::Transaction;
-use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::MAX_COUNTERS;
 use leasehold_proto::*;
@@ -18,9 +17,6 @@ pub(crate) struct Counter {
     /// What the row's shard has reserved, if it has granted a share.
     pub reserved: Option<u64>,
 }
-
-/// A take that has succeeded, and what its counter was before.
-pub(crate) struct Taken(Key, i64, Option<Counter>);
 
 /// What a change to a counter comes to.
 enum Sum {
@@ -57,29 +53,11 @@ impl Transaction {
 
     /// Once the shard has reserved what [`Transaction::to_reserve`] asked for.
     pub fn take(&mut self, key: Key, amount: i64) -> Result<(), Error> {
-        let before = self.counters.get(&key).copied();
+        self.note_before(&key);
         if let Some(share) = self.to_reserve(&key, amount)? {
             self.counters.entry(key.clone()).or_default().reserved = share.share();
         }
-        self.add(key.clone(), -amount)?;
-        self.last_take = Some(Box::new(Taken(key, amount, before)));
-        Ok(())
-    }
-
-    /// Its answer was on the way to an application that has cancelled it, and so would not expect to pay for it.
-    pub fn undo_last_take(&mut self, world: &mut World) {
-        let Some(Taken(key, amount, before)) = self.last_take.take().map(|taken| *taken) else { return };
-        if self.known(&key).is_some() {
-            return drop(self.add(key, amount));
-        }
-        let reserved = self.reserved(&key);
-        match before {
-            Some(before) => self.counters.insert(key.clone(), before),
-            None => self.counters.remove(&key),
-        };
-        if self.reserved(&key) != reserved && self.verdict().is_none() {
-            self.release(world, world.shard_of(&key), &[(key, Expect::Share(0))]);
-        }
+        self.add(key, -amount)
     }
 
     fn sum(&self, key: &Key, amount: i64) -> Result<Sum, Error> {

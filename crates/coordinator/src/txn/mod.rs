@@ -4,19 +4,21 @@ mod counters;
 mod identity;
 mod read_set;
 mod saved;
+mod unheard;
 mod votes;
 
 use crate::heartbeats;
 use crate::router::{Owner, Target};
 use crate::world::World;
 use crate::*;
-use counters::{Counter, Taken};
+use counters::Counter;
 use identity::Identity;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
 use read_set::ReadSet;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
+use unheard::Unheard;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -53,10 +55,7 @@ pub(crate) struct Transaction {
     /// Keys that are written and not held.
     unheld_writes: usize,
     pub counters: BTreeMap<Key, Counter>,
-    /// Until the next operation shows that the application has heard of it.
-    pub last_take: Option<Box<Taken>>,
-    /// The keys that the last lock call added to `held`, for as long.
-    pub last_granted: Vec<Key>,
+    pub unheard: Unheard,
     pub met_holder: bool,
     /// If it is run for somebody else: that one's last sign of life.
     alive_at: Option<Micros>,
@@ -68,6 +67,10 @@ pub(crate) struct Transaction {
     calls: Vec<u64>,
     pub frozen: bool,
     pub stop_at: Option<Step>,
+}
+
+fn size(key: &Key, value: &Option<Value>) -> usize {
+    key.len() + value.as_ref().map_or(0, Value::len)
 }
 
 impl Transaction {
@@ -91,8 +94,7 @@ impl Transaction {
             write_bytes: 0,
             unheld_writes: 0,
             counters: BTreeMap::new(),
-            last_take: None,
-            last_granted: Vec::new(),
+            unheard: Unheard::default(),
             met_holder: false,
             alive_at: None,
             lost: None,
@@ -105,21 +107,34 @@ impl Transaction {
 
     pub fn write(&mut self, key: Key, value: Option<Value>) -> Result<(), Error> {
         self.options.permissions().write([&key])?;
-        let length = |value: &Option<Value>| value.as_ref().map_or(0, Value::len);
         self.check_usable()?;
         check_key(&key)?;
-        within("a value", length(&value), MAX_VALUE_BYTES)?;
-        let replaced = self.writes.get(&key).map(|old| key.len() + length(old));
-        let write_bytes = self.write_bytes - replaced.unwrap_or(0) + key.len() + length(&value);
-        within("a transaction", write_bytes, MAX_WRITE_BYTES)?;
+        within("a value", value.as_ref().map_or(0, Value::len), MAX_VALUE_BYTES)?;
+        let replaced = self.writes.get(&key).map(|old| size(&key, old));
+        within("a transaction", self.write_bytes - replaced.unwrap_or(0) + size(&key, &value), MAX_WRITE_BYTES)?;
         if replaced.is_none() && !self.held.contains_key(&key) {
             self.has_room_for(1)?;
-            self.unheld_writes += 1;
         }
-        self.write_bytes = write_bytes;
         self.counters.get_mut(&key).into_iter().for_each(|counter| counter.delta = None);
-        self.writes.insert(key, value);
+        self.set_write(key, Some(value));
         Ok(())
+    }
+
+    /// `None` leaves the row unwritten.
+    fn set_write(&mut self, key: Key, write: Option<Option<Value>>) {
+        let is_unheld = usize::from(!self.held.contains_key(&key));
+        let replaced = match write {
+            Some(value) => {
+                self.write_bytes += size(&key, &value);
+                self.unheld_writes += is_unheld;
+                self.writes.insert(key.clone(), value)
+            }
+            None => self.writes.remove(&key),
+        };
+        if let Some(value) = replaced {
+            self.write_bytes -= size(&key, &value);
+            self.unheld_writes -= is_unheld;
+        }
     }
 
     /// The keys that the commit will change.
@@ -162,20 +177,6 @@ impl Transaction {
             self.unheld_writes -= 1;
         }
         counter.iter().for_each(|key| self.settle_delta(key));
-    }
-
-    /// Their answer was on the way to an application that has cancelled the call, and so does not know that it has them.
-    pub fn give_back_last_granted(&mut self, world: &mut World) {
-        let mut by_shard = BTreeMap::<GroupId, Vec<_>>::new();
-        for key in std::mem::take(&mut self.last_granted) {
-            let bytes = self.held.remove(&key).flatten().map_or(0, |value| value.len());
-            self.set_locked_bytes(world, self.locked_bytes - bytes);
-            self.unheld_writes += usize::from(self.writes.contains_key(&key));
-            by_shard.entry(world.shard_of(&key)).or_default().push((key, Expect::Any));
-        }
-        if self.verdict().is_none() {
-            by_shard.iter().for_each(|(&shard, keys)| self.release(world, shard, keys));
-        }
     }
 
     /// What the transaction sees at `key` without asking a shard.

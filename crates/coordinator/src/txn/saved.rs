@@ -55,8 +55,7 @@ impl Transaction {
             lost: _,
             unknown: _,
             calls: _,
-            last_take: _,
-            last_granted: _,
+            unheard: _,
             frozen: _,
             stop_at: _,
         } = self;

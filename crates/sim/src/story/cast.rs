@@ -9,6 +9,7 @@
 //! | `add N to KEY`, `take N from KEY` | Change a counter |
 //! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes |
 //! | `commit`, `rollback`, `give back`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
+//! | `cancel at answer` | Gives up the next call when it has just ended |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
 //! | `detach 30s`, `resume bob [attempt:2]`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret. Attempts share a nonce |
 //! | `abort bob`, `held SHARD` | |
@@ -94,6 +95,7 @@ impl Story {
             ["rollback"] => Op::Rollback,
             ["give", "back"] => Op::GiveBack,
             ["cancel"] => return self.world.cancel(txn),
+            ["cancel", "at", "answer"] => return self.world.cancel_at_answer(txn),
             ["forget"] => return self.world.abandon(txn),
             ["token"] => Op::Token,
             [ask @ ("outcome" | "settle"), other] => {

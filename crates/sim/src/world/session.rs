@@ -15,6 +15,7 @@ pub(super) struct Session {
     running: Option<(Op, Micros)>,
     /// The running operation's place in [`crate::history::History::waits`].
     wait: Option<usize>,
+    cancels_at_answer: bool,
 }
 
 impl World {
@@ -23,7 +24,7 @@ impl World {
         let pinned = options.pinned;
         let handle = self.coordinate(app, |coordinator, _| coordinator.begin(options)).expect("valid options");
         let txn = self.sessions.len();
-        self.sessions.push(Session { app, handle, running: None, wait: None });
+        self.sessions.push(Session { app, handle, running: None, wait: None, cancels_at_answer: false });
         self.apps[app].txns.insert(handle, txn);
         let lease_ms = self.txn_status(txn).expect("it has just begun").lease_ms;
         self.history.txns.push(TxnRecord {
@@ -135,10 +136,15 @@ impl World {
     pub fn cancel(&mut self, txn: TxnIndex) {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} cancels"));
-        self.sessions[txn].running = None;
+        (self.sessions[txn].running, self.sessions[txn].cancels_at_answer) = (None, false);
         self.gives_up(txn);
         self.stops_waiting(txn);
         self.coordinate(app, |coordinator, now| coordinator.cancel(now, handle));
+    }
+
+    /// Cancels the next operation to end, while its answer is on the way.
+    pub fn cancel_at_answer(&mut self, txn: TxnIndex) {
+        self.sessions[txn].cancels_at_answer = true;
     }
 
     /// Drops the transaction, as an application does when it goes out of scope.
@@ -195,6 +201,10 @@ impl World {
     }
 
     pub(super) fn done(&mut self, txn: TxnIndex, result: Result<Answer, Error>) {
+        if self.sessions[txn].cancels_at_answer {
+            self.note_identity(txn);
+            return self.cancel(txn);
+        }
         let Session { app, ref mut running, .. } = self.sessions[txn];
         let (op, started) = running.take().expect("an answer to no operation");
         let status = self.txn_status(txn).expect("an answer for a forgotten handle");

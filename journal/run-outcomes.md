@@ -1,0 +1,14 @@
+# `run` misreported or repeated work
+
+**Found by** independent testers of the clients. The third was found in Python, and then by reading in Rust.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A `put` after `commit_in_place` was dropped, and `run` gave `Ok`. So was one after `detach` | A refused write failed only a commit that had not begun | The repeated commit fails as `Committed`, and `run` after a detach as `Detached` | `run_fails_if_a_write_came_too_late_to_be_saved` |
+| A declined card was tried ten times | Any error of the closure was put down to its last failed call | The closure's error must show that call's error, or be what `From` makes of it | `run_repeats_the_stores_errors_however_they_are_wrapped_and_never_the_applications` |
+| An aborted attempt that failed first for another reason took its locks again | `run` knew only the error | Before a retry it asks the attempt's primary | `run_does_not_repeat_an_aborted_attempt_that_failed_for_another_reason` |
+
+The second compares `Debug` texts. A trait on the error type would be exact, but every program with an error type of its own would stop compiling. Comparing enum discriminants cannot tell two `anyhow` errors apart.
+An error that hides its cause is returned without a retry, which is the safe side.
+
+**Cost.** The error type needs `Debug`. A retry of an attempt that had locks takes one more round trip, or one timeout if its primary is away. It then goes ahead without the answer.
