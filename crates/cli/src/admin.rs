@@ -6,7 +6,7 @@ use crate::spelling::spell;
 use crate::target::{Dialler, Target};
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_flags as flags;
-use leasehold_proto::{Command, GroupId, META, NodeId, Request, Response, Role};
+use leasehold_proto::{Command, GroupId, META, NodeId, Request, Response, Risk, Role};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -41,6 +41,9 @@ pub enum Admin {
         /// Only this shard, or `meta` [default: every replica that waits]
         #[arg(long, value_parser = group)]
         shard: Option<GroupId>,
+        /// The disks that are left are as their nodes left them. Where they are a majority, holds and consumers then go on
+        #[arg(long)]
+        intact: bool,
         /// Go ahead. Without this it only says what it would do
         #[arg(long)]
         yes: bool,
@@ -62,7 +65,9 @@ pub fn run(command: Admin) -> Result<ExitCode> {
         Admin::DrainNode { args, no_wait } => drain(&args.target.dialler()?, &args.node, no_wait),
         Admin::RemoveNode(args) => remove(&args.target.dialler()?, &args.node),
         Admin::DropConsumer { name, target } => drop_consumer(&target.dialler()?, name),
-        Admin::AcceptRisk { args, shard, yes } => accept_risk(&args.target.dialler()?, &args.node, shard, yes),
+        Admin::AcceptRisk { args, shard, intact, yes } => {
+            accept_risk(&args.target.dialler()?, &args.node, shard, intact, yes)
+        }
     };
     output::line(done?)?;
     Ok(ExitCode::SUCCESS)
@@ -129,7 +134,7 @@ fn drop_consumer(dialler: &Dialler, name: String) -> Result<String> {
     ))
 }
 
-fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, yes: bool) -> Result<String> {
+fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, intact: bool, yes: bool) -> Result<String> {
     let mut session = dialler.open(address, PATIENCE).with_context(|| format!("{address} does not answer"))?;
     let replicas = node_status(&mut session)?.replicas.into_iter();
     let waiting = replicas.filter(|one| one.role == Role::Recovering && group.is_none_or(|group| group == one.group));
@@ -139,9 +144,12 @@ fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, yes: bo
     ensure!(
         yes,
         "{waiting} on {address} would stop waiting for the missing nodes, and commits that only those hold would be \
-         lost for good. If they cannot be started again, repeat this with --yes"
+         lost for good. Unless --intact applies, every open transaction and hold would be rolled back, and consumers and \
+         backups that follow would have to start afresh. If the nodes cannot be started again, repeat this with --yes"
     );
-    match session.call(group.unwrap_or(META), Request::Command(Box::new(Command::AcceptRisk { group })))? {
+    let unix_micros = jiff::Timestamp::now().as_microsecond().max(0) as u64;
+    let command = Command::AcceptRisk(Risk { group, intact, unix_micros });
+    match session.call(group.unwrap_or(META), Request::Command(Box::new(command)))? {
         Response::Done => Ok(format!("{waiting} on {address} stopped waiting.")),
         Response::Invalid(reason) => bail!(reason),
         other => bail!("{address} answered {other:?}"),

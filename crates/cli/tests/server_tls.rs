@@ -41,7 +41,7 @@ fn a_cluster_admits_each_certificate_only_in_its_role() {
 
     let command = |name| {
         let mut session = Session::open(address, Some(&load(&certs, name)), PATIENCE).unwrap();
-        session.call(META, Request::Command(Box::new(Command::AcceptRisk { group: Some(0) }))).unwrap()
+        session.call(META, Request::Command(Box::new(Command::AcceptRisk(Default::default())))).unwrap()
     };
     let forbidden = Response::Invalid("this needs an operator's certificate".to_owned());
     assert_eq!([command("client"), command("gateway")], [forbidden.clone(), forbidden.clone()]);

@@ -7,6 +7,7 @@ pub mod meta;
 mod migrate;
 pub mod node;
 pub mod retention;
+mod roll_call;
 pub mod rows;
 pub mod shard;
 mod timing;

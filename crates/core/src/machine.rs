@@ -74,11 +74,23 @@ pub enum GroupMessage {
     AskHighest {
         repair: u64,
     },
-    /// The answer: shard `from` knows of no timestamp above `at`.
+    /// The answer: shard `from` knows of no timestamp above `at`, and of no map after `epoch`.
     Highest {
         from: GroupId,
         repair: u64,
         at: Timestamp,
+        epoch: u64,
+    },
+    /// To every primary: shard `from` may have lost entries from before the term `repair` and the timestamp `at`.
+    Fence {
+        from: GroupId,
+        repair: u64,
+        at: Timestamp,
+    },
+    /// The answer: no transaction of the primary `from` that may rest on those can commit.
+    Fenced {
+        from: GroupId,
+        repair: u64,
     },
     /// From the meta group: keep this, and the verdicts of these transactions.
     Retain(Retention, Vec<TxnId>),

@@ -11,9 +11,8 @@ use serde::{Deserialize, Serialize};
 pub enum Command {
     /// To each node of a new cluster, whatever the group.
     Init(Founding),
-    /// To one node, whatever the group: its replicas of `group`, or of all groups, stop waiting for
-    /// proof that their disk is current. Commits that only the missing disks hold are lost.
-    AcceptRisk { group: Option<GroupId> },
+    /// To one node, whatever the group.
+    AcceptRisk(Risk),
     /// To [`crate::META`]: the empty node at `address` joins, and gets its share of the replicas.
     AddNode { address: String, zone: String },
     /// To [`crate::META`]: moves the node's replicas to other nodes.
@@ -22,6 +21,17 @@ pub enum Command {
     RemoveNode { node: NodeId },
     /// To [`crate::META`]: forgets all parts of a consumer of the feed, and lets its history go.
     DropConsumer { name: String },
+}
+
+/// A node's replicas stop waiting for proof that their disk is current. Commits that only the missing disks hold are lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Risk {
+    /// Only this one.
+    pub group: Option<GroupId>,
+    /// The operator vouches that the disks which answer have all that was written to them.
+    pub intact: bool,
+    /// On the operator's clock.
+    pub unix_micros: u64,
 }
 
 /// The act that creates a cluster.

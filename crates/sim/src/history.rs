@@ -34,6 +34,8 @@ pub struct History {
     pub resumes_arrived: FxHashMap<TxnId, Vec<(TxnId, Micros)>>,
     pub detaches_arrived: FxHashMap<TxnId, Vec<Micros>>,
     pub aborts_arrived: FxHashSet<TxnId>,
+    /// From an operator's command that may have given commits up, until all nodes were whole again.
+    pub repairs: Vec<(Micros, Micros)>,
     /// The holds that an application has asked to roll back or to settle.
     pub ends_asked: FxHashSet<TxnId>,
     /// When the first entry of each of a group's terms was written.
@@ -178,6 +180,11 @@ pub struct Inspection {
 }
 
 impl History {
+    /// Whether a repair may have ended what began then.
+    pub fn is_before_repair(&self, began: Micros, now: Micros) -> bool {
+        self.repairs.iter().any(|&(from, until)| from <= now && began < until)
+    }
+
     pub fn note_request(&mut self, now: Micros, group: GroupId, request: &Request) {
         let (txn, keys): (_, Vec<_>) = match request {
             Request::Lock(Lock { txn, keys, .. }) => (txn, keys.iter().map(|(key, _)| key).collect()),

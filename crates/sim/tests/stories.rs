@@ -60,6 +60,11 @@ fn promises() {
 }
 
 #[test]
+fn repairs() {
+    tell_all("repairs");
+}
+
+#[test]
 fn votes() {
     tell_all("votes");
 }

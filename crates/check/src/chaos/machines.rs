@@ -95,7 +95,7 @@ impl Nemesis<'_> {
         self.cluster.kill(imaged);
         current.come_back()?;
         self.cluster.restart(imaged)?;
-        self.operator.run(&["accept-risk", &self.cluster.node(imaged).address, "--yes"])?;
+        self.operator.run(&["accept-risk", &self.cluster.node(imaged).address, "--intact", "--yes"])?;
         if let Some(problems) = self.operator.wait_until_healthy(PATIENCE)? {
             self.stage.incident(format!("the cluster does not heal after `accept-risk`: {problems}"));
         }

@@ -205,6 +205,8 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
     };
     let [down, behind, cut_off] = [State::Down, State::CatchingUp, State::CutOff].map(addresses);
     let recovering = group.having(State::Recovering).min_by_key(|replica| &replica.address);
+    let mut reasons = group.replicas.iter().filter_map(|replica| replica.waiting.as_deref());
+    let repair = reasons.find(|why| why.starts_with("after accept-risk"));
     let why = |replica: &Replica| {
         format!("{} is recovering ({})", replica.address, replica.waiting.as_deref().unwrap_or("it is being rebuilt"))
     };
@@ -219,6 +221,9 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
         (Some(_), None) if behind.is_empty() => return None,
         (Some(_), None) => {
             (format!("serving, while {behind} catches up."), "Wait before you stop another node.".into())
+        }
+        (None, _) if let Some(why) = repair => {
+            (format!("not serving yet: {why}."), "If this lasts, see to the group that it waits for.".into())
         }
         (None, _) if group.having(State::Unknown).next().is_some() => (
             format!("may be serving, but {} would not say.", addresses(State::Unknown)),

@@ -65,7 +65,7 @@ struct Leader {
     /// The epoch and health that moves were last planned for.
     planned: (u64, Health),
     oracle: Oracle,
-    /// While there is one, the oracle is silent.
+    /// While there is one, the oracle is silent and the map stands still.
     repair: Option<Repair>,
     repaired: u64,
     timeline: Timeline,
@@ -97,7 +97,7 @@ impl Meta {
 
     /// For the leader: a group's members have completed this move.
     pub(crate) fn moved(&mut self, done: Move) {
-        if let Some(leader) = &mut self.leader {
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.repair.is_none()) {
             leader.change_map(|map| placement::moved(map, done));
         }
     }
@@ -109,7 +109,7 @@ impl Meta {
 
     /// For the leader: starts the moves that are due.
     pub(crate) fn plan(&mut self, health: &Health) {
-        let Some(leader) = &mut self.leader else { return };
+        let Some(leader) = self.leader.as_mut().filter(|leader| leader.repair.is_none()) else { return };
         let inputs = (leader.map.epoch, health.clone());
         if leader.planned != inputs {
             leader.change_map(|map| planner::plan(map, &inputs.1));
@@ -145,7 +145,7 @@ impl Leader {
     }
 
     fn notice_repair(&mut self, cx: &Context) {
-        if cx.risked > self.repair.as_ref().map_or(self.repaired, |repair| repair.term) {
+        if cx.risked > self.repair.as_ref().map_or(self.repaired, Repair::term) {
             self.repair = Some(Repair::new(cx.risked, self.map.shards.len()));
         }
         // A map from the lost entries, which nodes would prefer to any that this leader makes.
@@ -226,6 +226,7 @@ impl Machine for Meta {
             effects: Vec::new(),
             batch: Batch::default(),
         });
+        self.leader.iter_mut().for_each(|leader| leader.notice_repair(cx));
     }
 
     fn follow(&mut self) {
@@ -259,6 +260,7 @@ impl Machine for Meta {
                 leader.consumers.drop_all_parts(name.clone(), cx.now);
                 Response::Done
             }
+            Request::Command(_) if leader.repair.is_some() => return Ok(()),
             Request::Command(command) => leader
                 .change_map(|map| placement::command(map, *command))
                 .map_or_else(Response::Invalid, |()| Response::Done),
@@ -294,11 +296,11 @@ impl Machine for Meta {
                 }
             }
             GroupMessage::AdvanceOracle(past) => leader.oracle.advance(past),
-            GroupMessage::Highest { from, repair, at } => {
-                if let Some(past) =
-                    leader.repair.as_mut().filter(|it| it.term == repair).and_then(|it| it.answered(from, at))
-                {
+            // A newer map is on its way from that shard's leader, who is then asked again.
+            GroupMessage::Highest { from, repair, at, epoch } if epoch <= leader.map.epoch => {
+                if let Some(past) = leader.repair.as_mut().and_then(|it| it.answered(from, repair, at)) {
                     leader.skip_past(cx, past);
+                    leader.change_map(|map| repair::leap(map, repair));
                     leader.effects.push(Effect::Repaired(repair));
                     (leader.repair, leader.repaired) = (None, repair);
                 }
@@ -316,7 +318,7 @@ impl Machine for Meta {
         let Some(leader) = &mut self.leader else { return Ok(()) };
         leader.notice_repair(cx);
         match &mut leader.repair {
-            Some(repair) => repair.ask(cx.micros, &mut leader.batch.immediate),
+            Some(repair) => leader.batch.immediate.extend(repair.ask(cx.micros)),
             None => {
                 leader.effects.extend(leader.oracle.reserve(cx.micros).map(Effect::Bound));
                 leader.timeline.advance(cx.micros / 1000, leader.oracle.reading(cx.micros));

@@ -1,53 +1,55 @@
-//! Finds where timestamps stood, after an operator has accepted that the end of the meta group's log is lost.
+//! Goes on after an operator has accepted that the end of the meta group's log is lost.
 //!
-//! Invariant: the oracle issues nothing between such a repair and an answer from every shard's leader.
+//! Invariant: no timestamp, epoch or node number of the lost entries is used again.
 //!
-//! The lost entries may have raised the oracle's bound by any amount, so only the shards know.
+//! Until every shard's leader has answered, the oracle issues nothing and the map does not change. The leader then has the
+//! highest timestamp and the newest map that survive. Those may be as old as its own disk, so it leaps far past them.
+//! The repair's term grows with the microseconds of the calendar, and so makes up for a disk of any age.
 
-use crate::machine::{GroupMessage, Output, Route};
-use leasehold_proto::{GroupId, Timestamp};
-use std::collections::BTreeSet;
+use crate::machine::{GroupMessage, Output};
+use crate::roll_call::RollCall;
+use leasehold_proto::{ClusterMap, GroupId, Timestamp};
 
-const ASK_AGAIN_MICROS: u64 = 200_000;
-
-/// A client may hold a timestamp that no shard has seen. Shards ask the oracle every few seconds, so it is not this
-/// much later.
-const MARGIN_MICROS: u64 = 60_000_000;
+/// More than the lost entries can have used, even if the operator's clock is wrong.
+const LEAP_MICROS: u64 = 7 * 86_400_000_000;
+const LEAP_EPOCHS: u64 = 1 << 20;
+const LEAP_NODES: u64 = 1 << 12;
 
 pub struct Repair {
-    /// The first term after the loss. Answers echo it, so none is from before.
-    pub term: u64,
-    awaited: BTreeSet<GroupId>,
+    shards: RollCall,
     highest: Timestamp,
-    ask_at: u64,
 }
 
 impl Repair {
     pub fn new(term: u64, shards: usize) -> Repair {
-        Repair { term, awaited: (0..shards as GroupId).collect(), highest: Timestamp::NONE, ask_at: 0 }
+        Repair { shards: RollCall::new(term, shards), highest: Timestamp::NONE }
     }
 
-    pub fn ask(&mut self, micros: u64, outputs: &mut Vec<Output>) {
-        if micros >= self.ask_at {
-            self.ask_at = micros + ASK_AGAIN_MICROS;
-            let ask = |&shard| Output::Group(shard, Route::Leader, GroupMessage::AskHighest { repair: self.term });
-            outputs.extend(self.awaited.iter().map(ask));
-        }
+    pub fn term(&self) -> u64 {
+        self.shards.term
+    }
+
+    pub fn ask(&mut self, micros: u64) -> Vec<Output> {
+        self.shards.ask(micros, GroupMessage::AskHighest { repair: self.term() })
     }
 
     /// After the last answer, returns the timestamp to go on above.
-    pub fn answered(&mut self, shard: GroupId, highest: Timestamp) -> Option<Timestamp> {
-        self.awaited.remove(&shard);
+    pub fn answered(&mut self, shard: GroupId, term: u64, highest: Timestamp) -> Option<Timestamp> {
         self.highest = self.highest.max(highest);
-        self.awaited.is_empty().then(|| Timestamp::from_tick(self.highest.tick() + MARGIN_MICROS))
+        // Twice the term, since elections make ticks pass a little faster than time.
+        let tick = (self.highest.tick() + LEAP_MICROS).max(2 * self.term());
+        self.shards.answered(shard, term).then(|| Timestamp::from_tick(tick))
     }
 
     /// For the operator.
     pub fn waiting(&self) -> String {
-        let (first, more) = (self.awaited.first().copied().unwrap_or(0), self.awaited.len().saturating_sub(1));
-        let more = if more > 0 { format!(" and {more} more") } else { String::new() };
-        format!(
-            "after accept-risk it issues no timestamp until every shard has a leader; it waits for shard {first}{more}"
-        )
+        let shards = self.shards.awaited();
+        format!("after accept-risk it issues no timestamp until every shard has a leader; it waits for {shards}")
     }
+}
+
+/// Once the repair of this term has ended. Any sooner, an old map would beat the survivors' newer one.
+pub fn leap(map: &mut ClusterMap, term: u64) {
+    map.epoch = (map.epoch + LEAP_EPOCHS).max(term / 1_000);
+    map.last_node = (map.last_node + LEAP_NODES).max(term / 1_000_000);
 }

@@ -42,8 +42,8 @@ impl Node {
             Request::Map => Response::Map(self.map().cloned()),
             Request::Echo(bytes) => Response::Echo(bytes),
             Request::Status => return self.pass_status(from, Box::new(self.status())),
-            Request::Command(ref command) if let Command::AcceptRisk { group } = **command => {
-                return self.accept_risk(from, group, false);
+            Request::Command(ref command) if let Command::AcceptRisk(risk) = **command => {
+                return self.accept_risk(from, risk, false);
             }
             Request::Command(ref command) if let Command::Init(founding) = &**command => {
                 match self.init(founding.clone()) {

@@ -47,7 +47,7 @@ pub(super) enum Order {
     Status(ReplyTo, Box<NodeStatus>),
     AcceptRisk {
         from: ReplyTo,
-        group: Option<GroupId>,
+        risk: Risk,
         found: bool,
     },
 }
@@ -141,7 +141,7 @@ impl Node {
                 status.merge(self.status());
                 self.pass_status(to, status);
             }
-            Order::AcceptRisk { from, group, found } => self.accept_risk(from, group, found),
+            Order::AcceptRisk { from, risk, found } => self.accept_risk(from, risk, found),
         }
     }
 
@@ -191,12 +191,12 @@ impl Node {
         }
     }
 
-    pub(super) fn accept_risk(&mut self, from: ReplyTo, group: Option<GroupId>, mut found: bool) {
-        for (_, replica) in self.replicas.iter_mut().filter(|(own, _)| group.is_none_or(|group| group == **own)) {
-            found |= replica.raft.accept_risk(&mut self.io).is_some();
+    pub(super) fn accept_risk(&mut self, from: ReplyTo, risk: Risk, mut found: bool) {
+        for (_, replica) in self.replicas.iter_mut().filter(|(own, _)| risk.group.is_none_or(|group| group == **own)) {
+            found |= replica.raft.accept_risk(&mut self.io, risk);
         }
         match self.io.place.next() {
-            Some(next) => self.io.order(next, Order::AcceptRisk { from, group, found }),
+            Some(next) => self.io.order(next, Order::AcceptRisk { from, risk, found }),
             None if found => self.after_sync.push_back((self.io.wal.barrier(), from)),
             None => {
                 let why = "no such replica of this node is waiting for proof".into();

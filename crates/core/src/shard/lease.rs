@@ -78,6 +78,9 @@ impl Leases {
         if let Some(resumer) = state.holds.resumer_of(txn) {
             return self.expired(state, resumer, now);
         }
+        if lease.is_revoked() {
+            return Some((txn, AbortReason::Aborted));
+        }
         let at_limit = holder.record.as_ref()?.hold_until == Some(lease.deadline);
         Some((txn, if at_limit { AbortReason::MaxHold } else { AbortReason::Expired }))
     }

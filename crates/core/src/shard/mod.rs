@@ -157,6 +157,10 @@ impl Machine for Shard {
         }
     }
 
+    fn waiting(&self) -> Option<String> {
+        self.leader.as_ref()?.waiting()
+    }
+
     fn lead(&mut self, cx: &Context) {
         self.follow();
         let charge = self.charge.sibling();

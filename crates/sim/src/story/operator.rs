@@ -2,7 +2,7 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `add spare`, `drain NODE`, `accept risk at NODE` | The first spare is `spare1`, node 13 |
+//! | `add spare`, `drain NODE`, `accept risk at NODE [intact]` | The first spare is `spare1`, node 13 |
 //! | `skip 48h` | Sets the oracle forward to there, as a restore does |
 //! | `fill NODE` | Its disk is nearly full |
 //! | `stop NODE` | It transfers its groups, as at SIGTERM |
@@ -29,9 +29,9 @@ impl Story {
                 let node = self.node(who);
                 self.command(Command::Drain { node });
             }
-            ["accept", "risk", "at", who] => {
+            ["accept", "risk", "at", who, ref word @ ..] => {
                 let node = self.node(who);
-                self.world.ask(node, 0, META, Request::Command(Command::AcceptRisk { group: None }.into()));
+                self.world.accept_risk(node, None, word == ["intact"]);
             }
             ["skip", time] => {
                 let (leader, past) = (self.world.leader(META).expect("a meta leader"), words::duration(time));

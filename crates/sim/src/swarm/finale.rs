@@ -5,7 +5,7 @@ use crate::check::{HANDOFF, Promise};
 use crate::time::{MS, Micros, SECOND};
 use crate::world::{Damage, Fault};
 use leasehold_coordinator::{Op, Options};
-use leasehold_proto::{Command, Expect, GroupId, Key, META, NodeId, ReplicaStatus, Request};
+use leasehold_proto::{Expect, GroupId, Key, NodeId, ReplicaStatus};
 
 type Step = Result<(), String>;
 
@@ -58,8 +58,7 @@ impl Run {
             }
             for group in groups {
                 self.world.findings.tally.count("risks accepted");
-                let command = Command::AcceptRisk { group: Some(group) };
-                self.world.ask(node, 0, META, Request::Command(command.into()));
+                self.world.accept_risk(node, Some(group), false);
             }
             self.run_until(self.world.now + SECOND);
         }

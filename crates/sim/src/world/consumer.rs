@@ -1,7 +1,7 @@
 //! Drives consumers of the change feed as the client library does, and records what they are given.
 //!
 //! `TooOld` is excused only for a consumer without a name, whose cursor is older than the history window, and whom the
-//! meta group has not heard for a whole window.
+//! meta group has not heard for a whole window. A repair excuses it for those that began before.
 
 use super::{Event, Happening, World};
 use crate::check::Promise;
@@ -60,6 +60,7 @@ pub(super) struct Consumer {
     /// Its place in [`crate::history::History::feeds`].
     record: usize,
     calls: [Calls; 2],
+    subscribed: Micros,
     /// Where it last began.
     saved: Cursor,
     /// The meta group has promised to keep its history until then.
@@ -90,6 +91,7 @@ impl World {
             stage,
             record,
             calls,
+            subscribed: self.now,
             saved,
             kept_until: 0,
             idle_until: 0,
@@ -238,7 +240,7 @@ impl World {
             Err(error) => {
                 assert_eq!(error, Error::TooOld);
                 consumer.stage = Stage::Refused(self.history.feeds[consumer.record].through);
-                if self.now < consumer.kept_until {
+                if self.now < consumer.kept_until && !self.history.is_before_repair(consumer.subscribed, self.now) {
                     self.findings.broken(Promise::Feed, format!("{} lost history that was kept", consumer.who.name));
                 }
             }
@@ -251,7 +253,7 @@ impl World {
     }
 
     fn consumer_replied(&mut self, index: usize, task: Task, shard: GroupId, response: Response) -> Result<(), Error> {
-        let Consumer { who, stage, calls, kept_until, .. } = &mut self.consumers[index];
+        let Consumer { who, stage, calls, kept_until, subscribed, .. } = &mut self.consumers[index];
         let Calls { app, sent_at, .. } = calls[task as usize];
         if let Response::Bookmark(..) = response {
             // Clocks drift.
@@ -266,7 +268,9 @@ impl World {
             (Task::Read, Stage::Following(following), response) => following.0.answer(shard, response)?,
             (Task::Keep, Stage::Following(following), response) => following.1.answer(response)?,
             (Task::Read, &mut Stage::Refused(at), Response::Timestamp(now)) => {
-                if now.tick() - at.tick() < self.map.history_ms * MS {
+                if now.tick() - at.tick() < self.map.history_ms * MS
+                    && !self.history.is_before_repair(*subscribed, self.now)
+                {
                     self.findings.broken(Promise::Feed, format!("{at} was too old for {} before {now}", who.name));
                 }
                 *stage = Stage::Ended;

@@ -2,9 +2,9 @@
 
 use super::World;
 use crate::disk::{Folder, Tmpfs};
-use crate::time::{Clock, SECOND};
+use crate::time::{Clock, NEVER, SECOND};
 use crate::trouble::Trouble;
-use leasehold_proto::{GroupId, NodeId};
+use leasehold_proto::{Command, GroupId, META, NodeId, Request, Risk};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::mem::{replace, swap, take};
@@ -129,6 +129,13 @@ impl World {
     /// Whether some disk has lost data and not yet caught up. A second may lose commits.
     pub fn has_bad_disk(&self) -> bool {
         self.servers.iter().any(|server| server.copies.bad)
+    }
+
+    pub fn accept_risk(&mut self, node: NodeId, group: Option<GroupId>, intact: bool) {
+        let may_lose = !intact || self.server(node).copies.bad;
+        self.history.repairs.extend(may_lose.then_some((self.now, NEVER)));
+        let risk = Risk { group, intact, unix_micros: 1_800_000_000 * SECOND + self.now };
+        self.ask(node, 0, META, Request::Command(Command::AcceptRisk(risk).into()));
     }
 
     /// Whether the group may rightly wait for an operator: one of its own disks is bad, and a second has no proof.

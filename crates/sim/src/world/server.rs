@@ -299,6 +299,9 @@ impl World {
             for _ in 0..std::mem::take(&mut self.server(node).mending) {
                 self.timeline.end(Trouble::Node(node), self.now - NEWS + RECOVERY);
             }
+            if self.nodes().all(|node| self.is_whole(node)) {
+                self.history.repairs.iter_mut().for_each(|(_, until)| *until = self.now.min(*until));
+            }
         }
     }
 }

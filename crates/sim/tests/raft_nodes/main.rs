@@ -6,6 +6,7 @@ mod cluster;
 mod disks;
 mod garbled;
 mod greetings;
+mod repairs;
 mod scale;
 mod snapshots;
 mod timestamps;
@@ -187,12 +188,12 @@ fn a_wiped_replica_waits_for_the_only_other_copy_until_an_operator_gives_it_up()
         "its disk is empty or old; it waits to hear from node 1"
     );
 
-    assert_eq!(cluster.command(2, Command::AcceptRisk { group: None }), Some(Response::Done));
+    assert_eq!(cluster.command(2, Command::AcceptRisk(Risk::default())), Some(Response::Done));
     cluster.wait_for(2_000, |cluster| cluster.leader(SHARD).is_some());
     assert!(cluster.has(3, "everywhere") && !cluster.has(3, "on two"));
 
     // The disk that was given up comes back after all, and is brought into line.
-    assert!(cluster.put(3, "afterwards"));
+    repairs::sell(&mut cluster, "afterwards");
     cluster.start(1);
     cluster.wait_for(10_000, |cluster| cluster.leader(SHARD) == Some(1));
     assert!(cluster.has(1, "afterwards") && !cluster.has(1, "on two"));

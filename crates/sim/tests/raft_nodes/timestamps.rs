@@ -38,7 +38,7 @@ fn a_repaired_oracle_waits_for_every_shard_and_goes_on_above_them() {
         cluster.wipe(5);
         cluster.start(6);
         cluster.pass(2_000);
-        assert_eq!(cluster.command(4, Command::AcceptRisk { group: None }), Some(Response::Done));
+        assert_eq!(cluster.command(4, Command::AcceptRisk(Risk::default())), Some(Response::Done));
         cluster.pass(2_000);
 
         assert_eq!(timestamp(&mut cluster, 6), None);
@@ -67,7 +67,7 @@ fn a_repaired_meta_group_goes_on_from_the_newest_map() {
     cluster.wipe(5);
     cluster.start(6);
     cluster.pass(2_000);
-    assert_eq!(cluster.command(4, Command::AcceptRisk { group: None }), Some(Response::Done));
+    assert_eq!(cluster.command(4, Command::AcceptRisk(Risk::default())), Some(Response::Done));
     cluster.pass(2_000);
     assert_eq!(cluster.command(6, Command::Drain { node: 7 }), Some(Response::Done));
     cluster.pass(1_000);

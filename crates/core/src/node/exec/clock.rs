@@ -17,8 +17,11 @@ use leasehold_proto::LeaseTime;
 use leasehold_proto::limits::MAX_LEASE_MS;
 use serde::{Deserialize, Serialize};
 
-/// An era starts at its leader's term, shifted by this.
+/// A reading's era is what it has above so many bits.
 const ERA_BITS: u32 = 32;
+
+/// Leaders that start from one logged reading start different eras, unless they are so many terms apart.
+const ERAS_AHEAD: u64 = 1 << 10;
 
 /// Well over what two running replicas' readings can differ by.
 const MARGIN_MS: u64 = 60_000;
@@ -75,7 +78,7 @@ impl LeaseClock {
         let own = self.now(micros);
         let running = own != 0 && own + MARGIN_MS >= logged;
         let past_all_leases = logged.saturating_add(u64::from(MAX_LEASE_MS) + MARGIN_MS);
-        let era = term.saturating_mul(1 << ERA_BITS).max(past_all_leases);
+        let era = ((past_all_leases >> ERA_BITS) + 1 + term % ERAS_AHEAD).saturating_mul(1 << ERA_BITS);
         self.forward(micros, if running { logged } else { era.min(MAX_NUMBER) });
         self.set_to.term = term;
     }
@@ -108,6 +111,17 @@ mod tests {
         let (mut clock, logged) = (LeaseClock::default(), 9 << ERA_BITS);
         clock.serve(0, 3, logged);
         assert!(clock.now(0) > logged + u64::from(MAX_LEASE_MS));
+    }
+
+    #[test]
+    fn eras_follow_each_other_in_the_high_terms_after_a_repair() {
+        let mut logged = 0;
+        for term in (1 << 49..).take(3) {
+            let mut clock = LeaseClock::default();
+            clock.serve(0, term, logged);
+            assert!((logged + u64::from(MAX_LEASE_MS)..MAX_NUMBER).contains(&clock.now(0)));
+            logged = clock.now(0);
+        }
     }
 
     #[test]

@@ -51,7 +51,8 @@ impl Consensus {
 
     /// Whether the leader and the followers that `agree` are a majority.
     pub fn has_majority(&self, agree: impl Fn(&Follower) -> bool) -> bool {
-        1 + self.voting_followers().filter(|follower| agree(follower)).count() >= self.members().majority()
+        let own = usize::from(self.members().voters.contains(&self.raft.id));
+        own + self.voting_followers().filter(|follower| agree(follower)).count() >= self.members().majority()
     }
 
     /// Whether it leads, and may soon have to resign.

@@ -106,6 +106,17 @@ impl Incarnations {
         (self.recorded_in, self.accepted) = (wal.next_write(), false);
     }
 
+    /// After the repair that began the term `risked`, passes all that the disks which it gave up can remember of this replica.
+    /// The next WAL write must record that.
+    pub fn pass(&mut self, risked: u64, wal: &Wal, rng: &mut SmallRng) {
+        let Incarnation { recovery, start } = self.own;
+        if recovery.count < risked {
+            self.previous = if self.is_durable(wal) { self.own } else { self.previous };
+            let (recovery, start) = (recovery.next(risked, rng), start.next(risked.saturating_mul(LEAP), rng));
+            (self.own, self.recorded_in) = (Incarnation { recovery, start }, wal.next_write());
+        }
+    }
+
     pub fn is_durable(&self, wal: &Wal) -> bool {
         wal.is_synced(self.recorded_in)
     }

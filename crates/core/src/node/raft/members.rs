@@ -106,9 +106,15 @@ impl Consensus {
         Some(out.map_or(under_way, |&from| Move { from, ..under_way }))
     }
 
-    /// Whether the next step of the move is to remove this replica.
-    pub(super) fn is_due_to_leave(&self, io: &Io) -> bool {
-        self.current_move(io).is_some_and(|Move { from, to, .. }| from == io.id && self.members().voters.contains(&to))
+    /// Whether the next step is to remove this replica, or to promote it. A leader does neither to itself.
+    pub(super) fn is_due_to_change(&self, io: &Io) -> bool {
+        let voters = &self.members().voters;
+        !voters.contains(&io.id) || self.current_move(io).is_some_and(|it| it.from == io.id && voters.contains(&it.to))
+    }
+
+    /// A member that the map does not list. A repair can give up the entry that removed it, or the map that added it.
+    fn unlisted(&self, io: &Io) -> Option<NodeId> {
+        self.members().all().find(|id| !io.map.replicas(self.group).contains(id))
     }
 
     fn is_alive(&self, io: &Io, member: NodeId) -> bool {
@@ -124,7 +130,7 @@ impl Consensus {
     }
 
     pub fn differs_from_map(&self, io: &Io) -> bool {
-        self.current_move(io).is_some() || self.missing_voter(io, None).is_some()
+        self.current_move(io).is_some() || self.missing_voter(io, None).is_some() || self.unlisted(io).is_some()
     }
 
     /// Takes the next step towards the map. A node's map may be old, so the members carry the epoch
@@ -138,6 +144,7 @@ impl Consensus {
             Members { index: self.log_end().index + 1, term: self.term(), epoch: io.map.epoch, ..old.clone() };
         let informed = |follower: &Follower| follower.last_ack.members == old.index;
         let live = || self.followers.iter().filter(|follower| follower.is_live(io.now));
+        let moves_out = under_way.filter(|it| old.all().any(|id| id == it.from) || old.epoch < it.epoch);
         match (self.missing_voter(io, under_way), under_way) {
             (Some(id), _) if !old.learners.contains(&id) => new.learners.push(id),
             (Some(id), _) => {
@@ -148,7 +155,7 @@ impl Consensus {
                 new.learners.retain(|&learner| learner != id);
                 new.voters.push(id);
             }
-            (None, Some(Move { from, epoch, .. })) if old.all().any(|id| id == from) || old.epoch < epoch => {
+            (None, _) if let Some(from) = self.unlisted(io).or(moves_out.map(|it| it.from)) => {
                 new.voters.retain(|&id| id != from);
                 new.learners.retain(|&id| id != from);
             }

@@ -100,15 +100,25 @@ impl Consensus {
         if !well_formed || self.log().cached_bytes() > io.tuning.max_cached_bytes {
             return;
         }
-        // A disk that an operator gave up on may come back, with rows from commits that the group has lost.
-        let own_term = |index| self.raft.raft_log.term(index).ok().filter(|&term| term != 0);
-        let replaced = ends().find_map(|end| Some((end.index, own_term(end.index).filter(|&own| own != end.term)?)));
-        if let Some((index, _)) = replaced.filter(|&(index, own)| index <= self.committed() || own < self.risked()) {
+        // A disk that an operator gave up on may come back, with rows from commits that the group has lost. Of an entry that
+        // it has trimmed it knows only that the term is no later than the base's.
+        let (base, committed) = (self.log().base(), self.committed());
+        let own_term = |end: LogEnd| match end.index < base.index {
+            true => Some(base.term.min(end.term)),
+            false => self.raft.raft_log.term(end.index).ok().filter(|&term| term != 0),
+        };
+        let replaced = ends().find_map(|end| Some((end.index, own_term(end).filter(|&own| own != end.term)?)));
+        if let Some((index, _)) = replaced.filter(|&(index, own)| index <= committed || self.may_be_given_up(own)) {
             self.actions.push_back(Action::DiscardStore(self.store_id()));
             (self.stable.generation, self.stable.changed) = (None, true);
-            if index <= self.committed() {
+            if index <= committed {
                 return;
             }
+        }
+        // The library would acknowledge all that it has committed, which this leader may not have.
+        let last = prev.index + entries.len() as u64;
+        if last < committed && self.may_be_given_up(self.log_end().term) {
+            return self.send(from, Body::Appended { index: last.min(self.persisted()) });
         }
         let entries = entries.into_iter().map(log::to_raft).collect();
         let message =

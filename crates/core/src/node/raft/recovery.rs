@@ -9,6 +9,11 @@
 //! until its own log is that new, so a restart in between makes it ask again.
 //!
 //! If one disk is known to be bad and a second lacks proof, a commit may have been on those alone. Both replicas wait.
+//!
+//! An operator can end a wait, which begins a *repair*: the group goes on from the best log that answers, a learner's too.
+//! It leaps past every term that the missing disks can have used. So if one comes back, its log loses every election, and
+//! none of its entries passes for one of the new history. The group's machine then makes up for what may be lost, unless
+//! a majority of the disks are there and the operator vouches for them.
 
 use super::incarnation::{Known, News};
 use super::members::Membership;
@@ -18,13 +23,23 @@ use crate::node::io::Io;
 use crate::node::record::{LogEnd, Members, RecoveryState};
 use crate::node::transport::message::{Body, MAX_NUMBER, Report};
 use crate::timing::{HEARTBEAT, MS};
-use leasehold_proto::NodeId;
+use leasehold_proto::{META, NodeId, Risk};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// After an operator has accepted the risk, those who can answer get this long to do so.
+/// In a repair, those who can answer get this long to do so.
 const LAST_CALL: u64 = 500 * MS;
+
+/// More elections than the missing disks can have held. A repair skips once to twice as many terms.
+const LEAP: u64 = 1 << 20;
+
+/// 2026 began then, in microseconds since 1970.
+const EPOCH: u64 = 1_767_225_600_000_000;
+
+/// A repair's term is also at least the microseconds from [`EPOCH`] to the operator's command, up to this. Nothing else
+/// orders two repairs that went on from different disks.
+const LATEST: u64 = 1 << 49;
 
 pub(super) struct Recovery {
     state: RecoveryState,
@@ -35,8 +50,12 @@ pub(super) struct Recovery {
     nonce: u64,
     reports: BTreeMap<NodeId, Report>,
     ask_at: u64,
+    /// What an operator has accepted, should it need that.
+    consent: Option<Risk>,
     /// When it goes on with the reports that it has.
     give_up_at: Option<u64>,
+    /// It has done so, and begun a repair.
+    gave_up: bool,
     /// The WAL write that says it has caught up.
     recorded_in: u64,
 }
@@ -45,6 +64,7 @@ pub(super) struct Recovery {
 struct Own<'a> {
     id: NodeId,
     term: u64,
+    log: LogEnd,
     members: &'a Membership,
     /// The group's replicas in the map.
     listed: &'a [NodeId],
@@ -56,10 +76,16 @@ enum Lack {
     GoodDisks(Vec<NodeId>),
 }
 
+/// Whether a repair lies between two terms.
+fn is_leap(from: u64, to: u64) -> bool {
+    from + LEAP / 2 <= to
+}
+
 impl Recovery {
     pub fn new(state: RecoveryState, risked: u64, rng: &mut SmallRng) -> Recovery {
         let (floor, nonce) = ((state == RecoveryState::Proven).then(LogEnd::default), rng.random());
-        Recovery { state, risked, floor, nonce, reports: BTreeMap::new(), ask_at: 0, give_up_at: None, recorded_in: 0 }
+        let (reports, ask_at, consent, give_up_at, gave_up, recorded_in) = Default::default();
+        Recovery { state, risked, floor, nonce, reports, ask_at, consent, give_up_at, gave_up, recorded_in }
     }
 
     pub fn state(&self) -> RecoveryState {
@@ -119,15 +145,23 @@ impl Recovery {
         self.reports.values().map(|report| report.term).fold(own, u64::max)
     }
 
+    /// What each replica knows of the members, itself too, but for those whose history an earlier repair gave up.
+    fn memberships<'a>(&'a self, own: &Own<'a>) -> impl Iterator<Item = (&'a Members, &'a Vec<Members>)> + use<'a> {
+        let best = self.reports.values().map(|report| report.log.term).fold(own.log.term, u64::max);
+        let reported = self.reports.values().map(|report| (report.log, &report.members, &report.proposed));
+        let all = reported.chain([(own.log, &own.members.current, &own.members.proposed)]);
+        all.filter(move |(log, ..)| !is_leap(log.term, best)).map(|(_, members, proposed)| (members, proposed))
+    }
+
     fn newest_members<'a>(&'a self, own: &Own<'a>) -> &'a Members {
-        let reported = self.reports.values().map(|report| &report.members);
-        reported.chain([&own.members.current]).max_by_key(|members| members.index).expect("it has its own")
+        let members = self.memberships(own).map(|(members, _)| members);
+        members.max_by_key(|members| members.index).expect("some log is the best")
     }
 
     /// Whether it has been a voter in the members that count, or else what is missing to know that.
     fn weigh(&self, own: &Own) -> Result<bool, Lack> {
         let (reports, newest) = (&self.reports, self.newest_members(own));
-        let proposed = reports.values().flat_map(|report| &report.proposed).chain(&own.members.proposed);
+        let proposed = self.memberships(own).flat_map(|(_, proposed)| proposed);
         let possible = proposed.filter(|members| members.index > newest.index).chain([newest]);
         let mut voters: BTreeSet<NodeId> = possible.flat_map(|members| &members.voters).copied().collect();
         if voters.is_empty() {
@@ -153,34 +187,53 @@ impl Recovery {
         }
     }
 
+    /// Whether a majority of the voters have a log that an operator could vouch for.
+    fn has_most_disks(&self, own: &Own) -> bool {
+        let has_log = |id: &&NodeId| match self.reports.get(id) {
+            Some(report) => report.disk != RecoveryState::Bad && report.log != LogEnd::default(),
+            None => **id == own.id && own.log != LogEnd::default(),
+        };
+        let members = self.newest_members(own);
+        members.voters.iter().filter(has_log).count() >= members.majority()
+    }
+
     /// Returns the term to rejoin in, once.
-    fn try_to_rejoin(&mut self, now: u64, own: &Own) -> Option<u64> {
-        let weighed = self.weigh(own);
+    fn try_to_rejoin(&mut self, now: u64, own: &Own, rng: &mut SmallRng) -> Option<u64> {
+        let (weighed, members) = (self.weigh(own), self.newest_members(own));
+        // Even a learner needs a floor: a replica that is far behind may still take it for a voter.
+        // Only a log that can win an election may set it.
+        let best_of = |ids: &[NodeId]| ids.iter().filter_map(|id| Some(self.reports.get(id)?.log)).max();
+        let mut best = best_of(&members.voters).unwrap_or_default();
+        let is_repair = weighed.is_err() || best.max(own.log).term < self.risked;
+        if is_repair {
+            best = best.max(best_of(&members.learners).unwrap_or_default());
+        }
         // With several disks lost, the members that it has heard of may be old. Any listed replica may have the best log.
         let all_heard = own.listed.iter().all(|id| *id == own.id || self.reports.contains_key(id));
-        if self.give_up_at.map_or(weighed.is_err(), |at| now < at && (weighed.is_err() || !all_heard)) {
+        let is_sure = weighed.is_ok() && (all_heard || !is_repair && self.consent.is_none());
+        if let Some(floor) = &mut self.floor {
+            *floor = if is_sure { best.min(*floor) } else { *floor };
             return None;
         }
-        let term = self.highest_term(own.term) + u64::from(!matches!(weighed, Ok(false)));
-        // Even a learner needs a floor: a replica that is far behind may still take it for a voter.
-        // Only a voter's log can set it, since only that can win an election.
-        let logs = self.newest_members(own).voters.iter().filter_map(|id| Some(self.reports.get(id)?.log));
-        let best = logs.max().unwrap_or_default();
-        if let Some(floor) = &mut self.floor {
-            *floor = best.min(*floor);
+        let may_give_up = weighed.is_ok() || self.consent.is_some();
+        if !is_sure && (!may_give_up || now < *self.give_up_at.get_or_insert(now + LAST_CALL)) {
             return None;
+        }
+        let mut term = self.highest_term(own.term) + u64::from(!matches!(weighed, Ok(false)));
+        if let Some(Risk { intact, unix_micros, .. }) = self.consent.take().filter(|_| weighed.is_err()) {
+            // All at once, since its next report may let the others elect a leader, which must know.
+            term = term.max(self.risked) + rng.random_range(LEAP..2 * LEAP);
+            term = term.max(unix_micros.saturating_sub(EPOCH).min(LATEST));
+            self.risked = if intact && self.has_most_disks(own) { self.risked } else { term };
+            (self.state, self.gave_up) = (RecoveryState::Unproven, true);
         }
         self.floor = Some(best);
-        if self.give_up_at.is_some() {
-            self.raise_risked(term);
-        }
         Some(term)
     }
 
-    /// `risked` rises at once, since its next report may let the others elect a leader, which must know.
-    fn accept_risk(&mut self, now: u64, term: u64, rng: &mut SmallRng) {
-        let afresh = Recovery::new(RecoveryState::Unproven, self.risked.max(self.highest_term(term) + 1), rng);
-        *self = Recovery { give_up_at: Some(now + LAST_CALL), ..afresh };
+    /// It asks again, and begins a repair only if the answers are still not enough.
+    fn accept_risk(&mut self, risk: Risk, rng: &mut SmallRng) {
+        *self = Recovery { consent: Some(risk), ..Recovery::new(self.state, self.risked, rng) };
     }
 
     fn describe(&self, own: &Own) -> String {
@@ -190,14 +243,14 @@ impl Recovery {
             RecoveryState::Bad => "its disk is empty or old",
         };
         let names = |nodes: Vec<NodeId>| nodes.iter().map(|id| format!("node {id}")).collect::<Vec<_>>().join(" and ");
-        match (self.floor, self.weigh(own)) {
+        match (self.floor, self.weigh(own).err().filter(|_| self.consent.is_none())) {
             (Some(floor), _) => format!("{disk}; it is catching up to entry {}", floor.index),
-            (_, Ok(_)) => format!("{disk}; it is rejoining"),
-            (_, Err(Lack::Answers(nodes))) if nodes.iter().any(|id| !own.listed.contains(id)) => {
+            (_, None) => format!("{disk}; it is rejoining"),
+            (_, Some(Lack::Answers(nodes))) if nodes.iter().any(|id| !own.listed.contains(id)) => {
                 format!("{disk}; it needs {}, whose replica has moved away, so it waits for an operator", names(nodes))
             }
-            (_, Err(Lack::Answers(nodes))) => format!("{disk}; it waits to hear from {}", names(nodes)),
-            (_, Err(Lack::GoodDisks(nodes))) => {
+            (_, Some(Lack::Answers(nodes))) => format!("{disk}; it waits to hear from {}", names(nodes)),
+            (_, Some(Lack::GoodDisks(nodes))) => {
                 format!(
                     "{disk}; commits may have been lost with the data of {}, so it waits for an operator",
                     names(nodes)
@@ -266,13 +319,23 @@ impl Consensus {
         self.recovery.risked
     }
 
+    /// Whether a repair has begun, and this log has nothing from after it.
+    pub(super) fn is_before_repair(&self) -> bool {
+        self.log_end().term < self.risked()
+    }
+
+    /// Whether an entry of that term, which the leader lacks, may have been committed all the same.
+    pub(super) fn may_be_given_up(&self, term: u64) -> bool {
+        term < self.risked() || is_leap(term, self.term())
+    }
+
     /// Reports only what is durable, since the asker will wait for a log that new.
     pub(super) fn report(&mut self, io: &mut Io, to: NodeId, nonce: u64) {
         let (write, term) = (self.persist(io), self.term());
         let (Membership { current: mut members, proposed, .. }, mut disk) = (self.members.clone(), self.recovery.state);
-        if self.recovery.give_up_at.is_some() && self.takes_part() {
+        if self.recovery.gave_up {
             // One operator's word is enough for the whole group. The asker must still hear all whom this replica knows of.
-            let own = Own { id: io.id, term, members: &self.members, listed: &[] };
+            let own = Own { id: io.id, term, log: self.log_end(), members: &self.members, listed: &[] };
             (members, disk) = (self.recovery.newest_members(&own).clone(), RecoveryState::Proven);
         }
         let report = Report { term, log: self.log_end(), disk, members, proposed };
@@ -301,29 +364,33 @@ impl Consensus {
     }
 
     fn try_to_rejoin(&mut self, io: &mut Io) {
-        let own = Own { id: io.id, term: self.raft.term, members: &self.members, listed: io.map.replicas(self.group) };
-        if let Some(term) = self.recovery.try_to_rejoin(io.now, &own) {
+        let listed = io.map.replicas(self.group);
+        let own = Own { id: io.id, term: self.raft.term, log: self.log_end(), members: &self.members, listed };
+        if let Some(term) = self.recovery.try_to_rejoin(io.now, &own, &mut io.rng) {
+            if self.recovery.gave_up {
+                io.tell(self.group, "it goes on without the missing disks, so commits may be lost");
+            }
+            self.incarnations.pass(self.risked(), &io.wal, &mut io.rng);
             self.stable.changed = true;
             self.become_follower(io, term, 0);
             self.start_election_timer(io);
         }
     }
 
-    /// Returns the WAL write to wait for, if the replica lacked proof.
-    pub fn accept_risk(&mut self, io: &mut Io) -> Option<u64> {
-        if self.recovery.is_proven() {
-            return None;
+    /// Returns whether the replica lacked proof. One that follows a leader needs no help.
+    pub fn accept_risk(&mut self, io: &mut Io, risk: Risk) -> bool {
+        if !self.recovery.is_proven() && self.leader().is_none() {
+            io.tell(self.group, "an operator has accepted that commits may be lost");
+            // The meta group's repair costs applications nothing, so it takes nobody's word.
+            self.recovery.accept_risk(Risk { intact: risk.intact && self.group != META, ..risk }, &mut io.rng);
         }
-        io.tell(self.group, "an operator has accepted that commits may be lost");
-        self.recovery.accept_risk(io.now, self.raft.term, &mut io.rng);
-        self.become_follower(io, self.term(), 0);
-        self.stable.changed = true;
-        Some(self.persist(io))
+        !self.recovery.is_proven()
     }
 
     /// For the operator: what its recovery waits for, unless that is over.
     pub fn recovery_awaits(&self, io: &Io) -> Option<String> {
-        let own = Own { id: io.id, term: self.raft.term, members: &self.members, listed: io.map.replicas(self.group) };
+        let listed = io.map.replicas(self.group);
+        let own = Own { id: io.id, term: self.raft.term, log: self.log_end(), members: &self.members, listed };
         let over = self.recovery.is_proven() && io.wal.is_synced(self.recovery.recorded_in);
         (!over).then(|| self.recovery.describe(&own))
     }
@@ -346,18 +413,18 @@ mod tests {
             proposed: Vec::new(),
         };
         let none = Membership { current: Members::default(), proposed: Vec::new(), recorded_in: 0 };
-        let own = Own { id: 1, term: 0, members: &none, listed: &[1, 2, 4, 3] };
+        let own = Own { id: 1, term: 0, log: LogEnd::default(), members: &none, listed: &[1, 2, 4, 3] };
         let rng = &mut SmallRng::seed_from_u64(1);
         let mut recovery = Recovery::new(RecoveryState::Bad, 0, rng);
-        recovery.accept_risk(0, 0, rng);
+        recovery.accept_risk(Risk::default(), rng);
 
         // These two have missed that node 4 became a voter.
         for from in [2, 3] {
             recovery.hear(from, recovery.nonce, report(10, members(1, &[1, 2, 3])));
         }
-        assert_eq!(recovery.try_to_rejoin(MS, &own), None);
+        assert_eq!(recovery.try_to_rejoin(MS, &own, rng), None);
         recovery.hear(4, recovery.nonce, report(30, members(20, &[1, 2, 4])));
-        assert_eq!(recovery.try_to_rejoin(2 * MS, &own), Some(2));
+        assert_eq!(recovery.try_to_rejoin(2 * MS, &own, rng), Some(2));
         assert!(!recovery.allows(LogEnd { term: 1, index: 10 }));
     }
 }

@@ -7,7 +7,7 @@ use super::transfer::Reason;
 use super::{Action, Consensus};
 use crate::node::Event;
 use crate::node::io::Io;
-use crate::node::record::LogEnd;
+use crate::node::record::{LogEnd, Members};
 use crate::node::transport::message::Body;
 use crate::timing::{ELECTION_TIMEOUT, MS, STALL};
 use leasehold_proto::shed::Shed;
@@ -164,7 +164,7 @@ impl Consensus {
             (Reason::Stalled, self.is_stalled(io).then_some(best)),
             (Reason::Slow, (tried(&best) && slow && !all_have_failed).then_some(best)),
             (Reason::Uneven, preferred.filter(tried).filter(|_| self.transfer.crowded)),
-            (Reason::Moving, self.is_due_to_leave(io).then_some(best)),
+            (Reason::Moving, self.is_due_to_change(io).then_some(best)),
         ];
         // A new leader would have to send a snapshot from its beginning.
         let allowed =
@@ -272,6 +272,9 @@ impl Consensus {
     pub(super) fn may_lead(&self, io: &Io) -> bool {
         let is_able = self.execution.applied.is_some() && !self.transfer.has_just_yielded(io.now);
         let needed = is_able || self.election.silence(io.now) >= LAST_RESORT;
-        self.recovery.is_proven() && needed && !io.leaving && self.members().voters.contains(&io.id)
+        // In a repair a learner's log may be the best. It wins by the voters' votes alone, and then transfers the group.
+        let Members { voters, learners, .. } = self.members();
+        let is_eligible = voters.contains(&io.id) || learners.contains(&io.id) && self.is_before_repair();
+        self.recovery.is_proven() && needed && !io.leaving && is_eligible
     }
 }

@@ -7,8 +7,9 @@
 //! rows. Whoever needs one of those waits for it, so nobody sees that the commit is applied in parts.
 
 use super::{Act, Effects, Snapshot, validate, vote};
+use crate::shard::Result;
 use crate::shard::table::TxnState;
-use crate::shard::table::effect::{Change, Values};
+use crate::shard::table::effect::{Change, List, Target, Values, Write};
 use crate::shard::waits::Until;
 use leasehold_proto::*;
 
@@ -56,6 +57,37 @@ pub fn resolve<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, carried: &'a [Mut
         // Whoever waited for this one now waits for the other.
         None => fx.in_the_way.extend(holds.kin(txn)),
     }
+}
+
+/// In a repair, writes those of a commit's carried values that the rows have not seen. Returns false if earlier locks are
+/// in the way. Their transactions are decided, or about to be, and their writes come first.
+pub fn without_votes<'a>(
+    s: &Snapshot,
+    primary: GroupId,
+    txn: TxnId,
+    at: Timestamp,
+    carried: &'a [Mutation],
+    fx: &mut Effects<'a>,
+) -> Result<bool> {
+    if !s.state.table.is_indexed() || s.state.table.get(txn).is_some() {
+        return Ok(false);
+    }
+    let mut writes = List::new();
+    for Mutation { key, value, .. } in carried {
+        let newest = s.rows.newest(key)?.map(|row| row.version);
+        // A row that is absent may have been deleted since, if that is long enough ago.
+        if newest.unwrap_or(s.state.header.retention.oldest) < at {
+            let sharers = s.state.counters.get(key).into_iter().flat_map(|counter| counter.shares());
+            fx.in_the_way.extend(s.state.table.find(key).map(|held| held.holder.txn.id));
+            fx.in_the_way.extend(sharers.map(|(&sharer, _)| sharer));
+            writes.push(Write { row: Target::Free(key, newest.unwrap_or_default()), value: value.as_deref() });
+        }
+    }
+    if fx.in_the_way.is_empty() && !writes.is_empty() {
+        fx.enter(s, Txn { id: txn, primary, lease_ms: limits::MIN_LEASE_MS }, s.cx.now);
+        fx.change(txn, finish(s, None, Verdict::Committed(at), false, Values { writes, ..Values::default() }));
+    }
+    Ok(fx.in_the_way.is_empty())
 }
 
 /// One more step for a transaction that was too large to go with its verdict.

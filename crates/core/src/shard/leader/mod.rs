@@ -4,6 +4,7 @@
 //! the request [wait](super::waits). All of it is dropped when the term ends.
 
 mod apply;
+mod repair;
 mod status;
 
 use super::actions::inspect::{self, Handoffs};
@@ -52,6 +53,7 @@ pub struct Leader {
     questions: Questions,
     answers: Answers,
     reports: Reports,
+    repair: Option<repair::Repair>,
     handoffs: Handoffs,
     counters: Counters,
     /// The log index that the store showed at the last flush.
@@ -82,12 +84,14 @@ impl Leader {
             questions: Questions::new(cx, id),
             answers: Answers::default(),
             reports: Reports::default(),
+            repair: None,
             handoffs: Handoffs::default(),
             counters,
             visible: 0,
             served_woken: 0,
         };
         leader.advance_oracle();
+        leader.tick_repair(cx);
         leader
     }
 
@@ -138,6 +142,7 @@ impl Leader {
             }
             Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now)?,
             Request::Activity => self.out.reply(from, Response::Activity(Box::new(self.activity(cx.now)))),
+            _ if self.is_under_repair(cx) => self.out.send_now([Output::Dropped(from)]),
             _ => _ = self.serve(cx, Call::new(from, request, cx.micros))?,
         }
         Ok(())
@@ -351,6 +356,9 @@ impl Leader {
     }
 
     pub fn heartbeat(&mut self, cx: &Context, from: ReplyTo, beat: Heartbeat, arrived: LeaseTime) -> Result {
+        if self.is_under_repair(cx) {
+            return Ok(());
+        }
         self.counters.heartbeats += 1;
         let unrenewed = self.leases.renew(&mut self.state.table, &mut self.questions, &beat, arrived.min(cx.now));
         let (present, absent): (Vec<_>, _) = unrenewed.into_iter().partition(|&it| self.state.table.get(it).is_some());
@@ -394,7 +402,7 @@ impl Leader {
     pub fn message(&mut self, cx: &Context, message: GroupMessage) -> Result {
         match message {
             GroupMessage::Question(question) => self.asked(cx, question)?,
-            GroupMessage::Answer { from, txns } => self.answered(cx, from, txns),
+            GroupMessage::Answer { from, txns } => self.answered(cx, from, txns)?,
             GroupMessage::Retain(wanted, unresolved) => {
                 let kept = history::retain(&self.state, &self.overlay.over(cx.rows), wanted, &unresolved)?;
                 let max_read_ts = self.timestamps.max_read_ts();
@@ -408,8 +416,11 @@ impl Leader {
             }
             GroupMessage::AskHighest { repair } => {
                 let at = self.timestamps.max_read_ts().max(self.state.header.read_ceiling).max(cx.issued);
-                self.out.send(Output::Group(META, Route::Leader, GroupMessage::Highest { from: self.id, repair, at }));
+                let highest = GroupMessage::Highest { from: self.id, repair, at, epoch: cx.map.epoch };
+                self.out.send(Output::Group(META, Route::Leader, highest));
             }
+            GroupMessage::Fence { from, repair, at } => self.fence(cx, from, repair, at)?,
+            GroupMessage::Fenced { from, repair } => self.fenced(from, repair),
             GroupMessage::Highest { .. } | GroupMessage::Pins { .. } | GroupMessage::AdvanceOracle(_) => {}
         }
         Ok(())
@@ -419,6 +430,7 @@ impl Leader {
         if !self.timestamps.pass(cx, at) {
             self.advance_oracle();
         }
+        self.repair.iter_mut().for_each(|repair| repair.oracle_answered(ticket, at));
         self.parked.wake_all(Event::Ticket(0)..=Event::Ticket(self.oracle.answer(ticket)), Some(at));
         self.parked.wake_all(Event::AnswerOrTick(0)..=Event::AnswerOrTick(u64::MAX), None);
     }
@@ -455,6 +467,7 @@ impl Leader {
         if !self.leases.in_grace(cx.now) {
             self.parked.wake(Event::GraceEnds);
         }
+        self.tick_repair(cx);
         self.withdrawn.tick();
         self.oracle.tick(cx.micros);
         self.questions.want_debtors(cx.now, &self.state);

@@ -25,6 +25,7 @@ impl Leader {
         self.counters.watch_messages += 1;
         for (txn, need) in txns {
             let status = match need {
+                Need::Delivery if self.is_under_repair(cx) => continue,
                 // A vote is durable before its commit, so a transaction that is not here has had its verdict.
                 Need::Delivery if self.state.table.get(txn).is_some_and(|holder| holder.awaits_verdict()) => {
                     self.suspect(txn, cx.now);
@@ -71,7 +72,7 @@ impl Leader {
 
     /// If this leader is deposed and its successor has resolved a transaction, the primary may have dropped the values or
     /// the verdict itself. So an answer that lacks either holds reads back.
-    pub(super) fn answered(&mut self, cx: &Context, from: GroupId, txns: Vec<(TxnId, Status)>) {
+    pub(super) fn answered(&mut self, cx: &Context, from: GroupId, txns: Vec<(TxnId, Status)>) -> Result {
         let mut delivered = Vec::new();
         for (txn, status) in txns {
             match status {
@@ -83,6 +84,11 @@ impl Leader {
                         self.confirm_before_reading();
                     }
                     self.act(cx, |s, effects| resolve::resolve(s, txn, verdict, &carried, effects));
+                    if let Verdict::Committed(at) = verdict
+                        && self.is_under_repair(cx)
+                    {
+                        self.salvage(cx, from, txn, at, &carried)?;
+                    }
                 }
                 Status::OpenUntil(end) => self.questions.open_until(cx.now, txn, end),
                 Status::CommitsAbove { at, demoted, has_record } => {
@@ -103,5 +109,6 @@ impl Leader {
         if !delivered.is_empty() {
             self.emit(Effect::Delivered { shard: from, txns: delivered });
         }
+        Ok(())
     }
 }

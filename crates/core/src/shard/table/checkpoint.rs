@@ -1,11 +1,11 @@
 //! A shard's state as bytes: the format version, the header, the counters, each transaction followed by its locks,
-//! carried values, and the holds that have been resumed.
+//! carried values, the holds that have been resumed, and repairs.
 //!
 //! Invariant: a checkpoint is of the moment at which it was begun, however much later its pieces are asked for.
 
 use super::effect::Prepared;
 use super::holds::Hold;
-use super::state::State;
+use super::state::{Repairs, State};
 use super::{Blob, Lease, RowLock, START, TxnState};
 use crate::format;
 use crate::shard::Result;
@@ -19,6 +19,7 @@ enum Item<T, L> {
     Carried(GroupId, TxnId, Blob),
     Prepared(Prepared),
     Hold(TxnId, Hold),
+    Repairs(Repairs),
 }
 
 /// Each piece is one step's work.
@@ -38,7 +39,8 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
     });
     let carried = state.carried.clone().into_values().map(|((shard, txn), writes)| Item::Carried(shard, txn, writes));
     let holds = state.holds.clone().into_items().map(|(txn, hold)| Item::<(), ()>::Hold(txn, hold));
-    let (mut items, step_bytes) = (carried.chain(holds), state.table.txns().step_bytes);
+    let repairs = [Item::Repairs(state.repairs.clone())];
+    let (mut items, step_bytes) = (carried.chain(holds).chain(repairs), state.table.txns().step_bytes);
     let rest = std::iter::from_fn(move || {
         let mut piece = Vec::new();
         while piece.len() < step_bytes
@@ -73,6 +75,7 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
                 txn.into_iter().for_each(|txn| state.table.edit(txn, |edit| edit.txn.prepared = Some(prepared)));
             }
             Item::Hold(txn, hold) => state.holds.insert(txn, hold),
+            Item::Repairs(repairs) => state.repairs = repairs,
             Item::Lock(lock) => {
                 let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;
                 state.table.edit(txn, |edit| edit.push(lock));

@@ -39,6 +39,15 @@ pub enum Effect<'a> {
         shard: GroupId,
         txns: Vec<TxnId>,
     },
+    /// For that shard's repair: revokes every lease, and gives up the change log up to `since`.
+    Fence {
+        shard: GroupId,
+        repair: u64,
+        clock: LeaseTime,
+        since: Timestamp,
+    },
+    /// This shard's repair of that term has ended.
+    Repaired(u64),
 }
 
 /// An effect on one transaction.

@@ -108,6 +108,17 @@ impl LockTable {
         self.slot_mut(txn)?.lease.as_mut()
     }
 
+    /// This and the next go through the whole table at once. Only a repair needs them.
+    pub fn revoke_leases(&mut self) {
+        for at in 0..self.txns.end() {
+            self.txns.get_mut(at).iter_mut().flat_map(|slot| &mut slot.lease).for_each(Lease::revoke);
+        }
+    }
+
+    pub fn has_revoked_lease(&self) -> bool {
+        (0..self.txns.end()).filter_map(|at| self.txns.get(at)?.lease).any(|lease| lease.is_revoked())
+    }
+
     /// The number of the first lock that the next step would clear.
     pub fn last_step(&self, holder: &TxnState) -> usize {
         holder.locks.last_step(self.txns.step_bytes)

@@ -17,6 +17,7 @@ use crate::shard::mvcc::change_log::ChangeLog;
 use crate::shard::mvcc::versions::Puts;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// What belongs to no transaction. Copying it must cost next to nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -31,8 +32,20 @@ pub struct Header {
     pub change_log: ChangeLog,
 }
 
+/// What has been done about repairs. Each goes by its first term.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Repairs {
+    /// This shard's last that has ended.
+    pub ended: u64,
+    /// For each shard, the last that has been fenced here.
+    pub fences: BTreeMap<GroupId, u64>,
+    /// When the last fence was. A transaction that was born before it cannot open its record.
+    pub fenced_at: LeaseTime,
+}
+
 pub struct State {
     pub header: Header,
+    pub repairs: Repairs,
     pub table: LockTable,
     pub carried: Carried,
     pub counters: CounterTable,
@@ -47,6 +60,7 @@ impl State {
     pub fn new(step_bytes: usize) -> State {
         State {
             header: Header::default(),
+            repairs: Repairs::default(),
             table: LockTable::new(step_bytes),
             carried: Carried::default(),
             counters: CounterTable::default(),
@@ -60,6 +74,7 @@ impl State {
     pub fn fork(&mut self) -> State {
         State {
             header: self.header.clone(),
+            repairs: self.repairs.clone(),
             table: self.table.fork(),
             carried: self.carried.clone(),
             counters: self.counters.clone(),
@@ -94,6 +109,13 @@ impl State {
             }
             Effect::Delivered { shard, ref txns } => txns.iter().for_each(|&txn| self.carried.remove(shard, txn)),
             Effect::ReadCeiling(ceiling) => header.read_ceiling = header.read_ceiling.max(ceiling),
+            Effect::Fence { shard, repair, clock, since } => {
+                header.change_log.since = header.change_log.since.max(since);
+                self.repairs.fences.insert(shard, repair);
+                self.repairs.fenced_at = clock;
+                self.table.revoke_leases();
+            }
+            Effect::Repaired(repair) => self.repairs.ended = repair,
         }
     }
 

@@ -31,6 +31,15 @@ pub struct Lease {
 }
 
 impl Lease {
+    /// For good, by a repair's fence.
+    pub fn revoke(&mut self) {
+        (self.deadline, self.limit) = (0, 0);
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.limit == 0
+    }
+
     /// Counts the lease from `from`, and says whether that moved its end.
     pub fn renew(&mut self, from: LeaseTime) -> bool {
         let before = self.deadline;

@@ -1,0 +1,107 @@
+//! Goes on after an operator has accepted that the end of a shard's log is lost.
+//!
+//! Invariant: once the shard serves again, nothing that rests on the lost entries can commit, be read or be followed.
+//!
+//! Ann's lock on a seat was in those entries, and her primary is another shard. Nobody can tell which transactions are like
+//! hers. So the shard serves nothing until every primary, itself too, has logged a *fence*. That rolls back all its open
+//! transactions, and refuses every cursor from before, since a consumer may have been given commits that are gone.
+//!
+//! If Ann committed meanwhile, her primary still has the value that she carried for the seat. It hands such values over
+//! before it answers. At last the shard gives up its history, and with it the snapshots that saw the lost entries.
+
+use super::Leader;
+use crate::machine::{Context, GroupMessage, Output, Route};
+use crate::retention::Retention;
+use crate::roll_call::RollCall;
+use crate::shard::Result;
+use crate::shard::actions::resolve;
+use crate::shard::actions::verdict::TxnStatus;
+use crate::shard::status::Status;
+use crate::shard::table::effect::Effect;
+use leasehold_proto::*;
+
+/// The commits whose values a primary hands over each time that it is asked.
+const HANDED_OVER: usize = 1_024;
+
+pub struct Repair {
+    primaries: RollCall,
+    /// For a timestamp above all that the lost entries had, and then that timestamp.
+    ticket: u64,
+    at: Option<Timestamp>,
+}
+
+impl Repair {
+    pub fn oracle_answered(&mut self, ticket: u64, at: Timestamp) {
+        self.at = self.at.or((ticket >= self.ticket).then_some(at));
+    }
+}
+
+impl Leader {
+    pub(super) fn is_under_repair(&self, cx: &Context) -> bool {
+        cx.risked > self.state.repairs.ended
+    }
+
+    /// For the operator.
+    pub fn waiting(&self) -> Option<String> {
+        let Repair { primaries, at, .. } = self.repair.as_ref()?;
+        let awaited = at.map_or("the meta group".into(), |_| primaries.awaited());
+        Some(format!("after accept-risk it serves nothing until every shard has a leader; it waits for {awaited}"))
+    }
+
+    pub(super) fn tick_repair(&mut self, cx: &Context) {
+        if self.is_under_repair(cx) && self.repair.as_ref().is_none_or(|it| it.primaries.term != cx.risked) {
+            let primaries = RollCall::new(cx.risked, cx.map.shards.len());
+            self.repair = Some(Repair { primaries, ticket: self.oracle.ask(), at: None });
+        }
+        if let Some(Repair { primaries, at: Some(at), .. }) = &mut self.repair {
+            let fence = GroupMessage::Fence { from: self.id, repair: primaries.term, at: *at };
+            self.out.send_now(primaries.ask(cx.micros, fence));
+        }
+    }
+
+    /// At a primary. It logs one fence for each repair, however often it is asked, and answers once the verdicts are logged too.
+    pub(super) fn fence(&mut self, cx: &Context, shard: GroupId, repair: u64, at: Timestamp) -> Result {
+        if self.state.repairs.fences.get(&shard) != Some(&repair) {
+            let since = at.max(Timestamp(self.timestamps.max_read_ts().0 + 1));
+            self.emit(Effect::Fence { shard, repair, clock: cx.now, since });
+            self.leases.expect(0);
+        }
+        let mut undelivered = false;
+        for txn in Vec::from_iter(self.state.carried.txns(shard).take(HANDED_OVER)) {
+            if let TxnStatus::Decided(verdict) = self.check_txn_status(cx, txn)? {
+                self.answers.tell(shard, Route::Leader, txn, Status::Decided(verdict, Vec::new()));
+                undelivered = true;
+            }
+        }
+        if !undelivered && !self.state.table.has_revoked_lease() {
+            self.out.send(Output::Group(shard, Route::Leader, GroupMessage::Fenced { from: self.id, repair }));
+        }
+        Ok(())
+    }
+
+    /// Writes the values that a commit has carried, although its votes here may be lost. Its primary then drops them.
+    pub(super) fn salvage(
+        &mut self,
+        cx: &Context,
+        from: GroupId,
+        txn: TxnId,
+        at: Timestamp,
+        values: &[Mutation],
+    ) -> Result {
+        if self.act(cx, |s, effects| resolve::without_votes(s, from, txn, at, values, effects))? {
+            self.answers.tell(from, Route::Leader, txn, Status::Delivered);
+        }
+        Ok(())
+    }
+
+    pub(super) fn fenced(&mut self, primary: GroupId, repair: u64) {
+        if self.repair.take_if(|it| it.primaries.answered(primary, repair)).is_some() {
+            let (max_read_ts, kept) = (self.timestamps.max_read_ts(), &self.state.header.retention);
+            // Other shards may have yet to hear its verdicts.
+            let retention = Retention { verdicts: kept.verdicts, ..Retention::at(max_read_ts.max(kept.safe_point)) };
+            self.emit(Effect::Retain { retention, max_read_ts });
+            self.emit(Effect::Repaired(repair));
+            self.out.hurry();
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! After `accept-risk` there is one history, whichever disk comes back.
+
+use crate::cluster::{Cluster, SHARD};
+use leasehold_proto::*;
+use leasehold_sim::disk::Folder;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+/// The operator's clock is right, and shows a time in 2027.
+const RIGHT: Option<u64> = Some(1_800_000_000_000_000);
+
+fn accept_risk(cluster: &mut Cluster, id: NodeId, clock: Option<u64>) {
+    let unix_micros = clock.map_or(0, |at_start| at_start + cluster.now_ms * 1_000);
+    let command = Command::AcceptRisk(Risk { unix_micros, ..Risk::default() });
+    assert_eq!(cluster.command(id, command), Some(Response::Done));
+}
+
+#[track_caller]
+fn await_leader(cluster: &mut Cluster) -> NodeId {
+    cluster.wait_for(20_000, |cluster| cluster.leader(SHARD).is_some());
+    cluster.leader(SHARD).unwrap()
+}
+
+/// From a new start timestamp, until the commit is acknowledged.
+#[track_caller]
+pub fn sell(cluster: &mut Cluster, key: &str) {
+    for _ in 0..100 {
+        let leader = await_leader(cluster);
+        let Some(Response::Timestamp(start_ts)) = cluster.call(leader, META, Request::Timestamp) else { continue };
+        let Request::Commit(commit) = cluster.writing(key) else { unreachable!() };
+        let answer = cluster.call(leader, SHARD, Request::Commit(Commit { start_ts, ..commit }));
+        if let Some(Response::Decided(Verdict::Committed(_))) = answer {
+            return;
+        }
+    }
+    panic!("{key} could not be written");
+}
+
+fn sell_many(cluster: &mut Cluster, prefix: &str, count: usize) {
+    (0..count).for_each(|row| sell(cluster, &format!("{prefix} {row}")));
+}
+
+fn count(cluster: &mut Cluster, prefix: &str) -> usize {
+    let (start, end) = (Key::from(format!("{prefix} ")), Some(Key::from(format!("{prefix}!"))));
+    let scan = Request::Scan(Scan { at: Timestamp::NONE, start, end, limit: 1_000 });
+    let rows = (0..100).find_map(|_| {
+        let leader = await_leader(cluster);
+        let Response::Rows { rows, resume: None, .. } = cluster.call(leader, SHARD, scan.clone())? else { return None };
+        Some(rows.len())
+    });
+    rows.expect("the shard does not serve")
+}
+
+/// Until these are the voters, and have the same log and the same rows.
+#[track_caller]
+fn await_agreement(cluster: &mut Cluster, nodes: &[NodeId]) {
+    cluster.wait_for(30_000, |cluster| {
+        let Some(led) = cluster.leader(SHARD).and_then(|leader| cluster.replica(leader, SHARD)) else { return false };
+        let is_current =
+            |it: ReplicaStatus| it.waiting.is_none() && (it.term, it.applied) == (led.term, led.last_index);
+        let is_member = |id: &NodeId| led.voters.contains(id) && cluster.replica(*id, SHARD).is_some_and(is_current);
+        let has_meta = |id: &NodeId| cluster.replica(*id, META).is_none_or(|it| it.waiting.is_none());
+        led.voters.len() == nodes.len() && nodes.iter().all(|id| is_member(id) && has_meta(id))
+    });
+    cluster.pass(1_500);
+    let rows = Vec::from_iter(nodes.iter().map(|&id| cluster.host(id).disk.medium().rows(SHARD)));
+    assert!(rows.iter().all(|it| *it == rows[0]), "the replicas' rows differ");
+}
+
+fn power_off(cluster: &mut Cluster, id: NodeId) {
+    cluster.kill(id);
+    cluster.host(id).disk.medium().tmpfs = Default::default();
+}
+
+fn hold_elections(cluster: &mut Cluster, count: usize) {
+    for _ in 0..count {
+        let leader = await_leader(cluster);
+        cluster.kill(leader);
+        cluster.start(leader);
+        cluster.pass(1_000);
+    }
+}
+
+/// Node 1 has missed some elections and rows. Node 2 is empty, and node 3 is down with all of them.
+fn repaired(seed: u64, elections: usize, given_up: usize, clock: Option<u64>) -> Cluster {
+    let mut cluster = Cluster::new(seed);
+    sell(&mut cluster, "first 0");
+    cluster.pass(100);
+    cluster.kill(1);
+    hold_elections(&mut cluster, elections);
+    sell_many(&mut cluster, "given up", given_up);
+    cluster.pass(100);
+    cluster.kill(3);
+    cluster.wipe(2);
+    cluster.start(1);
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 2, clock);
+    cluster
+}
+
+#[test]
+fn a_disk_that_was_given_up_wins_no_election() {
+    let mut cluster = repaired(1, 6, 1, None);
+    sell_many(&mut cluster, "sold", 5);
+    power_off(&mut cluster, 1);
+    [1, 3].into_iter().for_each(|id| cluster.start(id));
+    await_agreement(&mut cluster, &[1, 2, 3]);
+    assert_eq!(["first", "given up", "sold"].map(|it| count(&mut cluster, it)), [1, 0, 5]);
+}
+
+#[test]
+fn a_disk_that_was_given_up_is_rebuilt_however_long_the_two_logs_are() {
+    for (given_up, sold) in [(3, 10), (10, 3), (3, 300), (300, 3), (300, 200)] {
+        let mut cluster = repaired(2, 0, given_up, None);
+        sell_many(&mut cluster, "sold", sold);
+        cluster.start(3);
+        await_agreement(&mut cluster, &[1, 2, 3]);
+        assert_eq!(["given up", "sold"].map(|it| count(&mut cluster, it)), [0, sold]);
+    }
+}
+
+#[test]
+fn the_later_of_two_repairs_from_different_disks_stands() {
+    for seed in 0..8 {
+        let mut cluster = repaired(seed, 0, 1, RIGHT);
+        sell(&mut cluster, "between 0");
+        cluster.pass(5_000);
+        cluster.kill(1);
+        cluster.wipe(2);
+        cluster.start(3);
+        cluster.pass(2_000);
+        accept_risk(&mut cluster, 2, RIGHT);
+        sell(&mut cluster, "sold 0");
+        cluster.start(1);
+        await_agreement(&mut cluster, &[1, 2, 3]);
+        assert_eq!(["given up", "between", "sold"].map(|it| count(&mut cluster, it)), [1, 0, 1], "seed {seed}");
+    }
+}
+
+#[test]
+fn what_a_returning_disk_remembers_of_the_emptied_node_stops_nothing() {
+    let mut cluster = Cluster::new(3);
+    cluster.kill(1);
+    for _ in 0..3 {
+        power_off(&mut cluster, 2);
+        cluster.start(2);
+        cluster.pass(200);
+    }
+    power_off(&mut cluster, 3);
+    cluster.wipe(2);
+    cluster.start(1);
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 2, None);
+    sell(&mut cluster, "sold 0");
+    cluster.start(3);
+    await_agreement(&mut cluster, &[1, 2, 3]);
+}
+
+#[test]
+fn a_replica_that_needs_no_help_begins_no_repair() {
+    let mut cluster = Cluster::new(4);
+    sell_many(&mut cluster, "sold", 300);
+    cluster.wipe(3);
+    cluster.wait_for(2_000, |cluster| cluster.replica(3, SHARD).is_some());
+    accept_risk(&mut cluster, 3, RIGHT);
+    await_agreement(&mut cluster, &[1, 2, 3]);
+    assert!(cluster.replica(3, SHARD).unwrap().term < 10);
+}
+
+#[test]
+fn a_learners_log_counts() {
+    let mut cluster = Cluster::new(5);
+    cluster.kill(1);
+    sell_many(&mut cluster, "sold", 20);
+    cluster.add_node();
+    assert_eq!(cluster.command(3, Command::Drain { node: 1 }), Some(Response::Done));
+    let has_copy = |it: ReplicaStatus| it.role == Role::Learner && it.applied > 0;
+    cluster.wait_for(10_000, |cluster| cluster.replica(4, SHARD).is_some_and(has_copy));
+    [2, 3].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.start(1);
+    cluster.pass(2_000);
+    assert_eq!(cluster.replica(4, SHARD).unwrap().role, Role::Learner);
+    accept_risk(&mut cluster, 2, None);
+    assert_eq!(count(&mut cluster, "sold"), 20);
+    await_agreement(&mut cluster, &[2, 3, 4]);
+}
+
+#[test]
+fn a_voter_whose_removal_was_given_up_is_removed_again() {
+    let mut cluster = Cluster::with_nodes(6, 7, 1);
+    sell(&mut cluster, "sold 0");
+    cluster.pass(100);
+    cluster.kill(3);
+    assert_eq!(cluster.command(4, Command::Drain { node: 1 }), Some(Response::Done));
+    cluster.wait_for(4_000, |cluster| cluster.replica(1, SHARD).is_none());
+    let listed = cluster.node(1).map().unwrap().shards[0].clone();
+    assert!(listed.contains(&3) && listed.len() == 3);
+    listed.iter().filter(|&&id| id != 3).for_each(|&id| cluster.wipe(id));
+    cluster.start(3);
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 2, None);
+    await_agreement(&mut cluster, &listed);
+    assert_eq!(count(&mut cluster, "sold"), 1);
+}
+
+#[test]
+fn no_timestamp_is_used_again_however_old_the_good_disk_is() {
+    let mut cluster = Cluster::new(7);
+    cluster.kill(1);
+    await_leader(&mut cluster);
+    cluster.pass(1_000);
+    let month_later = Timestamp::from_tick(30 * 86_400_000_000);
+    assert_eq!(cluster.call(2, META, Request::SkipPast(month_later)), Some(Response::Done));
+    [2, 3].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.issued = Issued::default();
+    cluster.start(1);
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 2, RIGHT);
+    await_leader(&mut cluster);
+    assert!(matches!(cluster.call(1, META, Request::Timestamp), Some(Response::Timestamp(at)) if at > month_later));
+}
+
+#[test]
+fn a_map_that_was_given_up_replaces_no_later_one() {
+    let add = |cluster: &mut Cluster, via, name: &str| {
+        let command = Command::AddNode { address: format!("{name}:1"), zone: String::new() };
+        assert_eq!(cluster.command(via, command), Some(Response::Done));
+    };
+    let mut cluster = Cluster::new(8);
+    cluster.kill(1);
+    cluster.pass(1_000);
+    (0..5).for_each(|spare| add(&mut cluster, 3, &format!("given up {spare}")));
+    cluster.pass(100);
+    cluster.kill(3);
+    cluster.wipe(2);
+    cluster.start(1);
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 2, None);
+    await_leader(&mut cluster);
+    add(&mut cluster, 1, "new");
+    cluster.start(3);
+    await_agreement(&mut cluster, &[1, 2, 3]);
+    for id in 1..=3 {
+        let nodes = &cluster.node(id).map().unwrap().nodes;
+        assert!(matches!(&nodes[3..], [new] if new.address == "new:1" && new.id > 8), "node {id} has {nodes:?}");
+    }
+}
+
+/// Each round loses two disks, repairs, sells, and brings one of the two back.
+fn draw_repairs(seed: u64) {
+    let mut cluster = Cluster::new(seed);
+    let mut nodes = [1, 2, 3];
+    for round in 0..3 {
+        nodes.shuffle(&mut cluster.rng);
+        let [good, emptied, returns] = nodes;
+        let [elections, given_up, sold, later_elections] = [4, 120, 120, 3].map(|it| cluster.rng.random_range(0..it));
+        let [good_boots, is_replaced, returning_boots, boots_again] = [(); 4].map(|()| cluster.rng.random_bool(0.5));
+        if good_boots {
+            power_off(&mut cluster, good)
+        } else {
+            cluster.kill(good)
+        }
+        hold_elections(&mut cluster, elections);
+        sell_many(&mut cluster, &format!("given up{round}"), given_up);
+        if returning_boots {
+            power_off(&mut cluster, returns)
+        } else {
+            cluster.kill(returns)
+        }
+        let folder: Folder = cluster.host(returns).disk.medium().folder.clone();
+        if is_replaced {
+            cluster.wipe(returns);
+        }
+        cluster.wipe(emptied);
+        cluster.start(good);
+        cluster.pass(2_000);
+        let clock = RIGHT.filter(|_| cluster.rng.random());
+        for id in [emptied, good, returns] {
+            let waits = |group| cluster.replica(id, group)?.waiting.filter(|why| why.contains("waits"));
+            if waits(SHARD).or(waits(META)).is_some_and(|why| why.contains("disk")) {
+                accept_risk(&mut cluster, id, clock);
+            }
+            let pause = cluster.rng.random_range(0..800);
+            cluster.pass(pause);
+        }
+        sell_many(&mut cluster, &format!("sold{round}"), sold + 1);
+        if is_replaced {
+            await_agreement(&mut cluster, &nodes);
+        }
+        hold_elections(&mut cluster, later_elections);
+        cluster.kill(returns);
+        cluster.host(returns).disk.medium().folder = folder;
+        if boots_again && !is_replaced && !returning_boots {
+            power_off(&mut cluster, good);
+            cluster.start(good);
+        }
+        cluster.start(returns);
+        await_agreement(&mut cluster, &nodes);
+        assert_eq!(count(&mut cluster, &format!("sold{round}")), sold + 1);
+        assert_eq!(count(&mut cluster, &format!("given up{round}")), 0);
+    }
+}
+
+#[test]
+fn nothing_that_is_acknowledged_after_a_drawn_repair_is_lost() {
+    for seed in 0..40 {
+        println!("seed {seed}");
+        draw_repairs(seed);
+    }
+}
