@@ -166,3 +166,16 @@ fn status_and_a_metric_name_the_oldest_snapshot() {
         "{status}"
     );
 }
+
+#[test]
+fn the_first_up_leaves_a_usable_folder_when_it_is_interrupted() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["up", "--port", "0", "--shards", "2", "--dir"]).arg(dir.path()).stdout(Stdio::null());
+    let mut first = Process::spawn(command).unwrap();
+    eventually("it has begun", || dir.path().join("cluster.lock").exists());
+    first.terminate();
+    assert!(first.wait(PATIENCE).unwrap().success());
+    let (_second, nodes) = up(dir.path());
+    assert!(run(&["put", "seat", "ann", "--endpoints", &nodes[0].address]).status.success());
+}

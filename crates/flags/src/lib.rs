@@ -63,7 +63,13 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     if text.split(|mark: char| !mark.is_alphabetic()).any(|unit| unit == "M") {
         return Err("M could be minutes or months: write m or months".into());
     }
-    humantime::parse_duration(&text.trim().to_lowercase()).map_err(|error| error.to_string())
+    let time = humantime::parse_duration(&text.trim().to_lowercase()).map_err(|error| error.to_string())?;
+    // Any clock can be that far ahead without overflowing.
+    if time > Duration::from_secs(10_000 * 31_557_600) {
+        Err("the longest time is 10000years".into())
+    } else {
+        Ok(time)
+    }
 }
 
 /// A [`duration`] that can be printed, for a flag whose default is computed.
@@ -128,6 +134,7 @@ mod tests {
         assert_eq!([" 90S ", "1m 30s", "1.5Min"].map(duration), [90; 3].map(|secs| Ok(Duration::from_secs(secs))));
         assert!(duration("30").unwrap_err().contains("unit"));
         assert!(duration("10M").unwrap_err().contains("minutes or months"));
+        assert!(duration("10000years").is_ok() && duration("500000000000years").unwrap_err().contains("longest"));
     }
 
     #[test]

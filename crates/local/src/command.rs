@@ -44,6 +44,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(layout) = Layout::read(&args.dir)? {
         check_reopening(&args, &layout)?;
     }
+    // From before the start, which must not be left half done.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut interrupts = runtime.block_on(async { Interrupts::catch() })?;
     let defaults = Options::new(&args.dir);
     let mut cluster = Cluster::start(Options {
         nodes: args.nodes.unwrap_or(defaults.nodes),
@@ -55,8 +58,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
         node_args: args.node_args,
         ..defaults
     })?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let mut interrupts = runtime.block_on(async { Interrupts::catch() })?;
     println!("Serving {} shards on {} nodes. Press Ctrl-C to stop.", cluster.shards(), cluster.node_count());
     println!("export LEASEHOLD_ENDPOINTS={}", cluster.endpoints().join(","));
     cluster.gateway().iter().for_each(|gateway| println!("export LEASEHOLD_GATEWAY={}", gateway.address));
