@@ -106,3 +106,24 @@ fn a_node_that_advertises_a_members_address_is_not_added() {
     let status = eventually(|| site.run(&["status", "--json"]), |ran| ran.code == 0);
     assert!(!status.out.contains("\"new\""), "{}", status.out);
 }
+
+#[test]
+fn a_client_that_was_idle_while_every_node_was_replaced_finds_the_new_ones() {
+    let mut site = Site::start(1, 1);
+    let mut idle = site.shell(&[]);
+    idle.ok(&["put seat ann"]);
+    let old = site.cluster.node(0).clone();
+    let mut spare = Talk::start(site.command(&["node", "--dir", "spare", "--listen", "127.0.0.1:0"]));
+    let new = spare.listening_on();
+    site.ok(&["add-node", &new]);
+    let both = format!("{},{new}", old.address);
+    let run = |site: &Site, command, node: &str| site.ok(&[command, node, "--endpoints", &both]);
+    run(&site, "drain-node", &old.address);
+    run(&site, "remove-node", &old.address);
+    site.cluster.kill(0);
+    std::fs::remove_dir_all(&old.dir).unwrap();
+    site.cluster.restart(0).unwrap();
+    run(&site, "add-node", &old.address);
+    eventually(|| site.run(&["status"]), |ran| ran.code == 0);
+    idle.ok(&["get seat"]);
+}

@@ -93,14 +93,15 @@ impl ClientBuilder {
         TxnOptions::default().resolve(&self).check()?;
         let dialer = Arc::new(Dialer::new(&self)?);
         let address = |text: &str| parse_address(text).map_err(|error| Error::Invalid(format!("{text:?}: {error}")));
-        let endpoints = endpoints.into_iter().map(|endpoint| address(endpoint.as_ref())).collect::<Result<_>>()?;
-        let map = first_map(&dialer, endpoints, self.timeout).await?;
+        let endpoints: Vec<_> =
+            endpoints.into_iter().map(|endpoint| address(endpoint.as_ref())).collect::<Result<_>>()?;
+        let map = first_map(&dialer, &endpoints, self.timeout).await?;
         let config = Config { timeout: micros(self.timeout), check_lease: self.check_lease, ..Config::new(0) };
-        Ok(Client::new(Pool::start(config, map, dialer), self))
+        Ok(Client::new(Pool::start(config, map, dialer, endpoints)?, self))
     }
 }
 
-async fn first_map(dialer: &Arc<Dialer>, endpoints: Vec<String>, limit: Duration) -> Result<ClusterMap> {
+async fn first_map(dialer: &Arc<Dialer>, endpoints: &[String], limit: Duration) -> Result<ClusterMap> {
     if endpoints.is_empty() {
         return Err(Error::Invalid("no endpoint was given".into()));
     }

@@ -11,13 +11,16 @@ use crate::dial::Dialer;
 use crate::link::{Link, LinkId};
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
-use leasehold_proto::ClusterMap;
+use leasehold_proto::wire::STALL;
+use leasehold_proto::{ClusterMap, META, Request, Response};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 use tokio::sync::{Notify, oneshot, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// How long a closing client goes on delivering rollbacks and verdicts. Leases make up for the rest.
@@ -25,6 +28,9 @@ pub(crate) const LINGER: Duration = Duration::from_secs(2);
 
 /// A task that fills the inbox this far empties it itself, since it may never yield to the one that would.
 const MAX_INBOX: usize = 4_096;
+
+/// The least time between two searches for the map.
+const MAP_PACE: Duration = Duration::from_secs(1);
 
 type Input = Box<dyn FnOnce(&mut State, Micros) + Send>;
 type Caller = oneshot::Sender<Result<Answer>>;
@@ -39,6 +45,8 @@ pub(crate) struct Driver {
     /// The inbox is no longer empty.
     mail: Notify,
     pub dialer: Arc<Dialer>,
+    /// Those that the application gave.
+    endpoints: Vec<String>,
     pub runtime: tokio::runtime::Handle,
     /// [`State::stopped`] has grown.
     pub stops: Notify,
@@ -58,6 +66,7 @@ pub(crate) struct State {
     /// Empty. It takes turns with the inbox, so that neither is allocated again.
     spare_inbox: Vec<Input>,
     closed: bool,
+    is_seeking_map: bool,
     /// When the timer will next fire.
     armed: Option<Micros>,
 }
@@ -90,6 +99,8 @@ impl Driver {
         config: Config,
         map: Arc<ClusterMap>,
         dialer: Arc<Dialer>,
+        endpoints: Vec<String>,
+        runtime: tokio::runtime::Handle,
         feed_news: watch::Sender<()>,
     ) -> Arc<Driver> {
         let clock = Clock { origin: BootInstant::now(), shift: 0, frozen: None };
@@ -102,6 +113,7 @@ impl Driver {
             clock,
             spare_inbox: Vec::new(),
             closed: false,
+            is_seeking_map: false,
             armed: None,
         };
         let driver = Arc::new(Driver {
@@ -109,7 +121,8 @@ impl Driver {
             inbox: Mutex::default(),
             mail: Notify::new(),
             dialer,
-            runtime: tokio::runtime::Handle::current(),
+            endpoints,
+            runtime,
             stops: Notify::new(),
             rearm: Notify::new(),
             feed_news,
@@ -199,6 +212,31 @@ impl Driver {
             let address = map.node(id.0).map(|node| node.address.clone()).unwrap_or_default();
             Link::open(self, id, address, map.cluster)
         })
+    }
+
+    /// A dial to `address` has failed. If no node of the map is connected either, all may have been replaced, and only the
+    /// addresses can still lead to the cluster.
+    pub fn seek_map(self: &Arc<Self>, state: &mut State, address: &str) {
+        let map = state.coordinator.map();
+        let is_connected = state.links.iter().any(|(id, link)| link.is_connected() && map.node(id.0).is_some());
+        if is_connected || std::mem::replace(&mut state.is_seeking_map, true) {
+            return;
+        }
+        let mut addresses = BTreeSet::from_iter(self.endpoints.iter().cloned());
+        addresses.insert(address.into());
+        let driver = self.clone();
+        self.runtime.spawn(async move {
+            let mut asking = JoinSet::new();
+            for (address, driver) in addresses.into_iter().zip(std::iter::repeat(driver.clone())) {
+                asking.spawn(async move {
+                    if let Ok(Response::Map(Some(map))) = driver.dialer.call(&address, META, Request::Map).await {
+                        driver.post(move |state, now| state.coordinator.offer_map(now, &map));
+                    }
+                });
+            }
+            _ = tokio::join!(timeout(2 * STALL, asking.join_all()), sleep(MAP_PACE));
+            driver.update(|state, _| state.is_seeking_map = false);
+        });
     }
 
     async fn keep_time(self: Arc<Self>) {

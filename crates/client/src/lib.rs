@@ -12,8 +12,8 @@
 //! # Ok(()) }
 //! ```
 //!
-//! A client's connections and heartbeats are tasks on the tokio runtime that connected it. If that
-//! runtime is blocked for a whole lease, its transactions lose their locks.
+//! A client's connections and heartbeats run on threads of their own, so a busy application keeps its locks. If the
+//! tokio runtime that connected it runs no task for a whole lease, its transactions lose them.
 
 mod builder;
 mod causes;
@@ -24,6 +24,7 @@ mod holds;
 mod link;
 mod pool;
 mod run;
+mod runtime;
 mod session;
 mod snapshot;
 mod socket;

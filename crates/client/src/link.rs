@@ -57,6 +57,9 @@ impl Link {
                     return driver.update(|state, _| drop(state.links.remove(&id)));
                 }
                 driver.update(|state, now| {
+                    if served.is_err() && !full {
+                        driver.seek_map(state, &address);
+                    }
                     note(state, now, |causes| match served {
                         Ok(()) => causes.disconnected(),
                         Err(error) => causes.dial_failed(id.0, dial_error(&address, &error)),
@@ -78,6 +81,10 @@ impl Link {
         outbox.idle.take()
     }
 
+    pub fn is_connected(&self) -> bool {
+        self.outbox.lock().connected
+    }
+
     pub fn is_flushed(&self) -> bool {
         self.outbox.lock().idle.is_some()
     }
@@ -92,7 +99,7 @@ impl Drop for Link {
 /// Has the link send on one that the node has already accepted, if there is any. A client would otherwise lose a node that
 /// it is connected to, as soon as it needs another lane or reactor there.
 fn share_another(state: &mut State, id: LinkId) -> bool {
-    let usable = |(other, link): &(&LinkId, &Link)| other.0 == id.0 && link.outbox.lock().connected;
+    let usable = |(other, link): &(&LinkId, &Link)| other.0 == id.0 && link.is_connected();
     let Some(shared) = state.links.iter().find(usable).map(|(_, link)| link.outbox.clone()) else { return false };
     let Some(link) = state.links.get_mut(&id) else { return false };
     let own = std::mem::replace(&mut link.outbox, shared);

@@ -5,8 +5,10 @@
 //! One coordinator runs on one core at a time. Each has connections and heartbeats of its own, so the others are used only
 //! while one would be too few, and never on a runtime with too few threads to run them.
 
+use crate::Result;
 use crate::dial::Dialer;
 use crate::driver::Driver;
+use crate::runtime::{self, Beacon};
 use leasehold_coordinator::{Config, Handle, LastCommit};
 use leasehold_proto::ClusterMap;
 use parking_lot::Mutex;
@@ -32,6 +34,7 @@ pub(crate) struct Pool {
     in_use: AtomicUsize,
     begun: AtomicU64,
     sampled_at: Mutex<Instant>,
+    beacon: Beacon,
 }
 
 /// One for all of a process's clients of a cluster, such as a gateway's workers.
@@ -45,7 +48,8 @@ fn last_commit(cluster: u64) -> Arc<LastCommit> {
 }
 
 impl Pool {
-    pub fn start(config: Config, map: ClusterMap, dialer: Arc<Dialer>) -> Pool {
+    pub fn start(config: Config, map: ClusterMap, dialer: Arc<Dialer>, endpoints: Vec<String>) -> Result<Pool> {
+        let runtime = runtime::shared()?;
         let (map, threads) = (Arc::new(map), tokio::runtime::Handle::current().metrics().num_workers());
         let config = Config { last_commit: last_commit(map.cluster), ..config };
         let feed_news = tokio::sync::watch::Sender::new(());
@@ -54,16 +58,26 @@ impl Pool {
                 Config { id: rand::random(), ..config.clone() },
                 map.clone(),
                 dialer.clone(),
+                endpoints.clone(),
+                runtime.clone(),
                 feed_news.clone(),
             )
         };
-        Pool {
+        let pool = Pool {
             drivers: (0..(threads / 2).clamp(1, MOST_COORDINATORS)).map(start).collect(),
             feed_news,
             in_use: AtomicUsize::new(1),
             begun: AtomicU64::new(0),
             sampled_at: Mutex::new(Instant::now()),
-        }
+            beacon: Beacon::default(),
+        };
+        pool.watch_application();
+        Ok(pool)
+    }
+
+    /// Has leases depend on the caller's runtime, unless they do on one that has not shut down.
+    pub fn watch_application(&self) {
+        self.beacon.light(&self.drivers);
     }
 
     pub fn new_handle(&self) -> Handle {

@@ -191,6 +191,13 @@ impl Coordinator {
         }
     }
 
+    /// Says that the application runs. From the first time on, that must be said every [`crate::SIGN_OF_LIFE`], or leases
+    /// are renewed only up to the last time.
+    pub fn application_runs(&mut self, now: Micros) {
+        self.set_time(now);
+        self.world.heartbeats.application_runs(self.world.now());
+    }
+
     /// Starts an operation, which ends with one [`Output::Done`] unless it is cancelled. One that is
     /// still running is cancelled.
     pub fn submit(&mut self, now: Micros, handle: Handle, op: Op) {

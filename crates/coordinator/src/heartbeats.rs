@@ -17,7 +17,8 @@
 //! that its reading was stale gives the leader a moment to answer too, so that the fresh one need go only there.
 //!
 //! A transaction that is run for somebody else is renewed only up to that one's last sign of life. So its
-//! lease ends at the same time whether or not this coordinator outlives it.
+//! lease ends at the same time whether or not this coordinator outlives it. The same goes for all transactions while the
+//! application, whose threads need not be the coordinator's, is silent.
 //!
 //! A transaction that has been open for most of a lease is *named* in the same way at its other shards, up to its last
 //! renewal. They then need not ask its primary whether it lives.
@@ -38,6 +39,12 @@ const OWN_LANE: Micros = 10_000 * MS;
 
 /// Signs of life are rounded up to this, so that many transactions share one.
 const SIGN_MS: u64 = 50;
+
+/// How often an application says that it runs, if it does so at all.
+pub const SIGN_OF_LIFE: Micros = 100 * MS;
+
+/// It is silent once it has not for this long.
+const SILENCE: Micros = 3 * SIGN_OF_LIFE;
 
 pub(crate) fn interval(lease_ms: u32) -> Micros {
     heartbeat_interval_ms(lease_ms) * MS
@@ -109,6 +116,7 @@ impl Shard {
         coordinator: u64,
         now: Micros,
         reading: Reading,
+        silent_since: Option<Micros>,
         guests: Vec<(TxnId, Micros)>,
     ) -> Vec<Heartbeat> {
         let members = self.members.iter_mut().filter(|(_, member)| member.listed_from <= now).map(|(&txn, member)| {
@@ -116,7 +124,7 @@ impl Shard {
                 owner.told = owner.told.max(owner.alive_at);
                 owner.alive_at
             });
-            (txn, alive_at)
+            (txn, alive_at.into_iter().chain(silent_since).min())
         });
         let mut listed = members.chain(guests.into_iter().map(|(txn, from)| (txn, Some(from)))).peekable();
         let mut beats = Vec::new();
@@ -142,11 +150,13 @@ pub(crate) struct Heartbeats {
     shards: Vec<Shard>,
     /// No shard is due before this.
     due: Option<Micros>,
+    /// The application's last sign of life.
+    alive_at: Option<Micros>,
 }
 
 impl Heartbeats {
     pub fn new(coordinator: u64, shards: usize) -> Heartbeats {
-        Heartbeats { coordinator, shards: (0..shards).map(|_| Shard::default()).collect(), due: None }
+        Heartbeats { coordinator, shards: (0..shards).map(|_| Shard::default()).collect(), due: None, alive_at: None }
     }
 
     /// Starts to renew a lease that counts from `since`. `alive_at` is as for [`Heartbeats::vouch`].
@@ -220,6 +230,23 @@ impl Heartbeats {
         }
     }
 
+    /// After a silence, the leases that were not renewed in full cannot wait for their turn.
+    pub fn application_runs(&mut self, now: Micros) {
+        let silent_since = self.silent_since(now);
+        self.alive_at = Some(now);
+        let Some(since) = silent_since else { return };
+        for group in 0..self.shards.len() {
+            let shard = &self.shards[group];
+            if shard.due.is_some() && shard.listed_at > since + SILENCE {
+                self.beat_by(group as GroupId, now);
+            }
+        }
+    }
+
+    fn silent_since(&self, now: Micros) -> Option<Micros> {
+        self.alive_at.filter(|&at| now > at + SILENCE)
+    }
+
     pub fn leave(&mut self, txn: Txn) {
         self.shards[txn.primary as usize].members.remove(&txn.id);
     }
@@ -278,6 +305,7 @@ impl Heartbeats {
     fn beat(&mut self, router: &mut Router, group: GroupId) {
         self.start_naming(group, router.now);
         let (guests, interval) = self.live_guests(group, router.now);
+        let silent_since = self.silent_since(router.now);
         let (now, shard) = (router.now, &mut self.shards[group as usize]);
         (shard.repeat_at, shard.listed_at) = (None, now);
         shard.plan_for_the_young();
@@ -289,7 +317,7 @@ impl Heartbeats {
         };
         (shard.due, shard.interval) = (Some(now + interval), interval);
         let reading = router.reading(group);
-        let beats = shard.list(self.coordinator, now, reading, guests);
+        let beats = shard.list(self.coordinator, now, reading, silent_since, guests);
         if beats.is_empty() {
             shard.unanswered.clear();
             shard.silent = false;
@@ -321,7 +349,7 @@ impl Heartbeats {
         }
         let beat = Beat {
             sent_at: now,
-            counts_from: now.min(reading.heard_at + interval),
+            counts_from: silent_since.unwrap_or(now).min(reading.heard_at + interval),
             stale_after: reading.clock + (interval + interval / 2) / MS,
             to_all: nodes.len() > 1,
         };

@@ -26,6 +26,7 @@ pub use coordinator::Coordinator;
 pub use cursor::Cursor;
 pub use error::Error;
 pub use feed::{Committed, FEED_IDLE, FEED_PAUSE, Feed};
+pub use heartbeats::SIGN_OF_LIFE;
 pub use hold_handle::HoldHandle;
 pub use last_commit::LastCommit;
 pub use subscription::Subscription;

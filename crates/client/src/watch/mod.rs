@@ -61,7 +61,6 @@ impl fmt::Display for Stall {
 impl Watch {
     fn new(reader: Reader, consumer: Consumer, manual_ack: bool) -> Watch {
         let (mut keeper, read) = (JoinSet::new(), reader.cursor());
-        // On the client's runtime, like its heartbeats.
         keeper.spawn_on(consumer.clone().keep_history(), &reader.client.pool().drivers[0].runtime);
         Watch {
             reader,

@@ -1,0 +1,57 @@
+//! What the application's runtime means for a client's leases.
+
+mod client_support;
+
+use client_support::{LEASE, Store, some};
+use leasehold::{Client, Error, Transaction, TxnOptions};
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
+
+async fn hold(db: &Client, lease: Duration) -> Transaction {
+    let mut txn = db.begin_with(TxnOptions::default().lease(lease)).await.unwrap();
+    txn.lock(["seat"]).await.unwrap();
+    txn.put("seat", "ann");
+    txn
+}
+
+/// Each task has a turn every 6 s, by a timetable that a slow machine does not stretch.
+#[tokio::test]
+async fn a_busy_runtime_keeps_its_locks() {
+    const TASKS: u32 = 600;
+    let store = Store::small().await;
+    let (txn, began) = (hold(&store.db, Duration::from_secs(9)).await, Instant::now());
+    let busy = |task| async move {
+        for turn in 0..4 {
+            let until = began + Duration::from_millis(10) * (turn * TASKS + task);
+            std::thread::sleep(until.saturating_duration_since(Instant::now()));
+            tokio::task::yield_now().await;
+        }
+    };
+    JoinSet::from_iter((0..TASKS).map(busy)).join_all().await;
+    txn.commit().await.unwrap();
+}
+
+#[test]
+fn a_runtime_that_runs_no_task_loses_its_locks() {
+    let (rival, hung) = (Runtime::new().unwrap(), tokio::runtime::Builder::new_current_thread().enable_all().build());
+    let (store, hung) = (rival.block_on(Store::small()), hung.unwrap());
+    let txn = hung.block_on(async { hold(&store.connect(Client::builder()).await, LEASE).await });
+    drop(rival.block_on(hold(&store.db, LEASE)));
+    assert!(txn.lease_lost());
+    assert!(matches!(hung.block_on(txn.commit()), Err(Error::RolledBack(_))));
+}
+
+#[test]
+fn a_client_outlives_the_runtime_that_connected_it() {
+    let store = Runtime::new().unwrap().block_on(Store::small());
+    let purchase = async {
+        let txn = hold(&store.db, Duration::from_secs(5)).await;
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        txn.commit().await.unwrap();
+        store.get("seat").await
+    };
+    let bought =
+        Runtime::new().unwrap().block_on(async { tokio::time::timeout(Duration::from_secs(60), purchase).await });
+    assert_eq!(bought, Ok(some("ann")));
+}
