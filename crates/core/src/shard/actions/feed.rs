@@ -202,7 +202,8 @@ impl WritesPage {
                     (Item::Key(key), Some(((at, _), index))) if is_new && list.ranges.contains(key) => {
                         // A counter has no version at a commit's timestamp while others may still add to it below that.
                         let adders = s.state.counters.get(key).into_iter().flat_map(|counter| counter.in_doubt(at));
-                        match await_writers(s, std::iter::empty(), adders, at) {
+                        // One that is still open is pushed past all the commits at once.
+                        match await_writers(s, std::iter::empty(), adders, self.last) {
                             Err(_) if !self.writes.is_empty() => return Ok(self.answer(current, list)),
                             awaited => awaited?,
                         }
