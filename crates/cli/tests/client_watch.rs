@@ -158,3 +158,12 @@ async fn many_idle_watches_make_no_more_calls_than_one() {
     }
     assert!(least <= 5 * u64::from(SHARDS), "{least} calls");
 }
+
+#[tokio::test]
+async fn a_bound_or_a_name_that_no_frame_holds_is_refused_before_it_is_sent() {
+    let (store, long) = (Store::small().await, "k".repeat(16 << 20));
+    let (at, range) = (store.db.timestamp().await.unwrap(), || Range::prefix(long.clone()));
+    assert!(matches!(store.db.watch(range(), at).await, Err(Error::Invalid(_))));
+    assert!(matches!(store.db.held(range(), 1).await, Err(Error::Invalid(_))));
+    assert!(matches!(store.db.watch_with(.., WatchOptions::default().name(&long)).await, Err(Error::Invalid(_))));
+}

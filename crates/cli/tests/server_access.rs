@@ -381,3 +381,70 @@ fn only_a_client_can_be_limited() {
     assert!(refusal(&[&certs[..], &["--role", "gateway", "--read-only"]].concat()).contains("only for --role client"));
     assert!(refusal(&[&certs[..], &["--role", "client", "--prefix", ""]].concat()).contains("every key"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefixes_whose_hashes_collide_cannot_end_each_others_transactions() {
+    let shop = Shop::open();
+    let prefixes = ["tenant/1290/", "tenant/6868/"];
+    let [first, second] = prefixes.map(|prefix| Permissions::new(false, vec![prefix.into()]).scope());
+    assert_eq!(first, second);
+    for (name, prefix) in [("first", prefixes[0]), ("second", prefixes[1]), ("renewed", prefixes[1])] {
+        issue(&shop.certs, &["--role", "client", "--name", name, "--prefix", prefix]);
+        if name == "first" {
+            // As if an earlier release had issued it.
+            std::fs::remove_file(shop.certs.join("authority/scopes.json")).unwrap();
+        }
+    }
+    let mut txn = shop.client("second").await.begin().await.unwrap();
+    txn.lock(["tenant/6868/A1"]).await.unwrap();
+    let token = txn.token().await.unwrap();
+    assert!(matches!(shop.client("first").await.settle(token).await, Err(Error::Forbidden(_))));
+    let at = txn.commit().await.unwrap();
+    assert_eq!(shop.client("renewed").await.settle(token).await, Ok(Outcome::Committed(at)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_hides_the_name_of_a_holder_under_other_prefixes() {
+    let shop = Shop::open();
+    let (_checkout, gateway) = (shop.checkout().await, shop.client("gateway").await);
+    for (application, expected) in [("client", Some("client")), ("seats", None)] {
+        let permissions = Tls::load(shop.certs.join(application)).unwrap().own().access.permissions.clone();
+        let options = leasehold::TxnOptions::default().lock_wait(Duration::ZERO);
+        let mut txn = gateway.limited_to(&permissions).begin_with(options).await.unwrap();
+        // The name is asked for only briefly.
+        let name = until(async || match txn.lock([SEAT]).await {
+            Err(Error::Locked { holder, .. }) => {
+                holder.map(|it| it.name).filter(|it| it.is_some() || expected.is_none())
+            }
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(name.await.as_deref(), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_does_not_take_a_limited_certificates_word_for_a_timestamp() {
+    let shop = Shop::open();
+    let (db, at) = (shop.client("client").await, Timestamp::from_tick(1 << 40));
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&at.tick().to_le_bytes(), db.map().cluster) as u32;
+    let issued = Issued { tick: at.tick(), checksum: checksum.to_le_bytes() };
+    let read = |name| {
+        let get = Call::new(1, db.map().shard_of(SEAT.as_bytes()), Request::Get(Get { at, keys: vec![SEAT.into()] }));
+        shop.session(name).exchange(Call { issued, ..get }).unwrap()
+    };
+    assert!(matches!(read("map"), Response::Invalid(why) if why.contains("issued")));
+    assert!(matches!(read("client"), Response::Values { .. }), "the test's proof is not what a node would make");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_operator_moves_the_oracle_and_any_client_restores_an_earlier_backup() {
+    let shop = Shop::open();
+    let skip = |name| shop.session(name).call(META, Request::SkipPast(Timestamp::from_tick(1 << 40))).unwrap();
+    assert!(matches!(skip("client"), Response::Invalid(why) if why.contains("operator")));
+    assert_eq!(skip("operator"), Response::Done);
+    let (folder, backup) = (shop.certs.join("client"), shop.certs.join("backup"));
+    let flags = ["--endpoints", &shop.cluster.node(0).address, "--tls", folder.to_str().unwrap()];
+    for command in ["backup", "restore"] {
+        assert!(run(&[&[command, backup.to_str().unwrap()][..], &flags].concat()).status.success(), "{command}");
+    }
+}

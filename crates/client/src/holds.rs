@@ -42,12 +42,17 @@ impl Client {
         Ok(held)
     }
 
-    /// A row's shard knows a holder's name only if it is that one's primary.
+    /// A row's shard knows a holder's name only if it is that one's primary. The nodes hide names by the certificate that
+    /// they see, which behind a gateway is not the application's.
     pub(crate) async fn name_holder<T>(&self, mut result: Result<T>) -> Result<T> {
         if let Err(Error::Locked { holder: Some(holder), .. } | Error::LockTimeout { holder: Some(holder), .. }) =
             &mut result
-            && holder.name.is_none()
         {
+            let is_hidden = self.permissions.as_ref().is_some_and(|it| it.observe(holder.txn).is_err());
+            holder.name.take_if(|_| is_hidden);
+            if is_hidden || holder.name.is_some() {
+                return result;
+            }
             // Boxed, so that the futures of calls that succeed stay small.
             let asking = Box::pin(self.call_leader(holder.primary, Request::Leases { txns: vec![holder.txn] }));
             if let Ok(Ok(reply)) = tokio::time::timeout(NAME_PATIENCE, asking).await

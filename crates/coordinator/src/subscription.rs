@@ -5,7 +5,7 @@
 //! A named consumer always has a bookmark. Another has one only while it is behind, so a current one costs nothing.
 
 use crate::ops::refusal;
-use crate::{Cursor, Error, Feed, MS, Micros};
+use crate::{Cursor, Error, Feed, MS, Micros, within};
 use leasehold_proto::*;
 
 /// A consumer that starts from an old cursor gets this long to reach the present before it asks for history to be kept.
@@ -31,9 +31,16 @@ pub struct Subscription {
     was_behind: bool,
 }
 
+/// Watches share connections and requests, so one that the nodes would refuse must not begin.
+fn check(map: &ClusterMap, who: &Subscriber) -> Result<(), Error> {
+    within("a range's bound", longer_bound(&who.start, &who.end), limits::MAX_BOUND_BYTES)?;
+    within("a consumer's name", who.name.len(), limits::MAX_NAME_BYTES)?;
+    Feed::check_part(map, who.part)
+}
+
 impl Subscription {
     pub fn new(map: &ClusterMap, who: Subscriber, cursor: Cursor, now: Micros) -> Result<Subscription, Error> {
-        Feed::check_part(map, who.part)?;
+        check(map, &who)?;
         Ok(Subscription {
             who,
             cluster: map.cluster,
@@ -51,7 +58,7 @@ impl Subscription {
 
     /// A named consumer's first call to [`META`].
     pub fn open(map: &ClusterMap, who: &Subscriber, from: Option<Cursor>) -> Result<Request, Error> {
-        Feed::check_part(map, who.part)?;
+        check(map, who)?;
         let from = from.map(|cursor| cursor.place_in(map.cluster)).transpose()?;
         Ok(Request::Subscribe(Box::new(who.clone()), Subscribe::Open(from)))
     }

@@ -4,14 +4,16 @@
 //!
 //! A role is a reserved DNS name in the certificate. Whoever dials a node demands the node's name, so a client's
 //! certificate cannot answer as one. Limits are URIs beside it: `leasehold:read-only` and `leasehold:prefix:seat/`.
+//! `leasehold:scope:7` replaces a [scope](Permissions) that other prefixes have already.
 
-use leasehold_proto::{Key, Permissions, Request, Response};
+use leasehold_proto::{Call, Issued, Key, Permissions, Response};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use std::sync::{Arc, LazyLock};
 
 const SCHEME: &str = "leasehold:";
 const READ_ONLY: &str = "read-only";
 const PREFIX: &str = "prefix:";
+const SCOPE: &str = "scope:";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 
 /// Each role may do all that the ones before it may.
@@ -55,9 +57,12 @@ impl Access {
     }
 
     /// The URIs that put these limits into a certificate.
-    pub fn limit_names(read_only: bool, prefixes: &[Key]) -> Vec<String> {
-        let prefixes = prefixes.iter().map(|prefix| format!("{SCHEME}{PREFIX}{}", percent_encode(prefix, ESCAPED)));
-        prefixes.chain(read_only.then(|| format!("{SCHEME}{READ_ONLY}"))).collect()
+    pub fn limit_names(permissions: &Permissions) -> Vec<String> {
+        let (prefixes, scope) = (permissions.prefixes(), permissions.scope());
+        let is_usual = scope == Permissions::new(false, prefixes.to_vec()).scope();
+        let names = prefixes.iter().map(|prefix| format!("{SCHEME}{PREFIX}{}", percent_encode(prefix, ESCAPED)));
+        let names = names.chain(permissions.is_read_only().then(|| format!("{SCHEME}{READ_ONLY}")));
+        names.chain((!is_usual).then(|| format!("{SCHEME}{SCOPE}{scope}"))).collect()
     }
 
     /// A limit that this build cannot enforce makes the certificate useless, and not unlimited.
@@ -65,20 +70,30 @@ impl Access {
         let named = |role: &Role| dns_names.iter().any(|name| name.eq_ignore_ascii_case(role.dns_name()));
         let role = [Role::Node, Role::Operator, Role::Client, Role::Monitor].into_iter().find(named);
         let role = role.ok_or("the certificate names no Leasehold role")?;
-        let (mut read_only, mut prefixes) = (false, Vec::new());
+        let (mut read_only, mut prefixes, mut scope) = (false, Vec::<Key>::new(), None);
         for limit in uris.iter().filter_map(|uri| uri.strip_prefix(SCHEME)) {
             match limit.strip_prefix(PREFIX) {
                 _ if role != Role::Client => return Err("only a client's certificate can have limits".to_owned()),
                 Some(prefix) => prefixes.push(percent_decode_str(prefix).collect()),
                 None if limit == READ_ONLY => read_only = true,
+                None if let Some(number) = limit.strip_prefix(SCOPE) => scope = Some(number),
                 None => return Err(format!("the certificate has the unknown limit {limit:?}")),
             }
         }
-        Ok(Access { role, permissions: Arc::new(Permissions::new(read_only, prefixes)) })
+        let mut permissions = Permissions::new(read_only, prefixes);
+        if let Some(scope) = scope {
+            let moved = scope.parse().ok().and_then(|scope| permissions.with_scope(scope));
+            permissions = moved.ok_or_else(|| format!("the certificate cannot have the scope {scope:?}"))?;
+        }
+        Ok(Access { role, permissions: Arc::new(permissions) })
     }
 
     /// Every call from a client passes here. Says why not, if it must not be made.
-    pub fn admit(&self, request: &mut Request) -> Result<(), String> {
+    pub fn admit(&self, Call { request, issued, .. }: &mut Call) -> Result<(), String> {
+        if self.permissions.is_limited() {
+            // It could have made that up. The node asks the oracle instead.
+            *issued = Issued::default();
+        }
         if request.needs_operator() && self.role < Role::Operator {
             return Err("this needs an operator's certificate".to_owned());
         }
@@ -99,10 +114,12 @@ mod tests {
     #[test]
     fn limits_come_back_from_their_names_and_an_unknown_one_is_refused() {
         let prefixes = vec![Key::from("seat/{a b}%20"), Key::from(&[0, 255][..])];
-        let names = Access::limit_names(true, &prefixes);
+        let permissions = Permissions::new(true, prefixes).with_scope(7).unwrap();
+        let names = Access::limit_names(&permissions);
         let uris: Vec<_> = names.iter().map(String::as_str).chain(["spiffe://shop/checkout"]).collect();
         let access = Access::from_names(&[Role::Client.dns_name()], &uris).unwrap();
-        assert_eq!(*access.permissions, Permissions::new(true, prefixes));
+        assert_eq!(*access.permissions, permissions);
+        assert!(Access::from_names(&[Role::Client.dns_name()], &[uris[0], "leasehold:scope:0"]).is_err());
         assert!(Access::from_names(&[Role::Client.dns_name()], &["leasehold:weekdays"]).is_err());
         assert!(Access::from_names(&[Role::Node.dns_name()], &uris).is_err());
     }

@@ -24,8 +24,8 @@ pub struct Credential {
 }
 
 impl Credential {
-    pub(crate) fn read(certificate: &CertificateDer) -> Result<Credential, Box<dyn std::error::Error>> {
-        let certificate = Certificate::from_der(certificate)?;
+    pub fn read(certificate: &CertificateDer) -> Result<Credential, Box<dyn std::error::Error>> {
+        let (name, certificate) = (Credential::name_in(certificate)?, Certificate::from_der(certificate)?);
         let certificate = certificate.tbs_certificate();
         let names = certificate.get_extension::<SubjectAltName>()?.map_or_else(Vec::new, |(_, names)| names.0);
         let (mut dns_names, mut uris, mut hosts) = (Vec::new(), Vec::new(), Vec::new());
@@ -43,12 +43,19 @@ impl Credential {
             dns_names.iter().map(|name| name.to_ascii_lowercase()).filter(|name| !name.ends_with(Role::DOMAIN)),
         );
         Ok(Credential {
-            name: certificate.subject().common_name()?.map(|name| name.value().into_owned()).unwrap_or_default(),
+            name,
             access: Access::from_names(&dns_names, &uris)?,
             expires: certificate.validity().not_after.to_system_time(),
             hosts,
             withdrawn: AtomicBool::new(false),
         })
+    }
+
+    /// The common name of an authority's certificate, or of any other.
+    pub fn name_in(certificate: &CertificateDer) -> Result<String, Box<dyn std::error::Error>> {
+        let certificate = Certificate::from_der(certificate)?;
+        let name = certificate.tbs_certificate().subject().common_name()?;
+        Ok(name.map(|name| name.value().into_owned()).unwrap_or_default())
     }
 
     /// Whether a running process can go on under it, and still be reached.

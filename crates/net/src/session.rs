@@ -77,8 +77,13 @@ impl Session {
 
     /// The first reply to `request`.
     pub fn call(&mut self, group: GroupId, request: Request) -> io::Result<Response> {
+        self.exchange(Call::new(0, group, request))
+    }
+
+    /// Gives the call its number.
+    pub fn exchange(&mut self, call: Call) -> io::Result<Response> {
         self.last_id += 1;
-        self.send(&Call::new(self.last_id, group, request))?;
+        self.send(&Call { id: self.last_id, ..call })?;
         loop {
             match self.receive(|bytes| wire::decode(bytes).map_err(io::Error::other))? {
                 Notice::Reply(reply) if reply.id == self.last_id => return Ok(reply.response),

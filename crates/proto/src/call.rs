@@ -124,10 +124,26 @@ pub enum Request {
     OracleClock,
 }
 
+pub fn longer_bound(start: &Key, end: &Option<Key>) -> usize {
+    start.len().max(end.as_ref().map_or(0, Key::len))
+}
+
 impl Request {
     /// Whether only an operator may send it. The server checks this, since it knows who is connected.
     pub fn needs_operator(&self) -> bool {
-        matches!(self, Request::Command(_) | Request::Abort { .. })
+        matches!(self, Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_))
+    }
+
+    /// The bytes in the longest bound of the ranges that it names.
+    pub fn longest_bound(&self) -> usize {
+        match self {
+            Request::Scan(Scan { start, end, .. }) | Request::Held { start, end, .. } => longer_bound(start, end),
+            Request::Locks { prefix, .. } => prefix.len(),
+            Request::ListCommits(ListCommits { ranges, .. }) | Request::ListWrites(ListWrites { ranges, .. }) => {
+                ranges.0.iter().map(|(start, end)| longer_bound(start, end)).max().unwrap_or(0)
+            }
+            _ => 0,
+        }
     }
 
     /// Notes where a request that starts a lease has come from, unless it says for whom it was sent.

@@ -1,6 +1,8 @@
 //! What the store accepts. Coordinators refuse early; nodes check again.
 
 pub const MAX_KEY_BYTES: usize = 4 << 10;
+/// Of a range. The key that follows the longest key is one byte longer.
+pub const MAX_BOUND_BYTES: usize = MAX_KEY_BYTES + 1;
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_LOCKS: usize = 100_000;
 /// The keys that a transaction adds to or takes from.

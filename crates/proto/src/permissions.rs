@@ -6,7 +6,8 @@
 //! Keys alone are not enough. A rollback, a resolve or a commit without writes names no key, yet decides the fate of
 //! all that its transaction has touched. So the top bits of a transaction's number are a hash of the prefixes under
 //! which it runs: its scope. A limited holder can only create transactions in its own scope, and so all of those
-//! touch only its keys. No node has to remember who began a transaction.
+//! touch only its keys. No node has to remember who began a transaction. The hash is short, so the authority sees to it that
+//! different prefixes never share a scope.
 //!
 //! The matches here list every variant and field, so that a new one does not compile until it has been judged.
 
@@ -33,6 +34,7 @@ pub struct Permissions {
 
 impl Permissions {
     pub const ALL: Permissions = Permissions { read_only: false, prefixes: Vec::new(), scope: 0 };
+    pub const SCOPES: std::ops::Range<u64> = 1..1 << (u64::BITS - COUNTER_BITS);
 
     pub fn new(read_only: bool, mut prefixes: Vec<Key>) -> Permissions {
         prefixes.sort();
@@ -40,6 +42,23 @@ impl Permissions {
         let hash = xxh3_64(&postcard::to_stdvec(&prefixes).expect("writing to memory cannot fail"));
         let scope = if prefixes.is_empty() { 0 } else { (hash >> COUNTER_BITS).max(1) };
         Permissions { read_only, prefixes, scope }
+    }
+
+    /// For prefixes whose hash is taken. `None` without prefixes, or if there is no such scope.
+    pub fn with_scope(&self, scope: u64) -> Option<Permissions> {
+        (self.scope != 0 && Permissions::SCOPES.contains(&scope)).then(|| Permissions { scope, ..self.clone() })
+    }
+
+    pub fn scope(&self) -> u64 {
+        self.scope
+    }
+
+    pub fn prefixes(&self) -> &[Key] {
+        &self.prefixes
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.read_only
     }
 
     pub fn is_limited(&self) -> bool {
@@ -159,10 +178,10 @@ impl Permissions {
         }
     }
 
-    /// A pin replaces its coordinator's last one, so a limited holder's pins are kept under other names.
+    /// A pin replaces its coordinator's last one, so a limited holder's pins are kept apart.
     pub fn confine(&self, request: &mut Request) {
-        if let Request::Pin(Pins { coordinator, .. }) = request {
-            *coordinator ^= self.scope << 1 | u64::from(self.read_only);
+        if let Request::Pin(Pins { owner, .. }) = request {
+            *owner = self.scope << 1 | u64::from(self.read_only);
         }
     }
 

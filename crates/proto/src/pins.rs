@@ -17,6 +17,8 @@ pub struct Pins {
     /// Of the transaction that has the first snapshot.
     pub coordinator: u64,
     pub name: String,
+    /// The node sets it from the limits in the caller's certificate. Zero without any.
+    pub owner: u64,
 }
 
 impl Pins {
@@ -33,6 +35,7 @@ impl Pins {
             from: snapshots.next(),
             coordinator,
             name: name.into(),
+            owner: 0,
         }
     }
 

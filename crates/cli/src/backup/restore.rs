@@ -82,8 +82,16 @@ pub fn run(Args { file: path, until, before, check, overwrite, common }: Args) -
             let empty = overwrite || db.snapshot().await?.scan(.., 1).await?.is_empty();
             ensure!(empty, "the cluster has rows already: restore into a new one, or give --overwrite");
             let last = source.changes.as_ref().map_or(source.summary.timestamp, |(contents, _)| contents.followed_to);
-            let skipped = db.call_leader(META, Request::SkipPast(last)).await?.response;
-            ensure!(skipped == Response::Done, "the cluster cannot go on from the backup's timestamp: {skipped:?}");
+            // Only an operator may do this.
+            if db.timestamp().await? <= last {
+                match db.call_leader(META, Request::SkipPast(last)).await?.response {
+                    Response::Done => {}
+                    refusal => bail!(
+                        "cannot move the cluster's timestamps past the backup's: {}",
+                        leasehold::Error::from(refusal)
+                    ),
+                }
+            }
             let mut interrupts = Interrupts::catch()?;
             let loaded = tokio::select! {
                 loaded = source.load(db) => loaded,

@@ -10,6 +10,9 @@ use leasehold_proto::*;
 
 pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result<(), Error> {
     crate::permit::check(op, txn.options.permissions())?;
+    if let Op::Raw { request, .. } = op {
+        within("a range's bound", request.longest_bound(), limits::MAX_BOUND_BYTES)?;
+    }
     let (router, map) = (&world.router, &world.router.map);
     if router.admits_all() || txn.phase != Phase::Fresh || txn.start_ts != Timestamp::NONE {
         return Ok(());

@@ -6,7 +6,11 @@ use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// Of those without limits in their certificates. As many again are shared by the others, each owner having a tenth at most.
 const MAX_COORDINATORS: usize = 10_000;
+
+/// An owner and a coordinator.
+type Id = (u64, u64);
 
 /// Pins that stay the same are logged again this often.
 const RENEW_MS: u64 = 30_000;
@@ -29,11 +33,11 @@ impl Pinned {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Update(u64, Option<Pinned>);
+pub struct Update(Id, Option<Pinned>);
 
-/// The replicated part, by coordinator.
+/// The replicated part.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct AllPinned(BTreeMap<u64, Pinned>);
+pub struct AllPinned(BTreeMap<Id, Pinned>);
 
 impl AllPinned {
     pub fn apply(&mut self, Update(coordinator, pinned): Update) {
@@ -62,21 +66,30 @@ impl Coordinators {
     }
 
     pub fn pin(&mut self, pins: Pins, now_ms: u64) -> Response {
-        let last = self.all.0.get(&pins.coordinator);
+        let id = (pins.owner, pins.coordinator);
+        let last = self.all.0.get(&id);
         if pins.snapshots.len() > MAX_PINS || !pins.snapshots.is_sorted() || pins.name.len() > limits::MAX_NAME_BYTES {
             return Response::Invalid("the pins are too many or out of order, or their name is too long".into());
         } else if last.is_some_and(|last| last.pins.sequence > pins.sequence) {
             return Response::Done;
-        } else if last.is_none() && self.all.0.len() >= MAX_COORDINATORS {
+        } else if last.is_none() && !self.has_room(pins.owner) {
             return Response::Overloaded;
         }
         let is_logged = last.is_some_and(|Pinned { pins: last, heard_at }| {
             (&last.snapshots, last.from, heard_at / RENEW_MS) == (&pins.snapshots, pins.from, now_ms / RENEW_MS)
         });
-        let update = Update(pins.coordinator, Some(Pinned { pins, heard_at: now_ms }));
+        let update = Update(id, Some(Pinned { pins, heard_at: now_ms }));
         self.updates.extend((!is_logged).then(|| update.clone()));
         self.all.apply(update);
         Response::Done
+    }
+
+    fn has_room(&self, owner: u64) -> bool {
+        let own = self.all.0.range((owner, 0)..=(owner, u64::MAX)).count();
+        match owner {
+            0 => own < MAX_COORDINATORS,
+            _ => own < MAX_COORDINATORS / 10 && self.all.0.range((1, 0)..).count() < MAX_COORDINATORS,
+        }
     }
 
     pub fn forget_lapsed(&mut self, now_ms: u64) {
@@ -87,5 +100,28 @@ impl Coordinators {
     /// The pins of those that have been heard from at `since` or later.
     pub fn heard(&self, since: u64) -> impl Iterator<Item = &Pins> {
         self.all.0.values().filter(move |pinned| pinned.heard_at >= since).map(|pinned| &pinned.pins)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limited_certificate_neither_replaces_nor_crowds_out_other_pins() {
+        let mut coordinators = Coordinators::new(AllPinned::default());
+        let mut pin = |permissions: &Permissions, coordinator, at| {
+            let mut request = Request::Pin(Pins { coordinator, snapshots: vec![Timestamp(at)], ..Pins::default() });
+            permissions.confine(&mut request);
+            let Request::Pin(pins) = request else { unreachable!() };
+            coordinators.pin(pins, 0)
+        };
+        let reader = Permissions::new(true, Vec::new());
+        pin(&Permissions::ALL, 0, 7);
+        (0..MAX_COORDINATORS as u64).for_each(|coordinator| _ = pin(&reader, coordinator, 8));
+        for others in [Permissions::ALL, Permissions::new(true, vec!["seat/".into()])] {
+            assert_eq!(pin(&others, u64::MAX, 9), Response::Done);
+        }
+        assert!(coordinators.heard(0).any(|pins| pins.snapshots == [Timestamp(7)]));
     }
 }

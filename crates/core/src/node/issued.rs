@@ -5,7 +5,8 @@
 //! A shard that read at a made-up timestamp would commit above it, where the oracle's next timestamps see nothing.
 //! Asking the oracle about each would cost a round trip, and make commits need the meta group. So every reply carries
 //! this node's knowledge with a checksum, and coordinators send back the highest that they have heard. The checksum
-//! stops mistakes, such as a typed number or another cluster's. It is no defence against a client that forges it.
+//! stops mistakes, such as a typed number or another cluster's. It is no defence against a client that forges it, so
+//! the word of one with a limited certificate never gets here.
 
 use leasehold_proto::{Issued, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;

@@ -102,7 +102,7 @@ impl Connection {
             }
             Kind::Client => {
                 let Some(mut call) = self.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
-                if let Err(why) = self.link.access().admit(&mut call.request) {
+                if let Err(why) = self.link.access().admit(&mut call) {
                     self.forbid(&call, why);
                     return Ok(true);
                 }

@@ -3,14 +3,15 @@
 //! Invariant: a certificate names exactly one role, and no file that exists is ever replaced but the list of
 //! revoked ones, which only grows.
 
-use anyhow::{Context, Result, ensure};
+use super::scopes;
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use leasehold_flags::{self as flags, List, spelling};
 use leasehold_net::rustls::pki_types::{CertificateDer, pem::PemObject};
-use leasehold_net::{Access, Role, Tls};
-use leasehold_proto::Key;
+use leasehold_net::{Access, Credential, Role, Tls};
+use leasehold_proto::{Key, Permissions};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType};
-use rcgen::{CertificateRevocationListParams, KeyIdMethod, RevokedCertParams};
+use rcgen::{CertificateRevocationListParams, KeyIdMethod, PublicKeyData, RevokedCertParams};
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -86,24 +87,28 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let home = args.dir.join(AUTHORITY);
     if !home.exists() && args.revoke.is_none() {
         let key = KeyPair::generate()?;
-        let certificate = authority().self_signed(&key)?.pem();
+        // A revocation list applies to every authority with its name.
+        let name = format!("Leasehold authority {:016x}", rand::random::<u64>());
+        let certificate = authority(&name).self_signed(&key)?.pem();
         write_folder(&home, &[(Tls::AUTHORITY_FILE, &certificate), (Tls::KEY_FILE, &key.serialize_pem())])?;
         println!("{}: the authority. Whoever has its key can issue certificates.", home.display());
     }
     let read =
         |file| fs::read_to_string(home.join(file)).with_context(|| format!("cannot read {file} in {}", home.display()));
-    let (trusted, issuer) =
-        (read(Tls::AUTHORITY_FILE)?, Issuer::new(authority(), KeyPair::from_pem(&read(Tls::KEY_FILE)?)?));
+    let (trusted, key) = (read(Tls::AUTHORITY_FILE)?, KeyPair::from_pem(&read(Tls::KEY_FILE)?)?);
+    let name = own_name(&trusted, &key).with_context(|| format!("cannot use the authority in {}", home.display()))?;
+    let issuer = Issuer::new(authority(&name), key);
     if let Some(name) = &args.revoke {
         return revoke(&args.dir, name, &issuer);
     }
 
+    let permissions = scopes::assign(&args.dir, &home, Permissions::new(args.read_only, args.prefixes.clone()))?;
     let all = [Holder::Node, Holder::Operator, Holder::Client, Holder::Gateway, Holder::Monitor];
     for holder in all.into_iter().filter(|&holder| args.role.is_none_or(|role| role == holder)) {
         let role = format!("{holder:?}").to_lowercase();
         let name = args.name.as_ref().unwrap_or(&role);
         let key = KeyPair::generate()?;
-        let certificate = leaf(holder, name, &args)?.signed_by(&key, &issuer)?.pem();
+        let certificate = leaf(holder, name, &permissions, &args)?.signed_by(&key, &issuer)?.pem();
         let folder = args.dir.join(name);
         let key = key.serialize_pem();
         write_folder(
@@ -151,14 +156,25 @@ fn revocation(certificate: &CertificateDer) -> Result<RevokedCertParams> {
     })
 }
 
-fn authority() -> CertificateParams {
-    let mut params = named(CertificateParams::default(), "Leasehold authority", AUTHORITY_DAYS);
+/// While the authority changes, its own ca.pem may hold another's certificate too.
+fn own_name(trusted: &str, key: &KeyPair) -> Result<String> {
+    for certificate in CertificateDer::pem_slice_iter(trusted.as_bytes()) {
+        let certificate = certificate?;
+        if *webpki::EndEntityCert::try_from(&certificate)?.subject_public_key_info() == *key.subject_public_key_info() {
+            return Credential::name_in(&certificate).map_err(|error| anyhow!("{error}"));
+        }
+    }
+    bail!("{} has no certificate for {}", Tls::AUTHORITY_FILE, Tls::KEY_FILE)
+}
+
+fn authority(name: &str) -> CertificateParams {
+    let mut params = named(CertificateParams::default(), name, AUTHORITY_DAYS);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     params
 }
 
-fn leaf(holder: Holder, name: &str, args: &Args) -> Result<CertificateParams> {
+fn leaf(holder: Holder, name: &str, permissions: &Permissions, args: &Args) -> Result<CertificateParams> {
     let (role, listens) = match holder {
         Holder::Node => (Role::Node, true),
         Holder::Operator => (Role::Operator, false),
@@ -169,7 +185,7 @@ fn leaf(holder: Holder, name: &str, args: &Args) -> Result<CertificateParams> {
     let mut names = vec![role.dns_name().to_owned()];
     names.extend(args.hosts.iter().flatten().filter(|_| listens).cloned());
     let mut params = named(CertificateParams::new(names)?, name, args.days);
-    for limit in Access::limit_names(args.read_only, &args.prefixes) {
+    for limit in Access::limit_names(permissions) {
         params.subject_alt_names.push(SanType::URI(limit.try_into()?));
     }
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];

@@ -3,3 +3,4 @@
 pub mod certs;
 pub mod init;
 pub mod node;
+mod scopes;

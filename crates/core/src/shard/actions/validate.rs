@@ -38,6 +38,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
     if let Some((txn, Terms { resumes: Some(turn), .. })) = terms_of(request) {
         require(turn.hold != txn.id, "a transaction cannot resume itself")?;
     }
+    at_most("bytes in a range's bound", request.longest_bound(), MAX_BOUND_BYTES)?;
     match request {
         Request::Lock(lock) => {
             sequence(lock.seq)?;
@@ -87,11 +88,6 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
         Request::Leases { txns } => at_most("transactions", txns.len(), MAX_ITEMS),
         Request::ListCommits(list) => at_most("ranges", list.ranges.0.len(), MAX_RANGES),
         Request::ListWrites(list) => at_most("transactions", list.txns.len(), MAX_LISTED),
-        Request::Scan(Scan { start, end, .. }) | Request::Held { start, end, .. } => {
-            let longest = start.len().max(end.as_ref().map_or(0, Key::len));
-            // The key that follows the longest key is one byte longer.
-            at_most("bytes in a scan's bound", longest, MAX_KEY_BYTES + 1)
-        }
         _ => Ok(()),
     }
 }
