@@ -155,6 +155,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
             writes: 0,
             write_bytes: 0,
             ttl_ms: 1,
+            trial: false,
         }),
         Request::EndHold(Turn { hold: txn.id, number: 1, floor: Timestamp::NONE }),
         Request::Heartbeat(Heartbeat { capped: vec![(1, vec![number])], ..heartbeat }),
@@ -237,6 +238,12 @@ async fn a_limited_client_does_its_own_work_and_is_told_at_once_of_the_rest() {
     let at = txn.commit().await.unwrap();
     assert_eq!(shop.client("seats").await.settle(token).await, Ok(Outcome::Committed(at)));
     assert_eq!(shop.client("reader").await.outcome(token).await, Ok(Outcome::Committed(at)));
+
+    // A commit without a lock has no record before its verdict.
+    let (one_shot, reader) = (leasehold::Token { opened: false, ..token }, shop.client("reader").await);
+    assert_eq!(reader.outcome(one_shot).await, Ok(Outcome::Committed(at)));
+    let unsent = leasehold::Token { txn: TxnId { number: token.txn.number + 1, ..token.txn }, ..one_shot };
+    assert!(matches!(reader.outcome(unsent).await, Err(Error::Forbidden(_))));
 
     let map = shop.client("map").await;
     assert_eq!(map.snapshot().await.unwrap().scan(Range::prefix("seat/"), 99).await.unwrap().len(), 12);

@@ -20,8 +20,8 @@ pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden>
         Op::Take { key, amount: _, wait: _ } => permissions.write([key]),
         Op::Resume(handle) => permissions.act(handle.txn, []),
         Op::Token | Op::Detach { ttl: _, secret: _, wait: _ } => permissions.write([]),
-        Op::Outcome(token) if token.opened => token.txns().try_for_each(|txn| permissions.observe(txn)),
-        Op::Outcome(token) | Op::Settle(token) => token.txns().try_for_each(|txn| permissions.act(txn, [])),
+        Op::Outcome(token) => token.txns().try_for_each(|txn| permissions.observe(txn)),
+        Op::Settle(token) => token.txns().try_for_each(|txn| permissions.act(txn, [])),
         Op::Raw { request, group: _ } => permissions.check(request),
     }
 }

@@ -247,6 +247,8 @@ pub enum Response {
     /// the record is durable, and gives the start timestamp.
     Queued {
         start_ts: Timestamp,
+        /// The position in the request of a key at which somebody is in the way.
+        behind: u32,
     },
     /// The key is held by another transaction, and the request would not wait, or not for long enough. It took no key.
     Blocked {

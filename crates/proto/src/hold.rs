@@ -36,6 +36,8 @@ pub struct Prepare {
     pub writes: u32,
     pub write_bytes: u32,
     pub ttl_ms: u32,
+    /// From a resumer, to all its shards first: makes sure of it under the resumer's own name, and leaves the hold as it is.
+    pub trial: bool,
 }
 
 /// To the primary: keeps a part of the coordinator's state in the record, and with the last part stops taking

@@ -190,6 +190,12 @@ impl Acquire {
         if let Stage::Refreshing(refresh) = &mut self.stage {
             return refresh.reply(txn, world, reply);
         }
+        if let Plan::InOrder(plan) = &mut self.plan
+            && let Some(result) = plan.looked(&reply)
+        {
+            self.reading.failure = self.reading.failure.take().or(result.err());
+            return;
+        }
         let from_primary = txn.identity.as_ref().is_some_and(|identity| identity.txn.primary == reply.group);
         match (reply.response, &mut self.plan) {
             (Response::Leader { .. }, _) => {}
@@ -212,9 +218,9 @@ impl Acquire {
                 self.reading.give_up_at = world.give_up_at();
                 plan.peeked(reply.group, &free);
             }
-            (Response::Queued { .. }, Plan::InOrder(plan)) => {
+            (Response::Queued { behind, .. }, Plan::InOrder(plan)) => {
                 txn.met_holder = true;
-                plan.queued(world, reply.group);
+                plan.queued(world, reply.group, behind as usize);
             }
             (Response::Blocked { key, holder }, Plan::InOrder(plan)) => {
                 txn.met_holder = true;

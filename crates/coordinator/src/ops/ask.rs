@@ -94,6 +94,10 @@ impl Ask {
                 (Response::Decided(Verdict::RolledBack { reason: AbortReason::Detached, .. }), Some(hold)) => {
                     *self = Ask::outcome(txn, world, Token { txn: hold, hold: None, ..token }, settle)?;
                 }
+                (Response::TooOld, _) if !token.opened && !settle => {
+                    let why = "the commit has left no verdict, and a read-only certificate cannot settle it";
+                    return Err(Error::Forbidden(why.into()));
+                }
                 (response, _) => return Ok(Progress::Done(Answer::Outcome(outcome(token, response)?))),
             },
             (Kind::EndHold, Some(reply)) => {

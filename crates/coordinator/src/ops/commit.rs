@@ -46,6 +46,8 @@ pub(crate) struct Committing {
     may_restart: bool,
     /// It has read nothing, so any start timestamp will do.
     blind: bool,
+    /// It is blind, but a conflict would end an identity that its token names. So it locks what it writes beforehand.
+    locks_first: bool,
     is_dated: bool,
     /// Until then the primary's word that the record is open will do.
     checked_until: Micros,
@@ -60,7 +62,8 @@ impl Committing {
             wait_until: world.now().saturating_add(wait),
             one_shot: false,
             may_restart: txn.phase == Phase::Fresh,
-            blind: txn.start_ts == Timestamp::NONE && !txn.pinned,
+            blind: (txn.start_ts == Timestamp::NONE || txn.has_only_a_token) && !txn.pinned,
+            locks_first: txn.has_only_a_token && !txn.pinned && txn.identity.is_some() && !txn.writes.is_empty(),
             is_dated: txn.start_ts == Timestamp::NONE || txn.written().next().is_none(),
             checked_until: 0,
         };
@@ -182,7 +185,7 @@ impl Committing {
 
     fn lock(&mut self, txn: &Transaction, world: &World, keys: Vec<Key>) {
         let wait = self.wait_until.saturating_sub(world.now());
-        let pinned = !self.blind || txn.identity.is_some();
+        let pinned = !self.blind || txn.identity.is_some() && !self.locks_first;
         self.stage = Stage::Locking(Box::new(Acquire::for_commit(txn, world, keys, wait, pinned)));
     }
 
@@ -194,6 +197,10 @@ impl Committing {
         }
         match &mut self.stage {
             Stage::Starting if txn.stops_at(world, Step::BeforePrewrite) => return Ok(FROZEN),
+            Stage::Starting if self.locks_first => {
+                self.lock(txn, world, txn.written().cloned().collect());
+                return Ok(None);
+            }
             Stage::Starting if self.reading.at(txn, world, usize::MAX).is_none() => {}
             Stage::Starting if txn.written().next().is_none() && txn.identity.is_none() => {
                 txn.phase = Phase::CommittedEmpty;
@@ -207,7 +214,8 @@ impl Committing {
             Stage::Locking(acquire) => {
                 let Progress::Until(at) = acquire.advance(txn, world)? else {
                     self.reading.give_up_at = world.give_up_at();
-                    self.stage = if acquire.is_first() { Stage::Starting } else { Stage::Prewriting };
+                    let is_unplanned = std::mem::take(&mut self.locks_first) || acquire.is_first();
+                    self.stage = if is_unplanned { Stage::Starting } else { Stage::Prewriting };
                     return Ok(None);
                 };
                 return Ok(Some(Progress::Until(at)));

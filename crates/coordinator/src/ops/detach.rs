@@ -7,6 +7,7 @@
 //! identity. So an old owner has nothing left to send, and a detach that fails may roll back: nobody has its handle.
 //!
 //! A resumer is a transaction of its own. Rolling that back, as any failure or drop does, leaves the hold as it was.
+//! No rollback takes back what it has prepared for the hold, so all its shards must first accept that on trial.
 
 use super::acquire::Acquire;
 use super::{Advance, Progress, by_shard, ended, pending, prewrite, refusal};
@@ -22,7 +23,9 @@ use std::collections::BTreeMap;
 enum Stage {
     /// The keys that are written, and neither held nor reserved.
     Locking(Box<Acquire>),
-    Preparing,
+    Locked,
+    /// With whether that is on trial.
+    Preparing(bool),
     /// With the parts that are durable, and the sequence number of the next once that has been sent.
     Saving(usize, Option<u32>),
 }
@@ -57,7 +60,7 @@ impl Detaching {
 
     pub fn reply(&mut self, world: &World, response: Response) {
         match (&mut self.stage, response) {
-            (Stage::Preparing, Response::Done) => {}
+            (Stage::Preparing(_), Response::Done) => {}
             (Stage::Saving(parts, _), Response::Done) => self.stage = Stage::Saving(*parts + 1, None),
             // The reply has brought a fresh reading.
             (_, Response::Stale) => return,
@@ -78,7 +81,7 @@ impl Detaching {
             if let Progress::Until(at) = acquire.advance(txn, world)? {
                 return Ok(Progress::Until(at));
             }
-            (self.stage, self.give_up_at) = (Stage::Preparing, world.give_up_at());
+            (self.stage, self.give_up_at) = (Stage::Locked, world.give_up_at());
             txn.close_calls(world);
             txn.counters.values_mut().filter(|it| it.delta.is_some()).for_each(|it| _ = it.reserved.get_or_insert(0));
         }
@@ -93,8 +96,18 @@ impl Detaching {
         let (part, seq) = match self.stage {
             Stage::Saving(parts, _) if parts == all_parts => return Ok(self.let_go(txn, world)),
             Stage::Saving(parts, seq) => (parts, seq),
-            _ if all_parts > 0 => (0, None),
-            _ => return self.prepare(txn, world).map(|()| progress),
+            Stage::Preparing(false) => (0, None),
+            Stage::Preparing(true) => {
+                self.prepare(txn, world, false);
+                return Ok(progress);
+            }
+            Stage::Locking(_) | Stage::Locked => {
+                let saved = txn.save();
+                within("a detached transaction", saved.len(), MAX_DETACHED_BYTES)?;
+                self.saved = saved;
+                self.prepare(txn, world, txn.turn().is_some());
+                return Ok(progress);
+            }
         };
         let seq = seq.unwrap_or_else(|| txn.identity().next_seq());
         self.stage = Stage::Saving(part, Some(seq));
@@ -112,10 +125,8 @@ impl Detaching {
         Ok(progress)
     }
 
-    fn prepare(&mut self, txn: &mut Transaction, world: &mut World) -> Result<(), Error> {
-        let saved = txn.save();
-        within("a detached transaction", saved.len(), MAX_DETACHED_BYTES)?;
-        self.saved = saved;
+    fn prepare(&mut self, txn: &mut Transaction, world: &mut World, trial: bool) {
+        self.stage = Stage::Preparing(trial);
         let (id, terms) = (txn.identity().txn, txn.terms());
         let row = |key: &Key, delta| Mutation { key: key.clone(), value: None, delta, held: true };
         // A resumer's own locks end with it, so the hold must take them too.
@@ -127,11 +138,11 @@ impl Detaching {
             let [rows, writes] = [&rows, &writes].map(|all| all.get(&shard).map_or(&[][..], Vec::as_slice));
             let (writes, write_bytes) = (writes.len() as u32, writes.iter().map(Mutation::bytes).sum::<usize>() as u32);
             for rows in chunk::all(rows).chain(rows.is_empty().then_some(rows)) {
-                let prepare = Prepare { txn: id, terms, rows: rows.into(), writes, write_bytes, ttl_ms: self.ttl_ms };
+                let prepare =
+                    Prepare { txn: id, terms, rows: rows.into(), writes, write_bytes, ttl_ms: self.ttl_ms, trial };
                 txn.call_shard(world, shard, Request::Prepare(prepare));
             }
         }
-        Ok(())
     }
 
     fn let_go(&self, txn: &mut Transaction, world: &mut World) -> Progress<HoldHandle> {
@@ -148,8 +159,8 @@ impl Detaching {
     pub fn undo(self, txn: &mut Transaction, world: &mut World) {
         match self.stage {
             Stage::Locking(acquire) => acquire.undo(txn, world),
-            _ if self.saved.is_empty() => {}
-            _ => txn.abort(world),
+            Stage::Locked => {}
+            Stage::Preparing(_) | Stage::Saving(..) => txn.abort(world),
         }
     }
 }

@@ -6,10 +6,12 @@
 //! shard is never given back, so that prefix only grows, and the call ends.
 //!
 //! Every shard is tried at once, which is a single round when nobody is in the way. Within a shard,
-//! keys that do not fit in one request are taken in key order. While the call waits it sends nothing.
+//! keys that do not fit in one request are taken in key order. While the call waits it sends nothing,
+//! unless it expects values on higher shards: no line would tell it that those have changed, so it reads them now and then.
 
 use super::acquire::StartTs;
 use super::{Advance, Progress, by_shard, pending};
+use crate::router::Target;
 use crate::txn::Transaction;
 use crate::world::World;
 use crate::*;
@@ -17,6 +19,9 @@ use leasehold_proto::*;
 
 /// A wait that has run out ends with one more try, whose refusal names the key and its holder. It gets this long.
 const LAST_TRY: Micros = 200 * MS;
+
+/// How often a waiting call reads the rows that it neither holds nor stands in line for, if it expects something of them.
+const LOOK_AGAIN: Micros = 1_000 * MS;
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -42,6 +47,10 @@ struct Part {
     asked: usize,
     state: State,
     wanted: bool,
+    /// The key at which its shard last found somebody in the way.
+    blocked_at: usize,
+    /// The open read of its rows, and the key that this or the next one starts at.
+    look: (Option<u64>, usize),
 }
 
 impl Part {
@@ -57,6 +66,7 @@ impl Part {
         if let State::Asking { call, .. } = self.state {
             txn.close_call(world, call);
         }
+        self.stop_looking(txn, world);
         if self.asked > 0 {
             txn.release(world, self.shard, &self.keys[..self.asked]);
         }
@@ -66,6 +76,15 @@ impl Part {
     fn clear(&mut self, state: State) {
         self.found.clear();
         (self.bytes, self.asked, self.state, self.wanted) = (0, 0, state, false);
+    }
+
+    /// The keys that are not granted, and of whose rows something is expected.
+    fn expected(&self) -> impl Iterator<Item = &(Key, Expect)> {
+        self.keys[self.found.len()..].iter().filter(|(_, expect)| *expect != Expect::Any && expect.share().is_none())
+    }
+
+    fn stop_looking(&mut self, txn: &mut Transaction, world: &mut World) {
+        self.look.0.take().into_iter().for_each(|call| txn.close_call(world, call));
     }
 
     /// A queue says that one of the keys is contended, and only a short request says which.
@@ -87,6 +106,7 @@ pub(super) struct InOrder {
     earlier: bool,
     /// The first part after the prefix has been found to be held by another.
     is_blocked: bool,
+    look_at: Micros,
 }
 
 impl InOrder {
@@ -100,10 +120,20 @@ impl InOrder {
             asked: 0,
             state: State::Idle,
             wanted: false,
+            blocked_at: 0,
+            look: (None, 0),
         };
         let parts = by_shard(world, keys.into_iter(), |(key, _)| key).into_iter().map(part).collect();
         let wait_until = (wait > 0).then(|| world.now().saturating_add(wait));
-        InOrder { parts, prefix: 0, wait_until, last_try: None, earlier, is_blocked: false }
+        InOrder {
+            parts,
+            prefix: 0,
+            wait_until,
+            last_try: None,
+            earlier,
+            is_blocked: false,
+            look_at: world.now() + LOOK_AGAIN,
+        }
     }
 
     pub fn primary(&self, world: &World) -> Option<GroupId> {
@@ -153,8 +183,9 @@ impl InOrder {
         }
     }
 
-    pub fn queued(&mut self, world: &mut World, shard: GroupId) {
+    pub fn queued(&mut self, world: &mut World, shard: GroupId, behind: usize) {
         if let Some(part @ Part { state: State::Asking { queued: false, .. }, .. }) = self.part(shard) {
+            part.blocked_at = (part.found.len() + behind).min(part.keys.len() - 1);
             part.note_contention(world);
             if let State::Asking { queued, .. } = &mut part.state {
                 *queued = true;
@@ -164,7 +195,10 @@ impl InOrder {
 
     pub fn missed(&mut self, world: &mut World, shard: GroupId, key: Key, holder: Box<Holder>) -> Result<(), Error> {
         world.contention.note(&key);
-        let was = self.part(shard).map(|part| std::mem::replace(&mut part.state, State::Missed));
+        let was = self.part(shard).map(|part| {
+            part.blocked_at = part.keys.binary_search_by_key(&&key, |(key, _)| key).unwrap_or(part.blocked_at);
+            std::mem::replace(&mut part.state, State::Missed)
+        });
         let holder = Some(holder);
         match (self.wait_until, &self.last_try) {
             _ if matches!(was, Some(State::Asking { wait: Wait::InLine { .. }, .. })) => {
@@ -174,6 +208,39 @@ impl InOrder {
             (None, Some(_)) => Err(Error::LockTimeout { key, holder }),
             (None, None) => Err(Error::Locked { key, holder }),
         }
+    }
+
+    /// Takes the reply if it is to a read of expected rows. Fails if one of them differs.
+    pub fn looked(&mut self, reply: &Reply) -> Option<Result<(), Error>> {
+        let part = self.parts.iter_mut().find(|part| part.look.0 == Some(reply.id))?;
+        part.look.0 = None;
+        let Response::Values { values, .. } = &reply.response else { return Some(Ok(())) };
+        let mut rows = part.expected().skip(part.look.1).zip(values);
+        let differing =
+            rows.find(|((_, expect), value)| !expect.allows(value.as_deref())).map(|((key, _), _)| key.clone());
+        drop(rows);
+        part.look.1 += values.len();
+        Some(differing.map_or(Ok(()), |key| Err(Error::Unexpected { key })))
+    }
+
+    /// Returns when to look again.
+    fn look(&mut self, txn: &mut Transaction, world: &mut World) -> Micros {
+        let (is_due, mut next) = (world.now() >= self.look_at, Micros::MAX);
+        if is_due {
+            self.look_at = world.now() + LOOK_AGAIN;
+        }
+        for part in self.parts.iter_mut().filter(|part| part.state == State::Missed && part.expected().next().is_some())
+        {
+            next = self.look_at;
+            if is_due {
+                part.stop_looking(txn, world);
+                let from = if part.expected().nth(part.look.1).is_some() { part.look.1 } else { 0 };
+                let keys = Vec::from_iter(part.expected().skip(from).map(|(key, _)| key.clone()));
+                let get = Get { at: Timestamp::NONE, keys: chunk::first(&keys).to_vec() };
+                part.look = (Some(txn.call(world, Target::Leader(part.shard), Request::Get(get))), from);
+            }
+        }
+        next
     }
 
     /// Forgets every grant, to start again. Returns whether the call was standing in line.
@@ -222,7 +289,7 @@ impl InOrder {
         }
         let queued = self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. }));
         if queued || self.last_try.is_some() {
-            return Ok(Progress::Until(wake));
+            return Ok(Progress::Until(wake.min(self.look(txn, world))));
         }
         pending::<()>(world, give_up_at).map(|_| Progress::Until(wake.min(give_up_at)))
     }
@@ -233,7 +300,7 @@ impl InOrder {
             if let State::Asking { call, .. } = std::mem::replace(&mut part.state, State::Idle) {
                 txn.close_call(world, call);
             }
-            self.last_try.get_or_insert((world.now() + LAST_TRY, part.keys[part.found.len()].0.clone()));
+            self.last_try.get_or_insert((world.now() + LAST_TRY, part.keys[part.blocked_at].0.clone()));
             (self.wait_until, self.is_blocked) = (None, false);
         }
     }
@@ -280,6 +347,7 @@ impl InOrder {
         }
         let yielding = index > self.prefix && !self.earlier && self.wait_until.is_some();
         let part = &mut self.parts[index];
+        part.stop_looking(txn, world);
         let keys = chunk::first(&part.keys[part.found.len()..]).to_vec();
         part.asked = part.asked.max(part.found.len() + keys.len());
         let lock = Lock { keys, wait, yielding, ..start.request(txn, part.shard) };

@@ -118,6 +118,11 @@ impl Running {
             txn.check_usable()?;
         }
         admit::check(&op, txn, world)?;
+        match op {
+            Op::Token => txn.has_only_a_token |= txn.start_ts == Timestamp::NONE,
+            Op::Commit { .. } => {}
+            _ => txn.has_only_a_token = false,
+        }
         Ok(match op {
             Op::StartTs => Running::Ask(Ask::start_ts(txn, world)),
             Op::Get(keys) => Running::Read(Read::new(txn, world, keys)?),
@@ -138,7 +143,11 @@ impl Running {
             Op::Resume(handle) => Running::Resume(Resuming::new(txn, world, handle)?.into()),
             Op::Rollback if let Some(turn) = txn.turn() => Running::Ask(Ask::end_hold(txn, world, turn)),
             Op::Rollback | Op::GiveBack => Running::Ask(Ask::rollback(txn, world)),
-            Op::Outcome(token) => Running::Ask(Ask::outcome(txn, world, token, !token.opened)?),
+            Op::Outcome(token) => {
+                // Without a record, only a verdict shows that no copy of its commit will come.
+                let settles = !token.opened && txn.options.permissions().write([]).is_ok();
+                Running::Ask(Ask::outcome(txn, world, token, settles)?)
+            }
             Op::Settle(token) => Running::Ask(Ask::outcome(txn, world, token, true)?),
             Op::Raw { group, request } => Running::Ask(Ask::raw(txn, world, group, request)?),
         })

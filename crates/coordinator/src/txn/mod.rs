@@ -42,6 +42,8 @@ pub(crate) struct Transaction {
     pub started_at: Micros,
     /// The start timestamp cannot move.
     pub pinned: bool,
+    /// It has a start timestamp only because its token needs one, so nothing has been read at that.
+    pub has_only_a_token: bool,
     pub reads: ReadSet,
     pub identity: Option<Identity>,
     /// The number under which it passed the gate, for its first identity.
@@ -84,6 +86,7 @@ impl Transaction {
             start_ts: options.start_ts,
             started_at: now,
             pinned: options.pinned,
+            has_only_a_token: false,
             reads: ReadSet::default(),
             options,
             identity: None,

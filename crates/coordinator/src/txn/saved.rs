@@ -56,6 +56,7 @@ impl Transaction {
             unknown: _,
             calls: _,
             unheard: _,
+            has_only_a_token: _,
             frozen: _,
             stop_at: _,
         } = self;

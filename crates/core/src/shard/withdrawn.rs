@@ -1,4 +1,4 @@
-//! The requests that other primaries' transactions have lately taken back.
+//! The requests that transactions without a verdict here have lately taken back.
 //!
 //! Invariant: it only turns away what its coordinator no longer wants, so forgetting any of it is safe.
 //!

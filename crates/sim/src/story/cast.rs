@@ -12,7 +12,7 @@
 //! | `cancel at answer` | Gives up the next call when it has just ended |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
 //! | `detach 30s`, `resume bob [attempt:2]`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret. Attempts share a nonce |
-//! | `abort bob`, `held SHARD` | |
+//! | `abort bob`, `announce bob to SHARD`, `held SHARD` | `announce` tells a shard of his verdict |
 //! | `follow [from bob] [as NAME]` | Consumes the change feed from the beginning, or from Bob's first snapshot |
 //! | `stop at STEP`, `go on` | `STEP` is a [`Step`] |
 
@@ -116,6 +116,13 @@ impl Story {
                 let (txn, group) =
                     open.or(self.cast[other].handle.map(|it| (it.txn, it.primary))).expect("a transaction");
                 Op::Raw { group, request: Request::Abort { txn } }
+            }
+            ["announce", other, "to", shard] => {
+                let other = self.character(other);
+                let status = self.cast[other].txn.and_then(|txn| self.world.txn_status(txn));
+                let txn = status.and_then(|status| status.identity).expect("a transaction").id;
+                let request = Request::Resolve { txn, verdict: self.world.history.verdicts[&txn].0, carried: None };
+                Op::Raw { group: words::group(shard).expect("a shard"), request }
             }
             ["held", shard] => {
                 let request = Request::Held { start: Key::new(), end: None, limit: 100 };
@@ -230,6 +237,7 @@ impl Story {
             (_, Ok(_)) => return,
             (_, Err(Error::RolledBack(why))) => words::rolled_back(why),
             (_, Err(Error::Locked { key, .. })) => format!("{} is locked", plain(&key)),
+            (_, Err(Error::LockTimeout { key, holder: None })) => format!("gives up on {} unanswered", plain(&key)),
             (_, Err(Error::Unexpected { key })) => format!("{} is not as expected", plain(&key)),
             (_, Err(error)) => format!("fails ({})", error.kind().replace('_', " ")),
         };

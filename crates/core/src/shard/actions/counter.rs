@@ -136,6 +136,12 @@ pub fn prewrite<'a>(s: &Snapshot, txn: Txn, deltas: &[Delta<'a>], min_commit: Ti
     }
 }
 
+/// The deltas among these writes that a resumer's trial has made sure of.
+pub fn kept_deltas<'a>(s: &Snapshot, txn: TxnId, writes: &'a [Mutation]) -> Vec<Delta<'a>> {
+    let kept = writes.iter().filter(|write| s.graph().share(txn, &write.key).is_some_and(|it| it.floor == Share::KEPT));
+    kept.filter_map(|write| Some(Delta { key: &write.key, amount: write.delta?, stored: None })).collect()
+}
+
 /// Gives the hold shares that cover these deltas of `txn`, and all that they covered before. Others count them as
 /// prewritten. But their floor is above any commit, so they are never applied, and nobody waits for them.
 pub fn keep<'a>(s: &Snapshot, hold: TxnId, txn: TxnId, deltas: &[Delta<'a>], fx: &mut Effects<'a>) {
@@ -149,16 +155,18 @@ pub fn keep<'a>(s: &Snapshot, hold: TxnId, txn: TxnId, deltas: &[Delta<'a>], fx:
     }
 }
 
-/// Holds a request back if it would be refused for want of credits that may have been acknowledged already.
-/// It waits for them as a read at a new timestamp would.
+/// Holds a request back if it would be refused for want of credits, or because of reservations, whose commits may have been
+/// acknowledged already. It waits for them as a read at a new timestamp would.
 pub fn await_credits(s: &Snapshot, call: &Call, txn: TxnId) -> Act<()> {
     let wanting = claims(&call.request).filter_map(|(key, claim)| {
         let counter = s.state.counters.get(key)?;
-        (1..=counter.credits()).contains(&shortfall(s, claim, counter, txn)).then_some(counter)
+        let (shortfall, is_add) = (shortfall(s, claim, counter, txn), matches!(claim, Claim::Add(_)));
+        (shortfall > 0 && (is_add || shortfall <= counter.credits())).then_some((counter, is_add))
     });
-    let at = call.fresh.unwrap_or(Timestamp(u64::MAX));
-    let creditors = wanting.flat_map(|counter| {
-        counter.in_doubt(at).filter(|&other| counter.share(other).is_some_and(|share| share.credit() > 0))
+    let at = call.fresh.unwrap_or(Share::HIGHEST_FLOOR);
+    let creditors = wanting.flat_map(|(counter, is_add)| {
+        let matters = move |share: &Share| share.credit() > 0 || is_add && share.reserved > 0;
+        counter.in_doubt(at).filter(move |&other| counter.share(other).is_some_and(matters))
     });
     let writers: Vec<_> = creditors.filter_map(|txn| Some(s.state.table.get(txn)?.txn)).collect();
     match call.fresh {

@@ -19,7 +19,7 @@ use leasehold_proto::limits::MAX_DETACHED_BYTES;
 use leasehold_proto::*;
 
 pub fn prepare<'a>(s: &Snapshot, prepare: &'a Prepare, slot: Option<&Slot>, fx: &mut Effects<'a>) -> Act {
-    let (&Prepare { txn, terms, ref rows, writes, write_bytes, ttl_ms }, table) = (prepare, &s.state.table);
+    let (&Prepare { txn, terms, ref rows, writes, write_bytes, ttl_ms, trial }, table) = (prepare, &s.state.table);
     if txn.primary == s.shard {
         verdict::status_of(s, txn.id, slot)?.require_open()?;
     }
@@ -27,7 +27,7 @@ pub fn prepare<'a>(s: &Snapshot, prepare: &'a Prepare, slot: Option<&Slot>, fx: 
         return Ok(if rows.is_empty() && writes == 0 { Response::Done } else { Response::LockLost }.into());
     }
     let hold = Txn { id: terms.resumes.map_or(txn.id, |turn| turn.hold), ..txn };
-    let (deltas, mut locks) = (counter::check_deltas(s, txn.id, rows, fx)?, List::new());
+    let (mut deltas, mut locks) = (counter::check_deltas(s, txn.id, rows, fx)?, List::new());
     for Mutation { key, .. } in rows.iter().filter(|row| row.delta.is_none()) {
         if table.held_by(hold.id, key).is_none() {
             locks.push(Target::Free(key, table.held_by(txn.id, key).ok_or(Response::LockLost)?.lock.version));
@@ -40,6 +40,12 @@ pub fn prepare<'a>(s: &Snapshot, prepare: &'a Prepare, slot: Option<&Slot>, fx: 
     let more = needed.saturating_sub(reserved) + if hold == txn { 0 } else { keys.sum() };
     if more > 0 && !s.has_room(hold.id, 0, more, true) {
         return Err(NO_MEMORY);
+    }
+    if trial {
+        counter::keep(s, txn.id, txn.id, &deltas, fx);
+        return Ok(Response::Done.into());
+    } else if hold != txn {
+        deltas.extend(counter::kept_deltas(s, txn.id, rows));
     }
     if let (None, Some(turn)) = (kept, terms.resumes) {
         // Only the resumer has used this shard so far. From here on the two are kin.

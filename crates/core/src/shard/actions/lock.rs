@@ -13,7 +13,7 @@
 
 use super::counter::{self, Claim};
 use super::verdict::{self, TxnStatus};
-use super::{Act, Effects, Given, NO_MEMORY, OVERLOADED, Outcome, Snapshot, holder, invalid, validate, vote};
+use super::{Act, Effects, Given, NO_MEMORY, OVERLOADED, Outcome, Snapshot, holder, invalid, read, validate, vote};
 use crate::shard::mvcc::versions::Row;
 use crate::shard::table::counters::Share;
 use crate::shard::table::effect::{Change, List, Number, Record, Target};
@@ -72,7 +72,7 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
             };
             let mut obstacles = lock.keys.iter().zip(&held).filter_map(|(it, &held)| Some((&it.0, blocker(it, held)?)));
             if let Some((key, first)) = obstacles.next() {
-                check_expectations(s, lock, &held)?;
+                check_expectations(s, call, lock, &held)?;
                 check_lines(s, lock)?;
                 let is_new = |key: &&Key| holder.is_none() || s.state.table.held_by(txn.id, key).is_none();
                 let keys = lock.keys.iter().map(|(key, _)| key).filter(is_new).map(|key| &key[..]);
@@ -230,13 +230,25 @@ fn judge(s: &Snapshot, lock: &Lock, index: usize, held: Option<Held>) -> Act<Opt
 }
 
 /// Refuses a blocked request that could not be granted anyway.
-fn check_expectations(s: &Snapshot, lock: &Lock, held: &[Option<Held>]) -> Act<()> {
+///
+/// A row's writers may have committed and been acknowledged already, and then its stored value proves nothing. A request that
+/// would stand in line waits for them first, as a read at a new timestamp would.
+fn check_expectations(s: &Snapshot, call: &Call, lock: &Lock, held: &[Option<Held>]) -> Act<()> {
+    let at = call.fresh.unwrap_or(Share::HIGHEST_FLOOR);
     for (index, ((key, expect), &held)) in lock.keys.iter().zip(held).enumerate() {
-        // Its holder may have committed and been acknowledged already, so the stored value proves nothing.
+        if *expect == Expect::Any && !lock.pinned || expect.share().is_some() {
+            continue;
+        }
+        let Err(refusal) = judge(s, lock, index, held) else { continue };
         let in_doubt = held.is_some_and(|held| held.is_in_doubt());
-        let is_counter = expect.share().is_some() || s.state.counters.get(key).is_some();
-        if (*expect != Expect::Any || lock.pinned) && !in_doubt && !is_counter {
-            judge(s, lock, index, held)?;
+        let writer = held.filter(|_| in_doubt).map(|held| held.holder.txn.id);
+        let adders = s.state.counters.get(key).into_iter().flat_map(|counter| counter.in_doubt(at));
+        match read::await_writers(s, writer.into_iter(), adders, at) {
+            Ok(()) => return Err(refusal),
+            Err(_) if !matches!(lock.wait, Wait::InLine { .. }) => {}
+            Err(wait) if call.fresh.is_some() => return Err(wait),
+            Err(_) if s.oracle.is_prompt(s.cx.micros) => return Err(Until::Timestamp.into()),
+            Err(_) => {}
         }
     }
     Ok(())

@@ -197,7 +197,10 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
         }
     }
     if slot.is_none() && s.withdrawn.covers(request) {
-        return Err(Response::LockLost.into());
+        // A primary says why, since that decides whether the work is tried again.
+        let own = txn.filter(|txn| txn.primary == s.shard);
+        let verdict = own.map(|txn| s.rows.verdict(txn.id)).transpose()?.flatten();
+        return Err(verdict.map_or(Response::LockLost, Response::Decided).into());
     }
     if !table.is_indexed() && !matches!(request, Request::Rollback { .. } | Request::Resolve { .. }) {
         return Err(Until::Indexed.into());

@@ -5,7 +5,9 @@
 use super::Leader;
 use crate::machine::{Caller, Context, Output, ReplyTo};
 use crate::shard::actions::{Effects, Given};
-use crate::shard::table::effect::{Change, Effect, Prepared, Record, Target, Values};
+use crate::shard::table::Blob;
+use crate::shard::table::counters::{Counter, Share};
+use crate::shard::table::effect::{Change, Effect, Number, Prepared, Record, Target, Values};
 use crate::shard::table::state::committed;
 use crate::shard::waits::graph::Graph;
 use crate::shard::waits::parked::Event;
@@ -13,6 +15,8 @@ use leasehold_proto::*;
 
 /// For each delta that finds its counter unable to fold.
 const FLOORS_AT_ONCE: usize = 64;
+/// A counter changes with every commit, and its line may have thousands of takes behind the few locks at its head.
+const COUNTERS_WAITERS_AT_ONCE: usize = 16;
 
 impl Leader {
     /// `caller` sent the request.
@@ -149,10 +153,13 @@ impl Leader {
             }
         }
         if store_verdict || was_decided.is_some() {
+            let mut counters = Vec::new();
             if self.queues.waiting() > 0 {
                 self.free_rows(txn, verdict, values, keep, &mut answers);
+                counters = self.wanted_counters(txn);
             }
             self.log(txn, change);
+            counters.into_iter().for_each(|(key, version)| self.counter_changed(&key, version, &mut answers));
             self.parked.wake(Event::News(txn));
             let bytes = self.state.carried.memory().total();
             values.carried.iter().for_each(|&(to, _)| self.questions.carries(cx.now, to, bytes));
@@ -179,7 +186,7 @@ impl Leader {
         let holder = table.get(txn);
         if let Verdict::Committed(at) = verdict {
             for (key, _, value) in committed(holder, &values.writes, keep) {
-                answers.extend(queues.turn_away(key, value, at));
+                answers.extend(queues.turn_away(key, value, at, usize::MAX));
                 queues.released(key);
             }
         }
@@ -194,6 +201,21 @@ impl Leader {
         // The two other shares that may be left can be the waiter's and its hold's.
         let is_nearly_free = |key: &[u8]| self.state.counters.get(key).is_some_and(|it| it.shares().len() <= 3);
         holder.counters.iter().filter(|key| is_nearly_free(key)).for_each(|key| queues.released(key));
+    }
+
+    /// Those of the transaction's counters that somebody waits for, each with its version.
+    fn wanted_counters(&self, txn: TxnId) -> Vec<(Blob, Timestamp)> {
+        let keys = self.state.table.get(txn).into_iter().flat_map(|holder| holder.counters.iter());
+        let wanted = keys.filter(|key| self.queues.queue(key).is_some());
+        wanted.filter_map(|key| Some((key.clone(), self.state.counters.get(key)?.newest().version))).collect()
+    }
+
+    /// Turns away the waiters who do not want the counter's new value, unless a commit that is in doubt has replaced it.
+    fn counter_changed(&mut self, key: &[u8], before: Timestamp, answers: &mut Vec<(ReplyTo, Response)>) {
+        let settled = self.state.counters.get(key).filter(|it| it.in_doubt(Share::HIGHEST_FLOOR).next().is_none());
+        if let Some(Number { value, version }) = settled.map(Counter::newest).filter(|it| it.version != before) {
+            answers.extend(self.queues.turn_away(key, Some(&counter::spell(value)), version, COUNTERS_WAITERS_AT_ONCE));
+        }
     }
 
     /// Logs a new ceiling if the oracle is near the last.

@@ -166,6 +166,10 @@ impl Leader {
             effects.in_the_way.iter().for_each(|&txn| self.ask_to_yield(txn));
         }
         drop(effects);
+        // It leaves no verdict, and may have overtaken the request that opens the record.
+        if let (&Request::Rollback { txn, .. }, Outcome::Answer(Response::TooOld)) = (&call.request, &outcome) {
+            self.withdrawn.all(txn);
+        }
         match outcome {
             Outcome::Wait(until @ Until::NextSlice(_)) => {
                 self.wait(cx, Call { slices: call.slices + 1, needs, ..call }, until)
@@ -251,7 +255,8 @@ impl Leader {
     }
 
     fn stand_in_line(&mut self, cx: &Context, from: ReplyTo, lock: Lock) {
-        let queued = Response::Queued { start_ts: lock.start_ts };
+        let behind = lock.keys.iter().position(|wanted| self.graph().blockers_at(lock.txn.id, wanted).next().is_some());
+        let queued = Response::Queued { start_ts: lock.start_ts, behind: behind.unwrap_or(0) as u32 };
         // The holder's commit is probably on its way, and can bring the waiter's record along.
         if lock.txn.primary == self.id {
             self.out.reply_soon(from, queued)

@@ -40,6 +40,8 @@ pub struct Share {
 impl Share {
     /// The floor of a hold's share, which is above any commit.
     pub const KEPT: Timestamp = Timestamp(u64::MAX);
+    /// No other share's floor is above this.
+    pub const HIGHEST_FLOOR: Timestamp = Timestamp(u64::MAX - 1);
 
     /// The most that it can still subtract.
     pub fn debit(&self) -> i128 {
@@ -116,6 +118,10 @@ impl Counter {
 
     pub fn shares(&self) -> impl ExactSizeIterator<Item = (&TxnId, &Share)> {
         self.shares.iter()
+    }
+
+    pub fn newest(&self) -> Number {
+        self.folded
     }
 
     pub fn unfolded(&self) -> usize {

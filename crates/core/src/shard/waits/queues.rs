@@ -185,9 +185,15 @@ impl WaitQueues {
         gone.into_iter().for_each(|txn| _ = self.leave(txn));
     }
 
-    /// Takes out every waiter that does not want the row as it now is, and returns their answers.
-    pub fn turn_away(&mut self, key: &[u8], value: Option<&[u8]>, version: Timestamp) -> Vec<(ReplyTo, Response)> {
-        let picky = self.queue(key).into_iter().flat_map(|queue| queue.picky.values());
+    /// Takes out every waiter that does not want the row as it now is, and returns their answers. It looks at `most` of those that may not.
+    pub fn turn_away(
+        &mut self,
+        key: &[u8],
+        value: Option<&[u8]>,
+        version: Timestamp,
+        most: usize,
+    ) -> Vec<(ReplyTo, Response)> {
+        let picky = self.queue(key).into_iter().flat_map(|queue| queue.picky.values()).take(most);
         let refuse = |&(txn, index)| Some((txn, objection(&self.waiter(txn)?.request, index, value, version)?));
         let refused: Vec<_> = picky.filter_map(refuse).collect();
         refused.into_iter().filter_map(|(txn, refusal)| Some((self.leave(txn)?.reply, refusal))).collect()
