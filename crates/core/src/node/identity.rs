@@ -108,6 +108,7 @@ impl Node {
             admission: Default::default(),
             refusing: false,
             next_transfer_at: 0,
+            congested_until: 0,
         };
         Node {
             address: config.address,

@@ -38,6 +38,8 @@ pub(super) struct Io {
     pub waking_until: u64,
     /// When the node may next transfer a group that can wait.
     pub next_transfer_at: u64,
+    /// Until then the node gets no group from a leader that is only slow.
+    pub congested_until: u64,
     /// The node is shutting down.
     pub leaving: bool,
     pub admission: Admission,

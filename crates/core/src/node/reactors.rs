@@ -43,6 +43,8 @@ impl Sibling {
 pub(super) enum Order {
     Follow(Box<Share>),
     Deliver(Delivery),
+    /// The node's link counts as congested for so long.
+    Congested(u64),
     /// This and the next pass through all reactors in turn, and the last one answers.
     Status(ReplyTo, Box<NodeStatus>),
     AcceptRisk {
@@ -137,6 +139,7 @@ impl Node {
         match order {
             Order::Follow(share) => self.follow(*share),
             Order::Deliver(delivery) => self.receive(delivery),
+            Order::Congested(time) => self.io.congested_until = self.io.now + time,
             Order::Status(to, mut status) => {
                 status.merge(self.status());
                 self.pass_status(to, status);

@@ -13,7 +13,7 @@
 //! | `move WHO`, `move back WHO` | Each kills it. It restarts on a copy on a new machine, or on what it left on the last |
 //! | `reimage WHO` | Like `restore`, and its machine boots |
 //! | `cut WHO [from WHO..]`, `deafen ..`, `mute ..`, `heal WHO` | Both ways, inward, or outward |
-//! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, or `leaders` for the processor while it leads |
+//! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, `sending` for one of 50 kB/s, or `leaders` for the processor while it leads |
 //! | `reset WHO` | Its peers see its connections close |
 //! | `jump ann 1h` | Moves her clock |
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
@@ -88,6 +88,7 @@ impl Story {
                     "leaders" => Sickness::SlowWhenBusy,
                     "disk" => Sickness::SlowDisk,
                     "link" => Sickness::Congested { bytes: 20_000, foreign: 600 * MS, until: crate::time::NEVER },
+                    "sending" => Sickness::Congested { bytes: 50_000, foreign: 0, until: crate::time::NEVER },
                     "network" => Sickness::SlowNetwork,
                     _ => panic!("a node has no {part}"),
                 };

@@ -10,7 +10,8 @@
 use super::Consensus;
 use super::followers::Follower;
 use crate::node::io::Io;
-use crate::node::transport::message::Congestion;
+use crate::node::reactors::{Order, Place};
+use crate::node::transport::message::{Congestion, HeartbeatAck};
 use crate::node::transport::{Demand, PROMPT};
 use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, LINK_TIMEOUT, MS};
 use leasehold_proto::NodeId;
@@ -20,6 +21,9 @@ const MARGIN: u64 = 4;
 
 /// The leader must have said so for this long. One stall, here or there, is no congestion.
 const LASTING: u64 = 2 * HEARTBEAT;
+
+/// Less will do while the follower's own round trips with the leader are still late, which they are not after a stall.
+const LASTING_IF_SEEN: u64 = HEARTBEAT / 2;
 
 /// The follower that was not named waits this much longer. The other may not be hearing the leader at all.
 const SECOND_TURN: u64 = 2 * HEARTBEAT;
@@ -31,9 +35,23 @@ const AFTERMATH: u64 = 2 * ELECTION_TIMEOUT;
 /// each further one far longer.
 const STAY: std::ops::RangeInclusive<u64> = 2_000 * MS..=128_000 * MS;
 
+/// How long a node that has lost a group so gets none from a leader that is only slow. Its link looks well once it is idle.
+const SUSPICION: u64 = 60_000 * MS;
+
+/// For a leader that loses its group so, or by hearing no majority: a queue that fills at a stroke looks like a cut.
+pub(super) fn suspect_link(io: &mut Io) {
+    io.congested_until = io.now + SUSPICION;
+    let Place { number, reactors } = io.place;
+    (0..reactors).filter(|&other| other != number).for_each(|other| io.order(other, Order::Congested(SUSPICION)));
+}
+
 #[derive(Default)]
 pub(super) struct Complaints {
     own: Option<Congestion>,
+    /// When it last made one. An election that a complaint has set off may begin in a lull.
+    made_at: Option<u64>,
+    /// Where its own log ended when a voter became unfit. One that is being rebuilt votes for no shorter log than that.
+    bar: Option<u64>,
     /// When its leader's present run of them began, and when it made the last.
     run: Option<(u64, u64)>,
     stay: u64,
@@ -54,9 +72,11 @@ impl Complaints {
         self.run.is_some_and(|(_, last)| now < last + AFTERMATH)
     }
 
-    /// For a leader that leaves office: whether it was making one.
-    pub fn withdraw(&mut self) -> bool {
-        self.own.take().is_some()
+    /// For a leader that leaves office: whether it was making one, or is `deposed` just after one.
+    pub fn withdraw(&mut self, now: u64, deposed: bool) -> bool {
+        self.bar = None;
+        let is_recent = self.made_at.take().is_some_and(|at| now < at + AFTERMATH);
+        self.own.take().is_some() || deposed && is_recent
     }
 
     pub fn new_leader(&mut self, now: u64) {
@@ -83,7 +103,17 @@ impl Consensus {
     }
 
     pub(super) fn tick_congestion(&mut self, io: &Io) {
+        let has_unfit = self.voting_followers().any(|follower| !follower.last_ack.fit);
+        self.complaints.bar = has_unfit.then_some(self.complaints.bar.unwrap_or(self.log_end().index));
         self.complaints.own = self.measure_congestion(io);
+        self.complaints.made_at = self.complaints.own.map(|_| io.now).or(self.complaints.made_at);
+    }
+
+    /// Whether the others would elect it. One that cannot win would only depose the leader, again and again.
+    fn could_win(&self, follower: &Follower) -> bool {
+        let is_past_bar = self.complaints.bar.is_none_or(|bar| self.matched(follower.id) >= bar);
+        let would_vote = |it: &&Follower| it.last_ack.fit || it.last_ack != HeartbeatAck::default() && is_past_bar;
+        follower.last_ack.fit && self.voting_followers().filter(would_vote).count() >= self.members().majority()
     }
 
     fn measure_congestion(&self, io: &Io) -> Option<Congestion> {
@@ -93,7 +123,7 @@ impl Consensus {
         if lag < LINK_TIMEOUT || io.now < io.waking_until.max(self.complaints.stays_until) || is_cut() {
             return None;
         }
-        let fit = self.voting_followers().filter(|it| it.last_ack.fit && !self.members.is_being_removed(it.id));
+        let fit = self.voting_followers().filter(|it| self.could_win(it) && !self.members.is_being_removed(it.id));
         let successor = fit.min_by_key(|follower| follower.last_ack.resting)?.id;
         let load = (io.transport.meter.rate(lag, PROMPT) + io.reservations.held_bytes() * PROMPT / lag)
             * io.place.reactors as u64;
@@ -108,7 +138,8 @@ impl Consensus {
         let (lasted, turn) = (self.complaints.note(io.now), if successor == io.id { 0 } else { SECOND_TURN });
         let demand = Demand { bytes: load.saturating_mul(MARGIN as u32), round_trip: u64::from(lag) / MARGIN };
         let is_able = self.is_fit(io) && !self.members.is_being_removed(io.id);
-        if is_able && lasted >= turn && io.transport.passes_trial(io.now, other, demand) && lasted >= turn + LASTING {
+        let lasting = if io.transport.lag_of(io.now, from) >= LINK_TIMEOUT { LASTING_IF_SEEN } else { LASTING };
+        if is_able && lasted >= turn && io.transport.passes_trial(io.now, other, demand) && lasted >= turn + lasting {
             self.election.invite(io.now, true);
         }
     }
@@ -117,6 +148,12 @@ impl Consensus {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_leader_that_is_deposed_in_a_lull_gives_way() {
+        let gives_way = |at| Complaints { made_at: Some(0), ..Complaints::default() }.withdraw(at, true);
+        assert_eq!([HEARTBEAT, AFTERMATH].map(gives_way), [true, false]);
+    }
 
     #[test]
     fn only_a_successor_of_a_successor_has_to_stay() {

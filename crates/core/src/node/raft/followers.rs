@@ -2,6 +2,7 @@
 
 use super::Consensus;
 use super::catch_up::CatchUp;
+use super::congestion::suspect_link;
 use super::transfer::Probation;
 use crate::node::io::Io;
 use crate::node::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
@@ -145,6 +146,7 @@ impl Consensus {
 
     pub(super) fn tick_leader(&mut self, io: &mut Io, heartbeat: bool) {
         if io.now >= io.waking_until && !self.has_majority(|follower| follower.is_live(io.now)) {
+            suspect_link(io);
             return self.resign(io, "it hears no majority");
         }
         self.tick_congestion(io);

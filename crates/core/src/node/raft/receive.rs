@@ -76,6 +76,7 @@ impl Consensus {
                     lost: self.log_end().index < matched,
                     fit: self.is_fit(io),
                     resting: self.transfer.is_resting(io.now),
+                    congested: io.now < io.congested_until,
                     applied: self.execution.applied.unwrap_or(0),
                     needs_snapshot: self.execution.applied.is_none(),
                     members: self.members.durable_index(&io.wal),

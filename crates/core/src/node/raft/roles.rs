@@ -1,5 +1,6 @@
 //! Changes of role. [`Election`](super::Election) and [`Transfer`](super::Transfer) say when, and this carries them out.
 
+use super::congestion::suspect_link;
 use super::election::{Ballot, Turn, Voter, lost_to};
 use super::followers::Follower;
 use super::read_index::ReadIndex;
@@ -147,7 +148,7 @@ impl Consensus {
         let delay = |follower: &Follower| io.transport.delay_of(io.now, follower.id);
         let least = self.transferees(io).map(delay).min()?;
         let prompt = || self.transferees(io).filter(move |follower| !delay(follower).is_far_above(least));
-        let best = prompt().find(|follower| !follower.last_ack.resting).or_else(|| prompt().next())?;
+        let best = prompt().min_by_key(|follower| (follower.last_ack.congested, follower.last_ack.resting))?;
         let tried = |follower: &&Follower| io.now >= io.next_transfer_at && follower.probation.is_over(io.now);
         // Large calls and answers keep a short queue on its link, which would follow the group.
         let health = &io.transport.health;
@@ -162,7 +163,7 @@ impl Consensus {
             (Reason::Shutdown, io.leaving.then_some(best)),
             (Reason::Damaged, self.execution.applied.is_none().then_some(best)),
             (Reason::Stalled, self.is_stalled(io).then_some(best)),
-            (Reason::Slow, (tried(&best) && slow && !all_have_failed).then_some(best)),
+            (Reason::Slow, (tried(&best) && slow && !all_have_failed && !best.last_ack.congested).then_some(best)),
             (Reason::Uneven, preferred.filter(tried).filter(|_| self.transfer.crowded)),
             (Reason::Moving, self.is_due_to_change(io).then_some(best)),
         ];
@@ -205,11 +206,13 @@ impl Consensus {
         let seen = self.election.seen();
         let Some((old_term, old_leader)) = self.election.observe(term, leader) else { return };
         if old_leader == io.id {
-            let congested = self.complaints.withdraw().then(|| {
+            let why = why.or(self.transfer.end(io.now));
+            let congested = self.complaints.withdraw(io.now, why.is_none()).then(|| {
                 self.transfer.yield_to_congestion(io.now);
+                suspect_link(io);
                 "its link is congested"
             });
-            let why = why.or(self.transfer.end(io.now)).or(congested).unwrap_or("a later term has begun");
+            let why = why.or(congested).unwrap_or("a later term has begun");
             io.outputs.events.push(Event::SteppedDown { group, term: old_term, why });
             self.election.stand_after(io.now, self.forbearance(io));
             (self.followers, self.read_index) = (Vec::new(), ReadIndex::default());

@@ -293,6 +293,8 @@ pub(in crate::node) struct HeartbeatAck {
     pub fit: bool,
     /// It could not keep the group lately.
     pub resting: bool,
+    /// Its node has lately lost some group through its links.
+    pub congested: bool,
     /// The last entry that it has applied.
     pub applied: u64,
     /// It has no usable store.

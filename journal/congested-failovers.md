@@ -1,0 +1,17 @@
+# Failovers behind a congested link were late, or came twice
+
+**Found by** the `sick` seeds 93027513, 93038958 and 120011152, which missed the 0.7 s for a failover, and by the [fifth check](final-check.md#findings-of-the-fifth-check), which saw handoffs up to 4.13 s after the lease.
+
+I throttled one of three nodes, with 24 shards under `bench sale-night`, to between 200 kbit/s and 8 Mbit/s behind a queue of 300 ms, and stopped holders of 2 s leases throughout. The logs showed the second and third cause.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A complaint had to last 100 ms after crossing the queue, so that a stall deposes nobody | 25 ms do while the follower's own round trips with the leader are late too, which after a stall they are not | The first two seeds, on the code that failed them |
+| A slow leader gave four shards to the throttled node, 2.3 s after that had lost its own. Only the replicas that had led were resting | A node that loses a shard through its links tells all its reactors, and for a minute gets none from a leader that is only slow | `p4_a_slow_leader_does_not_hand_its_shard_to_a_congested_node` |
+| That node was then deposed, stood again at once and won with its longer log. It gave way only if it was complaining at that instant | It gives way if it has complained in the last 0.6 s | `a_leader_that_is_deposed_in_a_lull_gives_way` |
+
+**Failed attempt.** At first the minute held for transfers that even the load too. A node then got its shard back a minute after its link was repaired, and a story allows 3 s. So such a transfer can still go to a narrow link, once for each shard.
+
+**Left.** Seed 120011152 still fails on that code. One message waited 150 ms, from which the simulator counts, and the leader then served with round trips of about 0.1 s for another 0.3 s. It was replaced 0.46 s after its queue had filled for good.
+
+**Cost.** A slow leader stays for up to a minute if its only quick follower has just been cut off or congested.
