@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub enum Trouble {
     /// The node is down, paused, stalled, cut off from some of its peers, or still catching up.
     Node(NodeId),
+    /// A peer is cut off from the node, which may itself be well.
+    Shunned(NodeId),
     /// A link of the node that loses large packets first loses work of the reactor that has this group.
     LostWork(NodeId, GroupId),
     /// The queue of a congested node has first grown too long for a leader. That is no second failure.
@@ -124,6 +126,15 @@ impl Timeline {
         self.never(Trouble::Noise, from, until)
             && self.never(Trouble::Leap, from, until)
             && self.failures(group, from, until).chain([from]).all(|at| troubled(at) <= 1)
+    }
+
+    /// Whether it had one all the while with one replica that nothing was wrong with, whatever became of the others.
+    pub fn reached_one(&self, app: usize, group: GroupId, from: Micros, until: Micros) -> bool {
+        let never = |troubles: [Trouble; 3]| troubles.into_iter().all(|trouble| self.never(trouble, from, until));
+        let is_open = |node| never([Trouble::Node(node), Trouble::Shunned(node), Trouble::Link(app, node)]);
+        never([Trouble::Silent(app), Trouble::Noise, Trouble::Leap])
+            && self.hosts[&group].len() <= 3
+            && self.hosts(group).any(is_open)
     }
 
     /// Whether the coordinator had a round trip with a member of that majority all the while.

@@ -51,7 +51,9 @@ impl Run<'_> {
         if expired && !abandoned && decided < earliest && timely && self.timeline.kept_clocks(primary, decided) {
             findings.broken(Promise::Kept, format!("the lease of {} ended early, at {}", name(txn), At(decided)));
         }
-        if abandoned || !self.timeline.reached(txn.app, primary, from, decided) {
+        let reached = self.timeline.reached(txn.app, primary, from, decided)
+            || self.timeline.reached_one(txn.app, primary, txn.began.saturating_sub(SECOND), decided);
+        if abandoned || !reached {
             return;
         }
         let taken = match verdict {

@@ -93,6 +93,10 @@ impl Fault {
                     })
                     .collect();
                 troubles.dedup();
+                troubles.extend(others.iter().filter_map(|&other| match (host, other) {
+                    (Host::Node(_), Host::Node(node)) => Some(Trouble::Shunned(node)),
+                    _ => None,
+                }));
                 troubles
             }
             Fault::Overload(_) => vec![Trouble::Overload],
