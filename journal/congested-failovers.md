@@ -12,6 +12,6 @@ I throttled one of three nodes, with 24 shards under `bench sale-night`, to betw
 
 **Failed attempt.** At first the minute held for transfers that even the load too. A node then got its shard back a minute after its link was repaired, and a story allows 3 s. So such a transfer can still go to a narrow link, once for each shard.
 
-**Left.** Seed 120011152 still fails on that code. One message waited 150 ms, from which the simulator counts, and the leader then served with round trips of about 0.1 s for another 0.3 s. It was replaced 0.46 s after its queue had filled for good.
+**Left.** Seed 120011152 still fails on that code. One message waited 150 ms, from which the simulator counts, and the leader then served with round trips of about 0.1 s for another 0.3 s. It was replaced 0.46 s after its queue had filled for good. Of 4,000 new `sick` seeds one missed the 0.7 s, by 20 ms: its leader also lost large packets.
 
 **Cost.** A slow leader stays for up to a minute if its only quick follower has just been cut off or congested.
