@@ -148,8 +148,12 @@ pub fn keep<'a>(s: &Snapshot, hold: TxnId, txn: TxnId, deltas: &[Delta<'a>], fx:
     for &Delta { key, amount, stored } in deltas {
         let [kept, own] = [hold, txn].map(|txn| s.graph().share(txn, key).unwrap_or_default());
         let (reserved, earlier) = (kept.reserved.max(own.reserved), kept.delta.unwrap_or(0));
-        let lowest = amount.min(earlier);
-        let delta = Some(if -i128::from(lowest) > reserved.into() { lowest } else { amount.max(earlier) });
+        let (lowest, highest) = (amount.min(earlier), amount.max(earlier));
+        // A share has one delta. Beside a credit, a debit is kept as a reservation.
+        let (reserved, delta) = match lowest.min(0).unsigned_abs() {
+            debit if debit > reserved && highest <= 0 => (reserved, Some(lowest)),
+            debit => (reserved.max(debit), Some(highest)),
+        };
         let share = Share { seq: u32::MAX, reserved, delta, floor: Share::KEPT };
         fx.change(hold, Change::Share { key, stored, share });
     }
