@@ -88,7 +88,9 @@ pub(super) fn held(s: &Snapshot, call: &Call, start: &[u8], end: Option<&[u8]>, 
 
 fn lock_info(graph: Graph, key: &[u8]) -> Option<LockInfo> {
     let Held { holder, lock, .. } = graph.state.table.find(key)?;
-    Some(describe(graph, key, holder.txn, lock.has_intent()))
+    // A resumer may have ended, and whoever aborts the row's holder means the hold.
+    let hold = graph.state.holds.hold_of(holder.txn.id).and_then(|hold| graph.state.table.held_by(hold, key));
+    Some(describe(graph, key, hold.map_or(holder, |kept| kept.holder).txn, lock.has_intent()))
 }
 
 /// Or its first share in a counter.
