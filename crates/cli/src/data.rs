@@ -128,9 +128,9 @@ async fn execute(db: &Client, command: Data, json: bool) -> Result<ExitCode> {
         },
         Data::Put { key, value, file, .. } => {
             let value = file.map_or(Ok(value), |file| read_value(&file).map(Some))?;
-            committed(write_one(db, &key, value.as_ref()).await?)?;
+            committed(one_write(db, &key, value.as_ref()).await?.commit().await?)?;
         }
-        Data::Delete { key, .. } => committed(write_one(db, &key, None).await?)?,
+        Data::Delete { key, .. } => committed(one_write(db, &key, None).await?.commit().await?)?,
         Data::Scan { start, end, prefix, limit, .. } => {
             let range = prefix.map_or(Range { start: start.unwrap_or_default(), end }, Range::prefix);
             scan(db, range, limit.unwrap_or(usize::MAX), json).await?;
@@ -148,8 +148,8 @@ async fn execute(db: &Client, command: Data, json: bool) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Commits one write by itself. `None` deletes.
-pub async fn write_one(db: &Client, key: &Key, value: Option<&Value>) -> leasehold::Result<Timestamp> {
+/// A transaction of one write, ready to commit. `None` deletes.
+pub async fn one_write(db: &Client, key: &Key, value: Option<&Value>) -> leasehold::Result<leasehold::Transaction> {
     let mut txn = db.begin().await?;
     match value {
         Some(value) => txn.try_put(key, value)?,
@@ -157,7 +157,7 @@ pub async fn write_one(db: &Client, key: &Key, value: Option<&Value>) -> leaseho
     }
     // Locking first makes it wait its turn behind other writers, where a bare commit could conflict with them.
     txn.lock([key]).await?;
-    txn.commit().await
+    Ok(txn)
 }
 
 async fn scan(db: &Client, range: Range, mut left: usize, json: bool) -> Result<()> {

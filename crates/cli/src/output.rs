@@ -27,15 +27,10 @@ pub fn message(error: &anyhow::Error) -> String {
     printable(&format!("{error:#}"))
 }
 
-/// A commit was interrupted before it had an outcome or a token.
-#[derive(Debug, thiserror::Error)]
-#[error("interrupted: it may have committed")]
-pub struct CutShort;
-
 /// The JSON for a failure. `kind` is the client's name for the error, or `invalid` for bad input.
 pub fn failure(error: &anyhow::Error) -> serde_json::Value {
     let cause = error.downcast_ref::<leasehold::Error>();
-    let kind = cause.map_or(if error.is::<CutShort>() { "unknown" } else { "invalid" }, leasehold::Error::kind);
+    let kind = cause.map_or("invalid", leasehold::Error::kind);
     let mut failure = serde_json::json!({ "ok": false, "error": message(error), "kind": kind });
     if let Some(leasehold::Error::Unknown { token }) = cause {
         failure["token"] = token.to_string().into();

@@ -194,7 +194,8 @@ fn an_interrupted_commit_is_unknown_and_not_a_refusal() {
     shell.send("commit");
     std::thread::sleep(Duration::from_secs(1));
     shell.process.terminate();
-    assert_eq!(shell.answer()["kind"], "unknown");
+    let answer = shell.answer();
+    assert!(answer["kind"] == "unknown" && answer["token"].is_string(), "{answer}");
 }
 
 #[test]

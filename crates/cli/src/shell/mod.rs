@@ -7,7 +7,7 @@ mod syntax;
 use crate::data::{Common, LockWait};
 use crate::output;
 use crate::spelling::spell;
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use input::{Input, Line};
 use leasehold::{Client, ClientBuilder, Value};
 use leasehold_flags as flags;
@@ -18,6 +18,7 @@ use std::io::{IsTerminal, stdin};
 use std::process::ExitCode;
 use std::time::Duration;
 use syntax::{Statement, word};
+use tokio::time::timeout;
 
 /// How long an interrupted commit or detach may still take to give its outcome.
 const LAST_ANSWER: Duration = Duration::from_secs(2);
@@ -120,14 +121,19 @@ async fn execute(
     let may_commit = statement == Statement::Commit || !session.in_transaction() && statement.writes();
     let detaches = matches!(statement, Statement::Detach(_));
     let next_handle = session.next_handle().filter(|_| detaches);
-    let mut running = std::pin::pin!(session.execute(statement));
-    let (answer, interrupt) = tokio::select! {
-        answer = &mut running => (answer, None),
-        interrupt = interrupts.next() => {
-            let last = if may_commit || detaches { tokio::time::timeout(LAST_ANSWER, running).await.ok() } else { None };
-            let cut_short = if may_commit { output::CutShort.into() } else { anyhow!("interrupted") };
-            (last.unwrap_or(Err(cut_short)), Some(interrupt))
+    let (answer, interrupt) = {
+        let mut running = std::pin::pin!(session.execute(statement));
+        tokio::select! {
+            answer = &mut running => (Some(answer), None),
+            interrupt = interrupts.next() => {
+                let last = if may_commit || detaches { timeout(LAST_ANSWER, running).await.ok() } else { None };
+                (last, Some(interrupt))
+            }
         }
+    };
+    let answer = match answer {
+        Some(answer) => answer,
+        None => session.cut_short().await,
     };
     let explain = |error: anyhow::Error| match next_handle {
         Some(handle) => error.context(format!("if the hold was detached all the same, its handle is {handle}")),

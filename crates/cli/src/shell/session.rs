@@ -6,9 +6,9 @@
 //! and a transaction does not commit without a line that was refused, unless that only read, or its keys have been locked since.
 
 use super::syntax::{HELP, Statement};
-use crate::data::{PAGE_ROWS, write_one};
+use crate::data::{PAGE_ROWS, one_write};
 use anyhow::{Result, bail, ensure};
-use leasehold::{Client, HoldHandle, Key, Page, Range, Timestamp, Transaction, TxnOptions, Value};
+use leasehold::{Client, Error, HoldHandle, Key, Page, Range, Timestamp, Transaction, TxnOptions, Value};
 use std::collections::BTreeSet;
 
 /// A scan's answer is held in memory.
@@ -35,6 +35,8 @@ enum State {
 pub struct Session {
     db: Client,
     state: State,
+    /// The transaction whose commit is running, or was given up.
+    committing: Option<Transaction>,
     /// A line of the open transaction was refused.
     incomplete: bool,
     /// The keys that it has failed to lock.
@@ -50,6 +52,7 @@ impl Session {
         Session {
             db,
             state: State::Idle,
+            committing: None,
             incomplete: false,
             unlocked: BTreeSet::new(),
             resumed: false,
@@ -131,7 +134,7 @@ impl Session {
             (statement @ (Statement::Add(..) | Statement::Take(..)), State::Idle) => {
                 let mut txn = self.db.begin().await?;
                 count(&mut txn, statement).await?;
-                Ok(Answer::Committed(txn.commit().await?))
+                self.finish(txn).await
             }
 
             (statement @ (Statement::Add(..) | Statement::Take(..)), State::Open(txn)) => count(txn, statement).await,
@@ -180,11 +183,29 @@ impl Session {
             txn.give_back().await?;
             bail!("the transaction was {}, because one of its lines was refused", self.fate_if_dropped());
         }
-        Ok(Answer::Committed(txn.commit().await?))
+        self.finish(txn).await
     }
 
-    async fn write_alone(&self, key: Key, value: Option<Value>) -> Result<Answer> {
-        Ok(Answer::Committed(write_one(&self.db, &key, value.as_ref()).await?))
+    async fn write_alone(&mut self, key: Key, value: Option<Value>) -> Result<Answer> {
+        let txn = one_write(&self.db, &key, value.as_ref()).await?;
+        self.finish(txn).await
+    }
+
+    async fn finish(&mut self, txn: Transaction) -> Result<Answer> {
+        let result = self.committing.insert(txn).commit_in_place().await;
+        self.committing = None;
+        Ok(Answer::Committed(result?))
+    }
+
+    /// The answer to a statement that has been given up.
+    pub async fn cut_short(&mut self) -> Result<Answer> {
+        let Some(mut txn) = self.committing.take() else { bail!("interrupted") };
+        // Any call after a commit fails at once, with what is known of that.
+        match txn.token().await {
+            Err(Error::Committed { at }) => Ok(Answer::Committed(at)),
+            Err(unknown @ Error::Unknown { .. }) => Err(anyhow::Error::from(unknown).context("interrupted")),
+            _ => bail!("interrupted, and not committed"),
+        }
     }
 
     fn take(&mut self) -> Option<Transaction> {
