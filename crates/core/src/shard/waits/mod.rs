@@ -26,7 +26,11 @@ use super::actions::Unfinished;
 use super::mvcc::change_log::ChangeLog;
 use super::table::Keys;
 use crate::machine::ReplyTo;
+use leasehold_proto::frames::Size;
 use leasehold_proto::{Granted, Request, Timestamp, Txn};
+
+/// What a key or a write takes in memory, beside its bytes.
+const ITEM_BYTES: usize = 128;
 
 /// What a request waits for.
 pub enum Until {
@@ -79,6 +83,23 @@ pub struct Call {
 impl Call {
     pub fn new(from: ReplyTo, request: Request, arrived: u64) -> Call {
         Call { from, request, arrived, fresh: None, waited: None, slices: 0, needs: 0 }
+    }
+
+    /// About how much memory its request takes, and the list of those whom it waits for.
+    pub fn memory(&self) -> usize {
+        let items = match &self.request {
+            Request::Lock(lock) => lock.keys.len(),
+            Request::Release(release) => release.keys.len(),
+            Request::Prewrite(prewrite) => prewrite.writes.len(),
+            Request::Commit(commit) => commit.writes.len() + commit.carried.iter().map(|it| it.1.len()).sum::<usize>(),
+            Request::Prepare(prepare) => prepare.rows.len(),
+            Request::Get(get) => get.keys.len(),
+            Request::ListCommits(list) => 2 * list.ranges.0.len(),
+            Request::ListWrites(list) => 2 * list.ranges.0.len() + list.txns.len(),
+            _ => 0,
+        };
+        let writers = if let Some(Until::Resolved { writers, .. }) = &self.waited { writers.capacity() } else { 0 };
+        Size::of(&self.request).bytes + items * ITEM_BYTES + writers * size_of::<Txn>()
     }
 
     pub fn is_read(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The requests that wait for anything but a row.
 //!
-//! Invariant: they are bounded, and reads cannot take the room of other requests.
+//! Invariant: they are bounded in number and in bytes, and reads cannot take the room of other requests.
 //!
 //! Each lies under the event that wakes it. Woken requests then take turns, so that many of them make no long step.
 
@@ -14,7 +14,11 @@ use std::ops::RangeInclusive;
 /// be sent again.
 const MAX_PARKED: usize = 20_000;
 
-/// Each holds a part of its reply. Past this many, a get or a scan is answered with what one slice has found.
+/// What the large ones of each kind may take together. Any more are dropped too, but no small one is for their sake.
+const MAX_BYTES: usize = 64 << 20;
+const SMALL_BYTES: usize = 2 << 10;
+
+/// Each holds a part of its reply. Past this many, a read of rows is answered with what one slice has found.
 const MAX_UNFINISHED: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,34 +36,60 @@ pub enum Event {
     StoreAdvances,
 }
 
+/// A request, and its memory if it is large.
+type Item = (Call, usize);
+
+/// What the requests of one kind take.
+#[derive(Default)]
+struct Load {
+    calls: usize,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct Loads([Load; 2]);
+
+impl Loads {
+    fn admit(&mut self, call: Call) -> Option<Item> {
+        let load = &mut self.0[usize::from(call.is_read())];
+        let bytes = Some(call.memory()).filter(|&bytes| bytes > SMALL_BYTES).unwrap_or(0);
+        (load.calls < 2 * MAX_PARKED && (bytes == 0 || load.bytes < MAX_BYTES)).then(|| {
+            (load.calls, load.bytes) = (load.calls + 1, load.bytes + bytes);
+            (call, bytes)
+        })
+    }
+
+    fn remove(&mut self, (call, bytes): &Item) {
+        let load = &mut self.0[usize::from(call.is_read())];
+        (load.calls, load.bytes) = (load.calls - 1, load.bytes - bytes);
+    }
+}
+
 #[derive(Default)]
 pub struct Parked {
-    asleep: BTreeMap<Event, Vec<Call>>,
+    asleep: BTreeMap<Event, Vec<Item>>,
     /// These are by whether the request is a read.
-    woken: [VecDeque<Call>; 2],
+    woken: [VecDeque<Item>; 2],
     /// First locks that have got their timestamps. They pile up while the oracle is away, so all others pass them.
-    newcomers: VecDeque<Call>,
-    counts: [usize; 2],
+    newcomers: VecDeque<Item>,
+    loads: Loads,
     /// Reads that have had a slice, and need more. One is finished before the next goes on.
-    unfinished: VecDeque<Call>,
+    unfinished: VecDeque<Item>,
 }
 
 impl Parked {
     pub fn is_crowded(&self, reads: bool) -> bool {
-        self.counts[usize::from(reads)] >= MAX_PARKED
+        self.loads.0[usize::from(reads)].calls >= MAX_PARKED
     }
 
     /// Without an event it only waits for its turn.
     pub fn park(&mut self, event: Option<Event>, call: Call) {
-        let kind = usize::from(call.is_read());
-        if self.counts[kind] < 2 * MAX_PARKED {
-            self.counts[kind] += 1;
-            match event {
-                Some(event) => self.asleep.entry(event).or_default().push(call),
-                None if call.slices > 1 => self.unfinished.push_front(call),
-                None if call.slices == 1 => self.unfinished.push_back(call),
-                None => self.woken[kind].push_back(call),
-            }
+        let Some(item) = self.loads.admit(call) else { return };
+        match (event, item.0.slices) {
+            (Some(event), _) => self.asleep.entry(event).or_default().push(item),
+            (None, 0) => self.woken[usize::from(item.0.is_read())].push_back(item),
+            (None, 1) => self.unfinished.push_back(item),
+            (None, _) => self.unfinished.push_front(item),
         }
     }
 
@@ -72,13 +102,13 @@ impl Parked {
     /// `fresh` is the timestamp that they have waited for, if they have.
     pub fn wake_all(&mut self, events: RangeInclusive<Event>, fresh: Option<Timestamp>) {
         for (_, calls) in self.asleep.extract_if(events, |_, _| true) {
-            for mut call in calls {
+            for (mut call, bytes) in calls {
                 call.fresh = fresh.or(call.fresh);
                 match (&call.request, &call.waited) {
                     (Request::Lock(Lock { open: Some(_), .. }), Some(Until::Timestamp)) => {
-                        self.newcomers.push_back(call)
+                        self.newcomers.push_back((call, bytes))
                     }
-                    _ => self.woken[usize::from(call.is_read())].push_back(call),
+                    _ => self.woken[usize::from(call.is_read())].push_back((call, bytes)),
                 }
             }
         }
@@ -89,8 +119,8 @@ impl Parked {
     }
 
     pub fn next_woken(&mut self, reads: bool) -> Option<Call> {
-        let call = self.woken[usize::from(reads)].pop_front().or_else(|| self.newcomers.pop_front_if(|_| !reads));
-        call.inspect(|_| self.counts[usize::from(reads)] -= 1)
+        let item = self.woken[usize::from(reads)].pop_front().or_else(|| self.newcomers.pop_front_if(|_| !reads));
+        item.inspect(|item| self.loads.remove(item)).map(|(call, _)| call)
     }
 
     pub fn has_room_for_unfinished(&self) -> bool {
@@ -98,18 +128,20 @@ impl Parked {
     }
 
     pub fn next_unfinished(&mut self) -> Option<Call> {
-        self.unfinished.pop_front().inspect(|_| self.counts[1] -= 1)
+        self.unfinished.pop_front().inspect(|item| self.loads.remove(item)).map(|(call, _)| call)
     }
 
     pub fn listings(&self) -> usize {
-        self.unfinished.iter().filter(|call| matches!(call.request, Request::Locks { .. })).count()
+        self.unfinished.iter().filter(|(call, _)| matches!(call.request, Request::Locks { .. })).count()
     }
 
     /// A commit goes ahead without its caller, as one that had not waited would.
     pub fn forget(&mut self, caller: Caller) {
-        let mut stays = |call: &Call| {
+        let mut stays = |item @ (call, _): &Item| {
             let stays = call.from.caller != caller || matches!(call.request, Request::Commit(_));
-            self.counts[usize::from(call.is_read())] -= usize::from(!stays);
+            if !stays {
+                self.loads.remove(item);
+            }
             stays
         };
         self.woken
