@@ -1,6 +1,6 @@
 //! What a leader tells coordinators about the way to it, and about how much they may have on that way.
 
-use crate::{NodeId, Response};
+use crate::{NodeId, Response, Writes};
 use serde::{Deserialize, Serialize};
 
 /// A call, or the rows of a reply, of this size needs a reservation with the leader.
@@ -43,6 +43,9 @@ impl Response {
         let bytes = match self {
             Response::Values { values, .. } => values.iter().flatten().map(|value| value.len()).sum(),
             Response::Rows { rows, .. } => rows.iter().map(|(key, value)| key.len() + value.len()).sum(),
+            Response::Writes(Writes { writes, .. }) => {
+                writes.iter().map(|(_, key, value)| key.len() + value.as_ref().map_or(0, |value| value.len())).sum()
+            }
             _ => 0,
         };
         (bytes >= LARGE_BYTES).then_some(bytes as u32)

@@ -3,10 +3,11 @@
 use super::reader::Reader;
 use super::{Consumer, Watch, WatchMemory};
 use crate::driver::micros;
-use crate::{Client, Cursor, Range, Result, Timestamp};
+use crate::{Client, Cursor, Error, Range, Result, Timestamp};
 use leasehold_coordinator::Subscription;
 use leasehold_proto::{DEFAULT_KEEP_MS, META, Ranges, Subscriber, limits};
 use std::time::Duration;
+use tokio::time::timeout;
 
 /// Where a [`Watch`] begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,7 +148,9 @@ impl Client {
         let mut watch = Watch::new(reader, Consumer::new(self, subscription), options.manual_ack && named);
         if let None | Some(Since::Now) = options.since {
             // A primary that has not been read at the new timestamp could still commit below it.
-            watch.reader.call_shards().await?;
+            let limit = self.settings().timeout;
+            let silent = |_| Error::Unavailable(format!("no answer within {} ms", limit.as_millis()));
+            timeout(limit, watch.reader.call_shards()).await.map_err(silent)??;
         }
         Ok(watch)
     }

@@ -74,8 +74,11 @@ impl Ask {
         if !world.router.has_group(group) {
             return Err(Error::Invalid(format!("the cluster has no shard {group}")));
         }
+        // The feed would only ask again, behind an answer that may still be on its way.
+        let is_for_feed = matches!(request, Request::ListCommits(_) | Request::ListWrites(_));
+        let give_up_at = if is_for_feed { Micros::MAX } else { world.give_up_at() };
         txn.call(world, Target::Leader(group), request);
-        Ok(Ask::new(Kind::Raw, world))
+        Ok(Ask { give_up_at, ..Ask::new(Kind::Raw, world) })
     }
 
     pub fn is_rollback(&self) -> bool {

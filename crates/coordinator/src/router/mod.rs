@@ -157,7 +157,7 @@ impl Router {
     pub fn open(&mut self, owner: Owner, target: Target, request: Request) -> u64 {
         let id = self.next_id();
         let bytes = match request {
-            Request::Get(_) | Request::Scan(_) => self.route_to(target).read_bytes,
+            Request::Get(_) | Request::Scan(_) | Request::ListWrites(_) => self.route_to(target).read_bytes,
             _ => 0,
         };
         let room = Some(bytes.max(Size::of(&request).bytes as u32)).filter(|&bytes| bytes >= LARGE_BYTES as u32);

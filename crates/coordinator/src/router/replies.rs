@@ -96,7 +96,9 @@ impl Router {
             self.unreserve(from, reply.group, reply.id);
         }
         match reply.response {
-            Response::Values { .. } | Response::Rows { .. } if !is_large_read => self.route(reply.group).read_bytes = 0,
+            Response::Values { .. } | Response::Rows { .. } | Response::Writes(_) if !is_large_read => {
+                self.route(reply.group).read_bytes = 0;
+            }
             Response::Prewritten { .. } | Response::Decided(Verdict::Committed(_)) => {
                 self.piggyback.timed_round(self.now - call.sent_at);
             }

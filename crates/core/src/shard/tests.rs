@@ -63,6 +63,7 @@ struct Rig {
     entries: usize,
     /// In one entry.
     most_puts: usize,
+    page_bytes: usize,
 }
 
 const SEAT: Key = Key::from_static(b"seat");
@@ -117,6 +118,7 @@ impl Rig {
             now: 1_000_000,
             entries: 0,
             most_puts: 0,
+            page_bytes: limits::CHUNK_BYTES,
         };
         rig.with(|shard, cx| shard.lead(cx));
         rig.settle();
@@ -132,7 +134,7 @@ impl Rig {
             rows: &self.rows,
             map: &self.map,
             shed: Shed::NONE,
-            page_bytes: limits::CHUNK_BYTES,
+            page_bytes: self.page_bytes,
             issued: self.timestamp(),
             risked: 0,
         };

@@ -157,6 +157,8 @@ pub struct WritesPage {
     wanted: FxHashMap<(Timestamp, TxnId), u32>,
     next: LogPlace,
     writes: Vec<(u32, Key, Option<Value>)>,
+    /// Of their keys and values.
+    bytes: usize,
     room: Room,
 }
 
@@ -176,7 +178,7 @@ impl WritesPage {
         let first = LogPlace { record: log.seek(&s.rows, after)?, item: 0 };
         let next = list.resume.filter(|resume| resume.record >= first.record).unwrap_or(first);
         let wanted = list.txns.iter().copied().zip(0..).collect();
-        Ok(WritesPage { log, after, last, wanted, next, writes: Vec::new(), room: Room::new(list.page) })
+        Ok(WritesPage { log, after, last, wanted, next, writes: Vec::new(), bytes: 0, room: Room::new(list.page) })
     }
 
     fn fill(mut self, s: &Snapshot, list: &ListWrites) -> Act<Writes> {
@@ -191,8 +193,8 @@ impl WritesPage {
                     break;
                 } else if is_new {
                     self.next.item = place;
-                    if self.room.is_full() || s.is_slice_spent() && self.next != began {
-                        return self.stop(current, list);
+                    if self.is_full(s) || s.is_slice_spent() && self.next != began {
+                        return self.stop(s, current, list);
                     }
                     self.room.spend(ITEM_COST);
                 }
@@ -208,7 +210,9 @@ impl WritesPage {
                             awaited => awaited?,
                         }
                         let value = s.rows.version_at(key, at)?;
-                        self.room.spend(ROW_COST + key.len() + value.as_ref().map_or(0, Value::len));
+                        let bytes = key.len() + value.as_ref().map_or(0, Value::len);
+                        self.bytes += bytes;
+                        self.room.spend(ROW_COST + bytes);
                         self.writes.push((index, Key::copy_from_slice(key), value));
                     }
                     _ => {}
@@ -220,8 +224,13 @@ impl WritesPage {
         Ok(Writes { writes: self.writes, whole: Vec::new(), resume: None })
     }
 
-    fn stop(mut self, current: Option<Wanted>, list: &ListWrites) -> Act<Writes> {
-        if self.room.is_full() {
+    /// Like any read's, its page is cut to what the link carries.
+    fn is_full(&self, s: &Snapshot) -> bool {
+        self.room.is_full() || self.bytes >= s.cx.page_bytes
+    }
+
+    fn stop(mut self, s: &Snapshot, current: Option<Wanted>, list: &ListWrites) -> Act<Writes> {
+        if self.is_full(s) || !s.parked.has_room_for_unfinished() {
             return Ok(self.answer(current, list));
         }
         self.wanted.extend(current);

@@ -88,3 +88,45 @@ fn leases_that_end_together_expire_in_steps() {
     assert!(ended.iter().all(|&count| count <= STEP), "{ended:?}");
     assert_eq!(ended.iter().sum::<usize>() as u64, PILE);
 }
+
+#[test]
+fn large_requests_that_wait_are_bounded_in_bytes_and_leave_room_for_small_ones() {
+    let mut rig = Rig::new();
+    let get = |keys| Request::Get(Get { at: Timestamp::NONE, keys });
+    for _ in 0..2 {
+        // A megabyte each, and the oracle has not answered yet.
+        (1..=200).for_each(|id| rig.send(id, get(vec![Key::from(vec![1; 4_000]); 256])));
+        rig.send(999, get(vec![SEAT]));
+        let answered = Vec::from_iter(replies(&rig.settle()).into_iter().map(|(id, _)| id));
+        assert!((60..=66).contains(&answered.len()) && answered.contains(&999), "{answered:?}");
+    }
+}
+
+#[test]
+fn so_are_small_reads_that_wait_for_many_writers() {
+    let (mut rig, writers) = (Rig::new(), (1..=2_000).map(|number| txn(number, 1)));
+    let add = Mutation { key: SEAT, value: None, delta: Some(1), held: false };
+    writers.clone().for_each(|writer| rig.prewrite(writer, vec![add.clone()]));
+    rig.advance(10);
+    (1..=2_000).for_each(|id| rig.send(id, Request::Get(Get { at: rig.timestamp(), keys: vec![SEAT] })));
+    let verdict = Verdict::RolledBack { reason: AbortReason::Requested, floor: rig.timestamp() };
+    writers.for_each(|writer| rig.resolve(writer, verdict, None));
+    let answered = replies(&rig.settle()).iter().filter(|(_, it)| matches!(it, Response::Values { .. })).count();
+    assert!((500..1_500).contains(&answered), "{answered}");
+}
+
+#[test]
+fn the_feeds_pages_are_cut_to_a_slow_link_and_take_turns_on_it() {
+    let (mut rig, value) = (Rig::new(), &*"x".repeat(10_000).leak());
+    let mut txns = Vec::new();
+    for writer in (1..=100).map(|number| txn(number, 0)) {
+        rig.commit(writer, Some(value), true);
+        let Response::Decided(Verdict::Committed(at)) = only_reply(&mut rig) else { panic!("it is refused") };
+        txns.push((at, writer.id));
+        rig.advance(10);
+    }
+    rig.page_bytes = LARGE_BYTES;
+    let (ranges, page) = (Ranges(vec![(Key::new(), None)]), limits::CHUNK_BYTES as u32);
+    rig.send(1, Request::ListWrites(ListWrites { txns, ranges, page, resume: None }));
+    assert_eq!(only_reply(&mut rig).large_read(), Some(7 * 10_004));
+}
