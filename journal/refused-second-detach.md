@@ -12,3 +12,5 @@ So a resumer that dies or is cancelled after the trial, or is then refused for m
 **Test.** The story `p4_a_refused_detach_gives_the_hold_back_as_it_was`.
 
 **Cost.** One more round for a resumer's detach.
+
+**Open.** `a_resumer_that_dies_as_it_detaches_leaves_the_hold_as_it_was` is expected to fail. An undo at the resumer's rollback was considered too. One mistaken undo would lose a paid hold, which is worse than a seat that stays held.

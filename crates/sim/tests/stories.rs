@@ -78,3 +78,13 @@ fn waiting() {
 fn feed() {
     tell_all("feed");
 }
+
+/// An open bug: journal/refused-second-detach.md.
+#[test]
+#[should_panic(expected = "the hold keeps a dead resumer's row")]
+fn a_resumer_that_dies_as_it_detaches_leaves_the_hold_as_it_was() {
+    let script = "ann: lock seat/A1\nann: detach 5m\nbob: resume ann\nbob: lock seat/A2\n\
+        hold bob's detach to seat\nbob: detach 5m\nkill bob\nlose\nadvance 8s\nlocks\n---\n";
+    let told = leasehold_sim::story::tell(script, false).script;
+    assert!(!told.contains("seat/A2: held"), "the hold keeps a dead resumer's row");
+}
