@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import threading
+import time
 from typing import Self
 
 
@@ -15,6 +16,7 @@ class Proxy:
         self.requests, self.replies = threading.Event(), threading.Event()
         """Traffic passes while these are set."""
         self._unstuck: list[threading.Event] = []
+        self._trickles = False
         self.accepted = 0
         self.ended = 0
         """How many connections their clients have closed."""
@@ -32,6 +34,11 @@ class Proxy:
         self.replies.set()
         for one in self._unstuck:
             one.set()
+
+    def trickle(self) -> None:
+        """Lets the replies that are held pass a few bytes at a time."""
+        self._trickles = True
+        self.heal()
 
     def stick(self) -> None:
         """Holds the connections that exist and lets new ones pass, as TCP's backoff does after a cut."""
@@ -62,6 +69,10 @@ class Proxy:
     ) -> None:
         with contextlib.suppress(OSError):
             while (data := source.recv(65536)) and passing.wait() and unstuck.wait():
+                while self._trickles and passing is self.replies and data:
+                    sink.sendall(data[:8])
+                    data = data[8:]
+                    time.sleep(0.01)
                 sink.sendall(data)
             passing.wait()
             sink.shutdown(socket.SHUT_WR)

@@ -149,7 +149,7 @@ def test_health_and_reflection_and_the_generated_code_is_current(cluster: Cluste
         assert health.status == health_pb2.HealthCheckResponse.SERVING
         served = ProtoReflectionDescriptorDatabase(channel).FindFileContainingSymbol("leasehold.v1.Gateway")
     generated = FileDescriptorProto.FromString(gateway_pb2.DESCRIPTOR.serialized_pb)
-    for message in served.message_type:
+    for message in [one for outer in served.message_type for one in (outer, *outer.nested_type)]:
         for field in message.field:
             field.ClearField("json_name")
     assert list(served.message_type) == list(generated.message_type), "run python/generate"

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import queue
 import subprocess
+import threading
 import time
 
 import pytest
@@ -215,3 +216,29 @@ def test_a_cancelled_detach_ends_only_a_hold_that_nobody_can_resume(
         if handle := asyncio.run(main()):
             db.resume(handle).commit()
     assert db.get(key) == (b"ann" if resumed else None)
+
+
+def test_a_block_does_not_end_well_after_its_detach_failed(cluster: Cluster, db: leasehold.Client, key: str) -> None:
+    handle = paid_hold(db, key)
+    with (
+        Proxy(cluster.gateway) as proxy,
+        leasehold.Client(proxy.address) as webhook,
+        pytest.raises(leasehold.Unavailable),
+        webhook.resume(handle) as txn,
+    ):
+        proxy.close()
+        with contextlib.suppress(leasehold.Unavailable):
+            txn.detach(60)
+    assert (db.get(key), db.held(prefix=key)) == (None, [key.encode()])
+
+
+def test_a_slow_resume_is_not_taken_for_a_dead_gateway(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, ways: list[Proxy], key: str
+) -> None:
+    handle = paid_hold(db, key, lease=60)
+    with leasehold.Client(Gateway(spawn, cluster.endpoints).address, timeout=2) as webhook:
+        for way in ways:
+            way.replies.clear()
+            threading.Timer(3, way.heal).start()
+        webhook.resume(handle).commit()
+    assert db.get(key) == b"ann"

@@ -1,14 +1,18 @@
 """The lease promises, with a Python process as the holder."""
 
+import asyncio
+import collections
 import signal
 import time
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import Cluster, Gateway, Process, Spawn, eventually, read_line
 from proxy import Proxy
 
 import leasehold
+from leasehold.v1 import gateway_pb2 as pb
 
 LEASE = 2.0
 STYLES = ["threads", "asyncio"]
@@ -130,3 +134,63 @@ def test_the_holder_is_told_when_its_lease_is_in_doubt(cluster: Cluster, key: st
         assert not txn.lease_lost
         proxy.replies.clear()
         eventually(lambda: txn.lease_lost)
+
+
+@pytest.mark.parametrize("holds", [1, 8])
+def test_pings_that_come_late_prove_nothing(cluster: Cluster, db: leasehold.Client, key: str, holds: int) -> None:
+    """As after a pause, when they wait in the socket."""
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=LEASE) as ann:
+        txns = [ann.transaction() for _ in range(holds)]
+        for number, txn in enumerate(txns):
+            txn.lock([f"{key}{number}"])
+        proxy.replies.clear()
+        for number in range(holds):
+            with db.transaction() as bob:
+                bob.lock([f"{key}{number}"])
+        proxy.trickle()
+        for _ in range(50):
+            assert all(txn.lease_lost for txn in txns)
+            time.sleep(0.01)
+
+
+def test_the_lease_is_lost_once_the_transaction_has_ended(cluster: Cluster, key: str) -> None:
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=600) as db:
+        txn = db.transaction()
+        assert not txn.lease_lost
+        txn.lock([key])
+        assert not txn.lease_lost
+        proxy.close()
+        with pytest.raises(leasehold.Unavailable):
+            txn.get(key + "price")
+        txn.rollback()
+        assert txn.lease_lost
+
+
+def test_one_echo_keeps_many_holds(cluster: Cluster, key: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    def count(outbox: Any, number: int) -> None:
+        echoes[outbox._kind] += 1
+        echo(outbox, number)
+
+    echoes, echo = collections.Counter[type](), leasehold._stream._Outbox.echo
+    with leasehold.Client(cluster.gateway) as db:
+        holds = [db.transaction() for _ in range(50)]
+        for number, txn in enumerate(holds):
+            txn.lock([f"{key}{number}"])
+        monkeypatch.setattr("leasehold._stream._Outbox.echo", count)
+        eventually(lambda: echoes[pb.GroupEcho] >= 7)
+        assert echoes[pb.Request] < 7 * len(holds) / 2
+        eventually(lambda: not any(txn.lease_lost for txn in holds))
+        assert all(txn.commit() for txn in holds)
+
+
+def test_an_echo_goes_ahead_of_a_large_commit() -> None:
+    async def main() -> list[int]:
+        outbox = leasehold._stream._Outbox(pb.Request)
+        messages = outbox.messages()
+        for _ in range(3):
+            outbox.send(pb.Request(writes=[pb.Write()]))
+        first = await anext(messages)
+        outbox.echo(7)
+        return [first.pong, *[(await anext(messages)).pong for _ in range(3)]]
+
+    assert asyncio.run(main()) == [0, 7, 0, 0]

@@ -58,7 +58,7 @@ impl App {
     /// Echoes pings only while it waits here.
     async fn answer(&mut self) -> Kind {
         loop {
-            let Response { kind, token } = self.responses.message().await.unwrap().unwrap();
+            let Response { kind, token, .. } = self.responses.message().await.unwrap().unwrap();
             self.token.extend(self.token.is_empty().then_some(token));
             match kind.unwrap() {
                 Kind::Ping(ping) => _ = self.requests.send(Request { pong: ping.number, ..Default::default() }).await,

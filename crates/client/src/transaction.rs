@@ -316,6 +316,16 @@ impl Transaction {
         }
     }
 
+    /// Gives how much longer the lease lasts, if that is limited, and zero once it is lost or in doubt. It borrows nothing.
+    #[doc(hidden)]
+    pub fn lease_probe(&self) -> impl Fn() -> Option<Duration> + Send + Sync + use<> {
+        let (client, handle) = (self.session.client.clone(), self.session.handle);
+        move || match client.driver(handle).status(handle).map(|status| status.lease) {
+            Some(Lease::None | Lease::Held) => None,
+            Some(Lease::InDoubt | Lease::Lost) | None => Some(Duration::ZERO),
+        }
+    }
+
     /// For a transaction that is run for somebody else, such as a remote application. From now on the lease is
     /// renewed only up to that one's last sign of life, even if this process dies later. Call the result with
     /// the age of each such sign, at least five times a lease. This call is the first.

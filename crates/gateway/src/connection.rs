@@ -7,6 +7,7 @@
 //! then come sooner. A user timeout lifts that limit for retransmissions, and not for the probes that it sends while
 //! the peer's window is closed or the route is gone. So the cap grows with the lease.
 
+use crate::group::Groups;
 use leasehold_net::{Access, Credential};
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
@@ -24,6 +25,7 @@ use tonic::transport::server::Connected;
 pub struct Caller {
     pub address: SocketAddr,
     pub longest: LongestLease,
+    pub groups: Arc<Groups>,
     /// `None` without TLS.
     credential: Option<Arc<Credential>>,
 }
@@ -66,7 +68,7 @@ impl<T: AsRawFd + Unpin> Connection<T> {
     ) -> Self {
         Connection {
             socket,
-            caller: Caller { address, longest: LongestLease::default(), credential },
+            caller: Caller { address, longest: LongestLease::default(), groups: Arc::default(), credential },
             tuned_for: 0,
             _place: place,
         }

@@ -6,6 +6,8 @@ mod backlog;
 mod calls;
 pub mod command;
 mod connection;
+mod group;
+mod lease;
 mod link;
 mod long_lock;
 mod metrics;
@@ -20,4 +22,8 @@ pub mod api {
     tonic::include_proto!("leasehold.v1");
 
     pub(crate) const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+}
+
+fn locked<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
 }

@@ -10,21 +10,14 @@
 //! The shard's lease counts from the same echo, so the locks last no longer if the gateway dies too.
 
 use crate::api::response::Kind;
-use crate::api::{Options, Ping, Request, Response};
+use crate::api::{Ping, Request, Response};
 use crate::backlog::{Backlog, Full, Received};
-use leasehold::limits::heartbeat_interval_ms;
-#[cfg(not(test))]
-use leasehold_net::BootInstant as Instant;
-use std::time::Duration;
+use crate::lease::{Lease, Pings};
+use std::sync::Arc;
 use tokio::sync::mpsc;
-#[cfg(test)]
-use tokio::time::Instant;
 use tokio::time::sleep;
 use tokio_stream::{Stream, StreamExt};
 use tonic::Status;
-
-/// The shortest time between pings that an application may ask for.
-const LEAST_PING_MS: u32 = 50;
 
 pub type Outbox = mpsc::Sender<Result<Response, Status>>;
 
@@ -38,49 +31,22 @@ pub enum Gone {
     Flooded,
 }
 
-pub struct Link<S, V> {
+pub struct Link<S> {
     /// `None` once the application has sent its last request.
     inbox: Option<S>,
     outbox: Outbox,
     backlog: Backlog,
-    start: Instant,
-    lease: Duration,
-    interval: Duration,
-    between_pings: Duration,
-    /// The numbers of the latest ping and the latest echo.
-    pinged: u64,
-    echoed: u64,
-    /// These two count from `start`.
-    next_ping: Duration,
-    deadline: Duration,
-    /// Takes the age of each sign of life.
-    vouch: V,
+    pings: Pings,
+    lease: Arc<Lease>,
 }
 
-impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S, V> {
-    pub fn new(inbox: S, outbox: Outbox, backlog: Backlog, options: &Options, vouch: V) -> Self {
-        let lease = Duration::from_millis(options.lease_ms.into());
-        let interval = Duration::from_millis(heartbeat_interval_ms(options.lease_ms));
-        let asked = options.ping_ms.map(|ms| Duration::from_millis(ms.max(LEAST_PING_MS).into()));
-        let between_pings = asked.unwrap_or(interval).min(interval);
-        Link {
-            inbox: Some(inbox),
-            outbox,
-            backlog,
-            start: Instant::now(),
-            lease,
-            interval,
-            between_pings,
-            pinged: 0,
-            echoed: 0,
-            next_ping: between_pings,
-            deadline: lease,
-            vouch,
-        }
+impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
+    pub fn new(inbox: S, outbox: Outbox, backlog: Backlog, lease: Arc<Lease>) -> Self {
+        Link { inbox: Some(inbox), outbox, backlog, pings: Pings::new(), lease }
     }
 
-    /// The next request that has a call or writes. Pings sent meanwhile carry `lease_in_doubt()`.
-    pub async fn next(&mut self, lease_in_doubt: impl Fn() -> bool) -> Result<Received, Gone> {
+    /// The next request that has a call or writes.
+    pub async fn next(&mut self) -> Result<Received, Gone> {
         loop {
             self.check()?;
             if let Some(received) = self.backlog.pop() {
@@ -89,7 +55,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
             if self.inbox.is_none() {
                 return Err(Gone::Closed);
             }
-            self.step(&lease_in_doubt).await?;
+            self.step().await?;
         }
     }
 
@@ -100,57 +66,62 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
             tokio::select! {
                 biased;
                 done = &mut work => return Ok(done),
-                step = self.step(|| false) => step.and_then(|()| self.check())?,
+                step = self.step() => step.and_then(|()| self.check())?,
             }
         }
     }
 
+    /// Sends an answer after which the stream goes on.
+    pub async fn send(&mut self, answer: Response) -> Result<(), Gone> {
+        let outbox = self.outbox.clone();
+        let room = self.during(outbox.reserve()).await?.map_err(|_| Gone::Closed)?;
+        room.send(Ok(self.with_lease(answer)));
+        Ok(())
+    }
+
     /// Sends `answer` right behind a ping, and gives the ping's number. A request that has not echoed that number was
     /// sent before its sender could read the answer.
-    pub async fn send_behind_ping(&mut self, answer: Response, lease_in_doubt: bool) -> Result<u64, Gone> {
+    pub async fn send_behind_ping(&mut self, answer: Response) -> Result<u64, Gone> {
         let outbox = self.outbox.clone();
         let room = self.during(outbox.reserve_many(2)).await?.map_err(|_| Gone::Closed)?;
-        room.zip([self.ping(lease_in_doubt), answer]).for_each(|(room, response)| room.send(Ok(response)));
-        Ok(self.pinged)
+        let (number, ping) = self.ping();
+        room.zip([ping, self.with_lease(answer)]).for_each(|(room, response)| room.send(Ok(response)));
+        Ok(number)
     }
 
     /// Takes in what the application has sent.
     pub fn receive(&mut self, request: Request) -> Result<(), Gone> {
-        // An echo that is read after the deadline revives nothing.
         self.check()?;
-        if request.pong != 0 && request.pong <= self.pinged {
-            let now = self.start.elapsed();
-            let alive = now.min(Duration::from_micros(request.pong) + self.interval);
-            self.deadline = self.deadline.max(alive + self.lease);
-            self.echoed = self.echoed.max(request.pong);
-            (self.vouch)(now - alive);
-        }
+        self.pings.receive(request.pong).into_iter().for_each(|age| self.lease.echo(age));
         if request.call.is_none() && request.writes.is_empty() {
             return Ok(());
         }
-        self.backlog.push(Received { request, echoed: self.echoed }).map_err(|Full| Gone::Flooded)
+        self.backlog.push(Received { request, echoed: self.pings.echoed }).map_err(|Full| Gone::Flooded)
     }
 
-    fn ping(&mut self, lease_in_doubt: bool) -> Response {
-        let now = self.start.elapsed();
-        self.pinged = (now.as_micros() as u64).max(self.pinged + 1);
-        self.next_ping = now + self.between_pings;
-        Kind::Ping(Ping { number: self.pinged, lease_in_doubt }).into()
+    fn with_lease(&self, response: Response) -> Response {
+        Response { lease: Some(self.lease.report(&self.pings)), ..response }
+    }
+
+    fn ping(&mut self) -> (u64, Response) {
+        self.lease.note_ping(false);
+        let (number, lease) = (self.pings.next_number(), self.lease.report(&self.pings));
+        let ping = Kind::Ping(Ping { number, lease_in_doubt: lease.good_ms == 0 });
+        (number, Response { lease: Some(lease), ..ping.into() })
     }
 
     fn check(&self) -> Result<(), Gone> {
-        if self.start.elapsed() < self.deadline { Ok(()) } else { Err(Gone::Silent) }
+        if self.lease.until_silent().is_zero() { Err(Gone::Silent) } else { Ok(()) }
     }
 
     /// Waits for one thing to happen. Cancelling it loses nothing.
-    async fn step(&mut self, lease_in_doubt: impl Fn() -> bool) -> Result<(), Gone> {
-        let now = self.start.elapsed();
-        let ping_due = now >= self.next_ping;
-        let wake_at = if ping_due { self.deadline } else { self.deadline.min(self.next_ping) };
+    async fn step(&mut self) -> Result<(), Gone> {
+        let (until_ping, until_silent) = (self.lease.until_ping(), self.lease.until_silent());
+        let ping_due = until_ping.is_zero();
         let (inbox, outbox) = (self.inbox.as_mut(), self.outbox.clone());
         tokio::select! {
             biased;
-            room = outbox.reserve(), if ping_due => room.map_err(|_| Gone::Closed)?.send(Ok(self.ping(lease_in_doubt()))),
+            room = outbox.reserve(), if ping_due => room.map_err(|_| Gone::Closed)?.send(Ok(self.ping().1)),
             Some(received) = async { Some(inbox?.next().await) } => match received {
                 None => self.inbox = None,
                 Some(Err(status)) => {
@@ -160,7 +131,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
                 Some(Ok(request)) => self.receive(request)?,
             },
             () = outbox.closed() => return Err(Gone::Closed),
-            () = sleep(wake_at.saturating_sub(now)) => {}
+            () = sleep(if ping_due { until_silent } else { until_silent.min(until_ping) }) => {}
         }
         Ok(())
     }
@@ -168,13 +139,16 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin, V: Fn(Duration)> Link<S,
 
 impl From<Kind> for Response {
     fn from(kind: Kind) -> Response {
-        Response { kind: Some(kind), token: String::new() }
+        Response { kind: Some(kind), ..Response::default() }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::api::Options;
+    use std::time::Duration;
+    use tokio::time::Instant;
     use tokio_stream::wrappers::ReceiverStream;
 
     /// How long a 5 s lease lasts, up to a minute, when the pings of the first `answered` seconds are
@@ -183,7 +157,7 @@ mod tests {
         let ((requests, inbox), (outbox, mut responses)) = (mpsc::channel(1), mpsc::channel(1));
         let backlog = Backlog::new(tokio::sync::Semaphore::new(0).into());
         let options = Options { lease_ms: 5_000, ..Options::default() };
-        let mut link = Link::new(ReceiverStream::new(inbox), outbox, backlog, &options, drop);
+        let mut link = Link::new(ReceiverStream::new(inbox), outbox, backlog, Lease::new(&options).into());
         tokio::spawn(async move {
             while let Some(Ok(Response { kind: Some(Kind::Ping(ping)), .. })) = responses.recv().await {
                 sleep(delay).await;

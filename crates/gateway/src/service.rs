@@ -46,6 +46,7 @@ impl Service {
 #[tonic::async_trait]
 impl Gateway for Service {
     type TransactStream = ReceiverStream<Result<Response, Status>>;
+    type KeepAliveStream = ReceiverStream<Result<api::GroupPing, Status>>;
     type WatchStream = ReceiverStream<Result<api::Commits, Status>>;
 
     async fn watch(&self, request: tonic::Request<WatchRequest>) -> Result<tonic::Response<Self::WatchStream>, Status> {
@@ -87,6 +88,20 @@ impl Gateway for Service {
             read_to_end(inbox).await;
         });
         Ok(tonic::Response::new(ReceiverStream::new(responses)))
+    }
+
+    async fn keep_alive(
+        &self,
+        request: tonic::Request<Streaming<api::GroupEcho>>,
+    ) -> Result<tonic::Response<Self::KeepAliveStream>, Status> {
+        self.on_behalf_of(&request)?;
+        let (groups, (outbox, pings)) = (Caller::of(&request).groups.clone(), mpsc::channel(1));
+        tokio::spawn(async move {
+            let mut inbox = request.into_inner();
+            groups.keep_alive(&mut inbox, outbox).await;
+            read_to_end(inbox).await;
+        });
+        Ok(tonic::Response::new(ReceiverStream::new(pings)))
     }
 
     async fn get_outcome(

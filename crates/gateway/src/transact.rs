@@ -15,12 +15,14 @@ use crate::api::{self, Empty, Request, Response, request::Call};
 use crate::backlog::{Backlog, Received};
 use crate::calls;
 use crate::connection::Caller;
+use crate::lease::Lease;
 use crate::link::{Gone, Link, Outbox};
 use crate::long_lock::LongLock;
 use crate::service::Service;
-use leasehold::limits::{DEFAULT_LEASE_MS, MAX_WRITE_BYTES};
+use leasehold::limits::{DEFAULT_LEASE_MS, MAX_WRITE_BYTES, MIN_LEASE_MS};
 use leasehold::{AbortReason, Client, Error, Transaction, TxnOptions};
 use prost::Message;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -57,27 +59,52 @@ async fn run(
     let Service { db, metrics, write_room, .. } = service;
     let ended = |error: api::Error| Some(Kind::Ended(metrics.failure(error)).into());
     let mut asked = first.options.take().unwrap_or_default();
-    let resumes = matches!(first.call, Some(Call::Resume(_)));
-    let mut txn = match open(db, caller, &mut asked, &mut first, outbox).await {
-        Ok(txn) => txn,
-        Err(error) => return ended(error.into()),
+    if asked.lease_ms == 0 {
+        asked.lease_ms = DEFAULT_LEASE_MS;
+    }
+    let handle = match first.call.take_if(|call| matches!(call, Call::Resume(_))) {
+        Some(Call::Resume(_)) if !first.writes.is_empty() => {
+            return ended(Error::Invalid("writes must follow a resume, in another message".into()).into());
+        }
+        Some(Call::Resume(handle)) => Some(handle),
+        _ => None,
     };
-    caller.longest.raise_to(asked.lease_ms);
-
-    let gone = |why: Gone| match why {
+    let resumes = handle.is_some();
+    let gone = |why: Gone, lease_ms| match why {
         Gone::Closed => None,
         Gone::Flooded => {
             let message = "the gateway has no room for more requests that are sent ahead of their turn".into();
             ended(api::Error { message, ..Error::Overloaded.into() })
         }
         Gone::Silent => {
-            metrics.expired(&asked.name, asked.lease_ms);
+            metrics.expired(&asked.name, lease_ms);
             ended(if resumes { Error::given_back() } else { Error::RolledBack(AbortReason::Expired) }.into())
         }
     };
 
-    let mut link = Link::new(inbox, outbox.clone(), Backlog::new(write_room.clone()), &asked, txn.on_behalf());
-    if let Err(why) = link.receive(first) {
+    // A lease that is too short is for `open` to refuse.
+    let lease = Arc::new(Lease::new(&api::Options { lease_ms: asked.lease_ms.max(MIN_LEASE_MS), ..asked.clone() }));
+    let _membership = match asked.member.map(|member| caller.groups.join(member, lease.clone())).transpose() {
+        Ok(membership) => membership,
+        Err(error) => return ended(error.into()),
+    };
+    let mut link = Link::new(inbox, outbox.clone(), Backlog::new(write_room.clone()), lease.clone());
+    let opened = async {
+        link.receive(first)?;
+        link.during(open(db, caller, &asked, handle)).await
+    };
+    let (mut txn, resumed) = match opened.await {
+        Ok(Ok(opened)) => opened,
+        Ok(Err(error)) => return ended(error.into()),
+        Err(why) => return gone(why, asked.lease_ms),
+    };
+    let lease_ms = txn.lease_length().as_millis() as u32;
+    let gone = |why| gone(why, lease_ms);
+    caller.longest.raise_to(lease_ms);
+    lease.attach(&txn);
+    if let Some(resumed) = resumed
+        && let Err(why) = link.send(resumed).await
+    {
         return gone(why);
     }
     let mut room = write_room.clone().try_acquire_many_owned(0).expect("it is never closed");
@@ -85,8 +112,7 @@ async fn run(
     // The latest error, and the ping in front of it.
     let mut failed: Option<(api::Error, u64)> = None;
     loop {
-        let shared = &txn;
-        let Received { request, echoed } = match link.next(|| shared.lease_lost()).await {
+        let Received { request, echoed } = match link.next().await {
             Ok(received) => received,
             Err(why) => return gone(why),
         };
@@ -133,9 +159,10 @@ async fn run(
                     metrics.locks.observe(started.elapsed().as_secs_f64());
                 }
                 let sent = match result.as_ref().err().filter(|_| !asked.commit_despite_errors).cloned() {
-                    None => link.during(outbox.send(Ok(answer(result)))).await.map(drop),
-                    Some(error) => (link.send_behind_ping(answer(result), txn.lease_lost()).await)
-                        .map(|ping| failed = Some((error.into(), ping))),
+                    None => link.send(answer(result)).await,
+                    Some(error) => {
+                        (link.send_behind_ping(answer(result)).await).map(|ping| failed = Some((error.into(), ping)))
+                    }
                 };
                 if let Err(why) = sent {
                     return gone(why);
@@ -145,17 +172,13 @@ async fn run(
     }
 }
 
-/// Begins the stream's transaction, or carries out and answers the resume in its first message. Fills in the lease.
+/// Begins the stream's transaction, or resumes `handle` and gives the answer to that.
 async fn open(
     db: &Client,
     caller: &Caller,
-    asked: &mut api::Options,
-    first: &mut Request,
-    outbox: &Outbox,
-) -> leasehold::Result<Transaction> {
-    if asked.lease_ms == 0 {
-        asked.lease_ms = DEFAULT_LEASE_MS;
-    }
+    asked: &api::Options,
+    handle: Option<String>,
+) -> leasehold::Result<(Transaction, Option<Response>)> {
     let options = TxnOptions::default().name(&asked.name).lease(Duration::from_millis(asked.lease_ms.into()));
     let options = asked
         .max_hold_ms
@@ -164,22 +187,17 @@ async fn open(
         .fold(options.address(caller.address), TxnOptions::max_hold);
     let lock_wait = asked.lock_wait_ms.map(|ms| Duration::from_millis(ms.into()));
     let options = lock_wait.into_iter().fold(options, TxnOptions::lock_wait);
-    let Some(Call::Resume(handle)) = first.call.take_if(|call| matches!(call, Call::Resume(_))) else {
-        let txn = db.begin_with(if asked.pinned { options.pinned() } else { options }).await?;
-        asked.lease_ms = txn.lease_length().as_millis() as u32;
-        return Ok(txn);
+    let Some(handle) = handle else {
+        return Ok((db.begin_with(if asked.pinned { options.pinned() } else { options }).await?, None));
     };
-    if !first.writes.is_empty() {
-        return Err(Error::Invalid("writes must follow a resume, in another message".into()));
-    }
     let options =
         asked.resume_nonce.into_iter().fold(options, |it, nonce| it.resume_nonce(nonce, asked.resume_attempt));
     let mut txn = db.resume_with(handle.parse()?, options).await?;
-    asked.lease_ms = txn.lease_length().as_millis() as u32;
-    let next_handle = txn.next_handle().map(|handle| handle.to_string()).unwrap_or_default();
-    let resumed = Kind::Resumed(api::Resumed { lease_ms: asked.lease_ms, next_handle });
-    _ = outbox.send(Ok(Response { token: txn.token().await?.to_string(), ..resumed.into() })).await;
-    Ok(txn)
+    let next_handle = txn.next_handle().expect("it has resumed a hold");
+    let lease_ms = txn.lease_length().as_millis() as u32;
+    let resumed = Kind::Resumed(api::Resumed { lease_ms, next_handle: next_handle.to_string() });
+    let token = txn.token().await?.to_string();
+    Ok((txn, Some(Response { token, ..resumed.into() })))
 }
 
 fn changes_rows(request: &Request) -> bool {

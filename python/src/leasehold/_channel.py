@@ -1,12 +1,8 @@
-"""The connection to one gateway, and a transaction's stream on it.
-
-Invariant: pings are answered whatever the transaction is doing, for as long as the event loop runs.
-"""
+"""The connection to one gateway."""
 
 import asyncio
-import contextlib
-import functools
-import time
+import itertools
+import secrets
 from collections.abc import AsyncIterator
 from typing import TypeAlias, TypeVar
 
@@ -15,6 +11,7 @@ from google.protobuf.message import Message
 
 from leasehold import _process, errors
 from leasehold._endpoint import Endpoint
+from leasehold._stream import DIAGNOSIS_SECONDS, Stream, keep_alive, now
 from leasehold.v1 import gateway_pb2 as pb
 
 _Transact: TypeAlias = "grpc.aio.StreamStreamMultiCallable[pb.Request, pb.Response]"
@@ -36,11 +33,8 @@ _OPTIONS: list[tuple[str, int | str]] = [
     ("grpc.enable_http_proxy", 0),
     ("grpc.service_config_disable_resolution", 1),
 ]
-_SLICE_SECONDS = 0.25
-_DIAGNOSIS_SECONDS = 1.0
-
-now = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME) if hasattr(time, "CLOCK_BOOTTIME") else time.monotonic
-"""Counts the time for which the machine was suspended, as leases do."""
+_SHARE_PINGS_FROM = 4
+"""This many open streams."""
 
 
 class Channel:
@@ -53,17 +47,35 @@ class Channel:
         self.asked_at: float | None = None
         """When the first stream was opened since the gateway was last heard."""
         self._channel: grpc.aio.Channel | None = None
-        self._streams: set[Stream] = set()
+        self.group = secrets.randbits(64)
+        self.streams: dict[int, Stream] = {}
+        self._numbers = itertools.count()
+        self._sharing: asyncio.Task[None] | None = None
+        self._shared_at = 0.0
         self._questions: set[grpc.aio.Call] = set()
         self._diagnosis: asyncio.Task[str | None] | None = None
         self._diagnosed_at = 0.0
 
-    def open(self) -> "Stream":
-        stream = Stream(self)
+    def open(self) -> Stream:
+        number = next(self._numbers)
+        stream = self.streams[number] = Stream(self, number)
         self.asked_at = self.asked_at or now()
-        self._streams.add(stream)
-        stream.reader.add_done_callback(lambda _: self._streams.discard(stream))
+        stream.reader.add_done_callback(lambda _: self.streams.pop(number))
+        self.share_pings()
         return stream
+
+    def share_pings(self) -> None:
+        is_due = self._sharing is None or (self._sharing.done() and now() > self._shared_at + 1)
+        if is_due and len(self.streams) >= _SHARE_PINGS_FROM and self._channel is not None:
+            self._sharing, self._shared_at = asyncio.create_task(keep_alive(self)), now()
+
+    def group_pings(
+        self, echoes: AsyncIterator[pb.GroupEcho]
+    ) -> "grpc.aio.StreamStreamCall[pb.GroupEcho, pb.GroupPing]":
+        method = "/leasehold.v1.Gateway/KeepAlive"
+        pings: grpc.aio.StreamStreamMultiCallable[pb.GroupEcho, pb.GroupPing]
+        pings = self._connect().stream_stream(method, pb.GroupEcho.SerializeToString, pb.GroupPing.FromString)
+        return pings(echoes)
 
     def unanswered_for(self) -> float:
         return now() - self.asked_at if self.asked_at else 0.0
@@ -151,15 +163,18 @@ class Channel:
 
     async def close_when_idle(self) -> None:
         """Waits for the calls that are open. No more may be started."""
-        ends = [*(stream.reader for stream in self._streams), *(call.code() for call in self._questions)]
+        ends = [*(stream.reader for stream in self.streams.values()), *(call.code() for call in self._questions)]
         await asyncio.gather(*ends, return_exceptions=True)
         await self.close()
 
     async def close(self) -> None:
         channel, self._channel = self._channel, None
-        for stream in self._streams:
+        for stream in self.streams.values():
             stream.cancel()
-        await asyncio.gather(*(stream.reader for stream in self._streams), return_exceptions=True)
+        if self._sharing is not None:
+            self._sharing.cancel()
+            await asyncio.wait([self._sharing])
+        await asyncio.gather(*(stream.reader for stream in self.streams.values()), return_exceptions=True)
         if channel is not None:
             await _process.close_channel(channel)
 
@@ -172,82 +187,8 @@ class Channel:
 
     async def _diagnose(self, seconds: float) -> str | None:
         """Calls that fail together share one diagnosis."""
-        if self._diagnosis is None or now() - self._diagnosed_at > _DIAGNOSIS_SECONDS:
-            self._diagnosis = asyncio.create_task(self.endpoint.diagnose(_DIAGNOSIS_SECONDS))
+        if self._diagnosis is None or now() - self._diagnosed_at > DIAGNOSIS_SECONDS:
+            self._diagnosis = asyncio.create_task(self.endpoint.diagnose(DIAGNOSIS_SECONDS))
             self._diagnosed_at = now()
         done, _ = await asyncio.wait([self._diagnosis], timeout=seconds)
         return done.pop().result() if done else None
-
-
-class Stream:
-    def __init__(self, channel: Channel) -> None:
-        self._channel = channel
-        self._outbox: asyncio.Queue[pb.Request | None] = asyncio.Queue()
-        self._inbox: asyncio.Queue[pb.Response | errors.Error] = asyncio.Queue()
-        self._call: _Call | None = channel.transact(self._requests())
-        self.reader = asyncio.create_task(self._read(self._call))
-        self.heard_at = now()
-        self.in_doubt = False
-        self._accepted = False
-
-    def send(self, request: pb.Request) -> None:
-        self._outbox.put_nowait(request)
-
-    async def receive(self, patience: float, to_accept: float) -> pb.Response:
-        """The next message that is not a ping.
-
-        Raises if the stream breaks, or is silent for `patience`, or if the gateway has not taken it within `to_accept`.
-        """
-        # Silence is counted in slices, so that a pause of this process is not blamed on the gateway.
-        silence = 0.0
-        while (left := (patience if self._accepted else to_accept) - silence) > 0:
-            heard_at, seconds = self.heard_at, min(left, patience / 4, _SLICE_SECONDS)
-            try:
-                async with asyncio.timeout(seconds):
-                    received = await self._inbox.get()
-            except TimeoutError:
-                silence = silence + seconds if self.heard_at == heard_at else min(now() - self.heard_at, seconds)
-                continue
-            if isinstance(received, errors.Error):
-                raise received
-            return received
-        self._channel.silent = True
-        raise errors.Unavailable(f"gateway {self._channel.endpoint.address} has fallen silent")
-
-    def cancel(self) -> None:
-        """Breaks the stream. Safe from any thread, and more than once."""
-        if (call := self._call) is not None and not _process.is_forked():
-            # A loop that is closed has ended its streams.
-            with contextlib.suppress(RuntimeError):
-                self.reader.get_loop().call_soon_threadsafe(call.cancel)
-
-    async def _requests(self) -> AsyncIterator[pb.Request]:
-        while (request := await self._outbox.get()) is not None:
-            yield request
-
-    async def _read(self, call: _Call) -> None:
-        reason: errors.Error = errors.Unavailable(f"the stream to gateway {self._channel.endpoint.address} was closed")
-        answered = False
-        try:
-            await call.initial_metadata()
-            self._accepted = True
-            if not call.done():
-                self._channel.asked_at = None
-            async for response in call:
-                self.heard_at, self._channel.asked_at, answered = now(), None, True
-                if response.HasField("ping"):
-                    self.send(pb.Request(pong=response.ping.number))
-                    self.in_doubt = response.ping.lease_in_doubt
-                else:
-                    self._inbox.put_nowait(response)
-        except grpc.aio.AioRpcError as error:
-            hidden = error.code() is grpc.StatusCode.INTERNAL and not answered
-            status = await self._channel.refusal(_DIAGNOSIS_SECONDS) if hidden else None
-            reason = await self._channel.explain(status or error, 0 if answered else _DIAGNOSIS_SECONDS)
-        except asyncio.CancelledError:
-            # Not raised again: its traceback would keep the call, and so gRPC, alive.
-            call.cancel()
-        finally:
-            self._call, self.in_doubt = None, True
-            self._inbox.put_nowait(reason)
-            self._outbox.put_nowait(None)

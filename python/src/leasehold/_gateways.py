@@ -9,8 +9,9 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from leasehold import _process, errors
-from leasehold._channel import Channel, now
+from leasehold._channel import Channel
 from leasehold._endpoint import Endpoint, Tls
+from leasehold._stream import now
 from leasehold.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:

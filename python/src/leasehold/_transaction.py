@@ -17,8 +17,9 @@ from types import TracebackType
 from typing import Self, TypeVar
 
 from leasehold import errors
-from leasehold._channel import Channel, Stream, now
+from leasehold._channel import Channel
 from leasehold._gateways import ROLLBACK_SECONDS, Gateways
+from leasehold._stream import Stream, now
 from leasehold._values import (
     Data,
     Expect,
@@ -75,7 +76,6 @@ class Transaction:
         self._options.ping_ms = milliseconds(gateways.timeout / 2)
         # It sends nothing ahead of an answer.
         self._options.commit_despite_errors = True
-        self._lease = lease
         self._lock_wait = lock_wait
         self._channel: Channel | None = None
         self._stream: Stream | None = None
@@ -209,9 +209,9 @@ class Transaction:
     def lease_lost(self) -> bool:
         """The lease is lost or in doubt, so do not charge the card. This is advice: the commit is what counts."""
         stream = self._stream
-        if self._failure is not None or self._detached or stream is None:
-            return self._failure is not None or self._detached
-        return stream.in_doubt or now() - stream.heard_at > self._lease * 0.8
+        if self._failure is not None or self._finished:
+            return True
+        return self._answered and (stream is None or now() >= stream.good_until)
 
     async def commit(self) -> int | None:
         """Gives the commit timestamp, or `None` if there was nothing to commit.
@@ -309,20 +309,19 @@ class Transaction:
         except BaseException:
             self._finish()
             raise
-        self._lease, self._next_handle = resumed.lease_ms / 1000, resumed.next_handle
+        self._next_handle = resumed.next_handle
         return self
 
     async def _resume_again(self, handle: str) -> "Transaction":
         """On another stream, which takes this one's place."""
-        again = Transaction(self._gateways, "", self._lease, self._lock_wait, False, None)
+        again = Transaction(self._gateways, "", 0, self._lock_wait, False, None)
         again._options.CopyFrom(self._options)
         return await again._resume(handle)
 
     async def _has_detached(self, next_handle: str) -> bool:
         """Ends a resumer whose detach was not answered, and finds out which handle works."""
-        # Settling its token would end a hold that it has detached.
-        self._decided = True
-        self._finish()
+        self._failure = self._failure or self._rolled_back("its detach failed")
+        self._lose_handle()
         for handle in (self._handle, next_handle):
             with contextlib.suppress(errors.Error):
                 await (await self._resume_again(handle)).give_back()
@@ -455,6 +454,7 @@ class Transaction:
             # Or it would end the transaction before an `atexit` handler could commit it.
             self._on_drop.atexit = False
             self._options.resume_attempt += bool(self._handle)
+            self._options.member.CopyFrom(self._stream.member)
             requests[0].options.CopyFrom(self._options)
         stream = self._stream
         try:

@@ -13,8 +13,9 @@ from typing import Self
 import grpc
 
 from leasehold import _process, errors
-from leasehold._channel import Channel, WatchCall, now
+from leasehold._channel import Channel, WatchCall
 from leasehold._gateways import Gateways
+from leasehold._stream import now
 from leasehold._values import Row
 from leasehold.v1 import gateway_pb2 as pb
 

@@ -45,7 +45,7 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Options(_message.Message):
-    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "resume_nonce", "resume_attempt")
+    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "resume_nonce", "resume_attempt", "member")
     NAME_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     PINNED_FIELD_NUMBER: _ClassVar[int]
@@ -55,6 +55,7 @@ class Options(_message.Message):
     LOCK_WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     RESUME_NONCE_FIELD_NUMBER: _ClassVar[int]
     RESUME_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
     name: str
     lease_ms: int
     pinned: bool
@@ -64,7 +65,39 @@ class Options(_message.Message):
     lock_wait_ms: int
     resume_nonce: int
     resume_attempt: int
-    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., resume_nonce: _Optional[int] = ..., resume_attempt: _Optional[int] = ...) -> None: ...
+    member: Member
+    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., resume_nonce: _Optional[int] = ..., resume_attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ...) -> None: ...
+
+class Member(_message.Message):
+    __slots__ = ("group", "number")
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    group: int
+    number: int
+    def __init__(self, group: _Optional[int] = ..., number: _Optional[int] = ...) -> None: ...
+
+class GroupEcho(_message.Message):
+    __slots__ = ("group", "pong")
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    PONG_FIELD_NUMBER: _ClassVar[int]
+    group: int
+    pong: int
+    def __init__(self, group: _Optional[int] = ..., pong: _Optional[int] = ...) -> None: ...
+
+class GroupPing(_message.Message):
+    __slots__ = ("number", "leases")
+    class LeasesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: Lease
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[_Union[Lease, _Mapping]] = ...) -> None: ...
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    LEASES_FIELD_NUMBER: _ClassVar[int]
+    number: int
+    leases: _containers.MessageMap[int, Lease]
+    def __init__(self, number: _Optional[int] = ..., leases: _Optional[_Mapping[int, Lease]] = ...) -> None: ...
 
 class Write(_message.Message):
     __slots__ = ("key", "value", "add")
@@ -151,7 +184,7 @@ class LockKey(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., absent: _Optional[_Union[Empty, _Mapping]] = ..., equals: _Optional[bytes] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("ping", "rows", "start_ts", "done", "committed", "error", "ended", "handle", "resumed", "token")
+    __slots__ = ("ping", "rows", "start_ts", "done", "committed", "error", "ended", "handle", "resumed", "token", "lease")
     PING_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     START_TS_FIELD_NUMBER: _ClassVar[int]
@@ -162,6 +195,7 @@ class Response(_message.Message):
     HANDLE_FIELD_NUMBER: _ClassVar[int]
     RESUMED_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
+    LEASE_FIELD_NUMBER: _ClassVar[int]
     ping: Ping
     rows: Rows
     start_ts: int
@@ -172,7 +206,18 @@ class Response(_message.Message):
     handle: str
     resumed: Resumed
     token: str
-    def __init__(self, ping: _Optional[_Union[Ping, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., start_ts: _Optional[int] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., handle: _Optional[str] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ..., token: _Optional[str] = ...) -> None: ...
+    lease: Lease
+    def __init__(self, ping: _Optional[_Union[Ping, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., start_ts: _Optional[int] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., handle: _Optional[str] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ..., token: _Optional[str] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ...) -> None: ...
+
+class Lease(_message.Message):
+    __slots__ = ("received", "good_ms", "serial")
+    RECEIVED_FIELD_NUMBER: _ClassVar[int]
+    GOOD_MS_FIELD_NUMBER: _ClassVar[int]
+    SERIAL_FIELD_NUMBER: _ClassVar[int]
+    received: int
+    good_ms: int
+    serial: int
+    def __init__(self, received: _Optional[int] = ..., good_ms: _Optional[int] = ..., serial: _Optional[int] = ...) -> None: ...
 
 class Ping(_message.Message):
     __slots__ = ("number", "lease_in_doubt")

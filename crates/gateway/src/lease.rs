@@ -1,0 +1,146 @@
+//! What the gateway knows of one transaction's lease, and the pings that renew it.
+//!
+//! Invariant: an application is never told that its lease lasts longer than it is proven to.
+//!
+//! The two have no clock in common, and a message may be read long after it was made. So a report counts from a message
+//! of the application's own, which it sent no later than the gateway received it.
+
+use crate::api::{self, Options};
+use crate::locked;
+use leasehold::Transaction;
+use leasehold::limits::heartbeat_interval_ms;
+#[cfg(not(test))]
+use leasehold_net::BootInstant as Instant;
+use std::sync::Mutex;
+use std::time::Duration;
+#[cfg(test)]
+use tokio::time::Instant;
+
+/// The shortest time between pings that an application may ask for.
+const LEAST_PING_MS: u32 = 50;
+
+/// The pings and echoes of one stream.
+pub struct Pings {
+    start: Instant,
+    /// The numbers of the latest ping and the latest echo.
+    pinged: u64,
+    pub echoed: u64,
+    received: u64,
+    received_at: Instant,
+}
+
+impl Pings {
+    pub fn new() -> Pings {
+        Pings { start: Instant::now(), pinged: 0, echoed: 0, received: 0, received_at: Instant::now() }
+    }
+
+    /// A ping's number is the time at which it was made.
+    pub fn next_number(&mut self) -> u64 {
+        self.pinged = (self.start.elapsed().as_micros() as u64).max(self.pinged + 1);
+        self.pinged
+    }
+
+    /// Counts a message. If that is an echo, gives the age of its ping.
+    pub fn receive(&mut self, pong: u64) -> Option<Duration> {
+        (self.received, self.received_at) = (self.received + 1, Instant::now());
+        (1..=self.pinged).contains(&pong).then(|| {
+            self.echoed = self.echoed.max(pong);
+            self.start.elapsed().saturating_sub(Duration::from_micros(pong))
+        })
+    }
+}
+
+/// Shared by a transaction's stream and its group's.
+pub struct Lease {
+    start: Instant,
+    asked_ping: Duration,
+    state: Mutex<State>,
+}
+
+/// Its times count from the start.
+struct State {
+    length_ms: u32,
+    /// The application's last sign of life.
+    alive: Duration,
+    next_ping: Duration,
+    reports: u64,
+    txn: Option<Attached>,
+}
+
+struct Attached {
+    /// Takes the age of each sign of life.
+    vouch: Box<dyn Fn(Duration) + Send>,
+    left: Box<dyn Fn() -> Option<Duration> + Send>,
+}
+
+impl State {
+    fn interval(&self) -> Duration {
+        Duration::from_millis(heartbeat_interval_ms(self.length_ms))
+    }
+
+    fn deadline(&self) -> Duration {
+        self.alive + Duration::from_millis(self.length_ms.into())
+    }
+}
+
+impl Lease {
+    pub fn new(options: &Options) -> Lease {
+        let asked_ping =
+            options.ping_ms.map_or(Duration::MAX, |ms| Duration::from_millis(ms.max(LEAST_PING_MS).into()));
+        let zero = Duration::ZERO;
+        let state = State { length_ms: options.lease_ms, alive: zero, next_ping: zero, reports: 0, txn: None };
+        let lease = Lease { start: Instant::now(), asked_ping, state: Mutex::new(state) };
+        lease.note_ping(options.member.is_some());
+        lease
+    }
+
+    /// From now on the store renews the transaction only up to the application's last sign of life.
+    pub fn attach(&self, txn: &Transaction) {
+        let mut state = locked(&self.state);
+        state.length_ms = txn.lease_length().as_millis() as u32;
+        // A resumed lease counts from about now, and may be shorter than the one that was asked for.
+        state.alive = self.start.elapsed();
+        state.next_ping = state.next_ping.min(state.alive + state.interval() * 5 / 4);
+        state.txn = Some(Attached { vouch: Box::new(txn.on_behalf()), left: Box::new(txn.lease_probe()) });
+    }
+
+    pub fn between_pings(&self) -> Duration {
+        locked(&self.state).interval().min(self.asked_ping)
+    }
+
+    /// Puts off the stream's own next ping, and by a little more if its group's should come first.
+    pub fn note_ping(&self, of_group: bool) {
+        let pause = self.between_pings() * if of_group { 5 } else { 4 } / 4;
+        locked(&self.state).next_ping = self.start.elapsed() + pause;
+    }
+
+    pub fn until_ping(&self) -> Duration {
+        locked(&self.state).next_ping.saturating_sub(self.start.elapsed())
+    }
+
+    /// Zero once the application has been silent for a lease, and from then on.
+    pub fn until_silent(&self) -> Duration {
+        locked(&self.state).deadline().saturating_sub(self.start.elapsed())
+    }
+
+    /// Takes the echo of a ping of this age. One that is read after the deadline revives nothing.
+    pub fn echo(&self, age: Duration) {
+        let (mut state, now) = (locked(&self.state), self.start.elapsed());
+        if now < state.deadline() {
+            let age = age.saturating_sub(state.interval());
+            state.alive = state.alive.max(now.saturating_sub(age));
+            state.txn.iter().for_each(|txn| (txn.vouch)(age));
+        }
+    }
+
+    /// For the stream that `pings` belongs to.
+    pub fn report(&self, pings: &Pings) -> api::Lease {
+        let (since_received, until_silent) = (pings.received_at.elapsed(), self.until_silent());
+        let mut state = locked(&self.state);
+        let left = state.txn.as_ref().and_then(|txn| (txn.left)()).map_or(until_silent, |it| it.min(until_silent));
+        let good = if left.is_zero() { left } else { since_received + left };
+        state.reports += 1;
+        let good_ms = good.as_millis().try_into().unwrap_or(u32::MAX);
+        api::Lease { received: pings.received, good_ms, serial: state.reports }
+    }
+}

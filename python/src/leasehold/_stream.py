@@ -1,0 +1,184 @@
+"""A transaction's stream, and the pings that keep its lease.
+
+Invariant: pings are answered whatever the transaction is doing, for as long as the event loop runs.
+
+Invariant: `good_until` is never past the lease's end. It counts from when a message of this process left, so a report
+that waited in a socket through a pause proves nothing new.
+"""
+
+import asyncio
+import collections
+import contextlib
+import functools
+import math
+import time
+from collections.abc import AsyncIterator
+from typing import TYPE_CHECKING, Generic, TypeVar
+
+import grpc
+
+from leasehold import _process, errors
+from leasehold.v1 import gateway_pb2 as pb
+
+if TYPE_CHECKING:
+    from leasehold._channel import Channel
+
+_Message = TypeVar("_Message", pb.Request, pb.GroupEcho)
+
+_SLICE_SECONDS = 0.25
+DIAGNOSIS_SECONDS = 1.0
+
+now = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME) if hasattr(time, "CLOCK_BOOTTIME") else time.monotonic
+"""Counts the time for which the machine was suspended, as leases do."""
+
+
+class _Outbox(Generic[_Message]):
+    """Sends an echo ahead of all that waits, and remembers when each message left."""
+
+    def __init__(self, kind: type[_Message]) -> None:
+        self._kind: type[_Message] = kind
+        self._waiting: collections.deque[_Message] = collections.deque()
+        self._pong = 0
+        self._closed = False
+        self._news = asyncio.Event()
+        self._left_at: collections.deque[float] = collections.deque()
+        self._forgotten = 0
+
+    def send(self, message: _Message) -> None:
+        self._waiting.append(message)
+        self._news.set()
+
+    def echo(self, number: int) -> None:
+        self._pong = number
+        self._news.set()
+
+    def close(self) -> None:
+        self._closed = True
+        self._news.set()
+
+    def end_of(self, lease: pb.Lease) -> float:
+        while self._forgotten + 1 < lease.received:
+            self._left_at.popleft()
+            self._forgotten += 1
+        return self._left_at[0] + lease.good_ms / 1000
+
+    async def messages(self) -> AsyncIterator[_Message]:
+        while not self._closed:
+            if self._pong:
+                message, self._pong = self._kind(pong=self._pong), 0
+            elif self._waiting:
+                message = self._waiting.popleft()
+            else:
+                self._news.clear()
+                await self._news.wait()
+                continue
+            self._left_at.append(now())
+            yield message
+
+
+class Stream:
+    def __init__(self, channel: "Channel", number: int) -> None:
+        self._channel = channel
+        self.member = pb.Member(group=channel.group, number=number)
+        self._outbox = _Outbox(pb.Request)
+        self._inbox: asyncio.Queue[pb.Response | errors.Error] = asyncio.Queue()
+        call = channel.transact(self._outbox.messages())
+        self._call: grpc.aio.Call | None = call
+        self.reader = asyncio.create_task(self._read(call))
+        self.good_until = -math.inf
+        self._serial: float = 0
+        self._heard_at = now()
+        self._accepted = False
+
+    def send(self, request: pb.Request) -> None:
+        self._outbox.send(request)
+
+    def hear(self) -> None:
+        self._heard_at, self._channel.asked_at = now(), None
+
+    def note_lease(self, serial: float, good_until: float) -> None:
+        if serial > self._serial:
+            self._serial, self.good_until = serial, good_until
+
+    async def receive(self, patience: float, to_accept: float) -> pb.Response:
+        """The next message that is not a ping.
+
+        Raises if the stream breaks, or is silent for `patience`, or if the gateway has not taken it within `to_accept`.
+        """
+        # Silence is counted in slices, so that a pause of this process is not blamed on the gateway.
+        silence = 0.0
+        while (left := (patience if self._accepted else to_accept) - silence) > 0:
+            heard_at, seconds = self._heard_at, min(left, patience / 4, _SLICE_SECONDS)
+            try:
+                async with asyncio.timeout(seconds):
+                    received = await self._inbox.get()
+            except TimeoutError:
+                silence = silence + seconds if self._heard_at == heard_at else min(now() - self._heard_at, seconds)
+                continue
+            if isinstance(received, errors.Error):
+                raise received
+            return received
+        self._channel.silent = True
+        raise errors.Unavailable(f"gateway {self._channel.endpoint.address} has fallen silent")
+
+    def cancel(self) -> None:
+        """Breaks the stream. Safe from any thread, and more than once."""
+        if (call := self._call) is not None and not _process.is_forked():
+            # A loop that is closed has ended its streams.
+            with contextlib.suppress(RuntimeError):
+                self.reader.get_loop().call_soon_threadsafe(call.cancel)
+
+    async def _read(self, call: "grpc.aio.StreamStreamCall[pb.Request, pb.Response]") -> None:
+        reason: errors.Error = errors.Unavailable(f"the stream to gateway {self._channel.endpoint.address} was closed")
+        answered = False
+        try:
+            await call.initial_metadata()
+            self._accepted = True
+            if not call.done():
+                self._channel.asked_at = None
+            async for response in call:
+                self.hear()
+                answered = True
+                if response.HasField("lease"):
+                    self.note_lease(response.lease.serial, self._outbox.end_of(response.lease))
+                elif response.HasField("ended"):
+                    self.note_lease(math.inf, -math.inf)
+                if response.HasField("ping"):
+                    self._outbox.echo(response.ping.number)
+                    self._channel.share_pings()
+                else:
+                    self._inbox.put_nowait(response)
+        except grpc.aio.AioRpcError as error:
+            hidden = error.code() is grpc.StatusCode.INTERNAL and not answered
+            status = await self._channel.refusal(DIAGNOSIS_SECONDS) if hidden else None
+            reason = await self._channel.explain(status or error, 0 if answered else DIAGNOSIS_SECONDS)
+        except asyncio.CancelledError:
+            # Not raised again: its traceback would keep the call, and so gRPC, alive.
+            call.cancel()
+        finally:
+            self._call = None
+            self.note_lease(math.inf, -math.inf)
+            self._inbox.put_nowait(reason)
+            self._outbox.close()
+
+
+async def keep_alive(channel: "Channel") -> None:
+    """Answers one ping for all of a channel's streams. Each message costs several turns at the GIL, so a busy process
+    could not answer one for each. Once this has ended, for whatever reason, they get their own again."""
+    outbox = _Outbox(pb.GroupEcho)
+    outbox.send(pb.GroupEcho(group=channel.group))
+    call = channel.group_pings(outbox.messages())
+    try:
+        async for ping in call:
+            outbox.echo(ping.number)
+            for number, lease in ping.leases.items():
+                good_until = outbox.end_of(lease)
+                if stream := channel.streams.get(number):
+                    stream.hear()
+                    stream.note_lease(lease.serial, good_until)
+    except grpc.aio.AioRpcError:
+        pass
+    except asyncio.CancelledError:
+        call.cancel()
+    finally:
+        outbox.close()
