@@ -73,6 +73,18 @@ def fork_in_a_transaction() -> None:
         in_children(txn.rollback, db.close, lambda: time.sleep(1))
 
 
+def fork_under_asyncio() -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client(gateway, lease=600) as db:
+            holds = [db.transaction() for _ in range(5)]
+            for number, txn in enumerate(holds):
+                await txn.lock([f"{key}{number}"])
+            in_children(sys.exit)
+            assert all([await txn.commit() for txn in holds])
+
+    attempt(lambda: asyncio.run(main()))
+
+
 def green_threads() -> None:
     attempt(own_client)
 

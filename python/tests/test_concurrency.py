@@ -28,6 +28,7 @@ def host(name: str, cluster: Cluster, key: str) -> list[str]:
     [
         "fork_before_the_first_call",
         "fork_after_closing",
+        "fork_under_asyncio",
         "fork_with_a_watch_and_an_error_kept",
         "signal_handlers",
         "signal_in_the_first_call",

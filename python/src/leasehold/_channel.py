@@ -75,7 +75,7 @@ class Channel:
         method = "/leasehold.v1.Gateway/KeepAlive"
         pings: grpc.aio.StreamStreamMultiCallable[pb.GroupEcho, pb.GroupPing]
         pings = self._connect().stream_stream(method, pb.GroupEcho.SerializeToString, pb.GroupPing.FromString)
-        return pings(echoes)
+        return _process.track(pings(echoes))
 
     def unanswered_for(self) -> float:
         return now() - self.asked_at if self.asked_at else 0.0
@@ -85,12 +85,12 @@ class Channel:
         transact: _Transact = self._connect().stream_stream(
             method, pb.Request.SerializeToString, pb.Response.FromString
         )
-        return transact(requests)
+        return _process.track(transact(requests))
 
     def watch(self, request: pb.WatchRequest) -> WatchCall:
         method = "/leasehold.v1.Gateway/Watch"
         watch: _Watch = self._connect().unary_stream(method, pb.WatchRequest.SerializeToString, pb.Commits.FromString)
-        return watch(request)
+        return _process.track(watch(request))
 
     async def get_outcome(self, request: pb.GetOutcomeRequest, seconds: float) -> pb.Outcome:
         if isinstance(answer := await self._ask("GetOutcome", request, pb.Outcome, seconds), errors.Error):
@@ -108,7 +108,7 @@ class Channel:
         deadline, method = now() + seconds, f"/leasehold.v1.Gateway/{name}"
         ask: grpc.aio.UnaryUnaryMultiCallable[Message, _Answer]
         ask = self._connect().unary_unary(method, type(request).SerializeToString, kind.FromString)
-        self._questions.add(call := ask(request, timeout=seconds))
+        self._questions.add(call := _process.track(ask(request, timeout=seconds)))
         try:
             return await call
         except grpc.aio.AioRpcError as error:

@@ -9,16 +9,20 @@ connection. Green threads would stand still for good while gRPC's own waits for 
 
 import _thread
 import contextlib
+import ctypes
 import gc
 import inspect
 import os
 import time
 import weakref
 from pathlib import Path
+from typing import TypeVar
 
 import grpc
 
 from leasehold import errors
+
+_Call = TypeVar("_Call", bound=grpc.aio.Call)
 
 _THREAD_NAMES = {"event_engine", "lifeguard", "grpc_global_tim"}
 _STOP_SECONDS = 2.0
@@ -27,7 +31,7 @@ _running_in: int | None = None
 """The process in which a client has started gRPC, until it is seen to have stopped."""
 _channels: weakref.WeakSet[grpc.aio.Channel] = weakref.WeakSet()
 _may_stop = False
-_inherited: list[grpc.aio.Channel] = []
+_calls: weakref.WeakSet[grpc.aio.Call] = weakref.WeakSet()
 
 
 def is_forked() -> bool:
@@ -61,6 +65,11 @@ def open_channel(
     return channel
 
 
+def track(call: _Call) -> _Call:
+    _calls.add(call)
+    return call
+
+
 async def close_channel(channel: grpc.aio.Channel) -> None:
     await channel.close(None)
     _channels.discard(channel)
@@ -86,6 +95,16 @@ def _let_grpc_stop() -> None:
             _running_in = None
 
 
+def _disown() -> None:
+    """A child that collected or cancelled what it has inherited would do so on the parent's connection.
+
+    `asyncio.run` ends by cancelling every task, and gRPC's own tasks then cancel their calls.
+    """
+    # Python's exit would collect whatever a variable holds.
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object([*_channels, *_calls]))
+    for call in _calls:
+        call.cancel = lambda: False  # type: ignore[method-assign]
+
+
 if hasattr(os, "register_at_fork"):
-    # Collecting a channel in the child would close the parent's connection.
-    os.register_at_fork(before=_let_grpc_stop, after_in_child=lambda: _inherited.extend(_channels))
+    os.register_at_fork(before=_let_grpc_stop, after_in_child=_disown)

@@ -71,6 +71,9 @@ class _Outbox(Generic[_Message]):
             else:
                 self._news.clear()
                 await self._news.wait()
+                if _process.is_forked():
+                    # Even the end of the messages would be written to the parent's connection.
+                    await asyncio.Future()
                 continue
             self._left_at.append(now())
             yield message
