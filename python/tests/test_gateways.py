@@ -355,3 +355,15 @@ def test_a_rollback_during_the_first_call_does_not_send_that_elsewhere(cluster: 
             await asyncio.to_thread(eventually, lambda: cluster.locks(key) == [])
 
     asyncio.run(main())
+
+
+def test_commits_through_two_gateways_are_in_order(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str
+) -> None:
+    with leasehold.Client(Gateway(spawn, cluster.endpoints).address) as other:
+        for number in range(50):
+            receipt, payment = other.transaction(), db.transaction()
+            for txn, row in (receipt, f"{key}receipt/{number}"), (payment, f"{key}payment/{number}"):
+                txn.lock([row])
+                txn.put(row, "1")
+            assert (payment.commit() or 0) < (receipt.commit() or 0)

@@ -242,3 +242,26 @@ def test_a_slow_resume_is_not_taken_for_a_dead_gateway(
             threading.Timer(3, way.heal).start()
         webhook.resume(handle).commit()
     assert db.get(key) == b"ann"
+
+
+def test_a_resumer_cannot_end_a_hold_that_another_has_resumed_since(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    def resumes() -> bool:
+        with contextlib.suppress(leasehold.AlreadyResumed):
+            db.resume(handle).give_back()
+            return True
+        return False
+
+    handle = paid_hold(db, key)
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address) as webhook:
+        stale = webhook.resume(handle)
+        proxy.requests.clear()
+        eventually(resumes)
+        proxy.heal()
+        eventually(lambda: stale.lease_lost)
+        with pytest.raises(leasehold.Unavailable):
+            stale.get(key)
+        stale.rollback()
+    db.resume(handle).commit()
+    assert db.get(key) == b"ann"

@@ -194,3 +194,34 @@ def test_an_echo_goes_ahead_of_a_large_commit() -> None:
         return [first.pong, *[(await anext(messages)).pong for _ in range(3)]]
 
     assert asyncio.run(main()) == [0, 7, 0, 0]
+
+
+def test_an_answer_does_not_hide_that_the_lease_is_lost(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, ways: list[Proxy], key: str
+) -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client(Gateway(spawn, cluster.endpoints).address, lease=LEASE) as ann:
+            txn = ann.transaction()
+            await txn.lock([key])
+            for way in ways:
+                way.requests.clear()
+            read = asyncio.create_task(txn.get(key + "price"))
+            await asyncio.to_thread(db.put, key, "bob")
+            assert txn.lease_lost
+            for way in ways:
+                way.heal()
+            await asyncio.gather(read, return_exceptions=True)
+            assert txn.lease_lost
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("resumed", [False, True])
+def test_the_lease_is_lost_before_max_hold_frees_the_seat(db: leasehold.Client, key: str, resumed: bool) -> None:
+    ann = db.transaction(max_hold=5.3)
+    ann.lock([key])
+    if resumed:
+        ann = db.resume(ann.detach(60))
+    with db.transaction() as bob:
+        bob.lock([key])
+        assert ann.lease_lost

@@ -259,7 +259,7 @@ async fn transact(gateway: &mut GatewayClient<Channel>, request: api::Request) -
     let requests = tokio_stream::once(request).chain(tokio_stream::pending());
     let mut responses = gateway.transact(requests).await.unwrap().into_inner();
     loop {
-        let api::Response { kind, token } = responses.message().await.unwrap().unwrap();
+        let api::Response { kind, token, .. } = responses.message().await.unwrap().unwrap();
         match kind.unwrap() {
             Kind::Ping(_) => {}
             Kind::Error(error) | Kind::Ended(error) => return (Some(error.kind), token),

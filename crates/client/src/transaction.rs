@@ -316,14 +316,21 @@ impl Transaction {
         }
     }
 
-    /// Gives how much longer the lease lasts, if that is limited, and zero once it is lost or in doubt. It borrows nothing.
+    /// Gives how much longer the lease is proven to last, once there is one. It borrows nothing.
     #[doc(hidden)]
     pub fn lease_probe(&self) -> impl Fn() -> Option<Duration> + Send + Sync + use<> {
         let (client, handle) = (self.session.client.clone(), self.session.handle);
-        move || match client.driver(handle).status(handle).map(|status| status.lease) {
-            Some(Lease::None | Lease::Held) => None,
-            Some(Lease::InDoubt | Lease::Lost) | None => Some(Duration::ZERO),
+        move || match client.driver(handle).status(handle).map(|status| (status.lease, status.lease_left)) {
+            Some((Lease::None, _)) => None,
+            Some((Lease::Held, left)) => Some(Duration::from_micros(left)),
+            Some((Lease::InDoubt | Lease::Lost, _)) | None => Some(Duration::ZERO),
         }
+    }
+
+    /// For a resumed transaction: how many times its hold has been resumed, with this.
+    #[doc(hidden)]
+    pub fn turn(&self) -> Option<u32> {
+        self.session.status()?.turn
     }
 
     /// For a transaction that is run for somebody else, such as a remote application. From now on the lease is

@@ -186,9 +186,13 @@ pub struct Status {
     pub identity: Option<Txn>,
     /// The hold that it has resumed.
     pub hold: Option<TxnId>,
+    /// How many times that has been resumed, with this.
+    pub turn: Option<u32>,
     /// All that the transaction has read is the state at this timestamp.
     pub start_ts: Timestamp,
     pub lease: Lease,
+    /// For a lease that is held: how much longer it is proven to last.
+    pub lease_left: Micros,
     pub lease_ms: u32,
     /// A lock call or the commit has waited for, been blocked by or skipped another holder.
     pub met_holder: bool,
@@ -201,8 +205,9 @@ pub struct Status {
 pub enum Lease {
     /// The transaction has no open record.
     None,
+    /// It is proven not to have run out.
     Held,
-    /// Renewals have gone unanswered for so long that it may have run out.
+    /// Renewals have gone unanswered for so long that it may have run out, or its `max_hold` may have.
     InDoubt,
     /// The primary has rolled the transaction back.
     Lost,

@@ -274,11 +274,14 @@ impl Coordinator {
 
     pub fn status(&self, now: Micros, handle: Handle) -> Option<Status> {
         let Entry { txn, refused_write, .. } = &**self.entries.get(&handle)?;
+        let now = self.own_time(now);
         Some(Status {
             identity: txn.identity.as_ref().map(|identity| identity.txn),
             hold: txn.turn().map(|turn| turn.hold),
+            turn: txn.turn().map(|turn| turn.number),
             start_ts: txn.start_ts,
-            lease: txn.lease(&self.world, self.own_time(now)),
+            lease: txn.lease(&self.world, now),
+            lease_left: txn.lease_end(&self.world).saturating_sub(now),
             lease_ms: txn.options.lease_ms,
             met_holder: txn.met_holder,
             refused_write: refused_write.is_some(),
@@ -324,24 +327,32 @@ impl Coordinator {
         latest.into_iter().for_each(|at| world.config.last_commit.raise(at, reply.issued));
         if let Some((handle, repeated)) = world.router.reply(from, &reply) {
             let Some(entry) = self.entries.get_mut(&handle) else { return };
-            if let (true, Some(running)) = (entry.txn.observe(&reply, repeated), &mut entry.running) {
+            if let (true, Some(running)) = (entry.txn.observe(world.now(), &reply, repeated), &mut entry.running) {
                 running.reply(&mut entry.txn, world, reply);
             }
             self.advance(handle);
         } else if let Response::Noted | Response::Renewed { .. } = reply.response {
+            let sent_at = world.heartbeats.sent_at(&reply);
             world.heartbeats.reply(&mut world.router, &reply);
             if let Response::Renewed { ended } = reply.response {
-                ended.into_iter().for_each(|(txn, verdict)| self.lease_ended(reply.group, txn, verdict));
+                ended.into_iter().for_each(|(txn, verdict)| self.lease_ended(reply.group, txn, verdict, sent_at));
             }
         }
     }
 
-    fn lease_ended(&mut self, primary: GroupId, txn: TxnId, verdict: Verdict) {
+    fn lease_ended(&mut self, primary: GroupId, txn: TxnId, verdict: Verdict, asked_at: Option<Micros>) {
         let Some(handle) = self.world.heartbeats.member(primary, txn) else { return };
         let Some(Entry { txn, .. }) = self.entries.get_mut(&handle).map(Box::as_mut) else { return };
-        if !txn.identity().believes(verdict) {
+        if !txn.identity().believes(verdict) || txn.identity().may_yet_open(verdict, asked_at) {
             return;
         }
+        let verdict = match verdict {
+            // It had a record and sent no commit, so the verdict that has been collected was a rollback.
+            Verdict::RolledBack { reason: AbortReason::NeverOpened, floor } => {
+                Verdict::RolledBack { reason: AbortReason::Expired, floor }
+            }
+            verdict => verdict,
+        };
         txn.lost = matches!(verdict, Verdict::RolledBack { .. }).then_some(verdict);
         self.world.heartbeats.leave(txn.identity().txn);
         if self.world.config.check_lease {

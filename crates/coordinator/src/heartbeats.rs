@@ -28,7 +28,7 @@ use crate::{Handle, MS, Micros};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, VecDeque};
 
 /// Replies are matched to this many of the latest heartbeats.
@@ -56,6 +56,8 @@ struct Member {
     interval: Micros,
     /// Its lease counts from here at the earliest.
     since: Micros,
+    /// Or from here, by the answers to heartbeats that listed it.
+    renewed_from: Micros,
     /// Until then it is too young to list, so short transactions send nothing.
     listed_from: Micros,
     owner: Option<Owner>,
@@ -79,7 +81,17 @@ struct Beat {
     counts_from: Micros,
     /// Once the shard's clock is past this, the echoed reading buys too little.
     stale_after: LeaseTime,
+    /// The shard's clock had got at least this far when it was sent.
+    clock: LeaseTime,
     to_all: bool,
+}
+
+struct Unanswered {
+    beat: Beat,
+    /// Of its messages that have brought no renewal.
+    ids: Vec<u64>,
+    /// The members that it lists, each with the sign of life that it is renewed up to.
+    members: Vec<(TxnId, Option<Micros>)>,
 }
 
 #[derive(Default)]
@@ -90,8 +102,7 @@ struct Shard {
     due: Option<Micros>,
     /// As of its last heartbeat.
     interval: Micros,
-    /// Each with the ids of its messages that have brought no renewal.
-    unanswered: VecDeque<(Beat, Vec<u64>)>,
+    unanswered: VecDeque<Unanswered>,
     /// No renewal has come since the last heartbeat was sent.
     silent: bool,
     renewed: Beat,
@@ -109,16 +120,8 @@ impl Shard {
         self.young_due = young.map(|member| member.listed_from.max(member.since + member.interval)).min();
     }
 
-    /// The messages that list its members: none if all are too young. They count as renewed once all of them have been.
-    /// `guests` has the time from which each one's lease counts.
-    fn list(
-        &mut self,
-        coordinator: u64,
-        now: Micros,
-        reading: Reading,
-        silent_since: Option<Micros>,
-        guests: Vec<(TxnId, Micros)>,
-    ) -> Vec<Heartbeat> {
+    /// The members that are old enough, each with the sign of life that it may be renewed up to.
+    fn list(&mut self, now: Micros, silent_since: Option<Micros>) -> Vec<(TxnId, Option<Micros>)> {
         let members = self.members.iter_mut().filter(|(_, member)| member.listed_from <= now).map(|(&txn, member)| {
             let alive_at = member.owner.as_mut().map(|owner| {
                 owner.told = owner.told.max(owner.alive_at);
@@ -126,23 +129,47 @@ impl Shard {
             });
             (txn, alive_at.into_iter().chain(silent_since).min())
         });
-        let mut listed = members.chain(guests.into_iter().map(|(txn, from)| (txn, Some(from)))).peekable();
-        let mut beats = Vec::new();
-        while listed.peek().is_some() {
-            let (mut numbers, mut capped) = (Vec::new(), BTreeMap::<LeaseTime, Vec<u64>>::new());
-            for (txn, alive_at) in listed.by_ref().take(limits::MAX_ITEMS) {
-                let clock =
-                    alive_at.map(|at| reading.clock.saturating_add(at / MS).saturating_sub(reading.heard_at / MS));
-                match clock.map(|clock| clock.saturating_add(SIGN_MS - 1) / SIGN_MS * SIGN_MS) {
-                    Some(cap) => capped.entry(cap).or_default().push(txn.number),
-                    None => numbers.push(txn.number),
-                }
-            }
-            let capped = Vec::from_iter(capped);
-            beats.push(Heartbeat { coordinator, reading: reading.clock, numbers, capped });
-        }
-        beats
+        members.collect()
     }
+
+    /// `clock` is the shard's, as it answered.
+    fn note_renewal(&mut self, beat: Beat, members: Vec<(TxnId, Option<Micros>)>, clock: LeaseTime) {
+        // A reading that was delayed has made each sign of life look older. Half an interval of that is allowed for anyway.
+        let delay = (clock.saturating_sub(beat.clock) * MS).saturating_sub(self.interval / 2);
+        for (txn, alive_at) in members {
+            let from = alive_at.map_or(beat.counts_from, |at| at.saturating_sub(delay).min(beat.counts_from));
+            self.members
+                .get_mut(&txn)
+                .into_iter()
+                .for_each(|member| member.renewed_from = member.renewed_from.max(from));
+        }
+        self.renewed = beat;
+    }
+}
+
+/// The messages of one heartbeat, whose members count as renewed once all of them have been answered. `guests` has the
+/// time from which each one's lease counts.
+fn messages(
+    coordinator: u64,
+    reading: Reading,
+    members: &[(TxnId, Option<Micros>)],
+    guests: Vec<(TxnId, Micros)>,
+) -> Vec<Heartbeat> {
+    let mut listed = members.iter().copied().chain(guests.into_iter().map(|(txn, from)| (txn, Some(from)))).peekable();
+    let mut beats = Vec::new();
+    while listed.peek().is_some() {
+        let (mut numbers, mut capped) = (Vec::new(), BTreeMap::<LeaseTime, Vec<u64>>::new());
+        for (txn, alive_at) in listed.by_ref().take(limits::MAX_ITEMS) {
+            let clock = alive_at.map(|at| reading.clock.saturating_add(at / MS).saturating_sub(reading.heard_at / MS));
+            match clock.map(|clock| clock.saturating_add(SIGN_MS - 1) / SIGN_MS * SIGN_MS) {
+                Some(cap) => capped.entry(cap).or_default().push(txn.number),
+                None => numbers.push(txn.number),
+            }
+        }
+        let capped = Vec::from_iter(capped);
+        beats.push(Heartbeat { coordinator, reading: reading.clock, numbers, capped });
+    }
+    beats
 }
 
 pub(crate) struct Heartbeats {
@@ -170,7 +197,17 @@ impl Heartbeats {
         let unnamed_at = Vec::new();
         shard.members.insert(
             txn.id,
-            Member { handle, lease_ms: txn.lease_ms, interval, since, listed_from, owner, named_from, unnamed_at },
+            Member {
+                handle,
+                lease_ms: txn.lease_ms,
+                interval,
+                since,
+                renewed_from: 0,
+                listed_from,
+                owner,
+                named_from,
+                unnamed_at,
+            },
         );
         self.beat_by(txn.primary, now.max(since + interval));
     }
@@ -224,7 +261,7 @@ impl Heartbeats {
         let told = owner.map_or(*since, |owner| owner.told);
         *owner = Some(Owner { alive_at, told });
         if alive_at > told && now + *interval * 5 / 2 > told + Micros::from(txn.lease_ms) * MS {
-            let rested = shard.unanswered.back().map_or(shard.renewed, |(beat, _)| *beat).sent_at + *interval / 4;
+            let rested = shard.unanswered.back().map_or(shard.renewed, |latest| latest.beat).sent_at + *interval / 4;
             shard.own_lane_until = now + OWN_LANE;
             self.beat_by(txn.primary, now.max(rested));
         }
@@ -261,10 +298,13 @@ impl Heartbeats {
 
     /// The time from which the lease is known to count, if it is being renewed.
     pub fn counts_from(&self, txn: Txn) -> Option<Micros> {
-        let Shard { members, renewed, .. } = &self.shards[txn.primary as usize];
-        let member = members.get(&txn.id)?;
-        let from = member.owner.map_or(renewed.counts_from, |owner| owner.told.min(renewed.counts_from));
-        Some(if renewed.sent_at >= member.listed_from { member.since.max(from) } else { member.since })
+        self.shards[txn.primary as usize].members.get(&txn.id).map(|member| member.since.max(member.renewed_from))
+    }
+
+    /// When the heartbeat was sent that this answers, unless another answer has come first.
+    pub fn sent_at(&self, reply: &Reply) -> Option<Micros> {
+        let unanswered = &self.shards.get(reply.group as usize)?.unanswered;
+        unanswered.iter().find(|it| it.ids.contains(&reply.id)).map(|it| it.beat.sent_at)
     }
 
     pub fn next_tick(&self) -> Option<Micros> {
@@ -317,7 +357,8 @@ impl Heartbeats {
         };
         (shard.due, shard.interval) = (Some(now + interval), interval);
         let reading = router.reading(group);
-        let beats = shard.list(self.coordinator, now, reading, silent_since, guests);
+        let members = shard.list(now, silent_since);
+        let beats = messages(self.coordinator, reading, &members, guests);
         if beats.is_empty() {
             shard.unanswered.clear();
             shard.silent = false;
@@ -351,27 +392,31 @@ impl Heartbeats {
             sent_at: now,
             counts_from: silent_since.unwrap_or(now).min(reading.heard_at + interval),
             stale_after: reading.clock + (interval + interval / 2) / MS,
+            clock: reading.clock + (now - reading.heard_at) / MS,
             to_all: nodes.len() > 1,
         };
-        shard.unanswered.push_back((beat, ids));
+        shard.unanswered.push_back(Unanswered { beat, ids, members });
     }
 
     /// Takes a `Noted` or a `Renewed`, after the router has seen its reading.
     pub fn reply(&mut self, router: &mut Router, reply: &Reply) {
         let Some(shard) = self.shards.get_mut(reply.group as usize) else { return };
-        let Some(index) = shard.unanswered.iter().position(|(_, ids)| ids.contains(&reply.id)) else { return };
+        let Some(index) = shard.unanswered.iter().position(|it| it.ids.contains(&reply.id)) else { return };
         let latest = index + 1 == shard.unanswered.len();
-        let (beat, ref mut ids) = shard.unanswered[index];
+        let Unanswered { beat, ref mut ids, ref mut members } = shard.unanswered[index];
         let stale = reply.clock > beat.stale_after;
-        if matches!(reply.response, Response::Renewed { .. }) {
+        if let Response::Renewed { ended } = &reply.response {
+            let ended = FxHashSet::from_iter(ended.iter().map(|&(txn, _)| txn));
+            members.retain(|(txn, _)| !ended.contains(txn));
             ids.retain(|&id| id != reply.id);
             if !ids.is_empty() {
                 return;
             }
+            let members = std::mem::take(members);
             shard.unanswered.drain(..=index);
             (shard.silent, shard.repeat_at) = (false, None);
             if !stale {
-                shard.renewed = beat;
+                shard.note_renewal(beat, members, reply.clock);
                 router.check_map(reply.group);
             }
         } else if !beat.to_all {

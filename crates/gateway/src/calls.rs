@@ -1,7 +1,7 @@
 //! Turns each call into the client's, and its result into an answer.
 
 use crate::api::response::Kind;
-use crate::api::{self, Committed, Empty, Response, Row, Rows, lock_key, request::Call};
+use crate::api::{self, Empty, Response, Row, Rows, lock_key, request::Call};
 use crate::link::Outbox;
 use leasehold::limits::CHUNK_BYTES;
 use leasehold::{Client, Error, Expect, Key, Range, Result, Transaction, Value};
@@ -62,8 +62,7 @@ pub async fn execute(db: &Client, txn: &mut Transaction, call: Call, outbox: &Ou
         Call::Resume(_) => return Err(Error::Invalid("a resume belongs in a stream's first message".into())),
         Call::StartTs(_) => Kind::StartTs(txn.take_start_ts().await?.0).into(),
         Call::Token(_) => Response { token: txn.token().await?.to_string(), ..Kind::Done(Empty {}).into() },
-        Call::Commit(_) => Kind::Committed(Committed { timestamp: txn.commit_in_place().await?.0 }).into(),
-        Call::Rollback(_) | Call::GiveBack(_) => unreachable!("a rollback takes the transaction, so its owner runs it"),
+        Call::Commit(_) | Call::Rollback(_) | Call::GiveBack(_) => unreachable!("the stream runs those that end it"),
     })
 }
 

@@ -76,6 +76,7 @@ async fn serve(args: Args) -> Result<()> {
         metrics: metrics.clone(),
         write_room: Arc::new(Semaphore::new((args.memory_mib as usize) << 20)),
         watch_memory: WatchMemory::new((args.memory_mib as usize) << 18),
+        last_commit: Arc::default(),
         routes: Routes::new(health_service),
         stopping,
     };

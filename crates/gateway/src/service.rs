@@ -11,6 +11,7 @@ use leasehold::limits::MAX_FRAME_BYTES;
 use leasehold::{Client, Error, Outcome, WatchMemory};
 use leasehold_net::Role;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
@@ -26,6 +27,8 @@ pub struct Service {
     /// One permit for each byte of writes that the gateway may buffer.
     pub write_room: Arc<Semaphore>,
     pub watch_memory: WatchMemory,
+    /// The highest that any worker has answered. The process's later commits land above it by themselves.
+    pub last_commit: Arc<AtomicU64>,
 }
 
 impl Service {

@@ -23,6 +23,7 @@ use leasehold::limits::{DEFAULT_LEASE_MS, MAX_WRITE_BYTES, MIN_LEASE_MS};
 use leasehold::{AbortReason, Client, Error, Transaction, TxnOptions};
 use prost::Message;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -123,6 +124,7 @@ async fn run(
             );
             return ended(api::Error { message, ..error });
         }
+        let after = request.after;
         let call = match apply_writes(&mut txn, request, &mut room).and_then(|call| long_lock.join(call)) {
             Ok(Some(call)) => call,
             Ok(None) => continue,
@@ -136,7 +138,7 @@ async fn run(
             Call::Rollback(_) => return Some(answer(txn.rollback().await.map(|()| Kind::Done(Empty {}).into()))),
             Call::GiveBack(_) => return Some(answer(txn.give_back().await.map(|()| Kind::Done(Empty {}).into()))),
             Call::Commit(_) => {
-                let Ok(result) = link.during(calls::execute(db, &mut txn, call, outbox)).await else {
+                let Ok(result) = link.during(commit(service, &mut txn, after)).await else {
                     let message = "the stream failed during the commit; ask for its outcome".into();
                     let error = api::Error { kind: "unknown".into(), message, ..api::Error::default() };
                     return Some(Kind::Error(metrics.failure(error)).into());
@@ -193,11 +195,21 @@ async fn open(
     let options =
         asked.resume_nonce.into_iter().fold(options, |it, nonce| it.resume_nonce(nonce, asked.resume_attempt));
     let mut txn = db.resume_with(handle.parse()?, options).await?;
-    let next_handle = txn.next_handle().expect("it has resumed a hold");
+    let (next_handle, turn) = txn.next_handle().zip(txn.turn()).expect("it has resumed a hold");
     let lease_ms = txn.lease_length().as_millis() as u32;
-    let resumed = Kind::Resumed(api::Resumed { lease_ms, next_handle: next_handle.to_string() });
+    let resumed = Kind::Resumed(api::Resumed { lease_ms, next_handle: next_handle.to_string(), turn });
     let token = txn.token().await?.to_string();
     Ok((txn, Some(Response { token, ..resumed.into() })))
+}
+
+async fn commit(service: &Service, txn: &mut Transaction, after: u64) -> leasehold::Result<Response> {
+    // A commit lands above every timestamp that its coordinator has heard, and a worker has one coordinator.
+    if after > service.last_commit.load(SeqCst) {
+        service.db.timestamp().await?;
+    }
+    let timestamp = txn.commit_in_place().await?.0;
+    service.last_commit.fetch_max(timestamp, SeqCst);
+    Ok(Kind::Committed(api::Committed { timestamp }).into())
 }
 
 fn changes_rows(request: &Request) -> bool {

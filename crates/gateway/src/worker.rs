@@ -11,6 +11,7 @@ use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -45,6 +46,7 @@ pub struct Shared {
     pub metrics: Arc<Metrics>,
     pub write_room: Arc<Semaphore>,
     pub watch_memory: WatchMemory,
+    pub last_commit: Arc<AtomicU64>,
     /// The health service, to which each worker adds the rest.
     pub routes: Routes,
     /// Changes once, to tell applications to start their next transactions elsewhere.
@@ -69,6 +71,7 @@ impl Worker {
             metrics: shared.metrics.clone(),
             write_room: shared.write_room.clone(),
             watch_memory: shared.watch_memory.clone(),
+            last_commit: shared.last_commit.clone(),
         };
         let routes = (shared.routes.clone())
             .add_service(service.into_server())

@@ -291,6 +291,7 @@ pub enum Response {
     /// A follower has noted the heartbeat and passes it on. The leader's reply may follow.
     Noted,
     /// The renewal is durable, except for these transactions, which have these verdicts.
+    /// One without a record is listed as [`AbortReason::NeverOpened`], though its first call may yet come.
     Renewed {
         ended: Vec<(TxnId, Verdict)>,
     },

@@ -87,6 +87,8 @@ pub struct Resume {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Resumed {
     pub lease_ms: u32,
+    /// What is left of it.
+    pub max_hold_ms: Option<u64>,
     pub turn: Turn,
     pub saved: Bytes,
     pub is_last: bool,

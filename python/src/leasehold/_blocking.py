@@ -181,7 +181,7 @@ class Transaction:
     def rollback(self) -> None:
         """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit.
 
-        It also ends a hold that it has resumed, unless another has that by now.
+        It also ends a hold that it has resumed, unless another has resumed that since.
         """
         _clean_up(self._inner.rollback())
 

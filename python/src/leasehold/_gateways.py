@@ -8,7 +8,7 @@ import weakref
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
-from leasehold import _process, errors
+from leasehold import _order, _process, errors
 from leasehold._channel import Channel
 from leasehold._endpoint import Endpoint, Tls
 from leasehold._stream import now
@@ -99,6 +99,7 @@ class Gateways:
                 continue
             if answer.state == pb.Outcome.TOO_OLD:
                 raise errors.TooOld("the store no longer remembers that transaction")
+            _order.note_commit(answer.timestamp)
             return answer
 
     def roll_back(self, token: str) -> asyncio.Task[None]:

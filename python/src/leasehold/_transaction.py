@@ -16,7 +16,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from types import TracebackType
 from typing import Self, TypeVar
 
-from leasehold import errors
+from leasehold import _order, errors
 from leasehold._channel import Channel
 from leasehold._gateways import ROLLBACK_SECONDS, Gateways
 from leasehold._stream import Stream, now
@@ -86,6 +86,8 @@ class Transaction:
         self._handle = ""
         """Of the hold that it has resumed."""
         self._next_handle: str | None = None
+        self._turn = 0
+        """The last of the hold's turns up to which none but this has resumed it."""
         self._busy = False
         self._finished = False
         self._detached = False
@@ -247,7 +249,7 @@ class Transaction:
     async def rollback(self) -> None:
         """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit.
 
-        It also ends a hold that it has resumed, unless another has that by now.
+        It also ends a hold that it has resumed, unless another has resumed that since.
         """
         if self._may_have_committed or self._detached or self._hold_ended:
             return
@@ -255,7 +257,8 @@ class Transaction:
         if self._handle and not self._hold_ended:
             # This stream could not end the hold, so another takes its place.
             with contextlib.suppress(errors.Error):
-                await (await self._resume_again(self._handle))._end(pb.Request(rollback=pb.Empty()))
+                again = await self._resume_again(self._handle)
+                await (again._end(pb.Request(rollback=pb.Empty())) if again._turn == self._turn else again.give_back())
             self._hold_ended = True
 
     async def give_back(self) -> None:
@@ -309,14 +312,16 @@ class Transaction:
         except BaseException:
             self._finish()
             raise
-        self._next_handle = resumed.next_handle
+        self._next_handle, self._turn = resumed.next_handle, resumed.turn
         return self
 
     async def _resume_again(self, handle: str) -> "Transaction":
         """On another stream, which takes this one's place."""
         again = Transaction(self._gateways, "", 0, self._lock_wait, False, None)
         again._options.CopyFrom(self._options)
-        return await again._resume(handle)
+        await again._resume(handle)
+        self._turn += again._turn == self._turn + 1
+        return again
 
     async def _has_detached(self, next_handle: str) -> bool:
         """Ends a resumer whose detach was not answered, and finds out which handle works."""
@@ -349,13 +354,14 @@ class Transaction:
     async def _commit(self) -> None:
         self._may_have_committed = True
         try:
-            answer = (await self._exchange(pb.Request(commit=pb.Empty())))[0]
+            answer = (await self._exchange(pb.Request(commit=pb.Empty(), after=_order.last_commit())))[0]
         except errors.Error as error:
             return await self._settle(error)
         if answer.error.kind == "unknown":
             return await self._settle(errors.Unavailable(answer.error.message))
         self._decided, self._may_have_committed = True, answer.HasField("committed")
         self._commit_ts = self._accept(answer).committed.timestamp
+        _order.note_commit(self._commit_ts)
 
     async def _settle(self, cause: errors.Error) -> None:
         try:

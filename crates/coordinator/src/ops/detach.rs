@@ -13,7 +13,7 @@ use super::acquire::Acquire;
 use super::{Advance, Progress, by_shard, ended, pending, prewrite, refusal};
 use crate::heartbeats;
 use crate::router::{Owner, Reading, Target};
-use crate::txn::{Phase, Transaction};
+use crate::txn::{Phase, Transaction, hold_until};
 use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::*;
@@ -191,10 +191,11 @@ impl Resuming {
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         match reply.response {
-            Response::Resumed(Resumed { lease_ms, turn, saved, is_last }) => {
+            Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, saved, is_last }) => {
                 if let (None, Some((sent_at, reading))) = (&txn.identity, self.sent) {
                     let since = sent_at.min(reading.heard_at + heartbeats::interval(lease_ms));
                     txn.take_over(world, Txn { id: self.id, primary: self.handle.primary, lease_ms }, turn, since);
+                    txn.identity().hold_until = hold_until(sent_at, max_hold_ms);
                 }
                 self.saved.extend_from_slice(&saved);
                 (self.parts, self.is_whole, self.give_up_at) = (self.parts + 1, is_last, world.give_up_at());

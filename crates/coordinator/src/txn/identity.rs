@@ -20,6 +20,10 @@ pub(crate) struct Identity {
     pub(super) reading: LeaseTime,
     /// The primary's record is durable.
     pub opened: bool,
+    /// When that became known.
+    opened_at: Micros,
+    /// Its `max_hold` ends no sooner.
+    pub hold_until: Micros,
     /// The primary refused the only request that would have opened it, so there is nothing to roll back.
     pub(super) refused: bool,
     pub(super) seq: u32,
@@ -47,6 +51,11 @@ pub(crate) struct Resumes {
     pub has_ended: bool,
 }
 
+/// For a request that is sent at `now`. The shard's clock may run a little faster than this one.
+pub(crate) fn hold_until(now: Micros, max_hold_ms: Option<u64>) -> Micros {
+    max_hold_ms.map_or(Micros::MAX, |ms| now.saturating_add(ms.saturating_mul(MS - 1)))
+}
+
 impl Identity {
     /// With those of its hold.
     pub fn all_secondaries(&self) -> Vec<GroupId> {
@@ -64,6 +73,12 @@ impl Identity {
     pub fn believes(&self, verdict: Verdict) -> bool {
         let never_opened = matches!(verdict, Verdict::RolledBack { reason: AbortReason::NeverOpened, .. });
         !(never_opened && self.opened && self.commit_sent)
+    }
+
+    /// A heartbeat that was sent at `asked_at` can find no record because it has overtaken the opening request.
+    pub fn may_yet_open(&self, verdict: Verdict, asked_at: Option<Micros>) -> bool {
+        let never_opened = matches!(verdict, Verdict::RolledBack { reason: AbortReason::NeverOpened, .. });
+        never_opened && !(self.opened && asked_at.is_some_and(|at| at > self.opened_at))
     }
 }
 
@@ -142,7 +157,7 @@ impl Transaction {
     }
 
     /// Notes what a reply says about the identity. Returns whether it is for the running operation.
-    pub fn observe(&mut self, reply: &Reply, repeated: bool) -> bool {
+    pub fn observe(&mut self, now: Micros, reply: &Reply, repeated: bool) -> bool {
         let position = self.calls.iter().position(|&id| id == reply.id);
         if let (Some(position), false) = (position, matches!(reply.response, Response::Queued { .. })) {
             self.calls.swap_remove(position);
@@ -155,7 +170,7 @@ impl Transaction {
                     identity.votes.granted(reply.group, granted);
                 }
                 _ if reply.group != identity.txn.primary || identity.opened => {}
-                Response::Granted(_) | Response::Queued { .. } => identity.opened = true,
+                Response::Granted(_) | Response::Queued { .. } => (identity.opened, identity.opened_at) = (true, now),
                 Response::Unexpected { .. }
                 | Response::Insufficient { .. }
                 | Response::Conflict { .. }
@@ -191,6 +206,8 @@ impl Transaction {
             cluster: world.router.map.cluster,
             reading: world.router.reading(txn.primary).clock,
             opened: false,
+            opened_at: world.now(),
+            hold_until: hold_until(world.now(), self.options.max_hold_ms),
             refused: false,
             seq: 0,
             secondaries: Vec::new(),
@@ -263,6 +280,15 @@ impl Transaction {
 
     pub fn is_releasing(&self, shard: GroupId) -> bool {
         self.identity.as_ref().is_some_and(|identity| identity.releases.iter().any(|&(_, at)| at == shard))
+    }
+
+    /// The lease is proven to last until then, short of an operator's abort.
+    pub fn lease_end(&self, world: &World) -> Micros {
+        let Some(&Identity { txn, since, hold_until, .. }) = self.identity.as_ref() else { return 0 };
+        let (from, interval) = (world.heartbeats.counts_from(txn).unwrap_or(since), heartbeats::interval(txn.lease_ms));
+        // The shard counts from the reading that it was sent, and takes an older one for an opening than a renewal does.
+        let slack = if from == since { interval } else { interval / 2 };
+        (from + Micros::from(txn.lease_ms) * MS - slack).min(hold_until)
     }
 
     /// Stops renewing and releasing. Sends nothing.

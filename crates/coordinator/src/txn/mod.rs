@@ -7,12 +7,12 @@ mod saved;
 mod unheard;
 mod votes;
 
-use crate::heartbeats;
 use crate::router::{Owner, Target};
 use crate::world::World;
 use crate::*;
 use counters::Counter;
 use identity::Identity;
+pub(crate) use identity::hold_until;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
 use read_set::ReadSet;
@@ -256,14 +256,12 @@ impl Transaction {
         let Some(identity) = &self.identity else {
             return if self.phase == Phase::Detached { Lease::Lost } else { Lease::None };
         };
-        let Txn { lease_ms, .. } = identity.txn;
-        let counts_from = world.heartbeats.counts_from(identity.txn).unwrap_or(identity.since);
         match identity.verdict {
             _ if self.phase == Phase::Fresh => Lease::None,
             Some(Verdict::Committed(_)) => Lease::None,
             Some(Verdict::RolledBack { .. }) => Lease::Lost,
             None if self.lost.is_some() => Lease::Lost,
-            None if now + heartbeats::interval(lease_ms) / 2 < counts_from + Micros::from(lease_ms) * MS => Lease::Held,
+            None if now < self.lease_end(world) => Lease::Held,
             None => Lease::InDoubt,
         }
     }

@@ -138,7 +138,9 @@ pub fn resume(s: &Snapshot, resume: &Resume, fx: &mut Effects) -> Act {
         fx.change(txn, Change::Resumes { hold, turn: number, nonce });
     }
     let turn = Turn { hold, number, floor: s.timestamps.max_read_ts() };
-    Ok(Response::Resumed(Resumed { lease_ms, turn, saved: Bytes::copy_from_slice(saved), is_last }).into())
+    let hold_until = holder.record.as_ref().and_then(|record| record.hold_until);
+    let max_hold_ms = hold_until.map(|until| until.saturating_sub(s.cx.now));
+    Ok(Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, saved: Bytes::copy_from_slice(saved), is_last }).into())
 }
 
 /// A resumer's explicit rollback, which counts until another has had its turn.

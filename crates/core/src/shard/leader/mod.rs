@@ -382,7 +382,12 @@ impl Leader {
             match self.check_txn_status(cx, txn)? {
                 TxnStatus::Decided(verdict) => ended.push((txn, verdict)),
                 TxnStatus::Overdue => return Ok(false),
-                TxnStatus::Open { .. } | TxnStatus::Unknown => {}
+                // Its verdict has been collected, or its first call has yet to come. The coordinator knows which.
+                TxnStatus::Unknown => {
+                    let floor = self.timestamps.max_read_ts();
+                    ended.push((txn, Verdict::RolledBack { reason: AbortReason::NeverOpened, floor }));
+                }
+                TxnStatus::Open { .. } => {}
             }
         }
         Ok(true)

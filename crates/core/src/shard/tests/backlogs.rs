@@ -49,7 +49,20 @@ fn heartbeats_that_list_many_unknown_transactions_are_looked_up_once_and_hold_no
     assert!(steps.len() < 50, "only the latest is looked up");
     let last = replies(steps.last().unwrap());
     assert_eq!(last.len(), 3, "each copy is answered");
-    assert!(last.iter().all(|it| matches!(it, (15, Response::Renewed { ended }) if ended.len() == 1)));
+    assert!(last.iter().all(|it| matches!(it, (15, Response::Renewed { ended }) if ended.len() == PILE as usize)));
+}
+
+#[test]
+fn a_heartbeat_is_told_that_a_transaction_has_no_record() {
+    let mut rig = Rig::new();
+    rig.lock(txn(1, 0), Expect::Any);
+    rig.settle();
+    rig.beat(1, 10, txn(1, 0).id.coordinator, vec![1, 2]);
+    let outputs = Vec::from_iter(rig.steps().into_iter().flatten());
+    let [(10, Response::Renewed { ended })] = &replies(&outputs)[..] else { panic!("{outputs:?}") };
+    assert!(
+        matches!(ended[..], [(id, Verdict::RolledBack { reason: AbortReason::NeverOpened, .. })] if id.number == 2)
+    );
 }
 
 #[test]

@@ -1,0 +1,138 @@
+//! A lease is called held only for as long as the shard's answers prove it.
+
+use leasehold_coordinator::*;
+use leasehold_proto::*;
+use std::sync::Arc;
+
+const SECOND: Micros = 1_000_000;
+const NO_RECORD: Verdict = Verdict::RolledBack { reason: AbortReason::NeverOpened, floor: Timestamp::NONE };
+
+/// One transaction that has asked for a lock, and a shard whose answers the test chooses.
+struct Rig {
+    coordinator: Coordinator,
+    handle: Handle,
+    now: Micros,
+    /// The lock and the heartbeats that have not been answered.
+    asked: Vec<(NodeId, Call)>,
+}
+
+impl Rig {
+    fn new(options: Options) -> Rig {
+        let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 60_000).unwrap();
+        let mut coordinator = Coordinator::new(Config::new(1), Arc::new(map), 0);
+        let handle = coordinator.begin(options).unwrap();
+        coordinator.submit(0, handle, Op::Lock { keys: vec![("seat".into(), Expect::Any)], wait: 60 * SECOND });
+        let mut rig = Rig { coordinator, handle, now: 0, asked: Vec::new() };
+        rig.run_until(0, |_| {});
+        rig
+    }
+
+    fn holding(options: Options) -> Rig {
+        let mut rig = Rig::new(options);
+        rig.grant();
+        rig
+    }
+
+    fn run_until(&mut self, end: Micros, each_step: impl Fn(&mut Rig)) {
+        loop {
+            self.coordinator.tick(self.now);
+            while let Some(output) = self.coordinator.poll() {
+                match output {
+                    Output::Send { node, call, .. } if matches!(call.request, Request::Probe) => {
+                        self.answer(node, &call, Response::Leader { leader: Some(node), epoch: 1 });
+                    }
+                    Output::Send { node, call, .. } => self.asked.push((node, call)),
+                    _ => {}
+                }
+            }
+            each_step(self);
+            if self.now >= end {
+                return;
+            }
+            self.now += 10_000;
+        }
+    }
+
+    fn answer(&mut self, node: NodeId, &Call { id, group, .. }: &Call, response: Response) {
+        let ways = (!matches!(response, Response::Leader { .. })).then(|| Ways::straight_to(node));
+        let reply = Reply { id, group, term: 1, clock: 1 + self.now / 1000, issued: Issued::default(), ways, response };
+        self.coordinator.receive(self.now, node, Notice::Reply(reply));
+    }
+
+    fn take(&mut self, wanted: impl Fn(&Request) -> bool) -> Vec<(NodeId, Call)> {
+        self.asked.extract_if(.., |(_, call)| wanted(&call.request)).collect()
+    }
+
+    fn grant(&mut self) {
+        let (node, call) = self.take(|request| matches!(request, Request::Lock(_))).pop().unwrap();
+        let (rows, none) = (vec![GrantedRow { index: 0, value: Found::Absent }], Timestamp::NONE);
+        let granted =
+            Granted { start_ts: Timestamp(1 << 20), rows, fresh: none, floor: none, waited: false, wanted: false };
+        self.answer(node, &call, Response::Granted(granted));
+        assert_eq!(self.lease(), Lease::Held);
+    }
+
+    fn answer_heartbeats(&mut self, verdict: Option<Verdict>) {
+        for (node, call) in self.take(|request| matches!(request, Request::Heartbeat(_))) {
+            let Request::Heartbeat(beat) = &call.request else { unreachable!() };
+            let ended = beat.listed().filter_map(|(_, txn)| Some((txn, verdict?))).collect();
+            self.answer(node, &call, Response::Renewed { ended });
+        }
+    }
+
+    fn renew(&mut self) {
+        self.answer_heartbeats(None);
+    }
+
+    fn lease(&self) -> Lease {
+        self.coordinator.status(self.now, self.handle).unwrap().lease
+    }
+}
+
+#[test]
+fn a_record_that_is_gone_is_lost_for_good() {
+    let mut rig = Rig::holding(Options::default());
+    rig.run_until(2 * SECOND, |rig| rig.answer_heartbeats(Some(NO_RECORD)));
+    rig.run_until(4 * SECOND, Rig::renew);
+    assert_eq!(rig.lease(), Lease::Lost);
+}
+
+#[test]
+fn a_heartbeat_that_overtakes_the_opening_neither_ends_nor_renews_the_lease() {
+    let mut rig = Rig::new(Options::default());
+    rig.run_until(SECOND * 11 / 10, |_| {});
+    rig.grant();
+    rig.answer_heartbeats(Some(NO_RECORD));
+    assert_eq!(rig.lease(), Lease::Held);
+    rig.run_until(5 * SECOND, |_| {});
+    assert_eq!(rig.lease(), Lease::InDoubt);
+    rig.run_until(7 * SECOND, Rig::renew);
+    assert_eq!(rig.lease(), Lease::Held);
+}
+
+#[test]
+fn an_opening_may_have_counted_from_an_interval_before_it_was_sent() {
+    let mut rig = Rig::holding(Options::default());
+    assert_eq!(rig.coordinator.status(0, rig.handle).unwrap().lease_left, 4 * SECOND);
+    rig.run_until(4 * SECOND, |_| {});
+    assert_eq!(rig.lease(), Lease::InDoubt);
+}
+
+#[test]
+fn no_renewal_proves_it_past_max_hold() {
+    let mut rig = Rig::holding(Options { max_hold_ms: Some(7_500), ..Options::default() });
+    rig.run_until(SECOND * 74 / 10, Rig::renew);
+    assert_eq!(rig.lease(), Lease::Held);
+    rig.run_until(SECOND * 75 / 10, Rig::renew);
+    assert_eq!(rig.lease(), Lease::InDoubt);
+}
+
+#[test]
+fn a_sign_of_life_counts_once_the_shard_has_answered_it() {
+    let mut rig = Rig::holding(Options::default());
+    rig.coordinator.vouch(0, rig.handle, 0);
+    rig.run_until(SECOND * 35 / 10, Rig::renew);
+    rig.coordinator.vouch(rig.now, rig.handle, 0);
+    rig.run_until(5 * SECOND, |_| {});
+    assert_eq!(rig.lease(), Lease::InDoubt);
+}
