@@ -185,22 +185,39 @@ fn a_learners_log_counts() {
     await_agreement(&mut cluster, &[2, 3, 4]);
 }
 
-#[test]
-fn a_voter_whose_removal_was_given_up_is_removed_again() {
-    let mut cluster = Cluster::with_nodes(6, 7, 1);
+/// Node 3 is down while these are replaced. The group's other two disks are then lost.
+fn repair_after_missing_the_removal_of(retired: &[NodeId]) {
+    let mut cluster = Cluster::with_nodes(6, 8, 1);
     sell(&mut cluster, "sold 0");
     cluster.pass(100);
     cluster.kill(3);
-    assert_eq!(cluster.command(4, Command::Drain { node: 1 }), Some(Response::Done));
-    cluster.wait_for(4_000, |cluster| cluster.replica(1, SHARD).is_none());
+    for &node in retired {
+        assert_eq!(cluster.command(4, Command::Drain { node }), Some(Response::Done));
+        cluster.wait_for(4_000, |cluster| cluster.replica(node, SHARD).is_none());
+    }
     let listed = cluster.node(1).map().unwrap().shards[0].clone();
-    assert!(listed.contains(&3) && listed.len() == 3);
-    listed.iter().filter(|&&id| id != 3).for_each(|&id| cluster.wipe(id));
+    let lost = Vec::from_iter(listed.iter().copied().filter(|&id| id != 3));
+    assert_eq!((listed.len(), lost.len()), (3, 2));
+    lost.iter().for_each(|&id| cluster.wipe(id));
     cluster.start(3);
     cluster.pass(2_000);
-    accept_risk(&mut cluster, 2, None);
+    accept_risk(&mut cluster, lost[0], None);
+    cluster.pass(1_000);
+    if cluster.replica(lost[1], SHARD).unwrap().waiting.is_some_and(|why| why.contains("disk")) {
+        accept_risk(&mut cluster, lost[1], None);
+    }
     await_agreement(&mut cluster, &listed);
     assert_eq!(count(&mut cluster, "sold"), 1);
+}
+
+#[test]
+fn a_voter_whose_removal_was_given_up_is_removed_again() {
+    repair_after_missing_the_removal_of(&[1]);
+}
+
+#[test]
+fn a_good_disk_whose_fellow_voters_have_all_been_replaced_goes_on() {
+    repair_after_missing_the_removal_of(&[1, 2]);
 }
 
 #[test]

@@ -75,25 +75,40 @@ impl Consensus {
     pub(super) fn adopt_committed_members(&mut self, io: &mut Io) {
         while self.members.proposed.first().is_some_and(|members| members.index <= self.committed()) {
             let new = self.members.proposed.remove(0);
-            if !new.voters.contains(&io.id) {
-                self.resign(io, "it is no longer a voter");
-                self.raft.become_follower(self.raft.term, self.raft.leader_id);
-            }
-            let voters = new.voters.iter().map(|&id| (ConfChangeType::AddNode, id));
-            let learners = new.learners.iter().map(|&id| (ConfChangeType::AddLearnerNode, id));
-            let gone = self.members.current.all().filter(|&id| new.all().all(|kept| kept != id));
-            for (change_type, node_id) in voters.chain(learners).chain(gone.map(|id| (ConfChangeType::RemoveNode, id)))
-            {
-                let changes = vec![ConfChangeSingle { change_type, node_id, ..Default::default() }].into();
-                let change = ConfChangeV2 { changes, ..Default::default() };
-                self.raft.apply_conf_change(&change).expect("one member changes, and a voter remains");
-            }
-            io.tell(self.group, format!("the voters are {:?} and the learners {:?}", new.voters, new.learners));
-            (self.members.current, self.stable.changed) = (new, true);
-            self.members.recorded_in = io.wal.next_write();
-            self.incarnations.retain(|id| self.members.names(id) || io.map.replicas(self.group).contains(&id));
-            self.track_members(io);
+            self.go_by(io, new);
         }
+    }
+
+    /// A repair's best log may be so old that most of its voters have left the group. No change could ever commit, so the
+    /// replicas of the map take their place, and get these members with their snapshots.
+    pub(super) fn replace_departed_voters(&mut self, io: &mut Io) {
+        let (old, listed) = (self.members(), io.map.replicas(self.group));
+        let remaining = old.voters.iter().filter(|id| listed.contains(id)).count();
+        let is_settled = old.is_valid() && self.members.proposed.is_empty();
+        if is_settled && old.epoch < io.map.epoch && listed.contains(&io.id) && remaining < old.majority() {
+            let new = Members { epoch: io.map.epoch, voters: listed.to_vec(), learners: Vec::new(), ..old.clone() };
+            self.go_by(io, new);
+        }
+    }
+
+    fn go_by(&mut self, io: &mut Io, new: Members) {
+        if !new.voters.contains(&io.id) {
+            self.resign(io, "it is no longer a voter");
+            self.raft.become_follower(self.raft.term, self.raft.leader_id);
+        }
+        let voters = new.voters.iter().map(|&id| (ConfChangeType::AddNode, id));
+        let learners = new.learners.iter().map(|&id| (ConfChangeType::AddLearnerNode, id));
+        let gone = self.members.current.all().filter(|&id| new.all().all(|kept| kept != id));
+        for (change_type, node_id) in voters.chain(learners).chain(gone.map(|id| (ConfChangeType::RemoveNode, id))) {
+            let changes = vec![ConfChangeSingle { change_type, node_id, ..Default::default() }].into();
+            let change = ConfChangeV2 { changes, ..Default::default() };
+            self.raft.apply_conf_change(&change).expect("one member changes, and a voter remains");
+        }
+        io.tell(self.group, format!("the voters are {:?} and the learners {:?}", new.voters, new.learners));
+        (self.members.current, self.stable.changed) = (new, true);
+        self.members.recorded_in = io.wal.next_write();
+        self.incarnations.retain(|id| self.members.names(id) || io.map.replicas(self.group).contains(&id));
+        self.track_members(io);
     }
 
     /// The move that the map has under way for the group. One that was called off stands after all if the

@@ -351,6 +351,9 @@ impl Consensus {
 
     /// It goes on asking until there is a leader, since the best log that it heard of may be lost meanwhile.
     pub(super) fn tick_recovery(&mut self, io: &mut Io) {
+        if self.is_before_repair() && self.election.silence(io.now) >= LAST_CALL {
+            self.replace_departed_voters(io);
+        }
         // A report must show that its sender has recorded this incarnation.
         if self.recovery.is_proven() || self.leader().is_some() || !self.incarnations.is_durable(&io.wal) {
             return;
