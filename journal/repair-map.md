@@ -10,6 +10,6 @@ one had. When that one booted, every node took its map, and the new machine vani
 **Fix.** The map stands still until every shard's leader has answered and the meta leader has the newest of their maps. Then
 both numbers leap. Any sooner, an old map would beat the survivors' newer one, and they would delete their replicas.
 
-**Test.** `a_map_that_was_given_up_replaces_no_later_one`.
+**Tests.** `a_map_that_was_given_up_replaces_no_later_one` and `an_old_map_does_not_beat_the_survivors_newer_one`.
 
 **Cost.** Nodes that are added after a repair of the meta group have numbers of eight digits or more. None can be added or drained until it has ended.

@@ -94,6 +94,24 @@ fn only_an_explicit_yes_accepts_the_risk_of_an_empty_disk() {
 }
 
 #[test]
+fn status_names_the_group_that_a_repair_waits_for() {
+    let mut site = Site::start(3, 2);
+    let wiped = site.cluster.node(1).clone();
+    [0, 1].into_iter().for_each(|node| site.cluster.kill(node));
+    std::fs::remove_dir_all(&wiped.dir).unwrap();
+    site.cluster.restart(1).unwrap();
+    let advice = format!("leasehold accept-risk {}", wiped.address);
+    let await_status = |text: &str| eventually(|| site.run(&["status"]), |ran| ran.out.contains(text));
+    await_status(&advice);
+    for (group, does, awaited) in
+        [("0", "serves nothing", "the meta group"), ("meta", "issues no timestamp", "shard 1")]
+    {
+        eventually(|| site.run(&["accept-risk", &wiped.address, "--shard", group, "--yes"]), |ran| ran.code == 0);
+        await_status(&format!("it {does} until every shard has a leader; it waits for {awaited}."));
+    }
+}
+
+#[test]
 fn a_node_that_advertises_a_members_address_is_not_added() {
     let mut site = Site::start(3, 1);
     let member = site.cluster.endpoints().remove(0);

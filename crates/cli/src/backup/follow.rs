@@ -57,7 +57,7 @@ pub fn run(Common { target, json }: Common, path: &Path, keep: Option<Duration>)
     });
     outcome.map_err(|error| match error.downcast_ref() {
         Some(Error::TooOld) => error.context(
-            "it is further behind than the cluster's history: keep it for restores, and follow into a new folder",
+            "it is further behind than the cluster's history, or from before a repair: keep it for restores, and follow into a new folder",
         ),
         _ => error,
     })

@@ -13,6 +13,7 @@ restart seat3
 advance 2s
 accept risk at seat1
 advance 2s
+cat: lock account/cat
 kill seat3
 advance 1s
 restart seat3
@@ -21,6 +22,7 @@ advance 3s
 ---
 ann: holds order/7=free
 ann: holds seat.A1=free
+cat: holds account/cat=free
 
 resume order
 advance 3s
@@ -35,5 +37,7 @@ kill seat.leader
 kill order.leader
 advance 2s
 bob: commit
+cat: commit
 ---
 bob: committed
+cat: committed

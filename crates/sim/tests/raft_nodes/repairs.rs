@@ -181,15 +181,29 @@ fn a_learners_log_counts() {
     cluster.pass(2_000);
     assert_eq!(cluster.replica(4, SHARD).unwrap().role, Role::Learner);
     accept_risk(&mut cluster, 2, None);
+    // It has reported, and is then too late to stand first.
+    cluster.pass(300);
+    cluster.cuts.extend((1..=3).map(|to| (4, to)));
+    cluster.pass(3_000);
+    cluster.cuts.clear();
     assert_eq!(count(&mut cluster, "sold"), 20);
     await_agreement(&mut cluster, &[2, 3, 4]);
 }
 
-/// Node 3 is down while these are replaced. The group's other two disks are then lost.
-fn repair_after_missing_the_removal_of(retired: &[NodeId]) {
+/// Node 3 is down while these are replaced, or has logged the first step and not heard that it committed. The group's other two disks are then lost.
+fn repair_after_missing_the_removal_of(retired: &[NodeId], logs_first_step: bool) {
     let mut cluster = Cluster::with_nodes(6, 8, 1);
     sell(&mut cluster, "sold 0");
     cluster.pass(100);
+    if logs_first_step {
+        let last = |cluster: &Cluster| cluster.replica(3, SHARD).unwrap().last_index;
+        let before = last(&cluster);
+        cluster.send(4, META, Request::Command(Command::Drain { node: retired[0] }.into()));
+        cluster.wait_for(2_000, |cluster| last(cluster) > before);
+        cluster.cuts = (1..=8).map(|from| (from, 3)).collect();
+        cluster.pass(10);
+        cluster.cuts.clear();
+    }
     cluster.kill(3);
     for &node in retired {
         assert_eq!(cluster.command(4, Command::Drain { node }), Some(Response::Done));
@@ -207,17 +221,19 @@ fn repair_after_missing_the_removal_of(retired: &[NodeId]) {
         accept_risk(&mut cluster, lost[1], None);
     }
     await_agreement(&mut cluster, &listed);
+    cluster.kill(3);
     assert_eq!(count(&mut cluster, "sold"), 1);
 }
 
 #[test]
 fn a_voter_whose_removal_was_given_up_is_removed_again() {
-    repair_after_missing_the_removal_of(&[1]);
+    repair_after_missing_the_removal_of(&[1], false);
 }
 
 #[test]
 fn a_good_disk_whose_fellow_voters_have_all_been_replaced_goes_on() {
-    repair_after_missing_the_removal_of(&[1, 2]);
+    repair_after_missing_the_removal_of(&[1, 2], false);
+    repair_after_missing_the_removal_of(&[1, 2], true);
 }
 
 #[test]
@@ -261,6 +277,44 @@ fn a_map_that_was_given_up_replaces_no_later_one() {
         let nodes = &cluster.node(id).map().unwrap().nodes;
         assert!(matches!(&nodes[3..], [new] if new.address == "new:1" && new.id > 8), "node {id} has {nodes:?}");
     }
+}
+
+#[test]
+fn an_old_map_does_not_beat_the_survivors_newer_one() {
+    // The shard is on nodes 1 to 3, and the meta group on 5 to 7.
+    let mut cluster = Cluster::with_nodes(9, 7, 1);
+    cluster.kill(6);
+    cluster.pass(1_000);
+    assert_eq!(cluster.command(5, Command::Drain { node: 1 }), Some(Response::Done));
+    await_agreement(&mut cluster, &[2, 3, 4]);
+    cluster.cuts = (1..=4).flat_map(|shard| (5..=7).map(move |meta| (shard, meta))).collect();
+    [5, 7].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.start(6);
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 5, None);
+    cluster.pass(3_000);
+    assert_eq!(cluster.command(6, Command::Drain { node: 2 }), None);
+    cluster.cuts.clear();
+    sell(&mut cluster, "sold 0");
+    await_agreement(&mut cluster, &[2, 3, 4]);
+    assert!(cluster.node(4).map().unwrap().node(1).unwrap().draining);
+}
+
+#[test]
+fn an_unharmed_primary_refuses_a_cursor_from_before_too() {
+    // The shards are on nodes 1 to 3 and 4 to 6.
+    let mut cluster = Cluster::with_nodes(10, 9, 2);
+    cluster.pass(1_000);
+    let list = |cluster: &mut Cluster, after| {
+        let ranges = Ranges(vec![(Key::new(), None)]);
+        cluster.call(4, 1, Request::ListCommits(ListCommits { after, ranges, page: 1_000 }))
+    };
+    let Some(Response::Commits(Commits { through, .. })) = list(&mut cluster, Timestamp::NONE) else { panic!() };
+    [1, 2].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 1, None);
+    await_leader(&mut cluster);
+    assert_eq!(list(&mut cluster, through), Some(Response::TooOld));
 }
 
 /// Each round loses two disks, repairs, sells, and brings one of the two back.

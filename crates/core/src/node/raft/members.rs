@@ -80,13 +80,13 @@ impl Consensus {
     }
 
     /// A repair's best log may be so old that most of its voters have left the group. No change could ever commit, so the
-    /// replicas of the map take their place, and get these members with their snapshots.
+    /// replicas of the map take their place. The first leader after a repair logs its members again, so that all agree on them.
     pub(super) fn replace_departed_voters(&mut self, io: &mut Io) {
         let (old, listed) = (self.members(), io.map.replicas(self.group));
         let remaining = old.voters.iter().filter(|id| listed.contains(id)).count();
-        let is_settled = old.is_valid() && self.members.proposed.is_empty();
-        if is_settled && old.epoch < io.map.epoch && listed.contains(&io.id) && remaining < old.majority() {
+        if old.is_valid() && old.epoch < io.map.epoch && listed.contains(&io.id) && remaining < old.majority() {
             let new = Members { epoch: io.map.epoch, voters: listed.to_vec(), learners: Vec::new(), ..old.clone() };
+            self.members.proposed.clear();
             self.go_by(io, new);
         }
     }
@@ -144,8 +144,13 @@ impl Consensus {
         io.map.replicas(self.group).iter().copied().filter(wanted).find(|id| !self.members().voters.contains(id))
     }
 
+    fn has_members_from_before_repair(&self) -> bool {
+        self.members().term < self.risked().min(self.term())
+    }
+
     pub fn differs_from_map(&self, io: &Io) -> bool {
-        self.current_move(io).is_some() || self.missing_voter(io, None).is_some() || self.unlisted(io).is_some()
+        let differs = self.missing_voter(io, None).or(self.unlisted(io)).is_some();
+        differs || self.current_move(io).is_some() || self.has_members_from_before_repair()
     }
 
     /// Takes the next step towards the map. A node's map may be old, so the members carry the epoch
@@ -183,6 +188,7 @@ impl Consensus {
             {
                 return io.unrouted.push((self.group, META, Work::Moved(done)));
             }
+            (None, _) if self.has_members_from_before_repair() => {}
             (None, _) => return,
         }
         // A leader transfers the group rather than remove itself, and makes no change that would cost it its majority.

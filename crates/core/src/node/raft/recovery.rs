@@ -430,4 +430,20 @@ mod tests {
         assert_eq!(recovery.try_to_rejoin(2 * MS, &own, rng), Some(2));
         assert!(!recovery.allows(LogEnd { term: 1, index: 10 }));
     }
+
+    #[test]
+    fn the_members_of_a_disk_that_was_given_up_count_for_nothing() {
+        let members = |index, voters: &[NodeId]| Members { index, voters: voters.into(), ..Members::default() };
+        let repaired = Membership { current: members(1, &[1, 2, 3]), proposed: Vec::new(), recorded_in: 0 };
+        let log = LogEnd { term: LEAP, index: 10 };
+        let own = Own { id: 1, term: LEAP, log, members: &repaired, listed: &[1, 2, 3] };
+        let mut recovery = Recovery::new(RecoveryState::Unproven, LEAP, &mut SmallRng::seed_from_u64(1));
+        let (log, members) = (LogEnd { term: 5, index: 90 }, members(80, &[3]));
+        recovery.hear(
+            3,
+            recovery.nonce,
+            Report { term: 5, log, disk: RecoveryState::Proven, members, proposed: vec![] },
+        );
+        assert!(matches!(recovery.weigh(&own), Err(Lack::Answers(nodes)) if nodes == [2]));
+    }
 }

@@ -202,6 +202,13 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
         let verdict = own.map(|txn| s.rows.verdict(txn.id)).transpose()?.flatten();
         return Err(verdict.map_or(Response::LockLost, Response::Decided).into());
     }
+    if let Request::Lock(Lock { txn, start_ts, open: Some(_), .. }) | Request::Commit(Commit { txn, start_ts, .. }) =
+        request
+        && s.state.repairs.outdate(*start_ts)
+        && matches!(verdict::status_of(s, txn.id, slot)?, verdict::TxnStatus::Unknown)
+    {
+        return Err(Response::TooOld.into());
+    }
     if !table.is_indexed() && !matches!(request, Request::Rollback { .. } | Request::Resolve { .. }) {
         return Err(Until::Indexed.into());
     }

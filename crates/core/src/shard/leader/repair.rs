@@ -4,7 +4,7 @@
 //!
 //! Ann's lock on a seat was in those entries, and her primary is another shard. Nobody can tell which transactions are like
 //! hers. So the shard serves nothing until every primary, itself too, has logged a *fence*. That rolls back all its open
-//! transactions, and refuses every cursor from before, since a consumer may have been given commits that are gone.
+//! transactions, and refuses every cursor and start timestamp from before, since they may have seen commits that are gone.
 //!
 //! If Ann committed meanwhile, her primary still has the value that she carried for the seat. It hands such values over
 //! before it answers. At last the shard gives up its history, and with it the snapshots that saw the lost entries.

@@ -39,7 +39,7 @@ pub enum Effect<'a> {
         shard: GroupId,
         txns: Vec<TxnId>,
     },
-    /// For that shard's repair: revokes every lease, and gives up the change log up to `since`.
+    /// For that shard's repair: revokes every lease, and refuses the cursors and start timestamps before `since`.
     Fence {
         shard: GroupId,
         repair: u64,

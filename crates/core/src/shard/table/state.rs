@@ -41,6 +41,15 @@ pub struct Repairs {
     pub fences: BTreeMap<GroupId, u64>,
     /// When the last fence was. A transaction that was born before it cannot open its record.
     pub fenced_at: LeaseTime,
+    /// Earlier snapshots may have shown commits that are lost.
+    pub since: Timestamp,
+}
+
+impl Repairs {
+    /// Whether a transaction that reads there may no longer begin to lock or write.
+    pub fn outdate(&self, start_ts: Timestamp) -> bool {
+        start_ts != Timestamp::NONE && start_ts < self.since
+    }
 }
 
 pub struct State {
@@ -112,7 +121,7 @@ impl State {
             Effect::Fence { shard, repair, clock, since } => {
                 header.change_log.since = header.change_log.since.max(since);
                 self.repairs.fences.insert(shard, repair);
-                self.repairs.fenced_at = clock;
+                (self.repairs.fenced_at, self.repairs.since) = (clock, self.repairs.since.max(since));
                 self.table.revoke_leases();
             }
             Effect::Repaired(repair) => self.repairs.ended = repair,
