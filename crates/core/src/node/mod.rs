@@ -225,7 +225,7 @@ impl Node {
             self.next_heartbeat = now + HEARTBEAT - TICK / 2;
         }
         self.io.reservations.tick(now);
-        self.io.throttle.recount(self.replicas.values().map(|replica| replica.sender.count()).sum());
+        self.io.throttle.recount(self.replicas.values().flat_map(|replica| replica.sender.receivers()).collect());
         if self.io.transport.tick(now) {
             let fellows = self.replicas.values().flat_map(|replica| replica.raft.others(&self.io));
             BTreeSet::from_iter(fellows).into_iter().for_each(|to| self.io.send(to, Part::Ping));

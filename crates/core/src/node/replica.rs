@@ -1,6 +1,7 @@
 //! One replica of a group: Raft, the execution of what it commits, and snapshots. Each owns its state, and this
 //! connects them.
 
+use super::Event;
 use super::disk::StoreId;
 use super::exec::Executor;
 use super::io::Io;
@@ -110,7 +111,7 @@ impl Replica {
                 self.exec.give_up_old_entries(io, &mut self.raft, error);
             }
             if let Err(error) = self.sender.send(io, &mut self.raft, self.exec.state()) {
-                self.exec.fail(io, &mut self.raft, error);
+                self.snapshot_failed(io, error);
             }
         }
         self.react(io);
@@ -118,6 +119,18 @@ impl Replica {
         self.react(io);
         self.exec.save_clock(io, self.raft.group);
         self.send_messages(io);
+    }
+
+    /// The last store stays in use, since most of it is sound. Every replica's may be damaged somewhere.
+    fn snapshot_failed(&mut self, io: &mut Io, error: StoreError) {
+        match error {
+            StoreError::Damaged(why) if !self.raft.has_follower_with_store(io.now) => {
+                self.sender.rest(io.now);
+                let cure = "no other replica can rebuild it, so take a backup and restore that to a new cluster";
+                io.outputs.events.push(Event::Damaged { group: self.raft.group, error: format!("{why}; {cure}") });
+            }
+            error => self.exec.fail(io, &mut self.raft, error),
+        }
     }
 
     /// Carries out what Raft has asked for, and tells it how execution stands.
@@ -142,7 +155,11 @@ impl Replica {
                 }
             }
         }
-        self.raft.execution = Execution { sending_snapshot: self.sender.count() > 0, ..self.exec.execution() };
+        self.raft.execution = Execution {
+            sending_snapshot: self.sender.receivers().next().is_some(),
+            refuses_snapshots: self.sender.is_resting(io.now),
+            ..self.exec.execution()
+        };
     }
 
     fn send_messages(&mut self, io: &mut Io) {

@@ -33,6 +33,8 @@ pub struct Medium {
     pub stores_stalled: bool,
     /// What each store has yet to flush, besides the writes that it does not show yet.
     pub unflushed_bytes: usize,
+    /// Its stores are damaged where only a snapshot reads.
+    pub fails_exports: bool,
     pub is_nearly_full: bool,
     /// What [`Disk::stop`] was given, until the process has gone.
     pub stopped: Option<String>,
@@ -159,6 +161,7 @@ impl MemoryDisk {
             store_lag,
             stores_stalled: false,
             unflushed_bytes: 0,
+            fails_exports: false,
             is_nearly_full: false,
             stopped: None,
             reads: Vec::new(),

@@ -237,6 +237,9 @@ struct MemoryExport {
 
 impl Export for MemoryExport {
     fn next_batch(&mut self) -> Poll<Result<Option<Vec<Put>>, StoreError>> {
+        if self.store.disk.medium().fails_exports {
+            return Poll::Ready(Err(StoreError::Damaged("a row fails its checksum".into())));
+        }
         if self.store.visible() < self.written {
             return Poll::Pending;
         }

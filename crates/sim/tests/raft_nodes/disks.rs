@@ -131,3 +131,39 @@ fn a_follower_is_current_only_while_it_has_what_its_leader_has_lately_committed(
     cluster.cuts.extend([(1, 3), (2, 3)]);
     cluster.wait_for(3_100, |cluster| !is_current(cluster));
 }
+
+#[test]
+fn a_shard_serves_though_no_replica_can_give_a_whole_snapshot() {
+    let mut cluster = tuned(7, |_| ());
+    (0..100).for_each(|row| assert!(cluster.put(1, &format!("{row:0100}"))));
+    [1, 2].into_iter().for_each(|id| cluster.host(id).disk.medium().fails_exports = true);
+    cluster.wipe(3);
+    let mut leaderless_ms = 0;
+    for _ in 0..130_000 {
+        cluster.step();
+        leaderless_ms += u64::from(cluster.leader(SHARD).is_none());
+    }
+    assert!(leaderless_ms < 3_000, "{leaderless_ms} ms");
+    assert!(cluster.events.iter().any(|(_, event)| event.to_string().contains("take a backup")));
+    // The one that gave up its store has taken it up again.
+    cluster.wait_for(10_000, |cluster| agree(cluster, &[1, 2]));
+}
+
+#[test]
+fn a_receiver_whose_disk_hangs_holds_up_no_snapshot_for_another_node() {
+    let mut cluster = Cluster::with_shards(8, 30);
+    cluster.pass(2_000);
+    // Node 1 then sends every snapshot.
+    cluster.node(2).transfer_leaders();
+    cluster.node(3).transfer_leaders();
+    cluster.wait_for(2_000, |cluster| (0..30).all(|shard| cluster.leader(shard) == Some(1)));
+    cluster.add_node();
+    cluster.host(4).disk.medium().stores_stalled = true;
+    cluster.pass(3_000);
+    let sending =
+        |cluster: &Cluster| cluster.events.iter().filter(|(_, it)| it.to_string().contains("sending node 4")).count();
+    assert!(sending(&cluster) > 0);
+    cluster.wipe(3);
+    let has_store = |cluster: &Cluster, shard| cluster.replica(3, shard).is_some_and(|replica| replica.applied > 0);
+    cluster.wait_for(20_000, |cluster| (0..30).all(|shard| has_store(cluster, shard)));
+}

@@ -79,7 +79,7 @@ impl Executor {
 
     pub fn execution(&self) -> Execution {
         let (applied, progress_at) = self.state.as_ref().map_or((None, 0), |it| (Some(it.applied()), it.progress_at()));
-        Execution { applied, progress_at, starting: self.is_starting(), sending_snapshot: false }
+        Execution { applied, progress_at, starting: self.is_starting(), ..Execution::default() }
     }
 
     /// The last durable checkpoint, and what the machine is doing.

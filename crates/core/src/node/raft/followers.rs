@@ -78,6 +78,11 @@ impl Consensus {
         follower.last_ack.needs_snapshot || trimmed
     }
 
+    /// Whether a voter could serve in its place.
+    pub fn has_follower_with_store(&self, now: u64) -> bool {
+        self.voting_followers().any(|it| it.is_live(now) && it.last_ack.applied > 0 && !self.needs_snapshot(it))
+    }
+
     /// The follower has refused a snapshot, or can go on from the entry `installed`.
     pub fn snapshot_ended(&mut self, id: NodeId, installed: Option<u64>) {
         self.followers.iter_mut().filter(|it| it.id == id).for_each(|it| it.last_ack.needs_snapshot = false);
@@ -131,7 +136,8 @@ impl Consensus {
 
     pub fn send_heartbeats(&mut self) {
         self.everyone = self.members().all().map(|id| self.matched(id)).min().unwrap_or(0);
-        let (everyone, has_store) = (self.everyone, self.execution.applied.is_some());
+        let (everyone, has_store) =
+            (self.everyone, self.execution.applied.is_some() && !self.execution.refuses_snapshots);
         let (base, committed, round) = (self.log().base().index, self.committed(), self.read_index.round());
         for at in 0..self.followers.len() {
             let to = self.followers[at].id;

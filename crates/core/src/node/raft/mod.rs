@@ -79,6 +79,7 @@ pub(super) struct Execution {
     /// It leads, and has yet to serve.
     pub starting: bool,
     pub sending_snapshot: bool,
+    pub refuses_snapshots: bool,
 }
 
 /// A message for another replica of the group.

@@ -8,10 +8,11 @@ pub(super) use receiver::{Receiver, Snapshot};
 pub(super) use sender::{Needs, Sender};
 
 use crate::timing::MS;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use leasehold_proto::NodeId;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
-/// The snapshots that a node sends at one time.
+/// The snapshots that a node sends at one time. They go to different nodes, so that one whose disk hangs holds up no other.
 const MAX_SNAPSHOTS: usize = 2;
 
 /// The throttle makes up for rounds that come this late.
@@ -23,14 +24,15 @@ const SLACK: u64 = 2 * MS;
 pub(super) struct Throttle {
     bytes_per_sec: u64,
     next_at: Arc<AtomicU64>,
-    sending: Arc<AtomicUsize>,
+    /// The receiver of each snapshot under way.
+    sending: Arc<Mutex<Vec<NodeId>>>,
     /// This reactor's part of `sending`.
-    own: usize,
+    own: Vec<NodeId>,
 }
 
 impl Throttle {
     pub fn new(bytes_per_sec: u64) -> Throttle {
-        Throttle { bytes_per_sec, next_at: Arc::default(), sending: Arc::default(), own: 0 }
+        Throttle { bytes_per_sec, next_at: Arc::default(), sending: Arc::default(), own: Vec::new() }
     }
 
     /// Counts bytes that have gone. Returns when more may go to that replica.
@@ -40,18 +42,24 @@ impl Throttle {
         self.next_at.fetch_add(cost, Relaxed) + cost
     }
 
-    /// At each tick: the snapshots that this reactor is sending.
-    pub fn recount(&mut self, sending: usize) {
-        if sending != self.own {
-            self.sending.fetch_add(sending.wrapping_sub(std::mem::replace(&mut self.own, sending)), Relaxed);
+    /// At each tick: the receivers of the snapshots that this reactor is sending.
+    pub fn recount(&mut self, receivers: Vec<NodeId>) {
+        if receivers != self.own {
+            let mut sending = self.sending.lock().unwrap();
+            for to in std::mem::replace(&mut self.own, receivers) {
+                let at = sending.iter().position(|&it| it == to).expect("it has counted its own");
+                sending.swap_remove(at);
+            }
+            sending.extend(&self.own);
         }
     }
 
-    fn has_slot(&self) -> bool {
-        self.sending.load(Relaxed) < MAX_SNAPSHOTS
+    fn has_slot(&self, to: NodeId) -> bool {
+        let sending = self.sending.lock().unwrap();
+        sending.len() < MAX_SNAPSHOTS && !sending.contains(&to)
     }
 
-    fn take_slot(&mut self) {
-        self.recount(self.own + 1);
+    fn take_slot(&mut self, to: NodeId) {
+        self.recount([&self.own[..], &[to]].concat());
     }
 }

@@ -30,6 +30,9 @@ const SILENCE: u64 = 5_000 * MS;
 /// Between two snapshots to one replica. Its answers from before the first may still be on their way.
 const PAUSE: u64 = 500 * MS;
 
+/// After a snapshot that met damage. Followers that gave up their own stores have taken them up again by then.
+const REST: u64 = 60_000 * MS;
+
 struct Stream {
     transfer: u64,
     index: u64,
@@ -115,18 +118,30 @@ pub struct Needs {
 }
 
 #[derive(Default)]
-pub struct Sender(BTreeMap<NodeId, Rebuild>);
+pub struct Sender {
+    rebuilds: BTreeMap<NodeId, Rebuild>,
+    resting_until: u64,
+}
 
 impl Sender {
-    /// The snapshots under way.
-    pub fn count(&self) -> usize {
-        self.0.values().filter(|rebuild| rebuild.stream.is_some()).count()
+    /// Of the snapshots under way.
+    pub fn receivers(&self) -> impl Iterator<Item = NodeId> {
+        self.rebuilds.iter().filter(|(_, rebuild)| rebuild.stream.is_some()).map(|(&to, _)| to)
+    }
+
+    /// Its store has failed to give a whole snapshot, and it tries no other for a while.
+    pub fn rest(&mut self, now: u64) {
+        *self = Sender { resting_until: now + REST, ..Sender::default() };
+    }
+
+    pub fn is_resting(&self, now: u64) -> bool {
+        now < self.resting_until
     }
 
     pub fn needs(&self, now: u64, raft: &Consensus) -> Needs {
         let mut needs = Needs { from: u64::MAX, bytes: 0 };
         for follower in raft.followers().iter().filter(|follower| now < follower.heard_at + SILENCE) {
-            if let Some(Rebuild { stream, copied: copied @ 1.., .. }) = self.0.get(&follower.id) {
+            if let Some(Rebuild { stream, copied: copied @ 1.., .. }) = self.rebuilds.get(&follower.id) {
                 let from = stream.as_ref().map_or_else(|| raft.matched(follower.id), |stream| stream.index);
                 needs = Needs { from: needs.from.min(from), bytes: needs.bytes.max(*copied) };
             }
@@ -135,14 +150,14 @@ impl Sender {
     }
 
     pub fn send(&mut self, io: &mut Io, raft: &mut Consensus, state: Option<&mut State>) -> Result<(), StoreError> {
-        let Some(state) = state else { return Ok(()) };
-        self.0.retain(|id, _| raft.followers().iter().any(|follower| follower.id == *id));
+        let Some(state) = state.filter(|_| !self.is_resting(io.now)) else { return Ok(()) };
+        self.rebuilds.retain(|id, _| raft.followers().iter().any(|follower| follower.id == *id));
         for follower in raft.followers() {
             let (id, needed) = (follower.id, raft.needs_snapshot(follower));
-            if !needed && !self.0.contains_key(&id) {
+            if !needed && !self.rebuilds.contains_key(&id) {
                 continue;
             }
-            let rebuild = self.0.entry(id).or_default();
+            let rebuild = self.rebuilds.entry(id).or_default();
             rebuild.stream.take_if(|stream| {
                 let trimmed = stream.index < raft.log().base().index;
                 trimmed || io.now >= follower.heard_at + SILENCE || stream.window.is_forgotten(io.now)
@@ -155,13 +170,13 @@ impl Sender {
             }
             let ready =
                 follower.is_live(io.now) && io.now >= rebuild.not_before && raft.members().index <= state.applied();
-            if needed && ready && (io.throttle.has_slot() || raft.is_needed_for_majority(io, id)) {
-                io.throttle.take_slot();
+            if needed && ready && (io.throttle.has_slot(id) || raft.is_needed_for_majority(io, id)) {
+                io.throttle.take_slot(id);
                 let stream = rebuild.stream.insert(Stream::begin(io, raft, state));
                 io.tell(raft.group, format!("sending node {id} a snapshot at entry {}", stream.index));
             }
         }
-        for (&to, Rebuild { stream, copied, .. }) in &mut self.0 {
+        for (&to, Rebuild { stream, copied, .. }) in &mut self.rebuilds {
             if let Some(stream) = stream {
                 stream.send(io, raft, to)?;
                 *copied = stream.window.total_bytes.max(window::MAX_BYTES as u64).max(*copied);
@@ -179,7 +194,7 @@ impl Sender {
         number: u64,
         ack: ChunkAck,
     ) {
-        let Some(rebuild) = self.0.get_mut(&from) else { return };
+        let Some(rebuild) = self.rebuilds.get_mut(&from) else { return };
         let Some(stream) = rebuild.stream.as_mut().filter(|stream| stream.transfer == transfer) else { return };
         if ack == ChunkAck::Next {
             stream.window.acknowledge(number, io.now);

@@ -1,0 +1,20 @@
+# What the fixes cost a checkout
+
+Old and new builds ran in turns, three times each, on one otherwise idle virtual machine with 32 cores (AMD EPYC). It had three nodes with 12 shards, and the clients.
+The commands were `leasehold bench checkout --secs 8`, and the gateway's example `overhead --secs 2`.
+
+## The client's own threads
+
+From 622bb5d to 89ef2e4, which is [this fix](busy-runtime.md) alone.
+
+| | Before | After |
+|---|---|---|
+| Checkouts a second | 49,004, 50,981, 55,282 | 35,468, 36,704, 36,906 |
+| p50, ms | 4.8, 4.7, 4.4 | 6.7, 6.5, 6.4 |
+| p99, ms | 12.7, 7.2, 6.7 | 11.7, 11.3, 11.8 |
+| Clients' processor time for each, µs | 71, 69, 64 | 189, 184, 182 |
+| Nodes' processor time for each, µs | 318, 303, 282 | 401, 389, 388 |
+| Checkouts a second through a gateway | 33,070, 33,956, 35,741 | 24,874, 26,342, 26,859 |
+
+That is 28% fewer checkouts. The nodes probably pay because calls now leave one by one, where a busy application's used to share packets. Giving the shared runtime
+one or two threads did not win it back, in two short runs each on a loaded machine.
