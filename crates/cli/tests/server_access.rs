@@ -157,6 +157,13 @@ fn keyless(txn: Txn) -> Vec<Request> {
             ttl_ms: 1,
             trial: false,
         }),
+        Request::Question { txn: txn.id, shard: 0 },
+        Request::Answer(Box::new(CarriedVerdict {
+            shard: 0,
+            txn: txn.id,
+            verdict: Verdict::Committed(Timestamp(1)),
+            values: Vec::new(),
+        })),
         Request::EndHold(Turn { hold: txn.id, number: 1, floor: Timestamp::NONE }),
         Request::Heartbeat(Heartbeat { capped: vec![(1, vec![number])], ..heartbeat }),
     ]

@@ -312,6 +312,9 @@ impl Coordinator {
                     None => world.router.hurry(group),
                 }
             }
+            Notice::Unanswered { group, txn, primary } => {
+                world.router.carry(primary, Request::Question { txn, shard: group });
+            }
             Notice::Leader { .. } | Notice::Awaited { .. } => {}
         }
     }
@@ -331,6 +334,8 @@ impl Coordinator {
                 running.reply(&mut entry.txn, world, reply);
             }
             self.advance(handle);
+        } else if let Response::Answer(answer) = reply.response {
+            world.router.carry(answer.shard, Request::Answer(answer));
         } else if let Response::Noted | Response::Renewed { .. } = reply.response {
             let sent_at = world.heartbeats.sent_at(&reply);
             world.heartbeats.reply(&mut world.router, &reply);

@@ -75,6 +75,14 @@ pub enum Request {
         carried: Option<Vec<Mutation>>,
     },
     Heartbeat(Heartbeat),
+    /// To a primary, on behalf of a shard that has sent [`Notice::Unanswered`]. A transaction that has no record is rolled
+    /// back. [`Response::Answer`] or [`Response::Undecided`].
+    Question {
+        txn: TxnId,
+        shard: GroupId,
+    },
+    /// To that shard: [`Response::Done`].
+    Answer(Box<CarriedVerdict>),
     /// To the primary of a transaction whose record was once durable. Changes nothing.
     /// [`Response::Decided`], [`Response::Undecided`] or [`Response::TooOld`].
     Outcome {
@@ -183,6 +191,23 @@ pub enum Notice {
         group: GroupId,
         txn: TxnId,
     },
+    /// The transaction is in the receiver's way, and the shard gets no answer from its primary. Advice to send that a
+    /// [`Request::Question`], which is repeated while it holds.
+    Unanswered {
+        group: GroupId,
+        txn: TxnId,
+        primary: GroupId,
+    },
+}
+
+/// What a primary would have told `shard`, if the two could talk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CarriedVerdict {
+    pub shard: GroupId,
+    pub txn: TxnId,
+    pub verdict: Verdict,
+    /// What its commit carried for that shard, unless the shard has said that it has them.
+    pub values: Vec<Mutation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -284,6 +309,7 @@ pub enum Response {
     /// The transaction's durable verdict. Any request to the primary may get this.
     Decided(Verdict),
     Undecided,
+    Answer(Box<CarriedVerdict>),
     Resumed(Resumed),
     /// Another has resumed the hold, and has it still or has detached it again.
     NotDetached,

@@ -153,7 +153,8 @@ impl Permissions {
             Request::Resolve { txn, carried, verdict: _ } => {
                 self.act(*txn, carried.iter().flatten().map(|write| &write.key))
             }
-            Request::Rollback { txn, start_ts: _ } => self.act(*txn, []),
+            Request::Rollback { txn, start_ts: _ } | Request::Question { txn, shard: _ } => self.act(*txn, []),
+            Request::Answer(answer) => self.act(answer.txn, answer.values.iter().map(|write| &write.key)),
             Request::Heartbeat(beat) => {
                 self.write([]).and_then(|()| beat.listed().try_for_each(|(_, txn)| self.observe(txn)))
             }
@@ -230,6 +231,7 @@ impl Permissions {
             | Response::LockMemoryFull
             | Response::Decided(_)
             | Response::Undecided
+            | Response::Answer(_)
             | Response::Noted
             | Response::Renewed { .. }
             | Response::Values { .. }

@@ -23,7 +23,7 @@ use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use piggyback::Piggyback;
 pub(crate) use route::Reading;
-use route::{CHECK_PERIOD, Owed, Peer, Route, State};
+use route::{CHECK_PERIOD, LONG, Owed, Peer, Route, State};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -198,6 +198,13 @@ impl Router {
 
     fn unreserve(&mut self, way: NodeId, group: GroupId, call: u64) {
         self.send_through(way, Call::new(0, group, Request::Unreserve { call }));
+    }
+
+    /// A question or an answer, between two shards that cannot reach each other. The one that asks does so again.
+    pub fn carry(&mut self, to: GroupId, request: Request) {
+        if (to as usize) < self.map.shards.len() {
+            self.open(Owner::Until(self.now + LONG), Target::Leader(to), request);
+        }
     }
 
     /// Sends a request once, and wants no reply.

@@ -12,6 +12,9 @@
 //! repeated only if it was not answered, if that time is nearly up, or if the primary has a new leader. Neither a name nor
 //! an answer is believed for longer than [`Guest::trust_ms`].
 //!
+//! Two shards can be cut apart while each keeps a majority. So if a question goes unanswered, a few of the coordinators that
+//! the guest is in the way of are told to ask too, and to bring the verdict.
+//!
 //! A primary asks too: a commit that leaves it with [values](super::table::carried) for another shard sets a timer, and one
 //! question then covers all such commits. That shard is asked again only while values are left.
 
@@ -20,12 +23,12 @@ use super::table::state::State;
 use super::table::sweep::Sweep;
 use super::table::{LOCK_BYTES, TxnState};
 use super::waits::graph::Graph;
-use crate::machine::{Context, GroupMessage, Output, Route};
+use crate::machine::{Caller, Context, GroupMessage, Output, Route};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap};
 
 /// How long a verdict is given to come by itself: for whoever wants a guest's rows, and for a reader of its intents.
 const PATIENCE_MS: u64 = 50;
@@ -41,6 +44,10 @@ const AT_ONCE: usize = 4_096;
 const GUESTS_AT_ONCE: usize = 256;
 /// With more carried values than this, a primary does not wait long to drop them.
 const CARRIED_BYTES: usize = 16 << 20;
+
+/// The coordinators that are told to ask about one guest, and how far along a line they are looked for. Some may be dead.
+const COURIERS: usize = 3;
+const LOOK_ALONG: usize = 64;
 
 const NEVER: LeaseTime = LeaseTime::MAX;
 
@@ -83,6 +90,9 @@ struct Guest {
     /// Of its latest detach, if it is a hold.
     ttl_ms: Option<u32>,
     is_wanted: bool,
+    /// The last coordinator that found it in its way.
+    wanted_by: Option<Caller>,
+    is_unanswered: bool,
     /// When to ask for the verdict, and how. The route is `None` before the first question, and `Leader` after an answer.
     ask_at: LeaseTime,
     route: Option<Route>,
@@ -102,7 +112,17 @@ struct Promise {
 impl Guest {
     fn new(txn: Txn) -> Guest {
         let promise = Promise { ask_at: NEVER, above: Timestamp::NONE, overdue: NEVER };
-        Guest { txn, ttl_ms: None, is_wanted: false, ask_at: NEVER, route: None, promise, timer: NEVER }
+        Guest {
+            txn,
+            ttl_ms: None,
+            is_wanted: false,
+            wanted_by: None,
+            is_unanswered: false,
+            ask_at: NEVER,
+            route: None,
+            promise,
+            timer: NEVER,
+        }
     }
 
     /// For how long any word that it lives is believed. The word may be from before a detach, which can shorten a lease.
@@ -114,6 +134,21 @@ impl Guest {
             (None, true) => SLOW_MS,
             (None, false) => NEVER,
         }
+    }
+
+    fn couriers(&self, graph: Graph) -> Vec<Caller> {
+        let keys = graph.state.table.get(self.txn.id).into_iter().flat_map(|holder| {
+            holder.locks.from(0).map(|(_, lock)| &lock.key[..]).chain(holder.counters.iter().map(|key| &key[..]))
+        });
+        let waiters = keys.filter_map(|key| graph.queues.queue(key)).flat_map(|queue| queue.waiters());
+        let callers = waiters.take(LOOK_ALONG).filter_map(|txn| Some(graph.queues.waiter(txn)?.reply.caller));
+        let mut couriers = Vec::from_iter(self.wanted_by);
+        for caller in callers {
+            if couriers.len() < COURIERS && !couriers.contains(&caller) {
+                couriers.push(caller);
+            }
+        }
+        couriers
     }
 
     /// Takes word, as of `then`, that its lease lasts until `end`. Nothing else puts a question off. Returns whether this has.
@@ -145,8 +180,9 @@ pub struct Questions {
     timers: BinaryHeap<Reverse<(LeaseTime, Timer)>>,
     /// Finds the guests of earlier terms.
     inherited: Sweep,
-    /// Counters that have refused somebody since the last tick.
-    short: BTreeSet<Key>,
+    /// Counters that have refused somebody since the last tick, and whom last.
+    short: BTreeMap<Key, Option<Caller>>,
+    notices: Vec<Output>,
     /// For each shard, when to ask it about deliveries. Any other of its timers is stale.
     deliveries: Vec<LeaseTime>,
 }
@@ -196,8 +232,9 @@ impl Questions {
     }
 
     /// It is in somebody's way.
-    pub fn wanted(&mut self, now: LeaseTime, txn: Txn) {
+    pub fn wanted(&mut self, now: LeaseTime, txn: Txn, by: Option<Caller>) {
         self.edit(now, txn, |guest| {
+            guest.wanted_by = by.or(guest.wanted_by);
             if !std::mem::replace(&mut guest.is_wanted, true) {
                 (guest.ask_at, guest.route) = (guest.ask_at.min(now + PATIENCE_MS), None);
             }
@@ -205,14 +242,15 @@ impl Questions {
     }
 
     /// So are those who have reserved part of this counter, from the next [`Questions::want_debtors`] on.
-    pub fn short_of(&mut self, counter: &Key) {
-        self.short.insert(counter.clone());
+    pub fn short_of(&mut self, counter: &Key, by: Option<Caller>) {
+        self.short.insert(counter.clone(), by);
     }
 
     pub fn want_debtors(&mut self, now: LeaseTime, state: &State) {
-        for counter in std::mem::take(&mut self.short).iter().filter_map(|key| state.counters.get(key)) {
+        for (key, by) in std::mem::take(&mut self.short) {
+            let Some(counter) = state.counters.get(&key) else { continue };
             let debtors = counter.shares().filter(|(_, share)| share.debit() > 0);
-            debtors.filter_map(|(&txn, _)| state.table.get(txn)).for_each(|holder| self.wanted(now, holder.txn));
+            debtors.filter_map(|(&txn, _)| state.table.get(txn)).for_each(|holder| self.wanted(now, holder.txn, by));
         }
     }
 
@@ -233,6 +271,7 @@ impl Questions {
     /// Takes [`Status::OpenUntil`].
     pub fn open_until(&mut self, now: LeaseTime, txn: TxnId, end: LeaseTime) {
         if let Some(guest) = self.guests.get_mut(&txn) {
+            guest.is_unanswered = false;
             guest.route = Some(if guest.lives(now, end) { Route::Leader } else { Route::AllReplicas });
         }
     }
@@ -249,7 +288,7 @@ impl Questions {
             if guest.is_wanted || guest.route != Some(Route::Leader) {
                 guest.route = Some(Route::EveryWay);
             }
-            (guest.ask_at, guest.timer) = (0, 0);
+            (guest.ask_at, guest.timer, guest.is_unanswered) = (0, 0, false);
             self.timers.push(Reverse((0, Timer::Guest(guest.txn.id))));
         }
     }
@@ -310,9 +349,10 @@ impl Questions {
             }
         }
         let from = self.shard;
-        asks.into_iter().map(move |((to, route), txns)| {
+        let questions = asks.into_iter().map(move |((to, route), txns)| {
             Output::Group(to, route, GroupMessage::Question(Question { from, route, asked_at: now, txns }))
-        })
+        });
+        questions.chain(std::mem::take(&mut self.notices))
     }
 
     fn ask_about_guest(&mut self, now: LeaseTime, timer: LeaseTime, id: TxnId, graph: Graph, asks: &mut Asks) {
@@ -324,6 +364,10 @@ impl Questions {
         if guest.ask_at <= now {
             asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, Need::Verdict));
             (guest.ask_at, guest.route) = (now + REPEAT_MS, Some(Route::AllReplicas));
+            if std::mem::replace(&mut guest.is_unanswered, true) && guest.is_wanted {
+                let notice = Notice::Unanswered { group: self.shard, txn: id, primary: txn.primary };
+                self.notices.extend(guest.couriers(graph).into_iter().map(|to| Output::Notice(to, notice.clone())));
+            }
         }
         if let Promise { ask_at, above, overdue } = guest.promise
             && ask_at <= now

@@ -44,8 +44,8 @@ impl Leader {
             }
         }
         effects.in_the_way.dedup();
-        effects.in_the_way.iter().for_each(|&txn| self.suspect(txn, cx.now));
-        effects.short_of.into_iter().for_each(|key| self.questions.short_of(key));
+        effects.in_the_way.iter().for_each(|&txn| self.suspect(txn, cx.now, caller));
+        effects.short_of.into_iter().for_each(|key| self.questions.short_of(key, caller));
         // A coordinator that stops after its prewrite would otherwise hold the fold up for its whole lease.
         if let Some(counter) = effects.unfolded.and_then(|key| self.state.counters.get(key)) {
             let at = self.timestamps.max_read_ts();

@@ -3,7 +3,7 @@
 //! Invariant: a primary promises only what its `max_read_ts` and its log hold it to.
 
 use super::Leader;
-use crate::machine::Context;
+use crate::machine::{Caller, Context, ReplyTo};
 use crate::shard::Result;
 use crate::shard::actions::resolve;
 use crate::shard::actions::verdict::{self, TxnStatus};
@@ -14,11 +14,11 @@ use leasehold_proto::*;
 
 impl Leader {
     /// The transaction is in somebody's way.
-    pub(super) fn suspect(&mut self, txn: TxnId, now: LeaseTime) {
+    pub(super) fn suspect(&mut self, txn: TxnId, now: LeaseTime, by: Option<Caller>) {
         self.tell_awaited(txn);
         let holder = self.state.table.get(txn).filter(|holder| holder.verdict.is_none()).map(|holder| holder.txn);
         let waiter = || Some(self.queues.waiter(txn)?.request.txn);
-        holder.or_else(waiter).into_iter().for_each(|txn| self.questions.wanted(now, txn));
+        holder.or_else(waiter).into_iter().for_each(|txn| self.questions.wanted(now, txn, by));
     }
 
     pub(super) fn asked(&mut self, cx: &Context, Question { from, route, asked_at, txns }: Question) -> Result {
@@ -28,28 +28,56 @@ impl Leader {
                 Need::Delivery if self.is_under_repair(cx) => continue,
                 // A vote is durable before its commit, so a transaction that is not here has had its verdict.
                 Need::Delivery if self.state.table.get(txn).is_some_and(|holder| holder.awaits_verdict()) => {
-                    self.suspect(txn, cx.now);
+                    self.suspect(txn, cx.now, None);
                     continue;
                 }
                 Need::Delivery => Status::Delivered,
                 Need::Promise { above, demote } => self.promise(cx, txn, above, demote)?,
-                Need::Verdict => match self.check_txn_status(cx, txn)? {
-                    TxnStatus::Decided(verdict) => Status::Decided(verdict, Vec::new()),
-                    TxnStatus::Open { .. } | TxnStatus::Overdue => {
-                        let leases = self.state.holds.resumer_of(txn).into_iter().chain([txn]);
-                        let end = leases.filter_map(|txn| Some(self.state.table.slot(txn)?.lease?.deadline)).max();
-                        Status::OpenUntil(asked_at.saturating_add(end.unwrap_or(0).saturating_sub(cx.now)))
-                    }
-                    TxnStatus::Unknown if self.state.table.get(txn).is_some() => continue,
-                    TxnStatus::Unknown => {
-                        let reason = AbortReason::NeverOpened;
-                        let verdict = self.act(cx, |s, fx| verdict::roll_back(s, txn, reason, Timestamp::NONE, fx));
-                        Status::Decided(verdict, Vec::new())
-                    }
-                },
+                Need::Verdict if let Some(status) = self.verdict_for_shard(cx, txn, asked_at)? => status,
+                Need::Verdict => continue,
             };
             self.answers.tell(from, route, txn, status);
         }
+        Ok(())
+    }
+
+    /// `None` if this is not its primary.
+    fn verdict_for_shard(&mut self, cx: &Context, txn: TxnId, asked_at: LeaseTime) -> Result<Option<Status>> {
+        Ok(Some(match self.check_txn_status(cx, txn)? {
+            TxnStatus::Decided(verdict) => Status::Decided(verdict, Vec::new()),
+            TxnStatus::Open { .. } | TxnStatus::Overdue => {
+                let leases = self.state.holds.resumer_of(txn).into_iter().chain([txn]);
+                let end = leases.filter_map(|txn| Some(self.state.table.slot(txn)?.lease?.deadline)).max();
+                Status::OpenUntil(asked_at.saturating_add(end.unwrap_or(0).saturating_sub(cx.now)))
+            }
+            TxnStatus::Unknown if self.state.table.get(txn).is_some() => return Ok(None),
+            TxnStatus::Unknown => {
+                let reason = AbortReason::NeverOpened;
+                let verdict = self.act(cx, |s, fx| verdict::roll_back(s, txn, reason, Timestamp::NONE, fx));
+                Status::Decided(verdict, Vec::new())
+            }
+        }))
+    }
+
+    /// A coordinator asks for a shard that gets no answer itself.
+    pub fn asked_through(&mut self, cx: &Context, from: ReplyTo, txn: TxnId, shard: GroupId) -> Result {
+        let response = match self.verdict_for_shard(cx, txn, 0)? {
+            Some(Status::Decided(verdict, _)) => {
+                let values = self.state.carried.get(shard, txn)?;
+                Response::Answer(Box::new(CarriedVerdict { shard, txn, verdict, values }))
+            }
+            _ => Response::Undecided,
+        };
+        self.out.reply(from, response);
+        Ok(())
+    }
+
+    pub fn answered_through(&mut self, cx: &Context, from: ReplyTo, answer: CarriedVerdict) -> Result {
+        // A repair hears every primary itself.
+        if !self.is_under_repair(cx) {
+            self.take_verdict(cx, answer.txn, answer.verdict, &answer.values);
+        }
+        self.out.reply(from, Response::Done);
         Ok(())
     }
 
@@ -72,18 +100,22 @@ impl Leader {
 
     /// If this leader is deposed and its successor has resolved a transaction, the primary may have dropped the values or
     /// the verdict itself. So an answer that lacks either holds reads back.
+    fn take_verdict(&mut self, cx: &Context, txn: TxnId, verdict: Verdict, carried: &[Mutation]) {
+        let holder = self.state.table.get(txn);
+        if holder.is_some_and(|holder| holder.awaits_verdict()) && verdict::is_stand_in(verdict)
+            || carried.is_empty() && resolve::may_lack_values(holder, verdict)
+        {
+            self.confirm_before_reading();
+        }
+        self.act(cx, |s, effects| resolve::resolve(s, txn, verdict, carried, effects));
+    }
+
     pub(super) fn answered(&mut self, cx: &Context, from: GroupId, txns: Vec<(TxnId, Status)>) -> Result {
         let mut delivered = Vec::new();
         for (txn, status) in txns {
             match status {
                 Status::Decided(verdict, carried) => {
-                    let holder = self.state.table.get(txn);
-                    if holder.is_some_and(|holder| holder.awaits_verdict()) && verdict::is_stand_in(verdict)
-                        || carried.is_empty() && resolve::may_lack_values(holder, verdict)
-                    {
-                        self.confirm_before_reading();
-                    }
-                    self.act(cx, |s, effects| resolve::resolve(s, txn, verdict, &carried, effects));
+                    self.take_verdict(cx, txn, verdict, &carried);
                     if let Verdict::Committed(at) = verdict
                         && self.is_under_repair(cx)
                     {
