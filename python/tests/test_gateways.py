@@ -130,9 +130,13 @@ def test_sigterm_lets_open_transactions_finish_and_new_ones_move(cluster: Cluste
         assert db.get(key) == b"finished"
 
 
-def test_buffered_writes_are_bounded_and_the_room_comes_back(cluster: Cluster, spawn: Spawn, key: str) -> None:
+@pytest.mark.parametrize(("rows", "size"), [(1, 700_000), (2_400, 1)])
+def test_buffered_writes_are_bounded_and_the_room_comes_back(
+    cluster: Cluster, spawn: Spawn, key: str, rows: int, size: int
+) -> None:
     def write(txn: leasehold.Transaction) -> str:
-        txn.put(key, bytes(700_000))
+        for row in range(rows):
+            txn.put(f"{key}{row}", bytes(size))
         return txn.token()
 
     with leasehold.Client(Gateway(spawn, cluster.endpoints, "--memory-mib", "1").address) as db:

@@ -5,7 +5,7 @@
 //! Leaving a stream unread would be the usual backpressure. But its echoes would wait behind its requests, and its
 //! bytes would fill the connection's flow-control window, and so hold up the echoes of every other stream.
 
-use crate::api::Request;
+use crate::api::{Request, request::Call};
 use leasehold::limits::MAX_WRITE_BYTES;
 use prost::Message;
 use std::collections::VecDeque;
@@ -15,6 +15,18 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// Not counted against the gateway's memory, so that an open transaction can always finish.
 const FREE_BYTES: usize = 64 << 10;
 const MAX_BYTES: usize = 2 * MAX_WRITE_BYTES;
+
+/// What a write or a key takes in memory beside its bytes, here or in its transaction.
+pub const ITEM_BYTES: usize = 192;
+
+fn memory(request: &Request) -> usize {
+    let keys = match &request.call {
+        Some(Call::Get(get)) => get.keys.len(),
+        Some(Call::Lock(lock)) => lock.keys.len(),
+        _ => 0,
+    };
+    size_of::<Received>() + request.encoded_len() + (request.writes.len() + keys) * ITEM_BYTES
+}
 
 pub struct Received {
     pub request: Request,
@@ -42,7 +54,7 @@ impl Backlog {
     }
 
     pub fn push(&mut self, received: Received) -> Result<(), Full> {
-        let size = size_of::<Received>() + received.request.encoded_len();
+        let size = memory(&received.request);
         if self.bytes + size > MAX_BYTES {
             return Err(Full);
         }
@@ -80,6 +92,14 @@ mod tests {
         while first.pop().is_some() {}
         drop(second);
         assert_eq!(room.available_permits(), 200_000_000);
+    }
+
+    #[test]
+    fn small_writes_count_as_what_they_take_in_memory() {
+        let mut many = write(b"1");
+        many.request.writes = vec![many.request.writes[0].clone(); 10_000];
+        let room = Arc::new(Semaphore::new(size_of_val(&many.request.writes[..])));
+        assert!(Backlog::new(room).push(many).is_err());
     }
 
     #[test]

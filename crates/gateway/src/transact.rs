@@ -12,14 +12,14 @@
 
 use crate::api::response::Kind;
 use crate::api::{self, Empty, Request, Response, request::Call};
-use crate::backlog::{Backlog, Received};
+use crate::backlog::{Backlog, ITEM_BYTES, Received};
 use crate::calls;
 use crate::connection::Caller;
 use crate::lease::Lease;
 use crate::link::{Gone, Link, Outbox};
 use crate::long_lock::LongLock;
 use crate::service::Service;
-use leasehold::limits::{DEFAULT_LEASE_MS, MAX_WRITE_BYTES, MIN_LEASE_MS};
+use leasehold::limits::{DEFAULT_LEASE_MS, MAX_COUNTERS, MAX_LOCKS, MAX_WRITE_BYTES, MIN_LEASE_MS};
 use leasehold::{AbortReason, Client, Error, Transaction, TxnOptions};
 use prost::Message;
 use std::sync::Arc;
@@ -225,9 +225,9 @@ fn apply_writes(
     if request.options.is_some() {
         return Err(Error::Invalid("options belong in a stream's first message".into()));
     }
-    // Later writes may replace earlier ones, so no transaction needs more than its limit.
-    let bytes =
-        request.writes.iter().map(Message::encoded_len).sum::<usize>().min(MAX_WRITE_BYTES - room.num_permits());
+    // Later writes may replace earlier ones, so no transaction needs more than its limits.
+    let most = MAX_WRITE_BYTES + (MAX_LOCKS + MAX_COUNTERS) * ITEM_BYTES - room.num_permits();
+    let bytes = request.writes.iter().map(|write| write.encoded_len() + ITEM_BYTES).sum::<usize>().min(most);
     room.merge(room.semaphore().clone().try_acquire_many_owned(bytes as u32).map_err(|_| Error::Overloaded)?);
     for api::Write { key, value, add } in request.writes {
         match (value, add) {
