@@ -16,10 +16,10 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from leasehold import _process, aio, errors
 from leasehold._retry import Retries
+from leasehold._scan import PagedScan
 from leasehold._transaction import Transaction as _Inner
 from leasehold._values import Data, Outcome, scan_of
 from leasehold._watch import Committed
-from leasehold.v1 import gateway_pb2 as pb
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -192,11 +192,10 @@ class Transaction:
     def scan_iter(
         self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
     ) -> Iterator[tuple[bytes, bytes]]:
-        """Like `scan`, but keeps only a page of rows at a time. Other calls may be made between rows."""
-        rest: pb.Scan | None = scan_of(start, end, prefix, limit)
-        while rest is not None:
-            rows, rest = _finish(self._inner._page(rest))
-            yield from rows
+        """Like `scan`, but keeps only a page at a time. Calls may be made between rows, and it shows no later write."""
+        scan = PagedScan(scan_of(start, end, prefix, limit))
+        while not scan.done:
+            yield from _finish(self._inner._page(scan))
 
     def put(self, key: Data, value: Data) -> None:
         """Buffers a write. If it breaks a limit, the next call raises `Invalid` and nothing commits."""

@@ -19,6 +19,7 @@ from typing import Self, TypeVar
 from leasehold import _order, errors
 from leasehold._channel import Channel
 from leasehold._gateways import ROLLBACK_SECONDS, Gateways
+from leasehold._scan import PagedScan
 from leasehold._stream import Stream, now
 from leasehold._values import (
     Data,
@@ -82,6 +83,7 @@ class Transaction:
         self._answered = False
         self._writes: list[pb.Write] = []
         self._wrote = False
+        self._scans = weakref.WeakSet[PagedScan]()
         self._token = ""
         self._handle = ""
         """Of the hold that it has resumed."""
@@ -131,11 +133,10 @@ class Transaction:
     async def scan_iter(
         self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
     ) -> AsyncIterator[tuple[bytes, bytes]]:
-        """Like `scan`, but keeps only a page of rows at a time. Other calls may be made between rows."""
-        rest: pb.Scan | None = scan_of(start, end, prefix, limit)
-        while rest is not None:
-            rows, rest = await self._page(rest)
-            for row in rows:
+        """Like `scan`, but keeps only a page at a time. Calls may be made between rows, and it shows no later write."""
+        scan = PagedScan(scan_of(start, end, prefix, limit))
+        while not scan.done:
+            for row in await self._page(scan):
                 yield row
 
     async def lock(self, keys: Iterable[Data], *, wait: float | None = None) -> list[bytes | None]:
@@ -232,6 +233,7 @@ class Transaction:
             self._check_open()
             if self._wrote or self._token:
                 self._gateways.enter()
+                self._scans.clear()
                 await self.token()
                 await self._commit()
             else:
@@ -399,15 +401,22 @@ class Transaction:
         lock = pb.Lock(keys=keys, wait_ms=self._wait_ms(wait))
         return [value for _, value in await self._rows(pb.Request(lock=lock))]
 
-    async def _page(self, scan: pb.Scan) -> tuple[list[tuple[bytes, bytes]], pb.Scan | None]:
-        """The scan's first rows, and the scan for the rest."""
-        scan.one_page = True
-        answers = await self._call(pb.Request(scan=scan))
-        rows = [(row.key, row.value) for answer in answers for row in answer.rows.rows]
-        scan.start = answers[-1].rows.rest
-        if scan.HasField("limit"):
-            scan.limit -= len(rows)
-        return rows, scan if answers[-1].rows.HasField("rest") else None
+    async def _page(self, scan: PagedScan) -> list[tuple[bytes, bytes]]:
+        self._check_open()
+        await self._read_before_writing()
+        rows = scan.page(await self._call(scan.request()))
+        self._scans.add(scan)
+        return rows
+
+    async def _read_before_writing(self, *taken: bytes) -> None:
+        """Gives the open scans those of their rows that the buffered writes, or a take, are about to change."""
+        for scan in list(self._scans):
+            if keys := [key for key in {*(write.key for write in self._writes), *taken} if scan.needs(key)]:
+                writes, self._writes = self._writes, []
+                try:
+                    scan.earlier.update(zip(keys, await self.batch_get(keys), strict=True))
+                finally:
+                    self._writes = writes
 
     async def _rows(self, request: pb.Request) -> list[Row]:
         rows = (row for answer in await self._call(request) for row in answer.rows.rows)
@@ -416,6 +425,7 @@ class Transaction:
     async def _call(self, request: pb.Request) -> list[pb.Response]:
         self._check_open()
         self._gateways.enter()
+        await self._read_before_writing(*([request.take.key] if request.HasField("take") else []))
         answers = await self._exchange(request)
         self._accept(answers[-1])
         return answers

@@ -1,0 +1,39 @@
+"""A scan that is read a page at a time, while its transaction goes on writing.
+
+Invariant: it gives the rows that the transaction saw when it began.
+
+Each page shows the writes that were sent before it. So a row that is still to come is read before it is first written.
+"""
+
+from leasehold.v1 import gateway_pb2 as pb
+
+
+class PagedScan:
+    def __init__(self, scan: pb.Scan) -> None:
+        self.done = False
+        self._start = scan.start
+        self._end = scan.end if scan.HasField("end") else None
+        self._left = scan.limit if scan.HasField("limit") else None
+        self.earlier: dict[bytes, bytes | None] = {}
+        """What the rows that are still to come were before they were written."""
+
+    def needs(self, key: bytes) -> bool:
+        """Whether the row must be put in `earlier` before it is written."""
+        is_to_come = not self.done and self._start <= key and (self._end is None or key < self._end)
+        return is_to_come and key not in self.earlier
+
+    def request(self) -> pb.Request:
+        # Rows that were written since do not count.
+        limit = None if self._left is None else min(self._left + len(self.earlier), 2**64 - 1)
+        return pb.Request(scan=pb.Scan(start=self._start, end=self._end, limit=limit, one_page=True))
+
+    def page(self, answers: list[pb.Response]) -> list[tuple[bytes, bytes]]:
+        """The next rows, from the answers to `request`."""
+        self.done, self._start = not answers[-1].rows.HasField("rest"), answers[-1].rows.rest
+        found: dict[bytes, bytes | None] = {row.key: row.value for answer in answers for row in answer.rows.rows}
+        found |= {key: self.earlier.pop(key) for key in list(self.earlier) if self.done or key < self._start}
+        rows = sorted((key, value) for key, value in found.items() if value is not None)[: self._left]
+        if self._left is not None:
+            self._left -= len(rows)
+            self.done |= self._left == 0
+        return rows
