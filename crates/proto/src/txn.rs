@@ -145,6 +145,7 @@ impl Expect {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wait {
+    /// A try, by a call that goes on if it is refused.
     No,
     /// Until it is granted, refused or released: the coordinator keeps the deadline. Not to be sent to
     /// a secondary before the primary's record is durable.
@@ -154,11 +155,11 @@ pub enum Wait {
         within_ms: u32,
     },
     /// Takes the first `limit` keys, in the order given, that are free and as expected.
-    Skip {
-        limit: u32,
-    },
+    Skip { limit: u32 },
     /// Takes nothing, and only says which keys are: [`crate::Response::Free`].
     Peek,
+    /// A refusal ends the call.
+    Never,
 }
 
 /// What a waiter holds meanwhile, which decides its part in deadlock detection.

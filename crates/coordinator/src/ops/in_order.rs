@@ -341,7 +341,8 @@ impl InOrder {
         let turn = if identity.opened { index == self.prefix } else { part.shard == identity.txn.primary };
         let may_wait = turn && self.wait_until.is_some() && (in_line(part) || !self.parts.iter().any(in_line));
         let left = self.wait_until.filter(|_| may_wait).map(|end| end.saturating_sub(world.now()));
-        let wait = left.map_or(Wait::No, |left| self.in_line(index, left));
+        let at_once = if self.wait_until.is_none() && self.last_try.is_none() { Wait::Never } else { Wait::No };
+        let wait = left.map_or(at_once, |left| self.in_line(index, left));
         if !(part.state == State::Idle || part.state == State::Missed && may_wait) {
             return;
         }

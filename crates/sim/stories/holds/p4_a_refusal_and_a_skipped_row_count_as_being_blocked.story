@@ -19,6 +19,6 @@ ann: has 1 from account/left
 ann: holds order/7=free
 ops: learns that it rolled back (aborted)
 bob: fails (insufficient)
-cat: holds nothing
-bob: has 1 from account/left
 cat: holds order/7=free
+bob: has 1 from account/left
+cat: holds nothing

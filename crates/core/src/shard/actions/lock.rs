@@ -47,7 +47,7 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
     let ask = Ask { lock, holder, start_ts };
     check_age(s, ask)?;
     if lock.wait == Wait::Peek {
-        let free = take_first(s, ask, usize::MAX, fx)?.rows;
+        let free = take_first(s, call, ask, usize::MAX, fx)?.rows;
         return Ok(Response::Free(free.into_iter().map(|(index, _)| index as u32).collect()).into());
     }
     let (last_seq, waiting) = (holder.map_or(0, |it| it.seq), s.queues.waiter(txn.id).map(|it| &it.request));
@@ -64,7 +64,7 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
     let early = start_ts == Timestamp::NONE && may_grant_early(s);
     // A refused first call leaves nothing behind, so the losers of a sale cost no log write.
     let taking = match lock.wait {
-        Wait::Skip { limit } => take_first(s, ask, limit as usize, fx)?,
+        Wait::Skip { limit } => take_first(s, call, ask, limit as usize, fx)?,
         _ => {
             let held: List<_> = lock.keys.iter().map(|(key, _)| s.state.table.find(key)).collect();
             let blocker = |(key, expect): &(Key, Expect), held| {
@@ -72,6 +72,9 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
             };
             let mut obstacles = lock.keys.iter().zip(&held).filter_map(|(it, &held)| Some((&it.0, blocker(it, held)?)));
             if let Some((key, first)) = obstacles.next() {
+                if lock.wait == Wait::Never {
+                    await_word_of(s, call, s.graph().obstacles(lock).map(|(_, blocker)| blocker))?;
+                }
                 check_expectations(s, call, lock, &held)?;
                 check_lines(s, lock)?;
                 let is_new = |key: &&Key| holder.is_none() || s.state.table.held_by(txn.id, key).is_none();
@@ -144,7 +147,7 @@ fn begin(
 ) -> Act<(Timestamp, Option<(Record, LeaseTime)>)> {
     let (txn, lacks_start_ts) = (lock.txn, lock.start_ts == Timestamp::NONE);
     if txn.primary != s.shard {
-        let is_first = lacks_start_ts && lock.wait == Wait::No;
+        let is_first = lacks_start_ts && matches!(lock.wait, Wait::No | Wait::Never);
         return if is_first && call.fresh.is_none() && sheds(s, lock) {
             Err(OVERLOADED)
         } else {
@@ -254,6 +257,17 @@ fn check_expectations(s: &Snapshot, call: &Call, lock: &Lock, held: &[Option<Hel
     Ok(())
 }
 
+/// Before these holders cost a request its keys. Another shard's transaction may have ended, and been acknowledged, unheard.
+/// Its primary is asked as for a read at a new timestamp, but only for a moment, since the call is not to wait.
+fn await_word_of(s: &Snapshot, call: &Call, holders: impl Iterator<Item = TxnId>) -> Act<()> {
+    let holders = holders.filter_map(|txn| s.state.table.get(txn)).filter(|holder| holder.awaits_verdict());
+    let unsure = holders.filter(|holder| call.fresh.is_none_or(|fresh| holder.commits_above < fresh));
+    let mut holders = Vec::from_iter(unsure.map(|holder| holder.txn));
+    holders.dedup();
+    let is_done = holders.is_empty() || s.cx.micros >= call.patient_until();
+    if is_done { Ok(()) } else { Err(Until::WordOf(holders).into()) }
+}
+
 /// Refuses a request that would not reach the head of a line within its wait.
 fn check_lines(s: &Snapshot, lock: &Lock) -> Act<()> {
     let Wait::InLine { within_ms, .. } = lock.wait else { return Ok(()) };
@@ -289,7 +303,13 @@ fn take_all<'a, 's>(
 }
 
 /// The first `limit` keys that are free and as expected. Those whose rows it skips are in its way.
-fn take_first<'a>(s: &Snapshot, Ask { lock, .. }: Ask<'a, '_>, limit: usize, fx: &mut Effects) -> Act<Taking<'a>> {
+fn take_first<'a>(
+    s: &Snapshot,
+    call: &Call,
+    Ask { lock, .. }: Ask<'a, '_>,
+    limit: usize,
+    fx: &mut Effects,
+) -> Act<Taking<'a>> {
     let mut taking = Taking::default();
     for (index, (key, _)) in lock.keys.iter().enumerate() {
         if taking.rows.len() >= limit {
@@ -302,6 +322,7 @@ fn take_first<'a>(s: &Snapshot, Ask { lock, .. }: Ask<'a, '_>, limit: usize, fx:
             return Err(failed);
         }
     }
+    await_word_of(s, call, fx.in_the_way.iter().copied())?;
     Ok(taking)
 }
 

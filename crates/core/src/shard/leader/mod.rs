@@ -229,14 +229,11 @@ impl Leader {
                 Some(Event::Ticket(self.oracle.ask()))
             }
             Until::RecentTimestamp { last_tick } => Some(Event::AnswerOrTick(*last_tick)),
-            Until::Resolved { at, writers } => {
-                for writer in &*writers {
-                    self.tell_awaited(writer.id);
-                    let holder = self.state.table.get(writer.id);
-                    holder.into_iter().for_each(|holder| self.questions.need_promise(cx.now, holder, *at));
-                }
-                writers.last().map(|writer| Event::News(writer.id))
-            }
+            Until::Resolved { at, writers } => self.ask_for_promises(cx, writers, *at),
+            Until::WordOf(holders) => match call.fresh {
+                Some(fresh) => self.ask_for_promises(cx, holders, fresh),
+                None => Some(Event::Ticket(self.oracle.ask())),
+            },
             Until::GraceEnds => Some(Event::GraceEnds),
             Until::Indexed | Until::Cleared => Some(Event::TableReady),
             Until::Ordered(keys) => {
@@ -252,6 +249,16 @@ impl Leader {
         };
         call.waited = Some(until);
         self.parked.park(event, call);
+    }
+
+    /// Returns the event to wait for first.
+    fn ask_for_promises(&mut self, cx: &Context, writers: &[Txn], above: Timestamp) -> Option<Event> {
+        for writer in writers {
+            self.tell_awaited(writer.id);
+            let holder = self.state.table.get(writer.id);
+            holder.into_iter().for_each(|holder| self.questions.need_promise(cx.now, holder, above));
+        }
+        writers.last().map(|writer| Event::News(writer.id))
     }
 
     fn stand_in_line(&mut self, cx: &Context, from: ReplyTo, lock: Lock) {
@@ -479,6 +486,7 @@ impl Leader {
         }
         self.tick_repair(cx);
         self.withdrawn.tick();
+        self.parked.tick(cx.micros);
         self.oracle.tick(cx.micros);
         self.questions.want_debtors(cx.now, &self.state);
         self.parked.wake(Event::AnswerOrTick(self.oracle.ticks()));

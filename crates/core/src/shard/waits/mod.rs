@@ -26,11 +26,15 @@ use super::actions::Unfinished;
 use super::mvcc::change_log::ChangeLog;
 use super::table::Keys;
 use crate::machine::ReplyTo;
+use crate::timing::MS;
 use leasehold_proto::frames::Size;
 use leasehold_proto::{Granted, Request, Timestamp, Txn};
 
 /// What a key or a write takes in memory, beside its bytes.
 const ITEM_BYTES: usize = 128;
+
+/// How long a request waits for [`Until::WordOf`]. It is enough for a question and its repeat.
+const PATIENCE: u64 = 250 * MS;
 
 /// What a request waits for.
 pub enum Until {
@@ -47,6 +51,9 @@ pub enum Until {
     /// None of these can commit at or below `at` unseen: each has its verdict here, or its primary has promised to commit
     /// later. Reads and the feed wait for that, and so does a `take` that needs their credits.
     Resolved { at: Timestamp, writers: Vec<Txn> },
+    /// The primaries of these holders have said whether they are still open, or [time is up](Call::patient_until). A lock
+    /// request that may not stand in line waits for that, and first for a timestamp to ask with.
+    WordOf(Vec<Txn>),
     /// A new or stalled leader has [collected heartbeats](super::lease), and knows whether an overdue lease has ended.
     GraceEnds,
     /// A new leader has indexed the locks.
@@ -85,6 +92,10 @@ impl Call {
         Call { from, request, arrived, fresh: None, waited: None, slices: 0, needs: 0 }
     }
 
+    pub fn patient_until(&self) -> u64 {
+        self.arrived + PATIENCE
+    }
+
     /// About how much memory its request takes, and the list of those whom it waits for.
     pub fn memory(&self) -> usize {
         let items = match &self.request {
@@ -98,7 +109,10 @@ impl Call {
             Request::ListWrites(list) => 2 * list.ranges.0.len() + list.txns.len(),
             _ => 0,
         };
-        let writers = if let Some(Until::Resolved { writers, .. }) = &self.waited { writers.capacity() } else { 0 };
+        let writers = match &self.waited {
+            Some(Until::Resolved { writers, .. } | Until::WordOf(writers)) => writers.capacity(),
+            _ => 0,
+        };
         Size::of(&self.request).bytes + items * ITEM_BYTES + writers * size_of::<Txn>()
     }
 

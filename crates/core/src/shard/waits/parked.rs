@@ -6,8 +6,9 @@
 
 use super::{Call, Until};
 use crate::machine::Caller;
+use crate::timing::TICK;
 use leasehold_proto::{Lock, Request, Timestamp, TxnId};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 /// For reads, and for other requests. New work is refused past this many. Past twice as many, requests are dropped, to
@@ -68,6 +69,8 @@ impl Loads {
 #[derive(Default)]
 pub struct Parked {
     asleep: BTreeMap<Event, Vec<Item>>,
+    /// When a request that lies under an event stops waiting for it.
+    alarms: BTreeSet<(u64, Event)>,
     /// These are by whether the request is a read.
     woken: [VecDeque<Item>; 2],
     /// First locks that have got their timestamps. They pile up while the oracle is away, so all others pass them.
@@ -85,6 +88,7 @@ impl Parked {
     /// Without an event it only waits for its turn.
     pub fn park(&mut self, event: Option<Event>, call: Call) {
         let Some(item) = self.loads.admit(call) else { return };
+        self.alarms.extend(alarm(&item.0).zip(event));
         match (event, item.0.slices) {
             (Some(event), _) => self.asleep.entry(event).or_default().push(item),
             (None, 0) => self.woken[usize::from(item.0.is_read())].push_back(item),
@@ -110,6 +114,16 @@ impl Parked {
                     }
                     _ => self.woken[usize::from(call.is_read())].push_back((call, bytes)),
                 }
+            }
+        }
+    }
+
+    pub fn tick(&mut self, micros: u64) {
+        for (_, event) in self.alarms.extract_if(.., |&(at, _)| at <= micros) {
+            let Some(calls) = self.asleep.get_mut(&event) else { continue };
+            self.woken[0].extend(calls.extract_if(.., |(call, _)| alarm(call).is_some_and(|at| at <= micros)));
+            if calls.is_empty() {
+                self.asleep.remove(&event);
             }
         }
     }
@@ -150,4 +164,9 @@ impl Parked {
             .for_each(|calls| calls.retain(&mut stays));
         self.asleep.values_mut().for_each(|calls| calls.retain(&mut stays));
     }
+}
+
+/// Those of one tick share an alarm.
+fn alarm(call: &Call) -> Option<u64> {
+    matches!(call.waited, Some(Until::WordOf(_))).then(|| call.patient_until().next_multiple_of(TICK))
 }
