@@ -16,7 +16,8 @@ pub(super) struct Lag {
 impl Lag {
     pub fn hear(&mut self, now: u64, committed: u64, applied: u64) {
         self.reached = self.current_at(applied);
-        if self.awaited.is_none_or(|(index, _)| index <= applied) {
+        // A repair may have given up the entry that it waits for.
+        if self.awaited.is_none_or(|(index, _)| index <= applied || index > committed) {
             self.awaited = Some((committed, now));
         }
     }
@@ -27,5 +28,18 @@ impl Lag {
 
     fn current_at(&self, applied: u64) -> Option<u64> {
         self.awaited.filter(|&(index, _)| index <= applied).map(|(_, at)| at).or(self.reached)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_does_not_wait_for_an_entry_that_a_repair_has_given_up() {
+        let mut lag = Lag::default();
+        lag.hear(0, 100, 10);
+        lag.hear(MS, 20, 10);
+        assert!(!lag.is_small(MS, 19) && lag.is_small(MS, 20));
     }
 }
