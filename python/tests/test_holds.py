@@ -236,10 +236,10 @@ def test_a_slow_resume_is_not_taken_for_a_dead_gateway(
     cluster: Cluster, db: leasehold.Client, spawn: Spawn, ways: list[Proxy], key: str
 ) -> None:
     handle = paid_hold(db, key, lease=60)
-    with leasehold.Client(Gateway(spawn, cluster.endpoints).address, timeout=2) as webhook:
+    with leasehold.Client(Gateway(spawn, cluster.endpoints).address, timeout=4) as webhook:
         for way in ways:
             way.replies.clear()
-            threading.Timer(3, way.heal).start()
+            threading.Timer(5, way.heal).start()
         webhook.resume(handle).commit()
     assert db.get(key) == b"ann"
 

@@ -63,6 +63,19 @@ def test_tls_mistakes_are_named(cluster: Cluster, spawn: Spawn, tmp_path: Path) 
         leasehold.Client(gateway, tls=ours)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="grpcio takes no list of revoked certificates")
+def test_a_gateway_whose_certificate_is_revoked_is_refused(spawn: Spawn, tmp_path: Path) -> None:
+    ours, stolen = tmp_path / "ours", tmp_path / "stolen"
+    subprocess.check_call([BINARY, "certs", "--dir", ours, "--host", "127.0.0.1"])
+    shutil.copytree(ours, stolen)
+    subprocess.check_call([BINARY, "certs", "--dir", ours, "--revoke", "gateway"])
+    shutil.copy(ours / "revoked.pem", ours / "client")
+    process = spawn(BINARY, "node", "--dir", f"{tmp_path}/node", "--listen", "127.0.0.1:0", "--tls", f"{stolen}/node")
+    node = read_line(process).removeprefix("Listening on ").removesuffix(".")
+    subprocess.check_call([BINARY, "init", "--nodes", node, "--replicas", "1", "--tls", stolen / "operator"])
+    assert "revoked" in refusal(Gateway(spawn, node, "--tls", f"{stolen}/gateway").address, ours / "client")
+
+
 def test_a_nodes_port_is_named(cluster: Cluster) -> None:
     assert "node's port" in refusal(cluster.endpoints.split(",")[0])
 
