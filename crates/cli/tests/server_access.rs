@@ -185,7 +185,7 @@ async fn a_node_refuses_every_call_beyond_a_certificates_limits() {
         reads(ACCOUNT),
         reads("seat"),
         reads(""),
-        vec![beyond_seats(None), beyond_seats(Some("show/z")), Request::Outcome { txn: theirs.id }],
+        vec![beyond_seats(None), beyond_seats(Some("show/z")), Request::Outcome { txn: theirs.id, unopened: None }],
     ];
     let on_theirs = [writes(theirs, SEAT), keyless(theirs), writes(ours, ACCOUNT), unlimited].concat();
     let on_ours = [writes(ours, "seat/B2"), keyless(ours)].concat();
@@ -250,7 +250,10 @@ async fn a_limited_client_does_its_own_work_and_is_told_at_once_of_the_rest() {
     let (one_shot, reader) = (leasehold::Token { opened: false, ..token }, shop.client("reader").await);
     assert_eq!(reader.outcome(one_shot).await, Ok(Outcome::Committed(at)));
     let unsent = leasehold::Token { txn: TxnId { number: token.txn.number + 1, ..token.txn }, ..one_shot };
-    assert!(matches!(reader.outcome(unsent).await, Err(Error::Forbidden(_))));
+    assert_eq!(reader.outcome(unsent).await, Ok(Outcome::Undecided));
+    let settled = shop.client("seats").await.outcome(unsent).await;
+    assert!(matches!(settled, Ok(Outcome::RolledBack(_))), "{settled:?}");
+    assert_eq!(reader.outcome(unsent).await, settled);
 
     let map = shop.client("map").await;
     assert_eq!(map.snapshot().await.unwrap().scan(Range::prefix("seat/"), 99).await.unwrap().len(), 12);

@@ -86,7 +86,7 @@ impl Client {
     /// An attempt can fail for another reason before it hears of an abort, or of the end of its `max_hold`.
     async fn ended_on_purpose(&self, txn: Option<Txn>) -> Option<Error> {
         let Txn { id, primary, .. } = txn?;
-        match self.call_leader(primary, Request::Outcome { txn: id }).await.ok()?.response {
+        match self.call_leader(primary, Request::Outcome { txn: id, unopened: None }).await.ok()?.response {
             Response::Decided(Verdict::RolledBack { reason, .. }) => {
                 Some(Error::RolledBack(reason)).filter(|error| !error.is_transient())
             }

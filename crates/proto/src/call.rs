@@ -83,10 +83,12 @@ pub enum Request {
     },
     /// To that shard: [`Response::Done`].
     Answer(Box<CarriedVerdict>),
-    /// To the primary of a transaction whose record was once durable. Changes nothing.
+    /// To a transaction's primary. Changes nothing.
     /// [`Response::Decided`], [`Response::Undecided`] or [`Response::TooOld`].
     Outcome {
         txn: TxnId,
+        /// Unless its record was once durable: its start timestamp, which shows whether a verdict may have been collected.
+        unopened: Option<Timestamp>,
     },
     /// To any shard. The primary rolls the transaction back as [`AbortReason::Aborted`] unless it has a verdict, and
     /// answers [`Response::Decided`]. A shard that has no record of it answers [`Response::TooOld`].

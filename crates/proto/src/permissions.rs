@@ -172,7 +172,7 @@ impl Permissions {
                 self.act(*hold, []).and_then(|()| self.observe(*txn))
             }
             Request::EndHold(Turn { hold, number: _, floor: _ }) => self.act(*hold, []),
-            Request::Outcome { txn } => self.observe(*txn),
+            Request::Outcome { txn, unopened: _ } => self.observe(*txn),
             Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_) => {
                 Err(Forbidden("may not change the whole cluster".to_owned()))
             }

@@ -65,7 +65,11 @@ impl Ask {
             return Err(Error::ForeignToken { token });
         }
         let Token { txn: id, start_ts, .. } = token;
-        let request = if settle { Request::Rollback { txn: id, start_ts } } else { Request::Outcome { txn: id } };
+        let request = if settle {
+            Request::Rollback { txn: id, start_ts }
+        } else {
+            Request::Outcome { txn: id, unopened: (!token.opened).then_some(start_ts) }
+        };
         txn.call(world, Target::Leader(token.primary), request);
         Ok(Ask::new(Kind::Outcome(token, settle), world))
     }
@@ -96,10 +100,6 @@ impl Ask {
             (Kind::Outcome(token, settle), Some(reply)) => match (reply.response, token.hold) {
                 (Response::Decided(Verdict::RolledBack { reason: AbortReason::Detached, .. }), Some(hold)) => {
                     *self = Ask::outcome(txn, world, Token { txn: hold, hold: None, ..token }, settle)?;
-                }
-                (Response::TooOld, _) if !token.opened && !settle => {
-                    let why = "the commit has left no verdict, and a read-only certificate cannot settle it";
-                    return Err(Error::Forbidden(why.into()));
                 }
                 (response, _) => return Ok(Progress::Done(Answer::Outcome(outcome(token, response)?))),
             },

@@ -226,7 +226,7 @@ impl Committing {
             }
             Stage::Prewriting if world.now() >= self.checked_until && may_have_lapsed(txn, world) => {
                 let Txn { id, primary, .. } = txn.identity().txn;
-                txn.call(world, Target::Leader(primary), Request::Outcome { txn: id });
+                txn.call(world, Target::Leader(primary), Request::Outcome { txn: id, unopened: None });
                 self.stage = Stage::Checking(world.now());
             }
             Stage::Prewriting => {

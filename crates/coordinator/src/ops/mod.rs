@@ -161,7 +161,7 @@ impl Running {
             match reply.response {
                 // Only the primary knows why, and that decides whether to try again.
                 Response::LockLost if reply.group != primary => {
-                    txn.call(world, Target::Leader(primary), Request::Outcome { txn: id });
+                    txn.call(world, Target::Leader(primary), Request::Outcome { txn: id, unopened: None });
                     return;
                 }
                 Response::Undecided if matches!(self, Running::Commit(commit) if commit.is_checking()) => {}

@@ -163,7 +163,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         Request::Commit(commit) => commit::commit(s, call, commit, waited, slot, fx),
         Request::Resolve { txn, verdict, carried } => resolve::request(s, *txn, *verdict, carried.as_deref(), fx),
         &Request::Rollback { txn, start_ts } => verdict::rollback(s, txn, start_ts, fx),
-        &Request::Outcome { txn } => verdict::outcome(s, txn),
+        &Request::Outcome { txn, unopened } => verdict::outcome(s, txn, unopened),
         &Request::Abort { txn } => verdict::abort(s, txn, fx),
         Request::Prepare(prepare) => detach::prepare(s, prepare, slot, fx),
         Request::Detach(detach) => detach::detach(s, detach, fx),

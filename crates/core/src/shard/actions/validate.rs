@@ -107,7 +107,7 @@ pub fn txn_of(request: &Request) -> Option<Txn> {
 /// The transaction whose fate the request's answer depends on, if this shard is its primary.
 pub fn subject(request: &Request) -> Option<TxnId> {
     match *request {
-        Request::Rollback { txn, .. } | Request::Outcome { txn } | Request::Abort { txn } => Some(txn),
+        Request::Rollback { txn, .. } | Request::Outcome { txn, .. } | Request::Abort { txn } => Some(txn),
         Request::Resume(Resume { hold, .. }) | Request::EndHold(Turn { hold, .. }) => Some(hold),
         Request::Release(_) => None,
         _ => txn_of(request).map(|txn| txn.id),

@@ -81,8 +81,15 @@ pub fn roll_back(s: &Snapshot, txn: TxnId, reason: AbortReason, start_ts: Timest
     verdict
 }
 
-pub(super) fn outcome(s: &Snapshot, txn: TxnId) -> Act {
-    Ok(status(s, txn)?.as_told().into())
+pub(super) fn outcome(s: &Snapshot, txn: TxnId, unopened: Option<Timestamp>) -> Act {
+    let is_recent = unopened.is_some_and(|start_ts| start_ts >= s.state.header.retention.safe_point);
+    let response = match status(s, txn)? {
+        TxnStatus::Decided(verdict) if is_recent => Response::Decided(verdict),
+        // Its commit may be on its way.
+        TxnStatus::Unknown if is_recent => Response::Undecided,
+        status => status.as_told(),
+    };
+    Ok(response.into())
 }
 
 /// At an operator's word, which goes to every shard if the primary is not known. So it makes up no verdict.
