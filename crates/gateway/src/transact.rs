@@ -26,11 +26,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout, timeout_at};
 use tonic::Streaming;
 
 /// For a stream's first message to arrive, and for room to send its last.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// Commits that are this far apart are in order, whoever sends them.
+const ORDERED_APART: Duration = Duration::from_millis(50);
 
 pub async fn transact(service: &Service, caller: &Caller, inbox: &mut Streaming<Request>, outbox: Outbox) {
     let last = match timeout(PATIENCE, inbox.message()).await {
@@ -203,13 +205,21 @@ async fn open(
 }
 
 async fn commit(service: &Service, txn: &mut Transaction, after: u64) -> leasehold::Result<Response> {
-    // A commit lands above every timestamp that its coordinator has heard, and a worker has one coordinator.
     if after > service.last_commit.load(SeqCst) {
-        service.db.timestamp().await?;
+        catch_up(service.db.timestamp()).await;
     }
     let timestamp = txn.commit_in_place().await?.0;
     service.last_commit.fetch_max(timestamp, SeqCst);
     Ok(Kind::Committed(api::Committed { timestamp }).into())
+}
+
+/// Puts the next commit above all that have been acknowledged. It lands above every timestamp that its coordinator has heard,
+/// and a worker has one coordinator. If none comes, the two are far enough apart for the primary to order them.
+async fn catch_up<T>(timestamp: impl Future<Output = leasehold::Result<T>>) {
+    let until = tokio::time::Instant::now() + ORDERED_APART;
+    if !matches!(timeout_at(until, timestamp).await, Ok(Ok(_))) {
+        sleep_until(until).await;
+    }
 }
 
 fn changes_rows(request: &Request) -> bool {
@@ -238,4 +248,22 @@ fn apply_writes(
         }
     }
     Ok(request.call)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn wait_for(timestamp: impl Future<Output = leasehold::Result<()>>) -> Duration {
+        let start = tokio::time::Instant::now();
+        catch_up(timestamp).await;
+        start.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_commit_after_another_gateways_goes_ahead_without_the_oracle_once_the_two_are_apart() {
+        assert_eq!(wait_for(async { Ok(()) }).await, Duration::ZERO);
+        assert_eq!(wait_for(async { Err(Error::Overloaded) }).await, ORDERED_APART);
+        assert_eq!(wait_for(std::future::pending()).await, ORDERED_APART);
+    }
 }
