@@ -16,10 +16,13 @@ cannot order two repairs from different disks: the earlier one would win half of
 - A given-up disk remembered later starts of an emptied node, and could declare it superseded. Incarnations now leap too.
 - The lease clock's era was the term shifted by 32 bits, which such terms overflow. It now counts from the logged era.
 
-`accept-risk` also used to mark every replica of the node as risked, even one that was only catching up. Now a replica asks
-again, and begins a repair only if the answers are still not enough. Until then its reports do not change, so nobody is elected early.
+`accept-risk` also used to mark every replica of the node as risked, even one that was only catching up. Now a replica
+begins a repair only if the answers are not enough. Until then its reports do not change, so nobody is elected early.
 
 **Tests.** `raft_nodes/repairs.rs`, which also draws repairs and returning disks at random.
 
 **Cost.** Terms have 14 digits or more after a repair. If the operator's clock is wrong at one of two repairs from different disks,
 nothing orders them.
+
+**What is left.** Two given-up disks that come back together, on machines that have not booted, are a majority with proof. Until they hear
+the good node they cannot tell that from a cut, and serve the old history. No fix seems possible, so the manual says to empty them.

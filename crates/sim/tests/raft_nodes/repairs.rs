@@ -317,6 +317,76 @@ fn an_unharmed_primary_refuses_a_cursor_from_before_too() {
     assert_eq!(list(&mut cluster, through), Some(Response::TooOld));
 }
 
+/// Node 1 alone has the row. Node 2 has booted and node 3 is empty, and both have heard node 1.
+fn with_one_current_disk() -> Cluster {
+    let mut cluster = Cluster::new(11);
+    power_off(&mut cluster, 2);
+    sell(&mut cluster, "sold 0");
+    cluster.wipe(3);
+    cluster.start(2);
+    cluster.pass(2_000);
+    cluster
+}
+
+#[test]
+fn a_disk_that_has_just_answered_is_not_given_up() {
+    let mut cluster = with_one_current_disk();
+    cluster.cuts = vec![(1, 2), (1, 3)];
+    cluster.pass(3_000);
+    [2, 3].into_iter().for_each(|id| accept_risk(&mut cluster, id, None));
+    cluster.pass(15_000);
+    cluster.cuts.clear();
+    assert_eq!(count(&mut cluster, "sold"), 1);
+}
+
+#[test]
+fn a_disk_that_has_answered_is_given_up_once_it_has_long_been_silent() {
+    let mut cluster = with_one_current_disk();
+    cluster.kill(1);
+    for pause in [1_000, 13_000] {
+        cluster.pass(pause);
+        assert_eq!(cluster.leader(SHARD), None);
+        [2, 3].into_iter().for_each(|id| accept_risk(&mut cluster, id, None));
+    }
+    assert_eq!(count(&mut cluster, "sold"), 0);
+}
+
+#[test]
+fn intact_disks_do_not_wait_for_a_learners_log() {
+    let mut cluster = Cluster::new(12);
+    cluster.add_node();
+    assert_eq!(cluster.command(3, Command::Drain { node: 3 }), Some(Response::Done));
+    let has_copy = |it: ReplicaStatus| it.role == Role::Learner && it.applied > 0;
+    cluster.wait_for(10_000, |cluster| cluster.replica(4, SHARD).is_some_and(has_copy));
+    power_off(&mut cluster, 2);
+    cluster.kill(3);
+    let uncommitted = cluster.writing("unanswered");
+    cluster.send(1, SHARD, uncommitted);
+    cluster.pass(100);
+    cluster.kill(1);
+    [2, 3].into_iter().for_each(|id| cluster.start(id));
+    cluster.pass(2_000);
+    let last = |id| cluster.replica(id, SHARD).unwrap().last_index;
+    assert!(last(4) > last(2).max(last(3)));
+    let intact = Command::AcceptRisk(Risk { intact: true, ..Risk::default() });
+    assert_eq!(cluster.command(2, intact), Some(Response::Done));
+    await_leader(&mut cluster);
+}
+
+#[test]
+fn a_good_disk_that_was_waiting_for_a_snapshot_leads() {
+    let mut cluster = Cluster::new(13);
+    cluster.kill(3);
+    sell_many(&mut cluster, "given up", 300);
+    cluster.start(3);
+    let is_behind = |it: ReplicaStatus| it.waiting.is_some_and(|why| why.contains("behind"));
+    cluster.wait_for(2_000, |cluster| cluster.replica(3, SHARD).is_some_and(is_behind));
+    [1, 2].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 1, None);
+    assert_eq!(await_leader(&mut cluster), 3);
+}
+
 /// Each round loses two disks, repairs, sells, and brings one of the two back.
 fn draw_repairs(seed: u64) {
     let mut cluster = Cluster::new(seed);

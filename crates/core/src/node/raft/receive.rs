@@ -116,11 +116,6 @@ impl Consensus {
                 return;
             }
         }
-        // The library would acknowledge all that it has committed, which this leader may not have.
-        let last = prev.index + entries.len() as u64;
-        if last < committed && self.may_be_given_up(self.log_end().term) {
-            return self.send(from, Body::Appended { index: last.min(self.persisted()) });
-        }
         let entries = entries.into_iter().map(log::to_raft).collect();
         let message =
             Message { from, term, index: prev.index, log_term: prev.term, commit, entries, ..Default::default() };

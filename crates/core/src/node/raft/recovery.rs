@@ -31,6 +31,9 @@ use std::collections::{BTreeMap, BTreeSet};
 /// In a repair, those who can answer get this long to do so.
 const LAST_CALL: u64 = 500 * MS;
 
+/// An operator's word gives up no replica that has answered within so many questions, which take 10 s. It may only have stalled.
+const MISSING_AFTER: u64 = 10_000 * MS / HEARTBEAT;
+
 /// More elections than the missing disks can have held. A repair skips once to twice as many terms.
 const LEAP: u64 = 1 << 20;
 
@@ -50,6 +53,8 @@ pub(super) struct Recovery {
     nonce: u64,
     reports: BTreeMap<NodeId, Report>,
     ask_at: u64,
+    /// How often it has asked since each replica last answered.
+    unanswered: BTreeMap<NodeId, u64>,
     /// What an operator has accepted, should it need that.
     consent: Option<Risk>,
     /// When it goes on with the reports that it has.
@@ -84,8 +89,8 @@ fn is_leap(from: u64, to: u64) -> bool {
 impl Recovery {
     pub fn new(state: RecoveryState, risked: u64, rng: &mut SmallRng) -> Recovery {
         let (floor, nonce) = ((state == RecoveryState::Proven).then(LogEnd::default), rng.random());
-        let (reports, ask_at, consent, give_up_at, gave_up, recorded_in) = Default::default();
-        Recovery { state, risked, floor, nonce, reports, ask_at, consent, give_up_at, gave_up, recorded_in }
+        let (reports, ask_at, unanswered, consent, give_up_at, gave_up, recorded_in) = Default::default();
+        Recovery { state, risked, floor, nonce, reports, ask_at, unanswered, consent, give_up_at, gave_up, recorded_in }
     }
 
     pub fn state(&self) -> RecoveryState {
@@ -130,6 +135,7 @@ impl Recovery {
             && (report.members == Members::default() || report.members.is_valid())
             && report.proposed.iter().all(Members::is_valid);
         self.reports.extend(counts.then_some((from, report)));
+        self.unanswered.extend(counts.then_some((from, 0)));
         counts
     }
 
@@ -137,6 +143,7 @@ impl Recovery {
     fn ask(&mut self, now: u64) -> Option<BTreeSet<NodeId>> {
         (now >= self.ask_at).then(|| {
             self.ask_at = now + HEARTBEAT;
+            self.unanswered.values_mut().for_each(|count| *count += 1);
             self.reports.values().flat_map(|report| report.members.all()).collect()
         })
     }
@@ -204,7 +211,8 @@ impl Recovery {
         // Only a log that can win an election may set it.
         let best_of = |ids: &[NodeId]| ids.iter().filter_map(|id| Some(self.reports.get(id)?.log)).max();
         let mut best = best_of(&members.voters).unwrap_or_default();
-        let is_repair = weighed.is_err() || best.max(own.log).term < self.risked;
+        let is_intact = self.consent.is_some_and(|risk| risk.intact) && self.has_most_disks(own);
+        let is_repair = weighed.is_err() && !is_intact || best.max(own.log).term < self.risked;
         if is_repair {
             best = best.max(best_of(&members.learners).unwrap_or_default());
         }
@@ -220,20 +228,21 @@ impl Recovery {
             return None;
         }
         let mut term = self.highest_term(own.term) + u64::from(!matches!(weighed, Ok(false)));
-        if let Some(Risk { intact, unix_micros, .. }) = self.consent.take().filter(|_| weighed.is_err()) {
+        if let Some(Risk { unix_micros, .. }) = self.consent.take().filter(|_| weighed.is_err()) {
             // All at once, since its next report may let the others elect a leader, which must know.
             term = term.max(self.risked) + rng.random_range(LEAP..2 * LEAP);
             term = term.max(unix_micros.saturating_sub(EPOCH).min(LATEST));
-            self.risked = if intact && self.has_most_disks(own) { self.risked } else { term };
+            self.risked = if is_intact { self.risked } else { term };
             (self.state, self.gave_up) = (RecoveryState::Unproven, true);
         }
         self.floor = Some(best);
         Some(term)
     }
 
-    /// It asks again, and begins a repair only if the answers are still not enough.
-    fn accept_risk(&mut self, risk: Risk, rng: &mut SmallRng) {
-        *self = Recovery { consent: Some(risk), ..Recovery::new(self.state, self.risked, rng) };
+    /// It forgets the replicas that have gone missing, and begins a repair only if the others' answers are not enough.
+    fn accept_risk(&mut self, risk: Risk) {
+        self.reports.retain(|id, _| self.unanswered[id] < MISSING_AFTER);
+        (self.consent, self.floor, self.give_up_at, self.gave_up) = (Some(risk), None, None, false);
     }
 
     fn describe(&self, own: &Own) -> String {
@@ -385,7 +394,7 @@ impl Consensus {
         if !self.recovery.is_proven() && self.leader().is_none() {
             io.tell(self.group, "an operator has accepted that commits may be lost");
             // The meta group's repair costs applications nothing, so it takes nobody's word.
-            self.recovery.accept_risk(Risk { intact: risk.intact && self.group != META, ..risk }, &mut io.rng);
+            self.recovery.accept_risk(Risk { intact: risk.intact && self.group != META, ..risk });
         }
         !self.recovery.is_proven()
     }
@@ -419,7 +428,7 @@ mod tests {
         let own = Own { id: 1, term: 0, log: LogEnd::default(), members: &none, listed: &[1, 2, 4, 3] };
         let rng = &mut SmallRng::seed_from_u64(1);
         let mut recovery = Recovery::new(RecoveryState::Bad, 0, rng);
-        recovery.accept_risk(Risk::default(), rng);
+        recovery.accept_risk(Risk::default());
 
         // These two have missed that node 4 became a voter.
         for from in [2, 3] {

@@ -224,6 +224,8 @@ impl Consensus {
         if self.is_leader() {
             // Raft would otherwise send every commit index in a message of its own.
             self.raft.pending_conf_index = 0;
+            // After a repair, its log may never reach an earlier leader's.
+            self.leaders_base = 0;
             self.track_members(io);
             self.send_heartbeats();
             self.actions.push_back(Action::TookOffice(self.log_end().index));
