@@ -26,3 +26,4 @@ nothing orders them.
 
 **What is left.** Two given-up disks that come back together, on machines that have not booted, are a majority with proof. Until they hear
 the good node they cannot tell that from a cut, and serve the old history. No fix seems possible, so the manual says to empty them.
+`two_disks_that_were_given_up_are_no_majority_together` is expected to fail.

@@ -387,6 +387,55 @@ fn a_good_disk_that_was_waiting_for_a_snapshot_leads() {
     assert_eq!(await_leader(&mut cluster), 3);
 }
 
+#[test]
+#[should_panic(expected = "the old history has taken a commit")]
+fn two_disks_that_were_given_up_are_no_majority_together() {
+    let mut cluster = Cluster::new(14);
+    let machines = [2, 3].map(|id| {
+        cluster.kill(id);
+        let medium = &mut *cluster.host(id).disk.medium();
+        (id, std::mem::take(&mut medium.folder), std::mem::take(&mut medium.tmpfs))
+    });
+    [2, 3].into_iter().for_each(|id| cluster.start(id));
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 2, None);
+    sell(&mut cluster, "sold 0");
+    (1..=3).for_each(|id| cluster.kill(id));
+    cluster.pass(10);
+    for (id, folder, tmpfs) in machines {
+        cluster.host(id).disk.medium().folder = folder;
+        cluster.host(id).disk.medium().tmpfs = tmpfs;
+        cluster.start(id);
+    }
+    cluster.pass(3_000);
+    assert!(!cluster.put(2, "sold 1"), "the old history has taken a commit");
+}
+
+#[test]
+#[should_panic(expected = "the consumer skips a commit")]
+fn a_consumer_whose_name_was_only_on_the_lost_disks_is_told_so() {
+    // The shard is on nodes 1 to 3, and the meta group on 4 to 6.
+    let mut cluster = Cluster::with_nodes(15, 6, 1);
+    let open = |cluster: &mut Cluster| {
+        let (name, start) = ("outbox".into(), Key::new());
+        let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: DEFAULT_KEEP_MS };
+        match cluster.call(4, META, Request::Subscribe(who.into(), Subscribe::Open(None))).expect("an answer") {
+            Response::Bookmark(bookmark, _) => Some(bookmark.place),
+            _ => None,
+        }
+    };
+    cluster.kill(6);
+    cluster.pass(1_000);
+    let first = open(&mut cluster).expect("a bookmark");
+    sell(&mut cluster, "sold 0");
+    [4, 5].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.start(6);
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 4, None);
+    cluster.pass(3_000);
+    assert!(open(&mut cluster).is_none_or(|place| place == first), "the consumer skips a commit");
+}
+
 /// Each round loses two disks, repairs, sells, and brings one of the two back.
 fn draw_repairs(seed: u64) {
     let mut cluster = Cluster::new(seed);
