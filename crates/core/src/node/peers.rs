@@ -67,16 +67,16 @@ impl Node {
     }
 
     pub(super) fn receive(&mut self, delivery: Delivery) {
-        let fresh = self.io.transport.accept(self.io.now, &delivery);
-        delivery.parts.into_iter().for_each(|part| self.receive_part(delivery.from, fresh, part));
+        let age = self.io.transport.accept(self.io.now, &delivery);
+        delivery.parts.into_iter().for_each(|part| self.receive_part(delivery.from, age, part));
     }
 
-    /// `fresh`: the part is known to have been sent a moment ago.
-    fn receive_part(&mut self, from: NodeId, fresh: bool, part: Part) {
+    /// `age`: the longest that the part can have been on its way, if that is known.
+    fn receive_part(&mut self, from: NodeId, age: Option<u64>, part: Part) {
         match part {
             Part::Replica { group, term, gossip, body } => {
                 if let Some((replica, io)) = self.wake(group) {
-                    replica.receive(io, from, term, gossip, fresh, body);
+                    replica.receive(io, from, term, gossip, age, body);
                 }
             }
             Part::Leaders(leaders) => leaders.into_iter().for_each(|leadership| self.hear_of(leadership)),

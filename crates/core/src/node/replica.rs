@@ -40,12 +40,12 @@ impl Replica {
         self.exec.retired().chain(self.raft.store_id()).collect()
     }
 
-    /// `fresh`: the message is known to have been sent a moment ago.
-    pub fn receive(&mut self, io: &mut Io, from: NodeId, term: u64, gossip: Gossip, fresh: bool, body: Body) {
+    /// `age`: the longest that the message can have been on its way, if that is known.
+    pub fn receive(&mut self, io: &mut Io, from: NodeId, term: u64, gossip: Gossip, age: Option<u64>, body: Body) {
         if !self.raft.hear_incarnations(io, from, &gossip.incarnations, &body) {
             return self.react(io);
         }
-        self.exec.hear_clock(io.now, gossip.clock, fresh);
+        self.exec.hear_clock(io.now, gossip.clock, age);
         self.raft.hear_gossip(io, gossip.members, gossip.risked);
         let rest = match body {
             _ if term >= MAX_NUMBER => None,

@@ -6,13 +6,17 @@
 //! that a peer sends. Its first reading must come in a message known to be recent. It keeps its setting
 //! beside the marker, so a replica that restarts is like one that was cut off meanwhile.
 //!
-//! A leader that has no reading starts a new *era*, far above every deadline in the log, so all open
+//! A reading that comes later than that shows how far the clock can have got at most. A leader that has nothing better goes
+//! by this *bound*, which shortens leases and lengthens none.
+//!
+//! A leader that has neither starts a new *era*, far above every deadline in the log, so all open
 //! leases are expired. Readings of two eras say nothing about each other: the one that the later
 //! leader served by wins. Otherwise a leader that started an era, and was cut off before it logged
 //! anything, would expire every lease when it came back.
 
 use crate::node::disk::ClockSetting;
 use crate::node::transport::message::MAX_NUMBER;
+use crate::timing::MS;
 use leasehold_proto::LeaseTime;
 use leasehold_proto::limits::MAX_LEASE_MS;
 use serde::{Deserialize, Serialize};
@@ -22,6 +26,9 @@ const ERA_BITS: u32 = 32;
 
 /// Leaders that start from one logged reading start different eras, unless they are so many terms apart.
 const ERAS_AHEAD: u64 = 1 << 10;
+
+/// The oldest that a first reading may be. Longer than a round trip, and short beside a lease.
+const FRESH: u64 = 400 * MS;
 
 /// Well over what two running replicas' readings can differ by.
 const MARGIN_MS: u64 = 60_000;
@@ -38,12 +45,17 @@ pub struct Reading {
 pub(super) struct LeaseClock {
     set_to: ClockSetting,
     saved: ClockSetting,
+    bound: ClockSetting,
+}
+
+fn time_by(setting: ClockSetting, micros: u64) -> LeaseTime {
+    if setting.ms == 0 { 0 } else { setting.ms + micros.saturating_sub(setting.at_micros) / MS }
 }
 
 impl LeaseClock {
     pub fn resume(saved: Option<ClockSetting>) -> LeaseClock {
         let saved = saved.unwrap_or_default();
-        LeaseClock { set_to: saved, saved }
+        LeaseClock { set_to: saved, saved, ..LeaseClock::default() }
     }
 
     /// Its setting, once after each change.
@@ -52,15 +64,15 @@ impl LeaseClock {
     }
 
     pub fn now(&self, micros: u64) -> LeaseTime {
-        if self.set_to.ms == 0 { 0 } else { self.set_to.ms + micros.saturating_sub(self.set_to.at_micros) / 1000 }
+        time_by(self.set_to, micros)
     }
 
     pub fn reading(&self, micros: u64) -> Reading {
         Reading { ms: self.now(micros), term: self.set_to.term }
     }
 
-    /// `may_replace` allows a first reading, or one of another era.
-    pub fn hear(&mut self, micros: u64, heard: Reading, may_replace: bool) {
+    /// A first reading, or one of another era, counts only if its `age` is known.
+    pub fn hear(&mut self, micros: u64, heard: Reading, age: Option<u64>) {
         if heard.ms == 0 || heard.ms >= MAX_NUMBER {
             return;
         }
@@ -68,13 +80,23 @@ impl LeaseClock {
         if own.ms != 0 && (heard.term == own.term || heard.ms >> ERA_BITS == own.ms >> ERA_BITS) {
             self.set_to.term = own.term.max(heard.term);
             self.forward(micros, heard.ms);
-        } else if may_replace && heard.term > own.term {
-            self.set_to = ClockSetting { ms: heard.ms, term: heard.term, at_micros: micros };
+        } else if let Some(age) = age.filter(|_| heard.term > own.term) {
+            let setting = ClockSetting { ms: heard.ms, term: heard.term, at_micros: micros };
+            let ms = (heard.ms + age.div_ceil(MS)).min(MAX_NUMBER);
+            if age <= FRESH {
+                self.set_to = setting;
+            } else if heard.term > self.bound.term || heard.term == self.bound.term && ms < time_by(self.bound, micros)
+            {
+                self.bound = ClockSetting { ms, ..setting };
+            }
         }
     }
 
     /// For a leader about to serve, whose log has reached `logged`.
     pub fn serve(&mut self, micros: u64, term: u64, logged: LeaseTime) {
+        if self.bound.term > self.set_to.term {
+            self.set_to = self.bound;
+        }
         let own = self.now(micros);
         let running = own != 0 && own + MARGIN_MS >= logged;
         let past_all_leases = logged.saturating_add(u64::from(MAX_LEASE_MS) + MARGIN_MS);
@@ -101,7 +123,7 @@ mod tests {
         let (mut leader, mut follower) = (LeaseClock::default(), LeaseClock::default());
         leader.serve(0, 2, 0);
         let logged = leader.now(0);
-        follower.hear(50 * SECOND, leader.reading(0), true);
+        follower.hear(50 * SECOND, leader.reading(0), Some(0));
         follower.serve(53 * SECOND, 3, logged);
         assert_eq!(follower.now(53 * SECOND), logged + 3_000);
     }
@@ -125,14 +147,25 @@ mod tests {
     }
 
     #[test]
+    fn a_leader_with_only_late_readings_goes_by_the_tightest_bound() {
+        let (mut clock, logged) = (LeaseClock::default(), 9 << ERA_BITS);
+        for (sent, age) in [(0, 3 * SECOND), (2_000, SECOND / 2), (1_000, 9 * SECOND)] {
+            clock.hear(20 * SECOND, Reading { ms: logged + sent, term: 2 }, Some(age));
+        }
+        assert_eq!(clock.now(20 * SECOND), 0, "a follower waits for a prompt one");
+        clock.serve(21 * SECOND, 3, logged);
+        assert_eq!(clock.now(21 * SECOND), logged + 3_500);
+    }
+
+    #[test]
     fn an_abandoned_era_expires_nothing() {
         let (mut survivor, mut cut_off) = (LeaseClock::default(), LeaseClock::default());
         survivor.serve(0, 2, 0);
         let logged = survivor.now(0);
         cut_off.serve(0, 3, logged);
         survivor.serve(0, 4, logged);
-        survivor.hear(0, cut_off.reading(0), true);
-        cut_off.hear(0, survivor.reading(0), true);
+        survivor.hear(0, cut_off.reading(0), Some(0));
+        cut_off.hear(0, survivor.reading(0), Some(0));
         assert_eq!((survivor.now(0), cut_off.now(0)), (logged, logged));
     }
 }

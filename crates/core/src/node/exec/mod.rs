@@ -100,10 +100,10 @@ impl Executor {
         self.clock.reading(micros)
     }
 
-    /// A first reading must be `fresh`. The clock would otherwise lose all the time that it lay in a socket.
-    pub fn hear_clock(&mut self, micros: u64, reading: Reading, fresh: bool) {
+    /// `age`: the longest that the reading can have been on its way.
+    pub fn hear_clock(&mut self, micros: u64, reading: Reading, age: Option<u64>) {
         self.forwarded.heard_at = micros;
-        self.clock.hear(micros, reading, fresh && !self.is_serving());
+        self.clock.hear(micros, reading, age.filter(|_| !self.is_serving()));
     }
 
     pub fn save_clock(&mut self, io: &Io, group: GroupId) {

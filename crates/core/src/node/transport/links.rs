@@ -19,9 +19,6 @@ use leasehold_proto::wire::Lane;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
-/// A message whose echo is no older than this is fresh. Longer than a round trip, and short beside a lease.
-const FRESH: u64 = 400 * MS;
-
 /// How long an echo waits for a message to ride on. A leader's next heartbeat comes sooner.
 const ECHO_DELAY: u64 = HEARTBEAT + TICK;
 
@@ -55,7 +52,7 @@ pub struct Stamps {
 struct Echoes {
     work: u64,
     other: u64,
-    /// By any way, to any reactor. It shows only that a message is fresh.
+    /// By any way, to any reactor. It shows only how old a message can be.
     any: u64,
 }
 
@@ -236,12 +233,9 @@ impl Links {
         link.echoed(now, work, other, round_trip.unwrap_or(0));
     }
 
-    /// Whether a message with these stamps is known to have been sent a moment ago.
-    pub fn is_fresh(&self, now: u64, Stamps { echoes, .. }: Stamps) -> bool {
-        [echoes.work, echoes.other, echoes.any]
-            .into_iter()
-            .filter_map(|echo| self.own(now, echo))
-            .any(|at| now - at <= FRESH)
+    /// A message with these stamps left after the one that it echoes.
+    pub fn age(&self, now: u64, Stamps { echoes, .. }: Stamps) -> Option<u64> {
+        [echoes.work, echoes.other, echoes.any].into_iter().filter_map(|echo| Some(now - self.own(now, echo)?)).min()
     }
 
     /// An echo of an earlier start of this node is all but certain to fall outside this range.

@@ -93,12 +93,12 @@ impl Transport {
         self.channel(message.reactor).receive(now, map, message)
     }
 
-    /// On the reactor that takes its parts, whose answers then echo it and go back the same way. Returns whether it is
-    /// known to have been sent a moment ago.
-    pub fn accept(&mut self, now: u64, delivery: &Delivery) -> bool {
-        let (Some(stamps), links) = (delivery.stamps, &mut self.channel(self.own).links) else { return true };
+    /// On the reactor that takes its parts, whose answers then echo it and go back the same way. Returns the longest that
+    /// it can have been on its way, if that is known.
+    pub fn accept(&mut self, now: u64, delivery: &Delivery) -> Option<u64> {
+        let (Some(stamps), links) = (delivery.stamps, &mut self.channel(self.own).links) else { return Some(0) };
         links.delivered(now, delivery.from, stamps, delivery.helper);
-        links.is_fresh(now, stamps)
+        links.age(now, stamps)
     }
 
     /// The peer's own account of how slow it is. The longest there is while its link is down.
