@@ -5,6 +5,8 @@
 //! The coordinator of a lease that looks overdue may not have been silent: its heartbeats may lie with followers, or
 //! in the sockets of a leader that was stalled. So a new or stalled leader allows a short grace, during which overdue
 //! transactions are neither expired nor served. A heartbeat counts only if some replica received it before the deadline.
+//!
+//! After an outage the grace is longer. A follower may have minutes of heartbeats to pass on, and must first reconnect.
 
 use super::outbox::Outbox;
 use super::status::Questions;
@@ -13,12 +15,16 @@ use super::table::state::State;
 use super::table::sweep::Sweep;
 use super::table::{LockTable, Slot};
 use crate::machine::{Context, ReplyTo};
-use crate::timing::{GRACE, MS};
+use crate::timing::{FREED_WITHIN, GRACE, MS};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::*;
 use std::collections::BTreeMap;
 
 const GRACE_MS: u64 = GRACE / MS;
+/// A leader that has stood still for this long, or finds a lease so far overdue, follows an outage. No handoff is promised then.
+const OUTAGE_MS: u64 = FREED_WITHIN / MS;
+/// Shorter than any lease, so it delays the end of none that has been renewed since.
+const OUTAGE_GRACE_MS: u64 = 1_500;
 /// A leader that has not ticked for this long was stalled.
 const STALL_MS: u64 = 150;
 /// Renewals are logged once in each period of this length.
@@ -51,9 +57,16 @@ pub fn is_stale(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> bool {
     arrived.saturating_sub(reading) > 2 * heartbeat_interval_ms(lease_ms)
 }
 
+/// For a leader that may have missed the heartbeats of the time `since`.
+fn end_of_grace(since: LeaseTime, now: LeaseTime) -> LeaseTime {
+    now + if now.saturating_sub(since) > OUTAGE_MS { OUTAGE_GRACE_MS } else { GRACE_MS }
+}
+
 impl Leases {
-    pub fn new(now: LeaseTime) -> Leases {
-        Leases { last_tick: now, grace_until: now + GRACE_MS, ..Leases::default() }
+    pub fn new(table: &LockTable, now: LeaseTime) -> Leases {
+        let leases = (0..table.txns().end()).filter_map(|slot| table.txns().get(slot)?.lease);
+        let first_end = leases.map(|lease| lease.deadline).min().unwrap_or(now);
+        Leases { last_tick: now, grace_until: end_of_grace(first_end, now), ..Leases::default() }
     }
 
     pub fn expect(&mut self, deadline: LeaseTime) {
@@ -139,7 +152,7 @@ impl Leases {
     pub fn tick(&mut self, now: LeaseTime) {
         // A leader that keeps stalling gets one grace, not one after another.
         if now > self.last_tick + STALL_MS && self.last_tick >= self.grace_until {
-            self.grace_until = now + GRACE_MS;
+            self.grace_until = end_of_grace(self.last_tick, now);
         }
         self.last_tick = now;
         if !self.in_grace(now) && now > self.next_sweep.max(self.last_sweep + SWEEP_MS) && !self.sweep.is_running() {

@@ -74,12 +74,26 @@ pub(super) struct Forwarded {
     sent: usize,
     bytes: usize,
     /// When a peer was last heard.
-    pub heard_at: u64,
+    heard_at: u64,
+    /// When it began to hear them again, until one has echoed a later message. What it sends before that may well be lost.
+    back_at: Option<u64>,
     /// When the last applied entry was written, as it was last looked up, and when that was.
     logged: (u64, u64),
 }
 
 impl Forwarded {
+    /// `age`: that of the message which the peer echoes.
+    pub fn hear_peer(&mut self, now: u64, age: Option<u64>) {
+        if now > std::mem::replace(&mut self.heard_at, now) + FAILOVER {
+            self.back_at = Some(now);
+        }
+        self.back_at.take_if(|at| age.is_some_and(|age| age <= now - *at));
+    }
+
+    fn is_in_touch(&self, now: u64) -> bool {
+        now <= self.heard_at + FAILOVER && self.back_at.is_none()
+    }
+
     fn add(&mut self, note: Note) {
         if note.id().is_some_and(|id| !self.known.insert(id)) {
             return;
@@ -166,8 +180,8 @@ impl Executor {
     /// Gives the heartbeats that it has not yet forwarded to the other replicas, or to its own machine.
     pub fn forward_heartbeats(&mut self, io: &mut Io, raft: &mut Consensus) {
         let now = self.clock.now(io.now);
-        let is_deaf = !self.is_serving() && io.now > self.forwarded.heard_at + FAILOVER;
-        if self.forwarded.sent == self.forwarded.notes.len() || now == 0 || self.is_starting() || is_deaf {
+        let is_apart = !self.is_serving() && !self.forwarded.is_in_touch(io.now);
+        if self.forwarded.sent == self.forwarded.notes.len() || now == 0 || self.is_starting() || is_apart {
             return;
         }
         let unsent = self.forwarded.notes.range_mut(self.forwarded.sent..).filter(|note| !note.is_spare).map(|note| {

@@ -102,7 +102,7 @@ impl Executor {
 
     /// `age`: the longest that the reading can have been on its way.
     pub fn hear_clock(&mut self, micros: u64, reading: Reading, age: Option<u64>) {
-        self.forwarded.heard_at = micros;
+        self.forwarded.hear_peer(micros, age);
         self.clock.hear(micros, reading, age.filter(|_| !self.is_serving()));
     }
 

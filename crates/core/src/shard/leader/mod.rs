@@ -68,6 +68,7 @@ impl Leader {
         let mut leader = Leader {
             id,
             timestamps: Timestamps::new(&state.header),
+            leases: Leases::new(&state.table, cx.now),
             state,
             overlay: Overlay::default(),
             puts: Puts::default(),
@@ -79,7 +80,6 @@ impl Leader {
             withdrawn: Withdrawn::default(),
             listeners: Listeners::default(),
             deadlocks: Detector::new(id),
-            leases: Leases::new(cx.now),
             inquiries: Inquiries::default(),
             questions: Questions::new(cx, id),
             answers: Answers::default(),

@@ -1,0 +1,11 @@
+# A leader expired leases before their noted heartbeats had come
+
+**Found by** a test of [the fix for dropped notes](noted-heartbeats.md) on real processes. Two replicas were paused for 45 s while 200 holders reached the third. The old leader came back and expired all 200.
+
+**Cause.** I did not trace that run. A story shows two ways: a leader's grace is 0.2 s, however much its follower has to pass on, and the follower sent its notes once, as soon as it heard a peer, whether or not its own connections were back.
+
+**Fix.** The grace is 1.5 s for a leader that has stood still for over 2 s, or that finds a lease overdue by that much. And a replica that has heard nobody keeps its notes until a peer echoes something that it has sent since.
+
+**Test.** `p5_notes_may_come_late_after_an_outage`.
+
+**Cost.** After such an outage a dead holder's rows come free 1.3 s later than they did.
