@@ -9,5 +9,5 @@ leader died after 13 s of commits that did not get through.
 
 **Test.** `p5_one_replica_keeps_a_lease_through_an_outage`.
 
-**Cost.** A replica's notes grow through an outage, up to the 8 MiB that were always their bound. Past that the oldest go, and with them the leases. Merging a coordinator's notes into
+**Cost.** A replica's notes grow through an outage, up to the 8 MiB that were always their bound. Past that the oldest go, and with them the leases, as `notes_bridge_an_outage_of_any_length` shows. Merging a coordinator's notes into
 a first and a last arrival was not built: it would renew one that hears no replies.

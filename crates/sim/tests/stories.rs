@@ -88,3 +88,13 @@ fn a_resumer_that_dies_as_it_detaches_leaves_the_hold_as_it_was() {
     let told = leasehold_sim::story::tell(script, false).script;
     assert!(!told.contains("seat/A2: held"), "the hold keeps a dead resumer's row");
 }
+
+/// An open bug: journal/shards-cut-apart.md.
+#[test]
+#[should_panic(expected = "the first try is refused")]
+fn a_row_that_nobody_wanted_is_free_although_its_shard_is_cut_off_from_the_primary() {
+    let script = "ann: lock order/7\nann: lock seat/A1\ncut seat from order\nkill ann\nadvance 8s\n\
+        bob: take 1 of seat/A1\nadvance 1s\n---\n";
+    let told = leasehold_sim::story::tell(script, false).script;
+    assert!(told.contains("bob: holds seat/A1"), "the first try is refused: {told}");
+}

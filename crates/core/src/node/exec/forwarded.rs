@@ -248,6 +248,19 @@ mod tests {
         assert_eq!(kept, [1, 1, 1, 0]);
     }
 
+    /// An open bug: journal/noted-heartbeats.md.
+    #[test]
+    #[should_panic(expected = "the chain of renewals is broken")]
+    fn notes_bridge_an_outage_of_any_length() {
+        let mut notes = Forwarded::default();
+        for id in 0..600 {
+            let from = ReplyTo { caller: Caller { node: 1, connection: 1 }, id };
+            let beat = Heartbeat { numbers: (0..4_000).collect(), reading: id * 1_000, ..Heartbeat::default() };
+            notes.add(Note { from, beat, noted_at: id * 1_000 * MS, arrived: None, elsewhere: false, is_spare: false });
+        }
+        assert_eq!(notes.notes[0].noted_at, 0, "the chain of renewals is broken");
+    }
+
     #[test]
     fn every_part_of_a_long_heartbeat_is_kept_once() {
         let mut notes = Forwarded::default();
