@@ -13,5 +13,5 @@ Both shards treat these as they treat each other's messages, so the verdict is c
 
 **Cost.** Up to three more calls every 0.5 s for each wanted holder whose primary does not answer.
 
-**Left.** During such a cut a row that nobody has asked for stays locked, so the first call that will not wait is refused, and sets the question off (`a_row_that_nobody_wanted_is_free_although_its_shard_is_cut_off_from_the_primary`). A limited certificate carries only the verdicts of transactions with its own prefixes,
+**Left.** During such a cut a row that nobody has asked for stays locked, until a call meets it and sets the question off (`a_row_that_nobody_wanted_is_free_although_its_shard_is_cut_off_from_the_primary`). A limited certificate carries only the verdicts of transactions with its own prefixes,
 since the row's shard could not tell one that it had made up.

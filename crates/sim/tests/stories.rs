@@ -91,10 +91,9 @@ fn a_resumer_that_dies_as_it_detaches_leaves_the_hold_as_it_was() {
 
 /// An open bug: journal/shards-cut-apart.md.
 #[test]
-#[should_panic(expected = "the first try is refused")]
+#[should_panic(expected = "the row is still locked")]
 fn a_row_that_nobody_wanted_is_free_although_its_shard_is_cut_off_from_the_primary() {
-    let script = "ann: lock order/7\nann: lock seat/A1\ncut seat from order\nkill ann\nadvance 8s\n\
-        bob: take 1 of seat/A1\nadvance 1s\n---\n";
+    let script = "ann: lock order/7\nann: lock seat/A1\ncut seat from order\nkill ann\nadvance 8s\nlocks\n---\n";
     let told = leasehold_sim::story::tell(script, false).script;
-    assert!(told.contains("bob: holds seat/A1"), "the first try is refused: {told}");
+    assert!(!told.contains("seat/A1: held"), "the row is still locked");
 }
