@@ -10,6 +10,10 @@ I throttled one of three nodes, with 24 shards under `bench sale-night`, to betw
 | A slow leader gave four shards to the throttled node, 2.3 s after that had lost its own. Only the replicas that had led were resting | A node that loses a shard through its links tells all its reactors, and for a minute gets none from a leader that is only slow | `p4_a_slow_leader_does_not_hand_its_shard_to_a_congested_node` |
 | That node was then deposed, stood again at once and won with its longer log. It gave way only if it was complaining at that instant | It gives way if it has complained in the last 0.6 s | `a_leader_that_is_deposed_in_a_lull_gives_way` |
 
+**Measured.** On a machine at a load of 50 to 110, 16 such runs afterwards had 828 handoffs, the latest 1.45 s after the lease. 16 runs with only the first fix had none late either, the latest at 1.55 s. So the late handoffs of the fifth check were
+not reproduced, and these runs do not show that they are gone. Nor did eight runs of `scripts/starved`, five of them on one core beside ten busy loops: of 1,354 handoffs the latest came 1.05 s after the lease.
+In one of those five the benchmark, which shared that core, lost 12,717 leases. That was not traced.
+
 **Failed attempt.** At first the minute held for transfers that even the load too. A node then got its shard back a minute after its link was repaired, and a story allows 3 s. So such a transfer can still go to a narrow link, once for each shard.
 
 **Left.** Seed 120011152 still fails on that code. One message waited 150 ms, from which the simulator counts, and the leader then served with round trips of about 0.1 s for another 0.3 s. It was replaced 0.46 s after its queue had filled for good. Of 4,000 new `sick` seeds one missed the 0.7 s, by 20 ms: its leader also lost large packets.
