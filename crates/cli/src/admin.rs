@@ -138,9 +138,9 @@ fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, intact:
     let mut session = dialler.open(address, PATIENCE).with_context(|| format!("{address} does not answer"))?;
     let replicas = node_status(&mut session)?.replicas.into_iter();
     let waiting = replicas.filter(|one| one.role == Role::Recovering && group.is_none_or(|group| group == one.group));
-    let waiting = waiting.count();
-    ensure!(waiting > 0, "no such replica on {address} waits for proof, so there is no risk to accept");
-    let waiting = count(waiting, "replica");
+    let groups = Vec::from_iter(waiting.map(|replica| replica.group));
+    ensure!(!groups.is_empty(), "no such replica on {address} waits for proof, so there is no risk to accept");
+    let waiting = count(groups.len(), "replica");
     ensure!(
         yes,
         "{waiting} on {address} would stop waiting for the missing nodes, and commits that only those hold would be \
@@ -150,10 +150,32 @@ fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, intact:
     let unix_micros = jiff::Timestamp::now().as_microsecond().max(0) as u64;
     let command = Command::AcceptRisk(Risk { group, intact, unix_micros });
     match session.call(group.unwrap_or(META), Request::Command(Box::new(command)))? {
-        Response::Done => Ok(format!("{waiting} on {address} stopped waiting.")),
+        Response::Done if await_leaders(dialler, address, &groups) => {
+            Ok(format!("{waiting} on {address} stopped waiting, and the repair has ended."))
+        }
+        Response::Done => {
+            Ok(format!("{waiting} on {address} stopped waiting. The repair has not ended yet: see `leasehold status`."))
+        }
         Response::Invalid(reason) => bail!(reason),
         other => bail!("{address} answered {other:?}"),
     }
+}
+
+/// A transaction that begins before a repair has ended fails, so whatever follows the command should not. Returns whether
+/// the groups serve. They may still need the command on another node.
+fn await_leaders(dialler: &Dialler, address: &str, groups: &[GroupId]) -> bool {
+    let mut dialler = dialler.clone();
+    dialler.endpoints = vec![address.into()];
+    let serve =
+        || Survey::take(&dialler).is_ok_and(|survey| groups.iter().all(|&group| survey.leader(group).is_some()));
+    let deadline = Instant::now() + PATIENCE;
+    while !serve() {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        std::thread::sleep(POLL);
+    }
+    true
 }
 
 fn find(dialler: &Dialler, address: &str) -> Result<NodeId> {

@@ -76,7 +76,9 @@ impl Shop {
     fn audit(&self, timeout: Duration) -> bool {
         let scan =
             async { self.connect(timeout).await?.snapshot().await?.scan(Range::prefix("order/"), 100_000).await };
-        let Ok(rows) = self.runtime.block_on(scan) else { return false };
+        let Ok(rows) = self.runtime.block_on(scan).inspect_err(|error| eprintln!("the audit failed: {error}")) else {
+            return false;
+        };
         assert_eq!(rows.len(), self.orders, "orders are missing");
         for ((key, value), wanted) in rows.iter().zip((0..).map(order)) {
             assert!(*key == wanted.0 && *value == wanted.1, "{} is wrong", wanted.0);

@@ -89,7 +89,8 @@ fn only_an_explicit_yes_accepts_the_risk_of_an_empty_disk() {
     eventually(|| site.run(&["status"]), |ran| ran.code == 1 && ran.out.contains(&advice));
     assert!(site.refused(&["accept-risk", &wiped.address]).contains("--yes"));
     assert_eq!(site.run(&["status"]).code, 1);
-    site.ok(&["accept-risk", &wiped.address, "--yes"]);
+    assert!(site.ok(&["accept-risk", &wiped.address, "--yes"]).contains("the repair has ended"));
+    assert_eq!(site.report(&["status"])["serving"], true);
     assert_eq!(site.ok(&["get", "seat"]), "ann\n");
 }
 
