@@ -8,4 +8,6 @@
 
 **Test.** `p5_notes_may_come_late_after_an_outage`.
 
+**Failed attempt.** At first the leases that a repair had revoked counted as overdue too. The repair then waited 1.5 s for a new leader to roll them back, as the `stormy` seed 7500927 showed.
+
 **Cost.** After such an outage a dead holder's rows come free 1.3 s later than they did.

@@ -13,7 +13,7 @@ use super::status::Questions;
 use super::table::effect::Effect;
 use super::table::state::State;
 use super::table::sweep::Sweep;
-use super::table::{LockTable, Slot};
+use super::table::{Lease, LockTable, Slot};
 use crate::machine::{Context, ReplyTo};
 use crate::timing::{FREED_WITHIN, GRACE, MS};
 use leasehold_proto::limits::heartbeat_interval_ms;
@@ -65,7 +65,12 @@ fn end_of_grace(since: LeaseTime, now: LeaseTime) -> LeaseTime {
 impl Leases {
     pub fn new(table: &LockTable, now: LeaseTime) -> Leases {
         let leases = (0..table.txns().end()).filter_map(|slot| table.txns().get(slot)?.lease);
-        let first_end = leases.map(|lease| lease.deadline).min().unwrap_or(now);
+        Leases::inherit(leases, now)
+    }
+
+    fn inherit(leases: impl Iterator<Item = Lease>, now: LeaseTime) -> Leases {
+        // No heartbeat saves a revoked one, and a repair waits for its rollback.
+        let first_end = leases.filter(|lease| !lease.is_revoked()).map(|lease| lease.deadline).min().unwrap_or(now);
         Leases { last_tick: now, grace_until: end_of_grace(first_end, now), ..Leases::default() }
     }
 
@@ -178,5 +183,18 @@ impl Leases {
         let deadlines = next.iter().filter_map(|&txn| Some(table.slot(txn)?.lease?.deadline));
         deadlines.filter(|&deadline| now <= deadline).for_each(|deadline| self.expect(deadline));
         next
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lease_that_heartbeats_could_save_lengthens_the_grace() {
+        let (now, live) = (100_000, Lease { deadline: 99_000, limit: LeaseTime::MAX, ms: 5_000 });
+        let leases = [live, Lease { deadline: 90_000, ..live }, Lease { deadline: 0, limit: 0, ..live }];
+        let graces = leases.map(|lease| Leases::inherit([lease].into_iter(), now).grace_until - now);
+        assert_eq!(graces, [GRACE_MS, OUTAGE_GRACE_MS, GRACE_MS]);
     }
 }
