@@ -18,3 +18,19 @@ From 622bb5d to 89ef2e4, which is [this fix](busy-runtime.md) alone.
 
 That is 28% fewer checkouts. The nodes probably pay because calls now leave one by one, where a busy application's used to share packets. Giving the shared runtime
 one or two threads did not win it back, in two short runs each on a loaded machine.
+
+## All the fixes together
+
+From d168545 to b3f7bf7, which includes the above. The others were not timed one by one. The host was busy in four of these runs: the machine's cores waited for it 0.2, 12 and 0.8 s in all before,
+and 18, 26 and 5 s after. So the last pair is the fairest.
+
+| | Before | After |
+|---|---|---|
+| Checkouts a second | 49,942, 41,494, 50,609 | 30,944, 29,892, 33,636 |
+| p50, ms | 4.6, 5.3, 4.8 | 7.6, 7.9, 7.0 |
+| p99, ms | 12.7, 14.4, 7.3 | 13.8, 13.8, 12.6 |
+| Clients' processor time for each, µs | 69, 72, 68 | 194, 196, 191 |
+| Nodes' processor time for each, µs | 306, 326, 302 | 424, 431, 411 |
+| Checkouts a second through a gateway | 32,590, 31,449, 35,594 | 21,319, 17,874, 24,604 |
+
+That is 38% fewer by the medians, and 34% in the last pair.
