@@ -146,6 +146,33 @@ fn the_authority_is_replaced_in_three_rounds() {
 }
 
 #[test]
+fn revoked_certificates_stay_out_while_the_authority_changes() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|name| dir.path().join(name));
+    let read = |certs: &PathBuf, file: &str| std::fs::read(certs.join(file)).unwrap();
+    for certs in [&old, &new] {
+        issue(certs.clone());
+        server_support::issue(certs, &["--revoke", "gateway"]);
+    }
+    let both = |file| [read(&old, file), read(&new, file)].concat();
+    for (certs, name) in [&old, &new].into_iter().flat_map(|certs| ["node", "client", "gateway"].map(|it| (certs, it)))
+    {
+        std::fs::write(certs.join(name).join("ca.pem"), both("authority/ca.pem")).unwrap();
+    }
+    // The first round with the old list, and the second with both.
+    for (node, lists, new_gateway) in [(&old, read(&old, "revoked.pem"), true), (&new, both("revoked.pem"), false)] {
+        std::fs::write(node.join("node/revoked.pem"), lists).unwrap();
+        let data = tempfile::tempdir().unwrap();
+        std::fs::write(node.join("operator/ca.pem"), both("authority/ca.pem")).unwrap();
+        let cluster = Cluster::start(Options { certs: Some(node.clone()), ..options(data.path(), 1) }).unwrap();
+        let admits =
+            |folder| Session::open(&cluster.node(0).address, Some(&Tls::load(folder).unwrap()), PATIENCE).is_ok();
+        let admitted = [&old, &new].map(|certs| ["client", "gateway"].map(|name| admits(certs.join(name))));
+        assert_eq!(admitted, [[true, false], [true, new_gateway]]);
+    }
+}
+
+#[test]
 fn new_files_are_checked_whole_and_against_each_other_and_the_old() {
     let dir = tempfile::tempdir().unwrap();
     let (ours, other) = (issue(dir.path().join("ours")), issue(dir.path().join("other")));
@@ -173,7 +200,7 @@ fn new_files_are_checked_whole_and_against_each_other_and_the_old() {
         refuses(holder, &[("key.pem", own[1].1.clone() + &foreign[1].1)], "more than one key");
         refuses(holder, &[("ca.pem", foreign[2].1[..100].to_owned() + &own[2].1)], "cut short");
         refuses(holder, &[("revoked.pem", read(&other, "revoked.pem"))], "revoked.pem is not from");
-        refuses(holder, &[("revoked.pem", list.clone() + &read(&other, "revoked.pem"))], "none of its lists");
+        refuses(holder, &[("revoked.pem", list.clone() + &read(&other, "revoked.pem"))], "revoked.pem is not from");
         refuses(holder, &[("revoked.pem", list.clone() + &own[0].1)], "something other");
     }
     refuses("monitor", &[("revoked.pem", list)], "revoked.pem revokes");

@@ -5,7 +5,7 @@
 use super::{Chain, Tls, TlsError, attempt};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::path::Path;
 use x509_cert::Certificate;
@@ -21,7 +21,8 @@ type Result<T, E = Box<dyn Error>> = std::result::Result<T, E>;
 #[derive(PartialEq)]
 pub struct Files {
     pub authorities: Chain,
-    pub revoked: Option<CertificateRevocationListDer<'static>>,
+    /// At most one for each authority.
+    pub revoked: Vec<CertificateRevocationListDer<'static>>,
     pub chain: Chain,
     pub key: PrivateKeyDer<'static>,
 }
@@ -29,13 +30,15 @@ pub struct Files {
 impl Files {
     pub fn read(dir: &Path) -> Result<Files, TlsError> {
         let revoked = dir.join(Tls::REVOKED_FILE);
+        let authorities = attempt(dir.join(Tls::AUTHORITY_FILE), |path| sections(&text(path)?))?;
         Ok(Files {
-            authorities: attempt(dir.join(Tls::AUTHORITY_FILE), |path| sections(&text(path)?))?,
             chain: attempt(dir.join(Tls::CERTIFICATE_FILE), |path| chain(&text(path)?))?,
             key: attempt(dir.join(Tls::KEY_FILE), |path| key(&text(path)?))?,
             revoked: (attempt(revoked.clone(), Path::try_exists)?)
-                .then(|| attempt(revoked, |path| fullest_list(&text(path)?)))
-                .transpose()?,
+                .then(|| attempt(revoked, |path| lists(&text(path)?, &authorities)))
+                .transpose()?
+                .unwrap_or_default(),
+            authorities,
         })
     }
 }
@@ -72,22 +75,26 @@ fn key(text: &str) -> Result<PrivateKeyDer<'static>> {
 }
 
 /// rustls consults only the first list of an authority. Each list that `leasehold certs` writes includes the one before.
-fn fullest_list(text: &str) -> Result<CertificateRevocationListDer<'static>> {
-    let mut lists: Vec<CertificateRevocationListDer> = sections(text)?;
+fn lists(text: &str, authorities: &[CertificateDer]) -> Result<Vec<CertificateRevocationListDer<'static>>> {
+    let lists: Vec<CertificateRevocationListDer> = sections(text)?;
     if lists.len() != text.matches(BEGIN).count() {
         return Err("it holds something other than revocation lists".into());
     }
-    let serials = |list: &CertificateRevocationListDer| -> Result<BTreeSet<Vec<u8>>> {
-        let list: CertificateList = CertificateList::from_der(list)?;
-        Ok(list
-            .tbs_cert_list
-            .revoked_certificates
-            .iter()
-            .flatten()
-            .map(|it| it.serial_number.as_bytes().into())
-            .collect())
+    let authorities: Vec<Certificate> =
+        authorities.iter().map(|it| Certificate::from_der(it)).collect::<Result<_, _>>()?;
+    let mut by_authority = BTreeMap::<usize, Vec<_>>::new();
+    for der in lists {
+        let CertificateList { tbs_cert_list: list, .. }: CertificateList = CertificateList::from_der(&der)?;
+        let authority = authorities.iter().position(|it| *it.tbs_certificate().subject() == list.issuer);
+        let authority = authority.ok_or("a list in revoked.pem is not from an authority in ca.pem")?;
+        let serials = list.revoked_certificates.iter().flatten().map(|it| it.serial_number.as_bytes().to_vec());
+        by_authority.entry(authority).or_default().push((BTreeSet::from_iter(serials), der));
+    }
+    let fullest = |mut lists: Vec<(BTreeSet<_>, _)>| {
+        let fullest = lists.iter().rposition(|(one, _)| lists.iter().all(|(other, _)| one.is_superset(other)));
+        Ok(lists
+            .swap_remove(fullest.ok_or("none of its lists includes all the others: keep only the authority's newest")?)
+            .1)
     };
-    let serials: Vec<_> = lists.iter().map(serials).collect::<Result<_>>()?;
-    let fullest = serials.iter().rposition(|one| serials.iter().all(|other| one.is_superset(other)));
-    Ok(lists.swap_remove(fullest.ok_or("none of its lists includes all the others: keep only the authority's newest")?))
+    by_authority.into_values().map(fullest).collect()
 }

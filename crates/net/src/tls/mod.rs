@@ -189,10 +189,11 @@ impl Loaded {
         files.authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let (roots, provider) = (Arc::new(roots), provider()?);
 
+        // While the authority changes, one of the two may have no list.
         let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_webpki_verifier(servers.with_crls(files.revoked.clone()).build()?)
+            .with_webpki_verifier(servers.with_crls(files.revoked.clone()).allow_unknown_revocation_status().build()?)
             .with_client_auth_cert(files.chain.clone(), files.key.clone_key())?;
         let server = |verifier| {
             let mut server = ServerConfig::builder_with_provider(provider.clone())
@@ -204,7 +205,8 @@ impl Loaded {
             Ok::<_, rustls::Error>(Arc::new(server))
         };
         let clients = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let (authorities, clients) = (clients.clone().build()?, clients.with_crls(files.revoked.clone()));
+        let (authorities, clients) =
+            (clients.clone().build()?, clients.with_crls(files.revoked.clone()).allow_unknown_revocation_status());
         let verifier = clients.clone().build()?;
         let (server, open_server) = (server(verifier.clone())?, server(clients.allow_unauthenticated().build()?)?);
         Ok(Loaded { files, own: Arc::new(own), verifier, authorities, client: Arc::new(client), server, open_server })
