@@ -5,11 +5,13 @@ import contextlib
 import gc
 import os
 import signal
+import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
-from conftest import Cluster, Gateway, Spawn
+from conftest import BINARY, Cluster, Gateway, Spawn
 from proxy import Proxy
 
 import leasehold
@@ -145,3 +147,24 @@ def test_unread_watches_take_bounded_memory_hold_up_no_other_and_miss_nothing(
         for watch in [app.watch(prefix=key, since=since), unread[0]]:
             assert all(next(watch).writes == writes for writes in commits)
         assert sys.platform != "linux" or mebibytes() < 300
+
+
+@pytest.mark.xfail(strict=True, raises=leasehold.TooOld, reason="a gateway takes what it has sent for handled")
+def test_a_slow_watch_without_a_name_keeps_the_history_after_its_cursor(tmp_path: Path) -> None:
+    argv = [BINARY, "up", "--dir", str(tmp_path), "--nodes", "1", "--shards", "1", "--history", "1s", "--port", "0"]
+    with subprocess.Popen(argv, text=True) as up:
+        try:
+            with leasehold.Client(Cluster(up, tmp_path).gateway) as db, db.watch(prefix="order/") as slow:
+                db.put("order/1", "paid")
+                db.put("order/2", "paid")
+                cursor = next(slow).cursor
+                # Each look keeps the history for a while, so they are far apart.
+                for seconds in 10, 20, 40:
+                    for _ in range(seconds * 10):
+                        db.put("other", "row")
+                        time.sleep(0.1)
+                    # As it would go on if its gateway died now.
+                    with db.watch(prefix="order/", since=cursor) as moved:
+                        next(moved)
+        finally:
+            up.terminate()

@@ -94,3 +94,14 @@ fn a_client_that_takes_all_the_lock_memory_it_can_leaves_room_for_others() {
     let stranger = Txn { id: TxnId { coordinator: 2, number: 1 }, ..txn(0, 0) };
     assert_eq!(lock(&mut rig, stranger, (0..ROWS).map(key)), None);
 }
+
+/// An open bug: journal/greedy-client.md.
+#[test]
+#[should_panic(expected = "a client that holds nothing is refused")]
+fn a_client_that_holds_nothing_finds_room_on_a_node_whose_followers_are_full() {
+    let mut rig = Rig::new();
+    // Other nodes lead those shards, and had room.
+    let mut followed = rig.shard.charge.sibling();
+    followed.set(640 << 20);
+    assert_eq!(lock(&mut rig, txn(1, 0), [SEAT].into_iter()), None, "a client that holds nothing is refused");
+}
