@@ -265,3 +265,22 @@ def test_a_resumer_cannot_end_a_hold_that_another_has_resumed_since(
         stale.rollback()
     db.resume(handle).commit()
     assert db.get(key) == b"ann"
+
+
+def test_run_does_not_repeat_what_was_aborted_after_a_conflict(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    def work(txn: leasehold.Transaction) -> None:
+        attempts.append(txn.lock([key]))
+        txn.get(key + "stock")
+        if len(attempts) == 1:
+            db.put(key + "stock", "rival")
+            with pytest.raises(leasehold.Conflict) as conflict:
+                txn.lock([key + "stock"])
+            subprocess.run([BINARY, "abort", key, "--endpoints", cluster.endpoints], check=True)
+            raise conflict.value
+
+    attempts: list[object] = []
+    with pytest.raises(leasehold.RolledBack, match="operator"):
+        db.run(work)
+    assert len(attempts) == 1

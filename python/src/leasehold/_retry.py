@@ -26,8 +26,8 @@ class Retries:
             self._failures = failures
             if isinstance(error, errors.Conflict):
                 self.contested.update(error.keys)
-                return True
-            await asyncio.sleep(random.uniform(0, 0.002 * 2 ** min(failures, 9)))
+            else:
+                await asyncio.sleep(random.uniform(0, 0.002 * 2 ** min(failures, 9)))
             # An answer that does not come costs an attempt.
             with contextlib.suppress(errors.Unavailable, errors.Overloaded):
                 await txn._check_not_ended_on_purpose()
