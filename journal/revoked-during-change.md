@@ -8,4 +8,4 @@
 
 **Test.** `revoked_certificates_stay_out_while_the_authority_changes`.
 
-**Cost.** None.
+**Cost.** An operator who copies the new authority's list over the old one during the rounds lets the old revoked certificates in until the last, and nothing refuses that. It is what the old rounds always did.
