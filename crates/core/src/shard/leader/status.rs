@@ -73,8 +73,9 @@ impl Leader {
     }
 
     pub fn answered_through(&mut self, cx: &Context, from: ReplyTo, answer: CarriedVerdict) -> Result {
-        // A repair hears every primary itself.
-        if !self.is_under_repair(cx) {
+        // A repair hears every primary itself. A timestamp that is not known to be issued may be made up, and a true answer
+        // is carried again.
+        if !self.is_under_repair(cx) && self.timestamps.is_issued(cx, answer.verdict.timestamp()) {
             self.take_verdict(cx, answer.txn, answer.verdict, &answer.values);
         }
         self.out.reply(from, Response::Done);

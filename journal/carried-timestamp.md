@@ -1,0 +1,9 @@
+# A made-up verdict stopped a shard's commits
+
+**Found by** CI. After the random calls of `no_bytes_from_a_client_harm_a_node`, a commit got no answer. With 24 runs at once it failed 68 times of 144.
+
+**Cause.** The new request that carries a verdict round a cut did not pass the check that its timestamp was issued. With that kind of call left out, 16 runs of 16 passed.
+
+**Fix.** The shard ignores a carried verdict until it knows its timestamp to be issued. That test shows it.
+
+**Cost.** A true verdict may have to be carried once more.
