@@ -1,6 +1,6 @@
 //! What goes into a [`crate::Coordinator`], and what comes out.
 
-use crate::{Error, HoldHandle, LastCommit, Token};
+use crate::{Error, HoldHandle, LastCommit, Memory, Token};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use std::sync::Arc;
@@ -23,11 +23,13 @@ pub struct Config {
     pub check_lease: bool,
     /// Shared by coordinators of one cluster whose commits are to be in order.
     pub last_commit: Arc<LastCommit>,
+    /// Shared by the coordinators of one client.
+    pub memory: Arc<Memory>,
 }
 
 impl Config {
     pub fn new(id: u64) -> Config {
-        Config { id, timeout: 10_000 * MS, check_lease: true, last_commit: Arc::default() }
+        Config { id, timeout: 10_000 * MS, check_lease: true, last_commit: Arc::default(), memory: Arc::default() }
     }
 }
 

@@ -65,8 +65,6 @@ impl Coordinator {
             router: Router::new(map, config.id, EPOCH),
             contention: Contention::default(),
             last_number: 0,
-            locked_bytes: 0,
-            read_set_bytes: 0,
             config,
         };
         Coordinator {
@@ -259,8 +257,8 @@ impl Coordinator {
         self.set_timer(handle, None);
         self.world.router.frozen.remove(&handle);
         let entry = self.entries.remove(&handle)?;
-        self.world.locked_bytes -= entry.txn.locked_bytes;
-        self.world.read_set_bytes -= entry.txn.reads.bytes;
+        self.world.config.memory.locked_values.remove(entry.txn.locked_bytes);
+        self.world.config.memory.read_sets.remove(entry.txn.reads.bytes);
         let (txn, until) = (&entry.txn, self.world.now() + PIN_MS * MS);
         if txn.phase == Phase::Detached && txn.is_old(&self.world, until) {
             self.handed_on.push((txn.start_ts, txn.options.name.clone(), until));

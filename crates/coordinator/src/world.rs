@@ -12,9 +12,6 @@ pub(crate) struct World {
     pub heartbeats: Heartbeats,
     pub contention: Contention,
     pub last_number: u64,
-    /// Sums over all transactions.
-    pub locked_bytes: usize,
-    pub read_set_bytes: usize,
 }
 
 impl World {

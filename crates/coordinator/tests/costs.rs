@@ -22,9 +22,13 @@ struct Rig {
 
 impl Rig {
     fn new() -> Rig {
+        Rig::with(Config::new(1))
+    }
+
+    fn with(config: Config) -> Rig {
         let nodes = (1..=3).map(|node| (format!("n:{node}"), String::new())).collect();
         let map = Arc::new(ClusterMap::new(1, nodes, 1, 3, 600_000).unwrap());
-        let (coordinator, value) = (Coordinator::new(Config::new(1), map, 0), vec![0; MAX_VALUE_BYTES].into());
+        let (coordinator, value) = (Coordinator::new(config, map, 0), vec![0; MAX_VALUE_BYTES].into());
         Rig { coordinator, now: 0, value, unread: Vec::new(), lanes: Vec::new(), values_sent: 0, done: None }
     }
 
@@ -131,6 +135,18 @@ fn a_client_full_of_locked_values_has_room_again_once_a_transaction_ends() {
     assert_eq!(rig.lock(late, 0..1), Err(Error::Overloaded));
     rig.coordinator.end(rig.now, full[0]);
     rig.lock(late, 0..MOST_ROWS).unwrap();
+}
+
+#[test]
+fn the_coordinators_of_one_client_share_its_limit_on_locked_values() {
+    let config = Config::new(1);
+    let (mut first, mut second) = (Rig::with(config.clone()), Rig::with(Config { id: 2, ..config }));
+    let full: Vec<_> = (0..MAX_CLIENT_LOCKED_BYTES / MAX_LOCKED_BYTES).map(|_| first.begin()).collect();
+    full.iter().for_each(|&txn| first.lock(txn, 0..MOST_ROWS).unwrap());
+    let late = second.begin();
+    assert_eq!(second.lock(late, 0..1), Err(Error::Overloaded));
+    first.coordinator.end(first.now, full[0]);
+    second.lock(late, 0..MOST_ROWS).unwrap();
 }
 
 #[test]

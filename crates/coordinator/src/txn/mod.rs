@@ -170,7 +170,8 @@ impl Transaction {
     }
 
     pub fn set_locked_bytes(&mut self, world: &mut World, bytes: usize) {
-        world.locked_bytes = world.locked_bytes - std::mem::replace(&mut self.locked_bytes, bytes) + bytes;
+        world.config.memory.locked_values.remove(std::mem::replace(&mut self.locked_bytes, bytes));
+        world.config.memory.locked_values.add(bytes);
     }
 
     pub fn hold(&mut self, key: Key, value: Option<Value>) {

@@ -96,18 +96,18 @@ impl Transaction {
     /// Pins the transaction if there is none.
     fn make_room_in_read_set(&mut self, world: &mut World, bytes: usize) -> bool {
         let over = self.reads.bytes + bytes > MAX_READ_SET_BYTES;
-        if self.pinned || over || world.read_set_bytes + bytes > MAX_CLIENT_READ_SET_BYTES {
+        if self.pinned || over || world.config.memory.read_sets.get() + bytes > MAX_CLIENT_READ_SET_BYTES {
             self.pin(world);
             return false;
         }
         self.reads.bytes += bytes;
-        world.read_set_bytes += bytes;
+        world.config.memory.read_sets.add(bytes);
         true
     }
 
     /// From now on the start timestamp cannot move.
     pub fn pin(&mut self, world: &mut World) {
         self.pinned = true;
-        world.read_set_bytes -= std::mem::take(&mut self.reads).bytes;
+        world.config.memory.read_sets.remove(std::mem::take(&mut self.reads).bytes);
     }
 }

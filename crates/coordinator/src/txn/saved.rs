@@ -107,7 +107,7 @@ impl Transaction {
         (self.write_bytes, self.unheld_writes, self.counters) = (write_bytes, unheld_writes, counters.into_owned());
         self.identity().resumes.as_mut().expect("it has resumed a hold").secondaries = secondaries;
         self.set_locked_bytes(world, locked_bytes);
-        world.read_set_bytes += self.reads.bytes;
+        world.config.memory.read_sets.add(self.reads.bytes);
         Ok(())
     }
 }
