@@ -6,12 +6,14 @@ use crate::data::Common;
 use crate::output;
 use crate::spelling::{self, spell};
 use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use leasehold::{AbortReason, Client, Error, Key};
-use leasehold_proto::{GroupId, Request, Response, TxnId, Verdict};
+use leasehold_proto::{GroupId, Reply, Request, Response, TxnId, Verdict};
 use serde_json::json;
 use std::process::ExitCode;
 use std::time::Duration;
+use tokio::time::timeout;
 
 /// A shard that takes longer to hear the verdict asks for it by itself.
 const DELIVERY: Duration = Duration::from_secs(1);
@@ -37,23 +39,43 @@ pub fn run(Args { holder, key, common }: Args) -> Result<ExitCode> {
             None => holder_of(db, spelling::parse(&holder)?).await.map(|(txn, primary)| (txn, primary..primary + 1))?,
         };
         let verdict = abort(db, txn, primaries).await?;
-        let told = shards.map(|shard| db.call_leader(shard, Request::Resolve { txn, verdict, carried: None }));
-        _ = tokio::time::timeout(DELIVERY, futures_util::future::join_all(told)).await;
+        let silent = deliver(db, txn, verdict, shards).await;
         match verdict {
             Verdict::Committed(at) => Err(Error::Committed { at }).context(format!("{txn} was not aborted")),
-            Verdict::RolledBack { reason, .. } => Ok((txn, reason == AbortReason::Aborted)),
+            Verdict::RolledBack { reason, .. } => Ok((txn, reason == AbortReason::Aborted, silent)),
         }
     });
     match aborted {
-        Ok((txn, aborted)) if common.json => {
-            output::json(&json!({ "ok": true, "transaction": txn.to_string(), "aborted": aborted }))?
+        Ok((txn, aborted, silent)) if common.json => {
+            let txn = txn.to_string();
+            output::json(&json!({ "ok": true, "transaction": txn, "aborted": aborted, "unavailable_shards": silent }))?
         }
-        Ok((txn, true)) => output::line(format!("Aborted {txn}. Its locks are free."))?,
-        Ok((txn, false)) => output::line(format!("{txn} had been rolled back already. Its locks are free."))?,
+        Ok((txn, true, silent)) => output::line(format!("Aborted {txn}. {}", its_locks(&silent)))?,
+        Ok((txn, false, silent)) => {
+            output::line(format!("{txn} had been rolled back already. {}", its_locks(&silent)))?
+        }
         Err(error) if common.json => return Ok(output::json(&output::failure(&error)).map(|()| ExitCode::FAILURE)?),
         Err(error) => return Err(error),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn its_locks(silent: &[GroupId]) -> String {
+    if silent.is_empty() {
+        return "Its locks are free.".into();
+    }
+    let shards: Vec<_> = silent.iter().map(GroupId::to_string).collect();
+    format!("Any locks on these shards, which did not answer, come free once they hear of it: {}.", shards.join(", "))
+}
+
+/// Tells the shards the verdict, and gives those that did not answer.
+async fn deliver(db: &Client, txn: TxnId, verdict: Verdict, shards: impl Iterator<Item = GroupId>) -> Vec<GroupId> {
+    let tell = async |shard| {
+        let told = db.call_leader(shard, Request::Resolve { txn, verdict, carried: None });
+        let heard = matches!(timeout(DELIVERY, told).await, Ok(Ok(Reply { response: Response::Done, .. })));
+        (!heard).then_some(shard)
+    };
+    join_all(shards.map(tell)).await.into_iter().flatten().collect()
 }
 
 /// The transaction that holds the key, and its primary.

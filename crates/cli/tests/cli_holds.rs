@@ -3,7 +3,7 @@
 mod cli_support;
 
 use cli_support::{Site, eventually};
-use serde_json::json;
+use serde_json::{Value, json};
 
 #[test]
 fn a_detached_hold_outlives_its_shell_and_has_one_resumer() {
@@ -55,7 +55,11 @@ fn an_operator_aborts_by_key_or_by_transaction() {
         assert!(lock["address"].as_str().unwrap().starts_with("127.0.0.1:"), "{lock}");
         assert!(site.refused(&["abort", "sea"]).contains("nobody holds"));
         let aborted = site.report(&["abort", if by_key { "seat" } else { lock["holder"].as_str().unwrap() }]);
-        assert_eq!(aborted, json!({ "ok": true, "transaction": lock["holder"], "aborted": true }));
+        let silent = aborted["unavailable_shards"].as_array().unwrap();
+        assert_eq!(
+            aborted,
+            json!({ "ok": true, "transaction": lock["holder"], "aborted": true, "unavailable_shards": silent })
+        );
         eventually(|| site.report(&["locks"]), |report| report["locks"] == json!([]));
         assert!(ann.ask("commit")["error"].as_str().unwrap().contains("an operator aborted it"));
         let log = || std::fs::read_to_string(&site.cluster.node(0).log).unwrap();
@@ -65,6 +69,32 @@ fn an_operator_aborts_by_key_or_by_transaction() {
     }
     assert!(site.refused(&["abort", "00000000000000ab-1"]).contains("no shard has a record"));
     assert_eq!(site.ok(&["scan"]), "");
+}
+
+#[test]
+fn abort_does_not_call_locks_free_on_a_shard_that_did_not_answer() {
+    let mut site = Site::start(6, 6);
+    let mut ann = site.shell(&["--lease", "10m"]);
+    ann.ok(&["begin", "lock seat"]);
+    let lock = site.report(&["locks", "seat"])["locks"][0].clone();
+    let shards = site.report(&["status"])["shards"].as_array().unwrap().clone();
+    let homes = |shard: &Value| -> Vec<Value> {
+        shard["replicas"].as_array().unwrap().iter().map(|replica| replica["address"].clone()).collect()
+    };
+    let spared = homes(&shards[lock["primary"].as_u64().unwrap() as usize]);
+    for (node, address) in site.cluster.endpoints().into_iter().enumerate() {
+        if !spared.contains(&json!(address)) {
+            site.cluster.kill(node);
+        }
+    }
+    let is_down = |shard: &&Value| homes(shard).iter().filter(|home| spared.contains(home)).count() < 2;
+    let down = &shards.iter().find(is_down).unwrap()["id"];
+
+    let holder = lock["holder"].as_str().unwrap();
+    let said = site.ok(&["abort", holder]);
+    assert!(said.starts_with("Aborted") && said.contains("did not answer"), "{said}");
+    let report = site.report(&["abort", holder]);
+    assert!(report["unavailable_shards"].as_array().unwrap().contains(down), "{report}");
 }
 
 #[test]
