@@ -15,7 +15,7 @@ const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum Admin {
-    /// Add a running, empty node to the cluster, which moves a share of the replicas to it
+    /// Add a running node, empty or removed earlier. The cluster moves a share of the replicas to it
     AddNode(NodeArgs),
     /// Move all of a node's replicas to other nodes, and wait until they have gone
     DrainNode {
