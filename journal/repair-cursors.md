@@ -18,7 +18,3 @@ week, and at least to twice the repair's term. That follows the calendar, so it 
 
 **Cost.** After a repair, consumers start from a new snapshot and backups follow into a new folder. The first repair of the meta
 group uses up two years of timestamps for each year since 2026, of the 142 that there are.
-
-**Still open.** A consumer whose name was only on the meta group's lost disks is taken for a new one, and begins at the present if it brings no cursor.
-The two requests are the same, so the only fix is to refuse every new name without a cursor for a day after a repair. That would also hit the repair that
-loses nothing, and has not been done. `a_consumer_whose_name_was_only_on_the_lost_disks_is_told_so` is expected to fail.

@@ -7,7 +7,7 @@ use crate::output;
 use crate::spelling::{self, spell};
 use crate::target::{patiently, runtime};
 use anyhow::{Context, Result, ensure};
-use leasehold::{Client, Committed, Cursor, Key, Range, Since, Timestamp, WatchOptions};
+use leasehold::{Client, Committed, Cursor, Error, Key, Range, Since, Timestamp, WatchOptions};
 use leasehold_flags as flags;
 use leasehold_local::Interrupts;
 use serde_json::json;
@@ -23,6 +23,9 @@ const BETWEEN_PROGRESS: Duration = Duration::from_secs(1);
 
 /// After this long without an answer it says what it waits for.
 const STALLED: Duration = Duration::from_secs(5);
+
+const LOST: &str =
+    "this name is lost, or after a repair may be: pass --from, or have it begin now with `leasehold drop-consumer`";
 
 /// Print each transaction that commits, whole and in timestamp order
 #[derive(clap::Args)]
@@ -95,7 +98,10 @@ async fn print(args: &Args) -> Result<ExitCode> {
     ensure!(of <= db.map().shards.len(), "--part: there can be at most one part for each shard");
     let options = WatchOptions::default().part(index, of).keep(*args.keep);
     let options = args.from.into_iter().fold(args.name.iter().fold(options, WatchOptions::name), WatchOptions::since);
-    let mut watch = patiently(async || db.watch_with(range.clone(), options.clone()).await).await?;
+    let mut watch = match patiently(async || db.watch_with(range.clone(), options.clone()).await).await {
+        Err(error @ Error::TooOld) if args.name.is_some() && args.from.is_none() => return Err(error).context(LOST),
+        opened => opened?,
+    };
     let (mut text, mut due, mut is_stalled) = (Vec::new(), Instant::now(), false);
     loop {
         if args.progress && Instant::now() >= due {

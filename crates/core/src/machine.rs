@@ -17,6 +17,14 @@ use serde::{Deserialize, Serialize};
 /// How often a leader's [`Machine::tick`] is called.
 pub const TICK_MS: u64 = TICK / MS;
 
+/// More elections than the missing disks can have held. A repair skips once to twice as many terms.
+pub(crate) const LEAP: u64 = 1 << 20;
+
+/// Whether a repair lies between two terms.
+pub(crate) fn is_leap(from: u64, to: u64) -> bool {
+    to.saturating_sub(from) >= LEAP / 2
+}
+
 /// A client's connection, on this node or on the one that relays for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Caller {
@@ -47,6 +55,7 @@ pub struct Context<'a> {
     pub page_bytes: usize,
     /// The oracle is known to have issued this.
     pub issued: Timestamp,
+    pub term: u64,
     /// An operator has accepted that entries from before this term may be lost. Usually zero.
     pub risked: u64,
 }

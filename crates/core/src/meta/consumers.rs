@@ -5,11 +5,13 @@
 //!
 //! The history window is measured back from the oldest bookmark, not from now. That costs nothing while all consumers are
 //! current, and lets each go on from a cursor that it saved a little before its bookmark.
+//!
+//! Once a repair may have lost names, a new one cannot be told from one of those. Unless it says where it begins, it counts as lost.
 
 use super::timeline::Timeline;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_NAMED: usize = 4_096;
 const MAX_UNNAMED: usize = 16_384;
@@ -31,6 +33,8 @@ pub struct Consumer {
     keep_ms: u64,
     bookmark: Bookmark,
     opened_at: Timestamp,
+    /// A repair may have lost its bookmark.
+    forgotten: bool,
 }
 
 /// The replicated part.
@@ -39,12 +43,16 @@ pub struct Bookmarks {
     consumers: BTreeMap<Id, Consumer>,
     /// History below this may have gone.
     floor: Timestamp,
+    /// After a repair that may have lost names: those that have been dropped since. Only they are known to be new.
+    vacant: Option<BTreeSet<String>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Update {
     Consumer(Id, Option<Consumer>),
     Floor(Timestamp),
+    NamesLost,
+    Dropped(String),
 }
 
 impl Bookmarks {
@@ -53,6 +61,14 @@ impl Bookmarks {
             Update::Consumer(id, Some(consumer)) => _ = self.consumers.insert(id, consumer),
             Update::Consumer(id, None) => _ = self.consumers.remove(&id),
             Update::Floor(floor) => self.floor = floor,
+            Update::NamesLost => self.vacant = Some(BTreeSet::new()),
+            Update::Dropped(name) => {
+                let Some(vacant) = &mut self.vacant else { return };
+                if vacant.len() == MAX_NAMED {
+                    vacant.pop_first();
+                }
+                vacant.insert(name);
+            }
         }
     }
 }
@@ -105,9 +121,12 @@ impl Consumers {
             Subscribe::Open(_) => latest,
             Subscribe::Advance(..) => known.map_or(Timestamp::NONE, |known| known.opened_at),
         };
+        let may_be_forgotten = self.bookmarks.vacant.as_ref().is_some_and(|vacant| !vacant.contains(&who.name));
+        let forgotten = step == Subscribe::Open(None) && known.map_or(may_be_forgotten, |known| known.forgotten);
         let (is_kept, known) =
             (known.is_some_and(|known| !self.is_lost(known, time)), known.map(|known| known.bookmark));
         let bookmark = match (step, known) {
+            _ if forgotten => Bookmark::at(FeedPlace::after(Timestamp::NONE)),
             (Subscribe::Open(None), known) => known.unwrap_or(Bookmark::at(FeedPlace::after(latest))),
             (Subscribe::Open(Some(from)), Some(known)) if (known.quiet_since..=known.place).contains(&from) => known,
             // It may have been given commits that it has yet to handle.
@@ -123,10 +142,15 @@ impl Consumers {
             (Subscribe::Advance(new, _), _) => new,
         };
         let (named, keep_ms) = (who.named, who.keep_ms.max(self.window_ms));
-        let consumer = Consumer { named, parts: who.part.1, share, keep_ms, bookmark, opened_at };
+        let consumer = Consumer { named, parts: who.part.1, share, keep_ms, bookmark, opened_at, forgotten };
         if bookmark.place.complete_through() > latest.last_step() {
             return Response::Invalid("this cluster never issued that timestamp".into());
         } else if self.is_lost(&consumer, time) {
+            // So that operators see it, and can drop it.
+            if forgotten && known.is_none() && self.make_room(named, time) {
+                self.heard_at.insert(id.clone(), now_ms);
+                self.update(id, Some(consumer));
+            }
             return Response::TooOld;
         } else if known.is_none() && !self.make_room(named, time) {
             return Response::Invalid("the cluster has too many consumers: drop some".into());
@@ -139,8 +163,16 @@ impl Consumers {
     pub fn drop_all_parts(&mut self, name: String, now_ms: u64) {
         let ids: Vec<_> = self.parts_of(&name).map(|(id, _)| id.clone()).collect();
         self.dropped_until.retain(|_, end| now_ms < *end);
-        self.dropped_until.extend((!ids.is_empty()).then_some((name, now_ms + DROPPED_MS)));
+        if !ids.is_empty() {
+            self.dropped_until.insert(name.clone(), now_ms + DROPPED_MS);
+            self.log(Update::Dropped(name));
+        }
         ids.into_iter().for_each(|id| self.update(id, None));
+    }
+
+    /// A repair may have given up the entries that had some.
+    pub fn names_may_be_lost(&mut self) {
+        self.log(Update::NamesLost);
     }
 
     /// Some shard has, or will be given, this safe point.
@@ -194,7 +226,7 @@ impl Consumers {
 
     fn is_lost(&self, consumer: &Consumer, time: &Timeline) -> bool {
         let through = consumer.bookmark.place.complete_through();
-        through < self.bookmarks.floor || time.age_ms(through) > consumer.keep_ms
+        consumer.forgotten || through < self.bookmarks.floor || time.age_ms(through) > consumer.keep_ms
     }
 
     fn silent_ms(&self, id: &Id, now_ms: u64) -> u64 {
@@ -319,6 +351,32 @@ mod tests {
         old.collected_below(at(2 * HOUR));
         old.take_updates().into_iter().for_each(|update| logged.apply(update));
         assert_eq!(open(&mut Consumers::new(logged, 600_000, 0), "outbox", Some(HOUR), 3 * HOUR), None);
+    }
+
+    #[test]
+    fn after_a_repair_an_unknown_name_is_lost_until_it_says_where_it_begins_or_is_dropped() {
+        let mut old = with(&[("kept", HOUR)]);
+        old.names_may_be_lost();
+        let mut logged = Bookmarks::default();
+        old.take_updates().into_iter().for_each(|update| logged.apply(update));
+        let mut consumers = Consumers::new(logged, 600_000, 0);
+        assert_eq!(open(&mut consumers, "kept", None, 2 * HOUR), Some(place(HOUR)));
+        for name in ["saved", "dropped", "saved", "dropped"] {
+            assert_eq!(open(&mut consumers, name, None, 2 * HOUR), None);
+        }
+        let listed = consumers.list(&time(2 * HOUR), 2 * HOUR).into_iter().filter(|it| it.lost).map(|it| it.name);
+        assert_eq!(Vec::from_iter(listed), ["dropped", "saved"]);
+        assert_eq!(consumers.window_end(&time(2 * HOUR), 2 * HOUR), at(HOUR));
+
+        assert_eq!(open(&mut consumers, "saved", Some(HOUR), 2 * HOUR), Some(place(HOUR)));
+        assert_eq!(open(&mut consumers, "saved", None, 2 * HOUR), Some(place(HOUR)));
+        consumers.drop_all_parts("dropped".into(), 2 * HOUR);
+        assert_eq!(open(&mut consumers, "dropped", None, 3 * HOUR), Some(place(3 * HOUR)));
+
+        // The next repair may have lost an opening that came after the drop.
+        consumers.drop_all_parts("dropped".into(), 3 * HOUR);
+        consumers.names_may_be_lost();
+        assert_eq!(open(&mut consumers, "dropped", None, 4 * HOUR), None);
     }
 
     #[test]

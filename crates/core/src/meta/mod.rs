@@ -145,8 +145,10 @@ impl Leader {
     }
 
     fn notice_repair(&mut self, cx: &Context) {
-        if cx.risked > self.repair.as_ref().map_or(self.repaired, Repair::term) {
-            self.repair = Some(Repair::new(cx.risked, self.map.shards.len()));
+        // Timestamps must not go back even if an operator has wrongly vouched for the disks, and only the term shows that repair.
+        let last = self.repair.as_ref().map_or(self.repaired, Repair::term);
+        if cx.risked > last || is_leap(last, cx.term) {
+            self.repair = Some(Repair::new(cx.term.max(cx.risked), self.map.shards.len()));
         }
         // A map from the lost entries, which nodes would prefer to any that this leader makes.
         if cx.map.epoch > self.map.epoch {
@@ -301,6 +303,9 @@ impl Machine for Meta {
                 if let Some(past) = leader.repair.as_mut().and_then(|it| it.answered(from, repair, at)) {
                     leader.skip_past(cx, past);
                     leader.change_map(|map| repair::leap(map, repair));
+                    if cx.risked > leader.repaired {
+                        leader.consumers.names_may_be_lost();
+                    }
                     leader.effects.push(Effect::Repaired(repair));
                     (leader.repair, leader.repaired) = (None, repair);
                 }

@@ -136,6 +136,7 @@ impl Rig {
             shed: Shed::NONE,
             page_bytes: self.page_bytes,
             issued: self.timestamp(),
+            term: 1,
             risked: 0,
         };
         step(&mut self.shard, &cx)

@@ -411,29 +411,62 @@ fn two_disks_that_were_given_up_are_no_majority_together() {
     assert!(!cluster.put(2, "sold 1"), "the old history has taken a commit");
 }
 
+/// Where the consumer goes on without a cursor, unless it is told that its history has gone.
+fn open(cluster: &mut Cluster, name: &str) -> Option<FeedPlace> {
+    let (name, start) = (name.into(), Key::new());
+    let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: DEFAULT_KEEP_MS };
+    let leader = cluster.leader(META).expect("a leader");
+    match cluster.call(leader, META, Request::Subscribe(who.into(), Subscribe::Open(None))).expect("an answer") {
+        Response::Bookmark(bookmark, _) => Some(bookmark.place),
+        Response::TooOld => None,
+        other => panic!("{other:?}"),
+    }
+}
+
 #[test]
-#[should_panic(expected = "the consumer skips a commit")]
 fn a_consumer_whose_name_was_only_on_the_lost_disks_is_told_so() {
     // The shard is on nodes 1 to 3, and the meta group on 4 to 6.
     let mut cluster = Cluster::with_nodes(15, 6, 1);
-    let open = |cluster: &mut Cluster| {
-        let (name, start) = ("outbox".into(), Key::new());
-        let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: DEFAULT_KEEP_MS };
-        match cluster.call(4, META, Request::Subscribe(who.into(), Subscribe::Open(None))).expect("an answer") {
-            Response::Bookmark(bookmark, _) => Some(bookmark.place),
-            _ => None,
-        }
-    };
+    cluster.pass(1_000);
+    let kept = open(&mut cluster, "kept").expect("a bookmark");
+    cluster.pass(100);
     cluster.kill(6);
     cluster.pass(1_000);
-    let first = open(&mut cluster).expect("a bookmark");
+    open(&mut cluster, "outbox").expect("a bookmark");
     sell(&mut cluster, "sold 0");
     [4, 5].into_iter().for_each(|id| cluster.wipe(id));
     cluster.start(6);
     cluster.pass(2_000);
-    accept_risk(&mut cluster, 4, None);
+    // One disk is no majority, whatever the operator says of it.
+    assert_eq!(cluster.command(4, Command::AcceptRisk(Risk { intact: true, ..Risk::default() })), Some(Response::Done));
     cluster.pass(3_000);
-    assert!(open(&mut cluster).is_none_or(|place| place == first), "the consumer skips a commit");
+    let leader = cluster.leader(META).unwrap();
+    cluster.kill(leader);
+    cluster.pass(2_000);
+    assert_eq!(["kept", "outbox"].map(|name| open(&mut cluster, name)), [Some(kept), None]);
+}
+
+#[test]
+fn vouching_for_the_meta_groups_disks_spares_new_names_and_still_turns_no_timestamp_back() {
+    // The meta group is on nodes 4 to 6. What the operator says of node 5 is wrong.
+    let mut cluster = Cluster::with_nodes(16, 6, 1);
+    cluster.pass(1_000);
+    cluster.kill(5);
+    let old = cluster.host(5).disk.medium().folder.clone();
+    cluster.start(5);
+    cluster.kill(6);
+    cluster.pass(3_000);
+    let (leader, hour_later) = (cluster.leader(META).unwrap(), Timestamp::from_tick(3_600_000_000));
+    assert_eq!(cluster.call(leader, META, Request::SkipPast(hour_later)), Some(Response::Done));
+    cluster.kill(4);
+    power_off(&mut cluster, 5);
+    cluster.host(5).disk.medium().folder = old;
+    cluster.issued = Issued::default();
+    [5, 6].into_iter().for_each(|id| cluster.start(id));
+    cluster.pass(2_000);
+    assert_eq!(cluster.command(5, Command::AcceptRisk(Risk { intact: true, ..Risk::default() })), Some(Response::Done));
+    cluster.pass(3_000);
+    assert!(open(&mut cluster, "new").expect("a bookmark").at > hour_later);
 }
 
 /// Each round loses two disks, repairs, sells, and brings one of the two back.

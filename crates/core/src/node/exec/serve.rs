@@ -145,10 +145,11 @@ impl Executor {
         act: impl FnOnce(&mut dyn Machine, &Context) -> Result<T, StoreError>,
     ) -> Option<T> {
         let (now, shed, next_index) = (self.clock.now(io.now), self.shed(io, raft), raft.log_end().index + 1);
-        let (issued, risked) = (io.issued.timestamp(), raft.risked());
+        let (issued, term, risked) = (io.issued.timestamp(), raft.term(), raft.risked());
         let State { machine, store, .. } = self.serving()?;
         let (micros, page_bytes) = (io.now, io.reservations.page_bytes());
-        let cx = Context { now, micros, next_index, rows: &**store, map: &io.map, shed, page_bytes, issued, risked };
+        let cx =
+            Context { now, micros, next_index, rows: &**store, map: &io.map, shed, page_bytes, issued, term, risked };
         act(&mut **machine, &cx).map_err(|error| self.fail(io, raft, error)).ok()
     }
 

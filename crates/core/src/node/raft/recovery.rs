@@ -18,12 +18,13 @@
 use super::incarnation::{Known, News};
 use super::members::Membership;
 use super::{Consensus, Outgoing};
+use crate::machine::{LEAP, is_leap};
 use crate::node::Event;
 use crate::node::io::Io;
 use crate::node::record::{LogEnd, Members, RecoveryState};
 use crate::node::transport::message::{Body, MAX_NUMBER, Report};
 use crate::timing::{HEARTBEAT, MS};
-use leasehold_proto::{META, NodeId, Risk};
+use leasehold_proto::{NodeId, Risk};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,9 +34,6 @@ const LAST_CALL: u64 = 500 * MS;
 
 /// An operator's word gives up no replica that has answered within so many questions, which take 10 s. It may only have stalled.
 const MISSING_AFTER: u64 = 10_000 * MS / HEARTBEAT;
-
-/// More elections than the missing disks can have held. A repair skips once to twice as many terms.
-const LEAP: u64 = 1 << 20;
 
 /// 2026 began then, in microseconds since 1970.
 const EPOCH: u64 = 1_767_225_600_000_000;
@@ -79,11 +77,6 @@ struct Own<'a> {
 enum Lack {
     Answers(Vec<NodeId>),
     GoodDisks(Vec<NodeId>),
-}
-
-/// Whether a repair lies between two terms.
-fn is_leap(from: u64, to: u64) -> bool {
-    from + LEAP / 2 <= to
 }
 
 impl Recovery {
@@ -393,8 +386,7 @@ impl Consensus {
     pub fn accept_risk(&mut self, io: &mut Io, risk: Risk) -> bool {
         if !self.recovery.is_proven() && self.leader().is_none() {
             io.tell(self.group, "an operator has accepted that commits may be lost");
-            // The meta group's repair costs applications nothing, so it takes nobody's word.
-            self.recovery.accept_risk(Risk { intact: risk.intact && self.group != META, ..risk });
+            self.recovery.accept_risk(risk);
         }
         !self.recovery.is_proven()
     }
