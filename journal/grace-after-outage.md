@@ -11,3 +11,6 @@
 **Failed attempt.** At first the leases that a repair had revoked counted as overdue too. The repair then waited 1.5 s for a new leader to roll them back, as the `stormy` seed 7500927 showed.
 
 **Cost.** After such an outage a dead holder's rows come free 1.3 s later than they did.
+
+**A false alarm.** Each new leader allows the long grace again, since it may not have had the notes. In the `counting` seed 2321 four leaders followed an outage within 3 s, so a lease that had
+run out in a pause of 4 s was expired 4.4 s after the pause. The simulator looked only at the lease before the verdict, and reported P5. It now accepts an expiry after a silence longer than the lease, which P6 demands.

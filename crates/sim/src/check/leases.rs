@@ -53,7 +53,11 @@ impl Run<'_> {
         }
         let reached = self.timeline.reached(txn.app, primary, from, decided)
             || self.timeline.reached_one(txn.app, primary, txn.began.saturating_sub(SECOND), decided);
-        if abandoned || !reached {
+        // P6 demands this expiry, however long leaders that follow an outage have put it off.
+        let owned = txn.resumed.unwrap_or(txn.began).max(txn.first_grant().unwrap_or(decided));
+        let mut silences = self.timeline.spells(Trouble::Silent(txn.app)).iter();
+        let lapsed = silences.any(|silence| silence.from.max(owned) + lease(txn) < silence.until.min(decided));
+        if abandoned || !reached || (expired && lapsed) {
             return;
         }
         let taken = match verdict {
