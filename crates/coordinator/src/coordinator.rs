@@ -7,7 +7,7 @@
 use crate::contention::Contention;
 use crate::heartbeats::Heartbeats;
 use crate::ops::{Progress, Running};
-use crate::router::{Owner, Router, Target};
+use crate::router::Router;
 use crate::txn::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
@@ -479,7 +479,7 @@ impl Coordinator {
         if had_pins || self.has_pins {
             let until = if self.has_pins { now + period } else { self.world.give_up_at() };
             let pins = Pins { sequence: now, coordinator: self.world.config.id, ..pins };
-            self.world.router.open(Owner::Until(until), Target::Leader(META), Request::Pin(pins));
+            self.world.router.pin(until, pins);
         }
     }
 

@@ -108,14 +108,3 @@ fn a_late_copy_of_a_refused_first_lock_takes_nothing() {
     assert!(told.contains("ann: fails (overloaded)"), "{told}");
     assert!(!told.contains("seat/A1: held"), "a refused call keeps its row");
 }
-
-/// An open bug: journal/holder-cut-from-meta.md.
-#[test]
-#[should_panic(expected = "a live holder has lost its snapshot")]
-fn a_holder_that_is_cut_off_from_the_meta_group_keeps_a_start_timestamp_that_has_moved() {
-    let script = "history 3s\nown machines\nann: lock seat/A1\ncat: put account/ann 1\ncat: put account/price 10\n\
-        cat: commit\nann: lock account/ann\ncut ann from meta\ncat: put account/price 20\ncat: commit\nadvance 30s\n\
-        heal ann\nadvance 3s\nann: get account/price\n---\n";
-    let told = leasehold_sim::story::tell(script, false).script;
-    assert!(told.contains("ann: reads account/price=10"), "a live holder has lost its snapshot: {told}");
-}

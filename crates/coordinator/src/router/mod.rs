@@ -89,6 +89,8 @@ pub(crate) struct Router {
     /// The shards', the meta group's, and that to any node.
     routes: Vec<Route>,
     peers: FxHashMap<NodeId, Peer>,
+    /// The node outside the meta group that was heard from last.
+    bystander: Option<NodeId>,
     piggyback: Piggyback,
     throttle: Throttle,
     /// The latest timestamps that were asked for only to test a way.
@@ -123,6 +125,7 @@ impl Router {
             last_id: OWN_ID + 1 + seed % 64,
             issued: Issued::default(),
             peers: FxHashMap::default(),
+            bystander: None,
             piggyback: Piggyback::default(),
             timestamp_checks: VecDeque::new(),
             backed_up_until: 0,
@@ -205,6 +208,14 @@ impl Router {
         if (to as usize) < self.map.shards.len() {
             self.open(Owner::Until(self.now + LONG), Target::Leader(to), request);
         }
+    }
+
+    /// A copy goes through a node outside the meta group, since a lease lives on for as long as its primary is reached.
+    pub fn pin(&mut self, until: Micros, pins: Pins) {
+        if let Some(node) = self.bystander.filter(|&node| self.map.node(node).is_some()) {
+            self.send(node, Lane::Work, Call { relay: true, ..Call::new(0, META, Request::Pin(pins.clone())) });
+        }
+        self.open(Owner::Until(until), Target::Leader(META), Request::Pin(pins));
     }
 
     /// Sends a request once, and wants no reply.

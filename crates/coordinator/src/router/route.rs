@@ -163,6 +163,9 @@ impl Router {
 
     pub fn heard(&mut self, node: NodeId) {
         self.peers.entry(node).or_default().connected = true;
+        if !self.map.meta.contains(&node) {
+            self.bystander = Some(node);
+        }
     }
 
     /// A connection broke, or could not be made.

@@ -76,6 +76,9 @@ impl SafePoint {
         if self.shards.get(&shard).is_some_and(is_newer) {
             return;
         }
+        // The window catches up at twice its pace, so that a holder who is back has time to pin.
+        let left = self.shards.get(&shard).map_or(0, |last| last.unrenewed_ms.saturating_sub(now_ms - last.came_at));
+        let unrenewed_ms = unrenewed_ms.max(left);
         let last = self.shards.insert(shard, Report { pins, unresolved, came_at: now_ms, unrenewed_ms });
         if last.is_none_or(|last| !last.is_live(now_ms)) {
             // It was made without this shard.
