@@ -38,8 +38,10 @@ impl Rig {
 #[test]
 fn heartbeats_that_list_many_unknown_transactions_are_looked_up_once_and_hold_nobody_up() {
     let mut rig = Rig::new();
-    rig.send(1, Request::Rollback { txn: txn(7, 0).id, start_ts: Timestamp::NONE });
+    rig.lock(txn(7, 0), Expect::Any);
     rig.settle();
+    rig.commit(txn(7, 0), Some("ann"), false);
+    let Response::Decided(commit @ Verdict::Committed(_)) = only_reply(&mut rig) else { panic!("it is refused") };
     for (id, connection) in (10..16).flat_map(|id| [1, 2, 3].map(|connection| (id, connection))) {
         rig.beat(connection, id, 1, Vec::from_iter(1..=PILE));
     }
@@ -49,7 +51,14 @@ fn heartbeats_that_list_many_unknown_transactions_are_looked_up_once_and_hold_no
     assert!(steps.len() < 50, "only the latest is looked up");
     let last = replies(steps.last().unwrap());
     assert_eq!(last.len(), 3, "each copy is answered");
-    assert!(last.iter().all(|it| matches!(it, (15, Response::Renewed { ended }) if ended.len() == PILE as usize)));
+    for reply in last {
+        let (15, Response::Renewed { ended }) = reply else { panic!("{reply:?}") };
+        let mut numbers = Vec::from_iter(ended.iter().map(|(txn, _)| txn.number));
+        numbers.sort();
+        assert_eq!(numbers, Vec::from_iter(1..=PILE));
+        let real = ended.iter().filter(|(_, verdict)| !actions::verdict::is_stand_in(*verdict));
+        assert_eq!(Vec::from_iter(real), [&(txn(7, 0).id, commit)]);
+    }
 }
 
 #[test]
