@@ -13,6 +13,6 @@
 
 Making a new meta leader wait for a pin's whole life would have needed no log. It would have stopped collection for 11 min after every election.
 
-**Tests.** The stories `p3_a_hold_keeps_a_snapshot_from_before_its_record`, `p3_a_hold_keeps_its_snapshot_while_its_primary_is_away`, `p3_a_pin_outlasts_a_cut_and_an_election` and `p3_a_paused_holder_keeps_a_snapshot_that_it_has_not_pinned_yet`. Two older stories, in which history is collected without a silent shard, now wait 700 s instead of 40 s.
+**Tests.** The stories `p3_a_hold_keeps_a_snapshot_from_before_its_record`, `p3_a_hold_keeps_its_snapshot_while_its_primary_is_away`, `p3_a_pin_outlasts_a_cut_and_an_election` and `p3_a_paused_holder_keeps_a_snapshot_that_it_has_not_pinned_yet`. Two older stories, in which history is collected without a silent shard, now wait for 11 min and one report instead of 40 s.
 
 **Cost.** Up to 11 min more history while a shard is away, and up to a lease more while a holder is silent. A dead coordinator's old snapshots are kept for 11 min. Otherwise the window is a few seconds longer.

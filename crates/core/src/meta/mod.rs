@@ -1,7 +1,7 @@
 //! The meta group: timestamps, the cluster map and the GC safe point.
 //!
-//! Only the map, the oracle's bound, the timeline, the coordinators' pins and the consumers' bookmarks are replicated. The rest
-//! is rebuilt by each leader from what the shards keep telling it.
+//! Only the map, the oracle's bound, the timeline, the coordinators' pins, the shards' absences and the consumers' bookmarks are replicated.
+//! The rest is rebuilt by each leader from what the shards keep telling it.
 
 mod consumers;
 mod oracle;
@@ -23,7 +23,7 @@ use leasehold_proto::*;
 use oracle::Oracle;
 use pins::AllPinned;
 use repair::Repair;
-use safe_point::SafePoint;
+use safe_point::{Absences, SafePoint};
 use serde::{Deserialize, Serialize};
 use timeline::{Mark, Marks, Timeline};
 
@@ -47,6 +47,8 @@ struct MetaState {
     marks: Marks,
     #[serde(skip)]
     pinned: AllPinned,
+    #[serde(skip)]
+    absences: Absences,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +59,7 @@ enum Effect {
     Consumer(consumers::Update),
     Mark(Mark),
     Pins(pins::Update),
+    Absences(Absences),
 }
 
 struct Leader {
@@ -82,8 +85,11 @@ pub struct Meta {
 
 impl Meta {
     pub fn new(map: ClusterMap) -> Meta {
-        let (bookmarks, marks, pinned) = Default::default();
-        Meta { applied: MetaState { map, bound: 1, clock: 0, repaired: 0, bookmarks, marks, pinned }, leader: None }
+        let (bookmarks, marks, pinned, absences) = Default::default();
+        Meta {
+            applied: MetaState { map, bound: 1, clock: 0, repaired: 0, bookmarks, marks, pinned, absences },
+            leader: None,
+        }
     }
 
     pub fn map(&self) -> &ClusterMap {
@@ -170,6 +176,7 @@ impl Machine for Meta {
                 Effect::Consumer(update) => self.applied.bookmarks.apply(update),
                 Effect::Mark(mark) => self.applied.marks.add(mark),
                 Effect::Pins(update) => self.applied.pinned.apply(update),
+                Effect::Absences(absences) => self.applied.absences = absences,
                 Effect::Map(_) => return Err(format::malformed("the cluster map is not valid")),
             }
         }
@@ -177,8 +184,8 @@ impl Machine for Meta {
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        let MetaState { repaired, bookmarks, marks, pinned, .. } = &self.applied;
-        format::encode(&(&self.applied, repaired, bookmarks, marks, pinned)).into()
+        let MetaState { repaired, bookmarks, marks, pinned, absences, .. } = &self.applied;
+        format::encode(&(&self.applied, repaired, bookmarks, marks, pinned, absences)).into()
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
@@ -190,7 +197,8 @@ impl Machine for Meta {
             self.applied.repaired = format::take(&mut rest)?;
         }
         if !rest.is_empty() {
-            (self.applied.bookmarks, self.applied.marks, self.applied.pinned) = format::take(&mut rest)?;
+            let MetaState { bookmarks, marks, pinned, absences, .. } = &mut self.applied;
+            (*bookmarks, *marks, *pinned, *absences) = format::take(&mut rest)?;
         }
         Ok(())
     }
@@ -222,7 +230,7 @@ impl Machine for Meta {
             planned: Default::default(),
             repair: None,
             repaired: self.applied.repaired,
-            safe_point: SafePoint::new(self.applied.pinned.clone(), timeline.now_ms()),
+            safe_point: SafePoint::new(self.applied.pinned.clone(), self.applied.absences.clone(), timeline.now_ms()),
             timeline,
             consumers: Consumers::new(self.applied.bookmarks.clone(), self.applied.map.history_ms, cx.now),
             effects: Vec::new(),
@@ -327,6 +335,8 @@ impl Machine for Meta {
             None => {
                 leader.effects.extend(leader.oracle.reserve(cx.micros).map(Effect::Bound));
                 leader.timeline.advance(cx.micros / 1000, leader.oracle.reading(cx.micros));
+                let absences = leader.safe_point.changed_absences(&leader.map, leader.timeline.now_ms());
+                leader.effects.extend(absences.map(Effect::Absences));
             }
         }
         Ok(())

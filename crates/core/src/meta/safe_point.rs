@@ -7,7 +7,7 @@
 //! it has heard from all shards.
 //!
 //! A shard that has been away for longer than any lease or hold lasts is silent. It then holds back only verdicts, which its locks may
-//! need, and last deletions, which its transactions' commits are checked against.
+//! need, and last deletions, which its transactions' commits are checked against. An absence is logged, so an election does not begin it anew.
 
 use super::pins::{AllPinned, Coordinators, SILENT_MS};
 use super::timeline::Timeline;
@@ -21,8 +21,13 @@ const LATE_COPY_MS: u64 = 15_000;
 /// The reports are gone through no more often than this, however many shards there are.
 const SUMMARY_MS: u64 = 250;
 
+/// The replicated part: the shards that are away, each with a time after which it has not been heard from.
+pub type Absences = BTreeMap<GroupId, u64>;
+
 pub struct SafePoint {
     leading_since: u64,
+    /// As its own log will leave them.
+    absences: Absences,
     shards: BTreeMap<GroupId, Report>,
     pub coordinators: Coordinators,
     /// All that coordinators have pinned in the last round and in this one. In a round every shard reports, and so takes
@@ -66,9 +71,31 @@ fn merge<'a>(all: impl Iterator<Item = &'a Pins>) -> Pins {
 
 impl SafePoint {
     /// All times are the timeline's.
-    pub fn new(pinned: AllPinned, now_ms: u64) -> SafePoint {
+    pub fn new(pinned: AllPinned, absences: Absences, now_ms: u64) -> SafePoint {
         let ((shards, rounds, summary), coordinators) = (Default::default(), Coordinators::new(pinned));
-        SafePoint { leading_since: now_ms, shards, coordinators, rounds, round_began: now_ms, summary, oldest: None }
+        SafePoint {
+            leading_since: now_ms,
+            absences,
+            shards,
+            coordinators,
+            rounds,
+            round_began: now_ms,
+            summary,
+            oldest: None,
+        }
+    }
+
+    /// To be logged, if they have changed.
+    pub fn changed_absences(&mut self, map: &ClusterMap, now_ms: u64) -> Option<Absences> {
+        let all = (0..map.shards.len() as GroupId).map(|shard| (shard, self.heard_at(shard)));
+        let absences = Absences::from_iter(all.filter(|(_, heard_at)| now_ms >= heard_at + PIN_MS));
+        (absences != self.absences).then_some(absences).inspect(|new| self.absences.clone_from(new))
+    }
+
+    /// At the latest, by any leader.
+    fn heard_at(&self, shard: GroupId) -> u64 {
+        let logged = self.absences.get(&shard).copied();
+        self.shards.get(&shard).map(|report| report.came_at).or(logged).unwrap_or(self.leading_since)
     }
 
     pub fn report(&mut self, shard: GroupId, pins: Pins, unresolved: Vec<Txn>, unrenewed_ms: u64, now_ms: u64) {
@@ -111,7 +138,8 @@ impl SafePoint {
             name: pins.name.clone(),
         });
         let all_reported = self.shards.len() == map.shards.len();
-        if now_ms < self.leading_since + if all_reported { PIN_MS } else { SILENT_MS } {
+        let is_awaited = |shard| !self.shards.contains_key(&shard) && now_ms < self.heard_at(shard) + SILENT_MS;
+        if now_ms < self.leading_since + PIN_MS || (0..map.shards.len() as GroupId).any(is_awaited) {
             return None;
         }
         let live = || self.shards.values().filter(|report| report.is_live(now_ms));
@@ -148,7 +176,7 @@ mod tests {
         let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 1_000).unwrap();
         let pins = |sequence, at| Pins { sequence, snapshots: vec![Timestamp(at)], ..Pins::default() };
         let (mut safe_point, mut time) =
-            (SafePoint::new(AllPinned::default(), 0), Timeline::new(Default::default(), 0));
+            (SafePoint::new(AllPinned::default(), Absences::new(), 0), Timeline::new(Default::default(), 0));
         for sequence in [2, 1] {
             safe_point.coordinators.pin(pins(sequence, sequence), PIN_MS);
             safe_point.report(0, pins(sequence, 10 + sequence), Vec::new(), 0, PIN_MS);

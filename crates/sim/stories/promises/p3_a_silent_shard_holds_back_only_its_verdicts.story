@@ -9,14 +9,14 @@ ann: stop at BeforeResolve
 ann: commit
 kill ann
 kill seat
-advance 700s
+advance 663s
 ---
 cat: reads order/7=free
 cat: rolled back
 ann: holds order/7=free
 ann: stops
 
-# The other shards' old versions are collected meanwhile, but not the verdict that it needs.
+# After 11 min and one report the other shards' old versions are collected, but not the verdict that it needs.
 bob: begin as of cat
 bob: get order/7
 restart seat
