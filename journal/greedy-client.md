@@ -1,9 +1,22 @@
-# One client can take every node's memory for locks (open)
+# One client could take every node's memory for locks
 
 **Found by** an independent tester of limits. One client filled its share on one shard after another with large holds, and 20 of 60 purchases by new clients were then refused.
 
-**Cause.** A leader compares a client's share of its own shard with what its own node has left. Followers are charged but never asked, so other leaders' grants take a node past its limit.
+**Cause.** A leader compared a client's share of its own shard with what its own node had left. The share began anew on each shard, and followers were charged but never asked,
+so other leaders' grants took a node past its limit.
 
-**Not tried yet.** Counting shares for the whole node, followers included, and keeping a reserve that only small sharers may use. A reserve alone would not help a busy gateway, whose share is not small.
+**Fix.** Each of three parts closes a way that the others leave open.
 
-**Test.** `a_client_that_holds_nothing_finds_room_on_a_node_whose_followers_are_full` is expected to fail.
+| Part | Without it | Test |
+|---|---|---|
+| A share counts on all of a node's replicas | One client halves what is left on each shard, until only the smallest requests fit | `a_clients_share_counts_on_all_the_shards_of_a_node_until_it_is_freed` |
+| Replicas tell each other what their nodes have left | In a large cluster, leaders that have no other shard in common overfill a follower that they share | `a_leader_grants_no_more_than_its_followers_have_room_for` |
+| Clients that hold little have a reserve | A node that is full for any reason, such as elections that double its tables, refuses everybody | `a_client_that_holds_nothing_finds_room_on_a_node_whose_followers_are_full`, `the_reserve_has_a_bound_too` |
+
+A first draft had only the reserve, with shares counted for each shard. That would have refused a newcomer's one large value, and left followers unbounded.
+
+The two new bytes in each message changed the simulator's draws, and `a_bulk_load_on_narrow_links_deposes_nobody` failed. It drew the size of its burst, and got 18 MB, which its link
+cannot carry three times within the timeout. It now sends the 13 MB that was its mean, all at once.
+
+**Cost.** One client now gets a third to a half of a node's memory for locks in all, where it got that much on its first shard. The reserve may take a node an eighth past its limit.
+The smallest node of a shard sets the limit for large clients. A message between replicas is two bytes longer. A leader takes a mutex only for shares of 64 KiB or more, or when its node is half full.

@@ -53,6 +53,8 @@ pub struct Context<'a> {
     pub shed: Shed,
     /// The size at which a read ends its answer.
     pub page_bytes: usize,
+    /// The least memory for locks that a follower's node has left.
+    pub followers_free: usize,
     /// The oracle is known to have issued this.
     pub issued: Timestamp,
     pub term: u64,

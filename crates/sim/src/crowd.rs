@@ -74,7 +74,13 @@ impl Crowd {
         Figures { probes, repeats, relayed, packets, ..std::mem::take(&mut self.figures) }
     }
 
-    /// The same, while the first leader stands still.
+    /// So many of them arrive at once.
+    pub fn burst(&mut self, count: usize, bytes: usize) {
+        let value = Value::from(vec![b'.'; bytes]);
+        (0..count).for_each(|_| self.begin(value.clone()));
+    }
+
+    /// As [`Crowd::run`], while the first leader stands still.
     pub fn run_paused(&mut self, ms: u64, per_sec: u64, bytes: usize) -> Figures {
         let pause = Fault::Pause { host: Host::Node(self.leader), suspend: false };
         self.world.inflict(&pause);

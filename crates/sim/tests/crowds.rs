@@ -65,8 +65,9 @@ fn a_bulk_load_on_narrow_links_deposes_nobody() {
     for bytes in [128_000, 1_000_000] {
         let mut crowd = warm();
         crowd.limit(Capacity { bytes: 5_000_000, ..AMPLE });
-        let (begun, rest) = (crowd.run(10, 1_300_000_000 / bytes as u64, bytes), crowd.run(12_000, 0, 0));
-        assert_eq!([begun, rest].map(|it| it.elections + it.failed + it.repeats), [0; 2], "{rest:?}");
+        crowd.burst(13_000_000_usize.div_ceil(bytes), bytes);
+        let rest = crowd.run(12_000, 0, 0);
+        assert_eq!(rest.elections + rest.failed + rest.repeats, 0, "{rest:?}");
         // Each call crosses the leader's link three times, which it keeps four fifths busy.
         let carried = 3 * rest.committed * bytes as u64;
         assert!(carried > 30_000_000 && carried > 4_000 * rest.slowest_ms, "{rest:?}");

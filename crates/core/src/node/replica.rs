@@ -46,6 +46,7 @@ impl Replica {
             return self.react(io);
         }
         self.exec.hear_clock(io.now, gossip.clock, age);
+        self.exec.room.hear(io.now, from, usize::from(gossip.free_mib) << 20);
         self.raft.hear_gossip(io, gossip.members, gossip.risked);
         let rest = match body {
             _ if term >= MAX_NUMBER => None,
@@ -168,8 +169,9 @@ impl Replica {
         let (in_doubt, congestion, risked) = (self.raft.is_in_doubt(io), self.raft.congestion(), self.raft.risked());
         let (clock, mut outbox) = (self.exec.reading(io.now), std::mem::take(&mut self.raft.outbox));
         for Outgoing { to, term, body } in outbox.drain(..) {
+            let free_mib = (io.tuning.lock_table.budget.free() >> 20).try_into().unwrap_or(u16::MAX);
             let incarnations = self.raft.incarnations_for(io, to);
-            let gossip = Gossip { clock, in_doubt, congestion, risked, members, incarnations };
+            let gossip = Gossip { clock, in_doubt, congestion, free_mib, risked, members, incarnations };
             io.send_for(group, to, Part::Replica { group, term, gossip, body });
         }
         self.raft.outbox = outbox;

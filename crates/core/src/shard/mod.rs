@@ -122,7 +122,7 @@ impl Machine for Shard {
             None => self.applied.table.index_if_large(),
         }
         puts.extend(self.puts.drain());
-        self.charge.set(self.applied.memory());
+        self.charge.set(&self.applied.memory());
         self.free_some_garbage();
         Ok(())
     }
@@ -138,7 +138,7 @@ impl Machine for Shard {
             Stored::V1(body) => migrate::shard_checkpoint(empty, body)?,
             Stored::Current(body) => checkpoint::read(empty, body)?,
         };
-        self.charge.set(self.applied.memory());
+        self.charge.set(&self.applied.memory());
         Ok(())
     }
 
@@ -163,7 +163,7 @@ impl Machine for Shard {
 
     fn lead(&mut self, cx: &Context) {
         self.follow();
-        let charge = self.charge.sibling();
+        let charge = self.charge.for_leader();
         self.leader = Some(Box::new(Leader::new(cx, self.id, self.applied.fork(), self.counters, charge)));
     }
 

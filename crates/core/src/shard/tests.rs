@@ -135,6 +135,7 @@ impl Rig {
             map: &self.map,
             shed: Shed::NONE,
             page_bytes: self.page_bytes,
+            followers_free: usize::MAX,
             issued: self.timestamp(),
             term: 1,
             risked: 0,

@@ -6,6 +6,7 @@ mod cluster;
 mod disks;
 mod garbled;
 mod greetings;
+mod lock_memory;
 mod repairs;
 mod scale;
 mod snapshots;

@@ -11,6 +11,7 @@ mod clock;
 mod forwarded;
 mod front;
 mod queue;
+mod room;
 mod serve;
 mod state;
 
@@ -49,6 +50,7 @@ pub(super) struct Executor {
     clock: LeaseClock,
     forwarded: Forwarded,
     pub front: front::Front,
+    pub room: room::PeersRoom,
     /// Present while Raft leads.
     leader: Option<Leader>,
 }
@@ -63,6 +65,7 @@ impl Executor {
             clock: LeaseClock::resume(io.disk.lease_clock((io.map.cluster, io.id), raft.group)),
             forwarded: Forwarded::default(),
             front: Default::default(),
+            room: Default::default(),
             leader: None,
         };
         exec.open_store(io, raft);

@@ -146,10 +146,22 @@ impl Executor {
     ) -> Option<T> {
         let (now, shed, next_index) = (self.clock.now(io.now), self.shed(io, raft), raft.log_end().index + 1);
         let (issued, term, risked) = (io.issued.timestamp(), raft.term(), raft.risked());
+        let followers_free = self.room.least(io.now);
         let State { machine, store, .. } = self.serving()?;
         let (micros, page_bytes) = (io.now, io.reservations.page_bytes());
-        let cx =
-            Context { now, micros, next_index, rows: &**store, map: &io.map, shed, page_bytes, issued, term, risked };
+        let cx = Context {
+            now,
+            micros,
+            next_index,
+            rows: &**store,
+            map: &io.map,
+            shed,
+            page_bytes,
+            followers_free,
+            issued,
+            term,
+            risked,
+        };
         act(&mut **machine, &cx).map_err(|error| self.fail(io, raft, error)).ok()
     }
 

@@ -150,6 +150,8 @@ pub(in crate::node) struct Gossip {
     /// The sender leads, and has not heard a majority lately.
     pub in_doubt: bool,
     pub congestion: Option<Congestion>,
+    /// What the sender's node has left for locks.
+    pub free_mib: u16,
     /// As in the sender's record.
     pub risked: u64,
     /// The entry of its members, which is committed. A new voter may be needed before it has heard that.

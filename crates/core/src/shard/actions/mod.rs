@@ -241,9 +241,9 @@ impl<'a> Snapshot<'a> {
 
     /// Whether a transaction that has `held` bytes here may take `more`. One that `begins` is refused a little sooner.
     fn has_room(&self, txn: TxnId, held: usize, more: usize, begins: bool) -> bool {
-        let shares = [&self.state.table.totals().memory, self.state.carried.memory(), self.queues.memory()];
-        let (share, all) = shares.iter().fold((0, 0), |(share, all), it| (share + it.of(txn), all + it.total()));
-        share + held + 2 * more + if begins { share / 4 } else { 0 } <= self.charge.free(all)
+        let [table, carried] = self.state.memory();
+        let needs = |share| share + held + 2 * more + if begins { share / 4 } else { 0 };
+        self.charge.admits(&[table, carried, self.queues.memory()], self.cx.followers_free, txn, needs)
     }
 
     fn blocked(&self, key: &Key, blocker: TxnId) -> Response {

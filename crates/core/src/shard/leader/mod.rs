@@ -560,7 +560,8 @@ impl Leader {
         self.answers.take(self.id, &self.state.carried, |answer| self.out.send(answer))?;
         self.overlay.retire(cx.rows);
         self.counters.renewal_entries += u64::from(self.leases.log_in_turn(cx, &mut self.out));
-        self.charge.set(self.state.memory() + self.queues.memory().total());
+        let [table, carried] = self.state.memory();
+        self.charge.set(&[table, carried, self.queues.memory()]);
         let draft = self.out.take();
         let entry = draft.entry.map(|entry| {
             self.overlay.logged(cx.next_index);

@@ -1,76 +1,144 @@
 //! Bounds the memory that a node's locks take, so that no client can use up what the others need.
 //!
-//! Invariant: a request is granted only while its coordinator has less on the shard than the node has left.
+//! Invariant: a request is granted only while its coordinator has less on the node than each of the shard's nodes has left, or
+//! holds little and fits the reserve.
 //!
 //! This is the dynamic threshold of shared-buffer switches. One coordinator gets half of the memory at most, the next
-//! half of the rest, and so on, so whoever holds little always finds room. The asking transaction counts twice, which
-//! leaves room for the small ones beside a large one behind the same gateway.
+//! half of the rest, and so on. The asking transaction counts twice, which leaves room for the small ones beside a large
+//! one behind the same gateway.
+//!
+//! A node can still fill up: a leader sees only its own node's shares, and an election doubles what a shard takes. Those who
+//! hold little then share a reserve, by the same rule.
 
 use leasehold_proto::TxnId;
 use rustc_hash::FxHashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// Enough for the largest transaction that the limits allow, on a node that has nothing else.
 const MIN_LOCK_BYTES: usize = 640 << 20;
 
-/// Shards report their memory in these units, so that they seldom write to the counter that they share.
+/// A coordinator with no more than this on a node holds little. That is enough for a value of any size.
+const LITTLE_BYTES: usize = 8 << 20;
+
+/// The reserve is the limit divided by this.
+const RESERVE_PART: usize = 8;
+
+/// Shards report their memory in these units, and no share below one, so that they seldom write to what they have in common.
 const UNIT: usize = 64 << 10;
+
+type ByCoordinator<T> = FxHashMap<u64, T>;
 
 /// What all the replicas of a node may take for locks, intents, carried values and waiters.
 #[derive(Clone, Debug)]
 pub struct LockBudget {
     limit: usize,
     used: Arc<AtomicUsize>,
+    shares: Arc<Mutex<ByCoordinator<NodeShare>>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct NodeShare {
+    /// In the replicas' applied states.
+    applied: usize,
+    /// With the leaders' copies of those, and their waiters.
+    all: usize,
 }
 
 impl LockBudget {
     /// Half of a node's memory, if that is more than the least.
     pub fn of(memory_bytes: usize) -> LockBudget {
-        LockBudget { limit: MIN_LOCK_BYTES.max(memory_bytes / 2), used: Arc::default() }
+        LockBudget::new(MIN_LOCK_BYTES.max(memory_bytes / 2))
+    }
+
+    pub fn new(limit: usize) -> LockBudget {
+        LockBudget { limit, used: Arc::default(), shares: Arc::default() }
+    }
+
+    pub fn free(&self) -> usize {
+        self.limit.saturating_sub(self.used.load(Relaxed))
+    }
+
+    fn shares(&self) -> MutexGuard<'_, ByCoordinator<NodeShare>> {
+        self.shares.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 /// One table's part of a budget.
 pub struct Charge {
     budget: LockBudget,
+    is_leaders: bool,
+    /// As last reported.
     bytes: usize,
+    shares: Vec<(u64, usize)>,
 }
 
 impl Charge {
+    /// For an applied state.
     pub fn new(budget: LockBudget) -> Charge {
-        Charge { budget, bytes: 0 }
+        Charge { budget, is_leaders: false, bytes: 0, shares: Vec::new() }
     }
 
-    /// For another table on the same node.
-    pub fn sibling(&self) -> Charge {
-        Charge::new(self.budget.clone())
+    /// For a leader's copy of it.
+    pub fn for_leader(&self) -> Charge {
+        Charge { budget: self.budget.clone(), is_leaders: true, bytes: 0, shares: Vec::new() }
     }
 
-    pub fn set(&mut self, bytes: usize) {
-        let bytes = bytes.next_multiple_of(UNIT);
+    pub fn set(&mut self, parts: &[&Shares]) {
+        let bytes = total(parts) / UNIT * UNIT;
         if bytes != self.bytes {
             self.budget.used.fetch_add(bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes)), Relaxed);
         }
+        let shares = parts.iter().flat_map(|part| &part.reported).map(|(&coordinator, &bytes)| (coordinator, bytes));
+        if !shares.clone().eq(self.shares.iter().copied()) {
+            let old = std::mem::replace(&mut self.shares, shares.collect());
+            let removals = old.into_iter().map(|(coordinator, bytes)| (coordinator, bytes.wrapping_neg()));
+            let mut node = self.budget.shares();
+            for (coordinator, change) in self.shares.iter().copied().chain(removals) {
+                let share = node.entry(coordinator).or_default();
+                share.all = share.all.wrapping_add(change);
+                share.applied = share.applied.wrapping_add(if self.is_leaders { 0 } else { change });
+                if share.all == 0 {
+                    node.remove(&coordinator);
+                }
+            }
+        }
     }
 
-    /// What the node has left if this table takes `bytes`.
-    pub fn free(&self, bytes: usize) -> usize {
-        self.budget.limit.saturating_sub(self.budget.used.load(Relaxed) - self.bytes + bytes.next_multiple_of(UNIT))
+    /// Whether a table that has `parts` may grant a request, given what that `needs` for each share of its coordinator.
+    pub fn admits(&self, parts: &[&Shares], followers_free: usize, txn: TxnId, needs: impl Fn(usize) -> usize) -> bool {
+        let used = self.budget.used.load(Relaxed) - self.bytes + total(parts);
+        let free = self.budget.limit.saturating_sub(used).min(followers_free);
+        if needs(used) <= free {
+            return true;
+        }
+        let (node, here) = (self.budget.shares(), parts.iter().map(|part| part.of(txn)).sum());
+        let share = node.get(&txn.coordinator).copied().unwrap_or_default();
+        let reserve = || {
+            let large: usize = node.values().map(|share| share.all).filter(|&all| all > LITTLE_BYTES).sum();
+            (self.budget.limit / RESERVE_PART).saturating_sub(used.saturating_sub(large))
+        };
+        needs(share.applied.max(here)) <= free || needs(share.all.max(here)) <= LITTLE_BYTES.min(reserve())
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.set(0);
+        self.set(&[]);
     }
+}
+
+fn total(parts: &[&Shares]) -> usize {
+    parts.iter().map(|part| part.total).sum()
 }
 
 /// Bytes, by coordinator.
 #[derive(Clone, Default)]
 pub struct Shares {
     total: usize,
-    coordinators: FxHashMap<u64, usize>,
+    coordinators: ByCoordinator<usize>,
+    /// Those of a unit or more, rounded up.
+    reported: ByCoordinator<usize>,
 }
 
 impl Shares {
@@ -78,7 +146,7 @@ impl Shares {
         self.total
     }
 
-    pub fn of(&self, txn: TxnId) -> usize {
+    fn of(&self, txn: TxnId) -> usize {
         self.coordinators.get(&txn.coordinator).copied().unwrap_or(0)
     }
 
@@ -86,8 +154,14 @@ impl Shares {
         if from != to {
             self.total = self.total + to - from;
             let share = self.coordinators.entry(txn.coordinator).or_default();
-            *share = *share + to - from;
-            if *share == 0 {
+            let (before, after) = (*share, *share + to - from);
+            *share = after;
+            if after >= UNIT {
+                self.reported.insert(txn.coordinator, after.next_multiple_of(UNIT));
+            } else if before >= UNIT {
+                self.reported.remove(&txn.coordinator);
+            }
+            if after == 0 {
                 self.coordinators.remove(&txn.coordinator);
             }
         }

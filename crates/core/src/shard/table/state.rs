@@ -5,6 +5,7 @@
 //! Nothing here reads a clock or the store. Locks that come and go between two checkpoints never
 //! reach the state store.
 
+use super::budget::Shares;
 use super::carried::Carried;
 use super::counters::CounterTable;
 use super::effect::{Change, Effect, Record, Target, Values, Write};
@@ -93,8 +94,8 @@ impl State {
         }
     }
 
-    pub fn memory(&self) -> usize {
-        self.table.totals().memory.total() + self.carried.memory().total()
+    pub fn memory(&self) -> [&Shares; 2] {
+        [&self.table.totals().memory, self.carried.memory()]
     }
 
     /// Frees a small part for each item.

@@ -1,6 +1,7 @@
 //! What the largest transactions cost the others.
 
 use super::*;
+use crate::shard::table::budget::Shares;
 use leasehold_proto::limits::*;
 
 const ROWS: usize = 20_000;
@@ -95,13 +96,45 @@ fn a_client_that_takes_all_the_lock_memory_it_can_leaves_room_for_others() {
     assert_eq!(lock(&mut rig, stranger, (0..ROWS).map(key)), None);
 }
 
-/// An open bug: journal/greedy-client.md.
+/// A leader on a node whose other shards hold these MiB for these coordinators.
+fn beside(holders: impl IntoIterator<Item = (u64, usize)>) -> (Rig, Charge) {
+    let (mut rig, mut shares, tuning) = (Rig::new(), Shares::default(), TableTuning::default());
+    let mut followed = Charge::new(tuning.budget.clone());
+    holders.into_iter().for_each(|(coordinator, mib)| shares.change(TxnId { coordinator, number: 1 }, 0, mib << 20));
+    followed.set(&[&shares]);
+    rig.shard.charge = Charge::new(tuning.budget);
+    rig.with(|shard, cx| shard.lead(cx));
+    (rig, followed)
+}
+
+fn of(coordinator: u64) -> Txn {
+    Txn { id: TxnId { coordinator, number: 1 }, ..txn(0, 0) }
+}
+
+/// About 16 MiB of them.
+fn long_keys(coordinator: u8) -> impl Iterator<Item = Key> {
+    (0..4_000).map(move |n| Key::from([&key(n)[..], &[coordinator; 4_000]].concat()))
+}
+
 #[test]
-#[should_panic(expected = "a client that holds nothing is refused")]
 fn a_client_that_holds_nothing_finds_room_on_a_node_whose_followers_are_full() {
-    let mut rig = Rig::new();
-    // Other nodes lead those shards, and had room.
-    let mut followed = rig.shard.charge.sibling();
-    followed.set(640 << 20);
-    assert_eq!(lock(&mut rig, txn(1, 0), [SEAT].into_iter()), None, "a client that holds nothing is refused");
+    let (mut rig, _followed) = beside([(9, 700)]);
+    assert_eq!(lock(&mut rig, of(9), [key(0)].into_iter()), Some(Response::LockMemoryFull));
+    assert_eq!(lock(&mut rig, of(1), [SEAT].into_iter()), None, "a client that holds nothing is refused");
+    assert_eq!(lock(&mut rig, of(2), long_keys(2)), Some(Response::LockMemoryFull));
+}
+
+#[test]
+fn the_reserve_has_a_bound_too() {
+    let (mut rig, _followed) = beside((10..90).map(|coordinator| (coordinator, 1)).chain([(9, 700)]));
+    assert_eq!(lock(&mut rig, of(1), [SEAT].into_iter()), Some(Response::LockMemoryFull));
+}
+
+#[test]
+fn a_clients_share_counts_on_all_the_shards_of_a_node_until_it_is_freed() {
+    let (mut rig, followed) = beside([(9, 330)]);
+    assert_eq!(lock(&mut rig, of(9), [SEAT].into_iter()), Some(Response::LockMemoryFull));
+    assert_eq!(lock(&mut rig, of(1), long_keys(1)), None);
+    drop(followed);
+    assert_eq!(lock(&mut rig, of(9), long_keys(9)), None);
 }

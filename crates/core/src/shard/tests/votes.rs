@@ -54,10 +54,10 @@ fn one_question_and_one_entry_drop_all_the_values_that_a_shard_has_had() {
     let mut questions = rig.advance(5_000);
     questions.retain(|output| matches!(output, Output::Group(1, ..)));
     let (before, txns) = (rig.entries, asked(&questions));
-    assert!(questions.len() == 1 && rig.shard.applied.memory() > 100 * 500);
+    assert!(questions.len() == 1 && rig.shard.applied.carried.memory().total() > 100 * 500);
     rig.answer(txns.into_iter().map(|(_, txn, _)| (txn, Status::Delivered)).collect());
     rig.advance(10);
-    assert_eq!((rig.shard.applied.memory(), rig.entries - before), (0, 1));
+    assert_eq!((rig.shard.applied.memory().map(|part| part.total()), rig.entries - before), ([0, 0], 1));
 }
 
 #[test]
