@@ -213,18 +213,87 @@ fn every_list_in_the_file_of_revoked_certificates_counts() {
     let dir = tempfile::tempdir().unwrap();
     let certs = issue(dir.path().join("certs"));
     let (address, mut reload) = reloadable(dir.path(), &certs);
-    let [first, second] = ["client", "gateway"].map(|name| {
+    let admits = |name: &str| Session::open(&address, Some(&load(&certs, name)), PATIENCE).is_ok();
+    let revoke = |name: &str| {
         server_support::issue(&certs, &["--revoke", name]);
         std::fs::read_to_string(certs.join("revoked.pem")).unwrap()
-    });
-    let admits = |name| Session::open(&address, Some(&load(&certs, name)), PATIENCE).is_ok();
-    let appended =
-        [format!("{first}{second}"), format!("{second}{first}"), format!("{}\u{feff}{second}", first.trim())];
-    for (text, admitted) in appended.iter().flat_map(|both| [(&first, true), (both, false)]) {
-        std::fs::write(certs.join("node/revoked.pem"), text).unwrap();
-        reload();
-        assert_eq!(["client", "gateway", "operator"].map(admits), [false, admitted, true]);
+    };
+    let mut first = revoke("client");
+    for (way, name) in ["a", "b", "c"].into_iter().enumerate() {
+        server_support::issue(&certs, &["--role", "client", "--name", name]);
+        let second = revoke(name);
+        let appended =
+            [format!("{first}{second}"), format!("{second}{first}"), format!("{}\u{feff}{second}", first.trim())];
+        for (text, admitted) in [(&first, true), (&appended[way], false)] {
+            std::fs::write(certs.join("node/revoked.pem"), text).unwrap();
+            reload();
+            assert_eq!(["client", name, "operator"].map(admits), [false, admitted, true]);
+        }
+        first = second;
     }
+}
+
+#[test]
+fn a_new_authoritys_list_does_not_replace_the_old_ones_until_the_last_round() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|name| issue(dir.path().join(name)));
+    let read = |certs: &Path, file: &str| std::fs::read(certs.join(file)).unwrap();
+    let write = |file: &str, text: &[u8]| std::fs::write(old.join("node").join(file), text).unwrap();
+    let [old_list, new_list] = [&old, &new].map(|certs| {
+        server_support::issue(certs, &["--revoke", "gateway"]);
+        read(certs, "revoked.pem")
+    });
+    let [old_ca, new_ca] = [&old, &new].map(|certs| read(certs, "authority/ca.pem"));
+    write("ca.pem", &[&old_ca[..], &new_ca].concat());
+    write("revoked.pem", &old_list);
+    let (address, mut reload) = reloadable(dir.path(), &old);
+    let running = load(&old, "node");
+
+    write("revoked.pem", &new_list);
+    reload();
+    let admits = |name| Session::open(&address, Some(&load(&old, name)), PATIENCE).is_ok();
+    assert_eq!(["client", "gateway"].map(admits), [true, false]);
+    let at_start = Tls::load(old.join("node")).unwrap_err().to_string();
+    assert!(at_start.contains("no list from an earlier authority"), "{at_start}");
+    write("ca.pem", &[&new_ca[..], &old_ca].concat());
+    assert!(running.reload().unwrap_err().to_string().contains("would let revoked certificates in"));
+
+    write("revoked.pem", &[&old_list[..], &new_list].concat());
+    ["cert.pem", "key.pem"].into_iter().for_each(|file| write(file, &read(&new.join("node"), file)));
+    assert_eq!(running.reload(), Ok(true));
+    write("ca.pem", &new_ca);
+    write("revoked.pem", &new_list);
+    assert_eq!(running.reload(), Ok(true));
+}
+
+#[test]
+fn a_list_that_is_older_missing_or_from_a_copy_of_the_authority_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    let revoke = |name| {
+        server_support::issue(&certs, &["--revoke", name]);
+        std::fs::read_to_string(certs.join("revoked.pem")).unwrap()
+    };
+    let (older, ours) = (revoke("monitor"), revoke("client"));
+    // As a copy of the authority's folder would be that was made before those.
+    std::fs::remove_file(certs.join("authority/revoked-certificates.pem")).unwrap();
+    let (diverging, path) = (revoke("gateway"), certs.join("node/revoked.pem"));
+    std::fs::write(&path, &ours).unwrap();
+    let running = load(&certs, "node");
+    let refuses = |why: &str| {
+        for error in [running.reload(), running.reload_after_refusal()].map(|it| it.unwrap_err().to_string()) {
+            assert!(error.contains("revoked.pem") && error.contains(why), "{error}");
+        }
+    };
+    for text in [&older, &diverging] {
+        std::fs::write(&path, text).unwrap();
+        refuses("would let revoked certificates in");
+    }
+    std::fs::remove_file(&path).unwrap();
+    refuses("would let revoked certificates in");
+    std::fs::write(&path, ours + &diverging).unwrap();
+    refuses("none of its lists includes all the others");
+    assert!(Tls::load(certs.join("node")).is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]

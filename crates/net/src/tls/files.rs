@@ -12,6 +12,7 @@ use x509_cert::Certificate;
 use x509_cert::crl::CertificateList;
 use x509_cert::der::Decode;
 use x509_cert::ext::pkix::BasicConstraints;
+use x509_cert::name::Name;
 
 const BEGIN: &str = "-----BEGIN ";
 const END: &str = "-----END ";
@@ -22,12 +23,36 @@ type Result<T, E = Box<dyn Error>> = std::result::Result<T, E>;
 pub struct Files {
     pub authorities: Chain,
     /// At most one for each authority.
-    pub revoked: Vec<CertificateRevocationListDer<'static>>,
+    pub revoked: Vec<Revoked>,
     pub chain: Chain,
     pub key: PrivateKeyDer<'static>,
 }
 
+/// One authority's revocation list.
+#[derive(PartialEq)]
+pub struct Revoked {
+    pub list: CertificateRevocationListDer<'static>,
+    authority: CertificateDer<'static>,
+    serials: BTreeSet<Vec<u8>>,
+}
+
+impl Revoked {
+    fn includes(&self, other: &Revoked) -> bool {
+        self.authority == other.authority && self.serials.is_superset(&other.serials)
+    }
+}
+
 impl Files {
+    /// A certificate stays revoked for as long as its authority is trusted.
+    pub fn check_keeps_revoked(&self, old: &Files) -> Result<(), &'static str> {
+        let mut needed =
+            old.revoked.iter().filter(|it| self.authorities.contains(&it.authority) && !it.serials.is_empty());
+        let are_kept = needed.all(|old| self.revoked.iter().any(|new| new.includes(old)));
+        are_kept
+            .then_some(())
+            .ok_or("it would let revoked certificates in again: put back the list that it had, or a newer one")
+    }
+
     pub fn read(dir: &Path) -> Result<Files, TlsError> {
         let revoked = dir.join(Tls::REVOKED_FILE);
         let authorities = attempt(dir.join(Tls::AUTHORITY_FILE), |path| sections(&text(path)?))?;
@@ -75,26 +100,36 @@ fn key(text: &str) -> Result<PrivateKeyDer<'static>> {
 }
 
 /// rustls consults only the first list of an authority. Each list that `leasehold certs` writes includes the one before.
-fn lists(text: &str, authorities: &[CertificateDer]) -> Result<Vec<CertificateRevocationListDer<'static>>> {
+fn lists(text: &str, authorities: &Chain) -> Result<Vec<Revoked>> {
     let lists: Vec<CertificateRevocationListDer> = sections(text)?;
     if lists.len() != text.matches(BEGIN).count() {
         return Err("it holds something other than revocation lists".into());
     }
-    let authorities: Vec<Certificate> =
-        authorities.iter().map(|it| Certificate::from_der(it)).collect::<Result<_, _>>()?;
-    let mut by_authority = BTreeMap::<usize, Vec<_>>::new();
-    for der in lists {
-        let CertificateList { tbs_cert_list: list, .. }: CertificateList = CertificateList::from_der(&der)?;
-        let authority = authorities.iter().position(|it| *it.tbs_certificate().subject() == list.issuer);
-        let authority = authority.ok_or("a list in revoked.pem is not from an authority in ca.pem")?;
-        let serials = list.revoked_certificates.iter().flatten().map(|it| it.serial_number.as_bytes().to_vec());
-        by_authority.entry(authority).or_default().push((BTreeSet::from_iter(serials), der));
+    let mut names = Vec::new();
+    for authority in authorities {
+        names.push(Certificate::from_der(authority)?.tbs_certificate().subject().clone());
     }
-    let fullest = |mut lists: Vec<(BTreeSet<_>, _)>| {
-        let fullest = lists.iter().rposition(|(one, _)| lists.iter().all(|(other, _)| one.is_superset(other)));
+    let mut by_authority = BTreeMap::<usize, Vec<_>>::new();
+    for list in lists {
+        let CertificateList { tbs_cert_list: parsed, .. }: CertificateList = CertificateList::from_der(&list)?;
+        let place = names.iter().position(|name| *name == parsed.issuer);
+        let place = place.ok_or("a list in revoked.pem is not from an authority in ca.pem")?;
+        let serials = parsed.revoked_certificates.iter().flatten().map(|it| it.serial_number.as_bytes().to_vec());
+        let revoked = Revoked { list, authority: authorities[place].clone(), serials: serials.collect() };
+        by_authority.entry(place).or_default().push(revoked);
+    }
+    // A process that starts has no earlier files to compare with. But a new authority is appended to the old, so this is
+    // how a folder looks when its list has been copied over the old one's.
+    let has_list = |name: &Name| by_authority.keys().any(|&place| names[place] == *name);
+    if !names.iter().take(by_authority.keys().last().copied().unwrap_or(0)).all(has_list) {
+        return Err("it has no list from an earlier authority in ca.pem, whose revoked certificates would be let in: append to \
+            that one's list. If it has revoked nothing, put it last in ca.pem"
+            .into());
+    }
+    let fullest = |mut lists: Vec<Revoked>| {
+        let fullest = lists.iter().rposition(|one| lists.iter().all(|other| one.includes(other)));
         Ok(lists
-            .swap_remove(fullest.ok_or("none of its lists includes all the others: keep only the authority's newest")?)
-            .1)
+            .swap_remove(fullest.ok_or("none of its lists includes all the others: keep only the authority's newest")?))
     };
     by_authority.into_values().map(fullest).collect()
 }

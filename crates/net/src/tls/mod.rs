@@ -4,7 +4,7 @@
 //! its open connections too.
 //!
 //! New files must accept their own certificate. And since the other processes may still have the old ones, old and new must
-//! accept each other's: an authority changes in rounds.
+//! accept each other's: an authority changes in rounds. They must also revoke all that the old ones did, or drop its authority.
 //!
 //! A certificate that merely expires keeps them, so that a missed renewal does not stop everything at one instant.
 
@@ -109,6 +109,7 @@ impl Tls {
             loaded.own.check_replaces(&old.own)?;
             check(&loaded, &old)
         })?;
+        attempt(self.dir.join(Tls::REVOKED_FILE), |_| loaded.files.check_keeps_revoked(&old.files))?;
         let seen: Vec<_> = {
             let mut state = self.state.lock();
             state.loaded = loaded.clone();
@@ -190,10 +191,11 @@ impl Loaded {
         let (roots, provider) = (Arc::new(roots), provider()?);
 
         // While the authority changes, one of the two may have no list.
+        let lists = || files.revoked.iter().map(|revoked| revoked.list.clone());
         let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_webpki_verifier(servers.with_crls(files.revoked.clone()).allow_unknown_revocation_status().build()?)
+            .with_webpki_verifier(servers.with_crls(lists()).allow_unknown_revocation_status().build()?)
             .with_client_auth_cert(files.chain.clone(), files.key.clone_key())?;
         let server = |verifier| {
             let mut server = ServerConfig::builder_with_provider(provider.clone())
@@ -206,7 +208,7 @@ impl Loaded {
         };
         let clients = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
         let (authorities, clients) =
-            (clients.clone().build()?, clients.with_crls(files.revoked.clone()).allow_unknown_revocation_status());
+            (clients.clone().build()?, clients.with_crls(lists()).allow_unknown_revocation_status());
         let verifier = clients.clone().build()?;
         let (server, open_server) = (server(verifier.clone())?, server(clients.allow_unauthenticated().build()?)?);
         Ok(Loaded { files, own: Arc::new(own), verifier, authorities, client: Arc::new(client), server, open_server })
