@@ -13,9 +13,9 @@ use leasehold_coordinator::{Config, Handle, LastCommit};
 use leasehold_proto::ClusterMap;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 const MOST_COORDINATORS: usize = 16;
@@ -37,14 +37,10 @@ pub(crate) struct Pool {
     beacon: Beacon,
 }
 
-/// One for all of a process's clients of a cluster, such as a gateway's workers.
+/// One for all of a process's clients of a cluster, such as a gateway's workers. It outlives them, for those that connect later.
 fn last_commit(cluster: u64) -> Arc<LastCommit> {
-    static CLUSTERS: Mutex<BTreeMap<u64, Weak<LastCommit>>> = Mutex::new(BTreeMap::new());
-    let mut clusters = CLUSTERS.lock();
-    clusters.retain(|_, shared| shared.strong_count() > 0);
-    let shared = clusters.get(&cluster).and_then(Weak::upgrade).unwrap_or_default();
-    clusters.insert(cluster, Arc::downgrade(&shared));
-    shared
+    static CLUSTERS: Mutex<BTreeMap<u64, Arc<LastCommit>>> = Mutex::new(BTreeMap::new());
+    CLUSTERS.lock().entry(cluster).or_default().clone()
 }
 
 impl Pool {
