@@ -179,6 +179,22 @@ async fn run_repeats_the_stores_errors_however_they_are_wrapped_and_never_the_ap
     assert_eq!(attempts(&store, |error| anyhow::Error::from(error).context("no upgrade")).await, 2);
     assert_eq!(attempts(&store, |_| Failure::CardDeclined).await, 1);
     assert_eq!(attempts(&store, |_| anyhow::anyhow!("the card was declined")).await, 1);
+    assert_eq!(attempts(&store, |error| anyhow::Error::from(Box::new(error)).context("a").context("b")).await, 2);
+}
+
+#[tokio::test]
+async fn run_repeats_an_error_that_its_closure_passes_on_after_another_call() {
+    let store = Store::small().await;
+    let attempts = std::cell::Cell::new(0);
+    let result = store.db.run(async |mut txn| {
+        txn.get("seat").await?;
+        if attempts.replace(attempts.get() + 1) == 0 {
+            store.put("seat", "bob").await;
+        }
+        let (seat, price) = (txn.lock(["seat"]).await, txn.get("price").await);
+        Ok::<_, Error>((seat?, price?))
+    });
+    assert_eq!((result.await, attempts.get()), (Ok((vec![some("bob")], None)), 2));
 }
 
 #[tokio::test]

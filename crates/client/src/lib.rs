@@ -20,6 +20,7 @@ mod causes;
 mod client;
 mod dial;
 mod driver;
+mod failures;
 mod holds;
 mod link;
 mod pool;

@@ -47,7 +47,8 @@ impl Client {
     /// closure's side effects. An unknown commit is returned, never repeated. A transaction that the closure
     /// has detached is left as it is.
     ///
-    /// The closure's error is retried only if it is that of its latest call, passed on by `?` or wrapped so that `Debug` shows it.
+    /// The closure's error is retried only if it is that of one of the transaction's calls, passed on by `?` or wrapped in a
+    /// type that derives `Debug`.
     pub async fn run<T, E, F>(&self, work: impl FnMut(Attempt) -> F) -> Result<T, E>
     where
         E: From<Error> + Debug,
@@ -123,7 +124,7 @@ impl Client {
                 Err(error) => failed(error),
             },
             Err(error) => {
-                let cause = txn.failure.take().filter(|cause| passes_on(&error, cause));
+                let cause = txn.failures.cause_of(&error);
                 commit_error().map_or(Failure { error, cause, txn: None }, failed)
             }
         };
@@ -137,14 +138,4 @@ struct Failure<E> {
     /// The store's error behind it.
     cause: Option<Error>,
     txn: Option<Txn>,
-}
-
-/// Whether the application's error stands for the store's, and is not one of its own that came after it.
-///
-/// An arbitrary `E` cannot be downcast, but it can be printed. Derived `Debug` shows a wrapped error's, and `anyhow` its message.
-fn passes_on<E: From<Error> + Debug>(error: &E, cause: &Error) -> bool {
-    let shown = format!("{error:?}");
-    shown.contains(&format!("{cause:?}"))
-        || shown.contains(&cause.to_string())
-        || shown == format!("{:?}", E::from(cause.clone()))
 }

@@ -1,15 +1,17 @@
 //! A transaction, as the application sees it.
 
 use crate::driver::{State, micros};
+use crate::failures::Failures;
 use crate::session::{Session, ask, owned, owned_keys};
-use crate::{
-    Client, ClientBuilder, Error, Expect, HoldHandle, Key, Lease, Page, Range, Result, Timestamp, Token, Value,
-};
+use crate::{Client, ClientBuilder, Expect, HoldHandle, Key, Lease, Page, Range, Result, Timestamp, Token, Value};
 use leasehold_coordinator::{Op, Options};
 use leasehold_proto::{Nonce, Txn};
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::time::Duration;
+
+#[cfg(doc)]
+use crate::Error;
 
 /// A larger write is held to the limits at once, or those past them could pile up in the inbox.
 const MAX_POSTED_BYTES: usize = 4 << 10;
@@ -83,8 +85,7 @@ impl TxnOptions {
 pub struct Transaction {
     pub(crate) session: Session,
     lock_wait: Duration,
-    /// Why the latest call failed, if it did.
-    pub(crate) failure: Option<Error>,
+    pub(crate) failures: Failures,
     /// The handle that it has resumed, and the secret of the next.
     resumed: Option<(HoldHandle, u128)>,
 }
@@ -96,7 +97,7 @@ impl Transaction {
             session.run(Op::StartTs).await?;
         }
         let lock_wait = options.lock_wait.unwrap_or(client.settings().lock_wait);
-        Ok(Transaction { session, lock_wait, failure: None, resumed: None })
+        Ok(Transaction { session, lock_wait, failures: Failures::default(), resumed: None })
     }
 
     pub(crate) async fn resume(client: &Client, handle: HoldHandle, options: TxnOptions) -> Result<Transaction> {
@@ -177,6 +178,7 @@ impl Transaction {
     /// Adds to a row that holds a decimal 64-bit integer, at the commit and without reading it. An absent row is zero.
     /// Any number of transactions may add to a row at once. The commit fails if the row holds something else or could overflow.
     pub fn add(&mut self, key: impl AsRef<[u8]>, amount: i64) {
+        self.failures.carry_on();
         let (handle, key) = (self.session.handle, owned(key));
         self.session
             .client
@@ -187,7 +189,9 @@ impl Transaction {
     /// Like [`Transaction::add`], but what can be refused without asking a shard is refused now.
     pub fn try_add(&mut self, key: impl AsRef<[u8]>, amount: i64) -> Result<()> {
         let handle = self.session.handle;
-        self.session.client.driver(handle).update(|state, _| state.coordinator.add(handle, owned(key), amount))
+        let result =
+            self.session.client.driver(handle).update(|state, _| state.coordinator.add(handle, owned(key), amount));
+        self.note(result)
     }
 
     /// Reserves `amount` of a counter under the lease, or fails with [`Error::Insufficient`] if the row could fall below
@@ -203,6 +207,7 @@ impl Transaction {
     }
 
     fn write(&mut self, key: Key, value: Option<Value>) {
+        self.failures.carry_on();
         let (handle, driver) = (self.session.handle, self.session.client.driver(self.session.handle));
         let small = key.len() + value.as_ref().map_or(0, Value::len) <= MAX_POSTED_BYTES;
         let write = move |state: &mut State, _| state.coordinator.write_or_fail_commit(handle, key, value);
@@ -210,10 +215,9 @@ impl Transaction {
     }
 
     fn try_write(&mut self, key: Key, value: Option<Value>) -> Result<()> {
-        self.session
-            .client
-            .driver(self.session.handle)
-            .update(|state, _| state.coordinator.write(self.session.handle, key, value))
+        let handle = self.session.handle;
+        let result = self.session.client.driver(handle).update(|state, _| state.coordinator.write(handle, key, value));
+        self.note(result)
     }
 
     /// Gives the commit timestamp. After [`Error::Unknown`] the transaction may have committed, as it
@@ -345,7 +349,10 @@ impl Transaction {
     }
 
     fn note<T>(&mut self, result: Result<T>) -> Result<T> {
-        self.failure = result.as_ref().err().cloned();
+        match &result {
+            Ok(_) => self.failures.carry_on(),
+            Err(error) => self.failures.add(error),
+        }
         result
     }
 }

@@ -2,12 +2,19 @@
 
 use crate::Token;
 use leasehold_proto::{AbortReason, Holder, Key, Timestamp};
+use std::cell::RefCell;
+use std::fmt::{self, Debug};
+
+thread_local! {
+    /// While [`Error::print_and_find`] runs: those that have been printed.
+    static FOUND: RefCell<Option<Vec<Error>>> = const { RefCell::new(None) };
+}
 
 /// Do a transaction's work again only if [`Error::is_retry_safe`].
 ///
 /// A failed read or lock call takes no lock and leaves the transaction usable, unless the error is
 /// [`Error::RolledBack`]. A failed commit ends it.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The request breaks a limit or makes no sense.
     #[error("{0}")]
@@ -70,7 +77,47 @@ impl From<leasehold_proto::Forbidden> for Error {
     }
 }
 
+/// As derived, but it reports to [`Error::print_and_find`].
+impl Debug for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        _ = FOUND.try_with(|found| found.borrow_mut().iter_mut().for_each(|found| found.push(self.clone())));
+        match self {
+            Error::Invalid(why) => f.debug_tuple("Invalid").field(why).finish(),
+            Error::Locked { key, holder } => {
+                f.debug_struct("Locked").field("key", key).field("holder", holder).finish()
+            }
+            Error::LockTimeout { key, holder } => {
+                f.debug_struct("LockTimeout").field("key", key).field("holder", holder).finish()
+            }
+            Error::Unexpected { key } => f.debug_struct("Unexpected").field("key", key).finish(),
+            Error::Insufficient { key } => f.debug_struct("Insufficient").field("key", key).finish(),
+            Error::Conflict { keys } => f.debug_struct("Conflict").field("keys", keys).finish(),
+            Error::Deadlock => f.write_str("Deadlock"),
+            Error::RolledBack(reason) => f.debug_tuple("RolledBack").field(reason).finish(),
+            Error::Overloaded => f.write_str("Overloaded"),
+            Error::Unavailable(why) => f.debug_tuple("Unavailable").field(why).finish(),
+            Error::TooOld => f.write_str("TooOld"),
+            Error::Unknown { token } => f.debug_struct("Unknown").field("token", token).finish(),
+            Error::Detached => f.write_str("Detached"),
+            Error::AlreadyResumed => f.write_str("AlreadyResumed"),
+            Error::Committed { at } => f.debug_struct("Committed").field("at", at).finish(),
+            Error::ForeignToken { token } => f.debug_struct("ForeignToken").field("token", token).finish(),
+            Error::Forbidden(why) => f.debug_tuple("Forbidden").field(why).finish(),
+            Error::Incompatible(why) => f.debug_tuple("Incompatible").field(why).finish(),
+        }
+    }
+}
+
 impl Error {
+    /// The `Debug` text of an application's error, and the values of this type that it holds.
+    ///
+    /// An arbitrary type cannot be downcast, but a derived `Debug` visits every field, and the alternate one of `anyhow` every cause.
+    #[doc(hidden)]
+    pub fn print_and_find(outer: &dyn Debug) -> (String, Vec<Error>) {
+        FOUND.set(Some(Vec::new()));
+        (format!("{outer:#?}"), FOUND.take().unwrap_or_default())
+    }
+
     /// The transaction has not committed, so running it again cannot do its work twice.
     pub fn is_retry_safe(&self) -> bool {
         // A question about a token can be refused, and that says nothing of its transaction.
