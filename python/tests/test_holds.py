@@ -1,6 +1,7 @@
 """Holds that are handed on, shown and ended."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import queue
 import subprocess
@@ -12,6 +13,8 @@ from conftest import BINARY, Cluster, Gateway, MeteredGateway, Spawn, eventually
 from proxy import Proxy
 
 import leasehold
+from leasehold._stream import Stream
+from leasehold.v1 import gateway_pb2 as pb
 
 
 def test_a_hold_outlives_its_gateway_and_its_resumer_keeps_it(
@@ -284,3 +287,49 @@ def test_run_does_not_repeat_what_was_aborted_after_a_conflict(
     with pytest.raises(leasehold.RolledBack, match="operator"):
         db.run(work)
     assert len(attempts) == 1
+
+
+@pytest.mark.parametrize("locks", [False, True])
+@pytest.mark.parametrize("ends_by", ["close", "cancel"])
+def test_a_first_detach_that_gives_no_handle_keeps_nothing(
+    cluster: Cluster, db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch, locks: bool, ends_by: str
+) -> None:
+    async def withhold(stream: Stream, *limits: float) -> pb.Response:
+        if (answer := await receive(stream, *limits)).HasField("handle"):
+            detached.set()
+            # As if it were still on its way, until the stream is broken.
+            await broken.wait()
+            raise leasehold.Unavailable("the stream was closed")
+        return answer
+
+    async def main() -> None:
+        async with leasehold.aio.Client(cluster.gateway) as app:
+            txn = app.transaction()
+            if locks:
+                await txn.lock([key])
+            txn.put(key, "ann")
+            detach = asyncio.create_task(txn.detach(600))
+            await detached.wait()
+            if ends_by == "close":
+                await app.close()
+                broken.set()
+            else:
+                detach.cancel()
+            await asyncio.gather(detach, return_exceptions=True)
+            await asyncio.to_thread(eventually, lambda: db.held(prefix=key) == [])
+
+    receive, detached, broken = Stream.receive, asyncio.Event(), asyncio.Event()
+    monkeypatch.setattr(Stream, "receive", withhold)
+    monkeypatch.setattr("leasehold._gateways.ROLLBACK_SECONDS", 30)
+    asyncio.run(main())
+
+
+def test_a_detach_that_has_read_nothing_waits_for_its_row(cluster: Cluster, db: leasehold.Client, key: str) -> None:
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        with db.transaction() as holder:
+            holder.lock([key])
+            handle = pool.submit(paid_hold, db, key)
+            eventually(lambda: any(lock["waiters"] for lock in cluster.locks(key)))
+            holder.put(key, "bob")
+        db.resume(handle.result()).commit()
+    assert db.get(key) == b"ann"

@@ -32,3 +32,21 @@ def test_scan_iter_shows_no_write_that_is_made_between_its_rows(
             txn.put(row[0] + b"/refund", row[1])
         assert seen == expected
     assert [db.get(one) for one in (keys[1023] + b"/refund", keys[1040], keys[1090])] == [b"80", b"again", None]
+
+
+def test_each_scan_iter_shows_the_writes_up_to_its_call(db: leasehold.Client, key: str) -> None:
+    a, b, c = (f"{key}{name}".encode() for name in "abc")
+    db.put(a, "5")
+    with db.transaction() as txn:
+        first = txn.scan_iter(prefix=key)
+        txn.put(b, "1")
+        second = txn.scan_iter(prefix=key)
+        txn.add(b, 1)
+        txn.put(c, "new")
+        third = txn.scan_iter(prefix=key)
+        txn.take(a, 2)
+        txn.delete(c)
+        assert list(third) == [(a, b"5"), (b, b"2"), (c, b"new")]
+        assert list(second) == [(a, b"5"), (b, b"1")]
+        assert list(first) == [(a, b"5")]
+    assert [db.get(one) for one in (a, b, c)] == [b"3", b"2", None]

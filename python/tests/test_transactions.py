@@ -2,12 +2,14 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import gc
 import math
 import tracemalloc
 
 import pytest
 from conftest import Cluster, eventually
+from proxy import Proxy
 
 import leasehold
 from leasehold import ABSENT, ANY
@@ -240,3 +242,49 @@ def test_counters_are_shared_and_survive_a_detach(db: leasehold.Client, key: str
             db.add(key, amount)  # type: ignore[arg-type]
     with pytest.raises(leasehold.Invalid, match="negative"):
         db.transaction().take(key, -1)
+
+
+@pytest.mark.parametrize("gives_up", [False, True])
+def test_a_block_does_not_end_well_after_its_commit_failed(db: leasehold.Client, key: str, gives_up: bool) -> None:
+    with contextlib.nullcontext() if gives_up else pytest.raises(leasehold.Conflict), db.transaction() as txn:
+        txn.put(key, txn.get(key) or "mine")
+        db.put(key, "rival")
+        with pytest.raises(leasehold.Conflict):
+            txn.commit()
+        if gives_up:
+            txn.rollback()
+    assert db.get(key) == b"rival"
+
+
+def test_run_does_not_end_well_after_its_work_hid_a_failed_commit(db: leasehold.Client, key: str) -> None:
+    def work(txn: leasehold.Transaction) -> None:
+        if (count := txn.get(key)) is None:
+            db.put(key, "10")
+        txn.put(key, str(int(count or 0) + 1))
+        with contextlib.suppress(leasehold.Error):
+            txn.commit()
+
+    db.run(work)
+    assert db.get(key) == b"11"
+
+
+@pytest.mark.parametrize("lost", ["requests", "replies"])
+def test_a_block_settles_a_commit_that_was_given_up(
+    cluster: Cluster, db: leasehold.Client, key: str, lost: str
+) -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client(proxy.address, lease=600, timeout=60) as app, app.transaction() as txn:
+            await txn.lock([key])
+            txn.put(key, "ann")
+            getattr(proxy, lost).clear()
+            commit = asyncio.create_task(txn.commit())
+            await asyncio.to_thread(eventually, lambda: txn._in_doubt and (lost == "requests" or db.get(key)))
+            commit.cancel()
+            await asyncio.wait([commit])
+            await asyncio.to_thread(db.settle, txn._token)
+            proxy.heal()
+
+    ending = pytest.raises(leasehold.RolledBack) if lost == "requests" else contextlib.nullcontext()
+    with Proxy(cluster.gateway) as proxy, ending:
+        asyncio.run(main())
+    assert db.get(key) == (None if lost == "requests" else b"ann")

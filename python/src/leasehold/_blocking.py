@@ -193,9 +193,12 @@ class Transaction:
         self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
     ) -> Iterator[tuple[bytes, bytes]]:
         """Like `scan`, but keeps only a page at a time. Calls may be made between rows, and it shows no later write."""
-        scan = PagedScan(scan_of(start, end, prefix, limit))
-        while not scan.done:
-            yield from _finish(self._inner._page(scan))
+
+        def rows(scan: PagedScan) -> Iterator[tuple[bytes, bytes]]:
+            while not scan.done:
+                yield from _finish(self._inner._page(scan))
+
+        return rows(self._inner._begin_scan(scan_of(start, end, prefix, limit)))
 
     def put(self, key: Data, value: Data) -> None:
         """Buffers a write. If it breaks a limit, the next call raises `Invalid` and nothing commits."""

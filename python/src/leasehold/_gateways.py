@@ -5,7 +5,7 @@ import contextlib
 import os
 import random
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
 from leasehold import _order, _process, errors
@@ -49,6 +49,7 @@ class Gateways:
         self._replaced: dict[asyncio.Task[None], Channel] = {}
         self._settling: set[asyncio.Task[None]] = set()
         self.watches: weakref.WeakSet[Watch] = weakref.WeakSet()
+        self.before_close: set[Callable[[], None]] = set()
         self._closed = False
 
     def __len__(self) -> int:
@@ -135,6 +136,8 @@ class Gateways:
             return
         try:
             self.enter()
+            while self.before_close:
+                self.before_close.pop()()
             if self._settling:
                 await asyncio.wait(self._settling, timeout=ROLLBACK_SECONDS)
         finally:

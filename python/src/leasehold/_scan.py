@@ -9,8 +9,10 @@ from leasehold.v1 import gateway_pb2 as pb
 
 
 class PagedScan:
-    def __init__(self, scan: pb.Scan) -> None:
+    def __init__(self, scan: pb.Scan, writes_shown: int) -> None:
         self.done = False
+        self.writes_shown = writes_shown
+        """How many writes the transaction had made when it began."""
         self._start = scan.start
         self._end = scan.end if scan.HasField("end") else None
         self._left = scan.limit if scan.HasField("limit") else None

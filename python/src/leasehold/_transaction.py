@@ -2,6 +2,8 @@
 
 Invariant: from when a commit is sent until its outcome is known, every error is `CommitUnknown`.
 
+Invariant: a block ends well only if the transaction has committed or detached, or the application has given it up.
+
 No commit is sent without a token. If its answer is lost, any gateway can settle the token: it rolls
 the transaction back unless the commit got there first, and says which.
 """
@@ -82,6 +84,7 @@ class Transaction:
         self._stream: Stream | None = None
         self._answered = False
         self._writes: list[pb.Write] = []
+        self._writes_sent = 0
         self._wrote = False
         self._scans = weakref.WeakSet[PagedScan]()
         self._token = ""
@@ -92,6 +95,8 @@ class Transaction:
         """The last of the hold's turns up to which none but this has resumed it."""
         self._busy = False
         self._finished = False
+        self._given_up = False
+        """The application has asked to roll it back or give it back."""
         self._detached = False
         self._hold_ended = False
         self._may_have_committed = False
@@ -110,8 +115,8 @@ class Transaction:
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
         if error is not None:
-            await self.give_back()
-        elif not self._finished:
+            await self._give_back()
+        elif self._in_doubt or not (self._detached or self._given_up):
             await self.commit()
 
     async def get(self, key: Data) -> bytes | None:
@@ -130,14 +135,17 @@ class Transaction:
         rows = await self._rows(pb.Request(scan=scan_of(start, end, prefix, limit)))
         return [(key, value or b"") for key, value in rows]
 
-    async def scan_iter(
+    def scan_iter(
         self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
     ) -> AsyncIterator[tuple[bytes, bytes]]:
         """Like `scan`, but keeps only a page at a time. Calls may be made between rows, and it shows no later write."""
-        scan = PagedScan(scan_of(start, end, prefix, limit))
-        while not scan.done:
-            for row in await self._page(scan):
-                yield row
+
+        async def rows(scan: PagedScan) -> AsyncIterator[tuple[bytes, bytes]]:
+            while not scan.done:
+                for row in await self._page(scan):
+                    yield row
+
+        return rows(self._begin_scan(scan_of(start, end, prefix, limit)))
 
     async def lock(self, keys: Iterable[Data], *, wait: float | None = None) -> list[bytes | None]:
         """Locks all the keys or none, and gives their values. `wait` is in seconds, and zero does not wait."""
@@ -188,8 +196,15 @@ class Transaction:
         From then on every call raises `Detached`, and leaving the `with` block does nothing.
         """
         self._check_open()
+        request = pb.Request(detach=pb.Detach(ttl_ms=milliseconds(ttl)))
+        if self._wrote:
+            # If the answer is lost, only a token can free the rows.
+            await self.token()
         try:
-            handle = (await self._call(pb.Request(detach=pb.Detach(ttl_ms=milliseconds(ttl)))))[0].handle
+            self._gateways.before_close.add(self._lose_handle)
+            handle = (await self._call(request))[0].handle
+            if self._failure is not None:
+                raise self._failure
         except errors.Unavailable:
             if self._next_handle is None and self._stream is None:
                 self._lose_handle()
@@ -199,6 +214,8 @@ class Transaction:
         except asyncio.CancelledError:
             self._lose_handle()
             raise
+        finally:
+            self._gateways.before_close.discard(self._lose_handle)
         self._detached = True
         self._finish()
         return handle
@@ -240,10 +257,10 @@ class Transaction:
                 self._was_empty = True
             return self._commit_ts
         except BaseException as error:
-            if isinstance(error, errors.Error):
-                await self.give_back()
             if not self._may_have_committed:
                 self._commit_failure = copy.copy(self._as_failure(error))
+            if isinstance(error, errors.Error):
+                await self._give_back()
             raise
         finally:
             self._finish()
@@ -253,6 +270,7 @@ class Transaction:
 
         It also ends a hold that it has resumed, unless another has resumed that since.
         """
+        self._given_up = True
         if self._may_have_committed or self._detached or self._hold_ended:
             return
         await self._end(pb.Request(rollback=pb.Empty()))
@@ -268,6 +286,10 @@ class Transaction:
 
         Any other transaction is rolled back. It never fails, and does not undo a commit.
         """
+        self._given_up = True
+        await self._give_back()
+
+    async def _give_back(self) -> None:
         await self._end(pb.Request(give_back=pb.Empty()) if self._handle else pb.Request(rollback=pb.Empty()))
 
     async def _end(self, request: pb.Request) -> None:
@@ -401,22 +423,27 @@ class Transaction:
         lock = pb.Lock(keys=keys, wait_ms=self._wait_ms(wait))
         return [value for _, value in await self._rows(pb.Request(lock=lock))]
 
+    def _begin_scan(self, range_: pb.Scan) -> PagedScan:
+        scan = PagedScan(range_, self._writes_sent + len(self._writes))
+        self._scans.add(scan)
+        return scan
+
     async def _page(self, scan: PagedScan) -> list[tuple[bytes, bytes]]:
         self._check_open()
         await self._read_before_writing()
-        rows = scan.page(await self._call(scan.request()))
-        self._scans.add(scan)
-        return rows
+        return scan.page(await self._call(scan.request()))
 
     async def _read_before_writing(self, *taken: bytes) -> None:
         """Gives the open scans those of their rows that the buffered writes, or a take, are about to change."""
         for scan in list(self._scans):
-            if keys := [key for key in {*(write.key for write in self._writes), *taken} if scan.needs(key)]:
-                writes, self._writes = self._writes, []
+            shown = max(scan.writes_shown - self._writes_sent, 0)
+            later = self._writes[shown:]
+            if keys := [key for key in {*(write.key for write in later), *taken} if scan.needs(key)]:
+                del self._writes[shown:]
                 try:
                     scan.earlier.update(zip(keys, await self.batch_get(keys), strict=True))
                 finally:
-                    self._writes = writes
+                    self._writes += later
 
     async def _rows(self, request: pb.Request) -> list[Row]:
         rows = (row for answer in await self._call(request) for row in answer.rows.rows)
@@ -493,6 +520,7 @@ class Transaction:
     def _with_writes(self, call: pb.Request) -> list[pb.Request]:
         """The messages for a call and the buffered writes, each small enough for the gateway."""
         writes, self._writes = self._writes, []
+        self._writes_sent += len(writes)
         requests = [pb.Request(writes=part) for part in _in_parts(writes, pb.Write.ByteSize)]
         if call.lock.ByteSize() > _CHUNK_BYTES:
             parts = _in_parts(call.lock.keys, pb.LockKey.ByteSize)
