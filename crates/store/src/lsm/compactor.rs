@@ -47,6 +47,8 @@ pub struct Compactor {
     flushed_width: u64,
     /// A later one works on newer runs than an earlier one, and ends first.
     compactions: Vec<Compaction>,
+    /// How many of the oldest runs it leaves alone, since one of them is damaged.
+    spared: usize,
     /// Values that have outlived their file go to files of their own, since they are likely to stay.
     tail: Tail,
 }
@@ -54,7 +56,13 @@ pub struct Compactor {
 impl Compactor {
     pub fn new(part: Part) -> Compactor {
         let flushed_width = rand::random_range(policy::FLUSHED_WIDTHS);
-        Compactor { part, earned: 0, flushed_width, compactions: Vec::new(), tail: Tail::default() }
+        Compactor { part, earned: 0, flushed_width, compactions: Vec::new(), spared: 0, tail: Tail::default() }
+    }
+
+    /// After work that met damage. From now on it merges only runs that come later.
+    pub fn spare_runs(&mut self, tree: &Tree) {
+        self.compactions.clear();
+        self.spared = tree.version().runs[self.part as usize].len();
     }
 
     /// Does one bounded piece of work, which `closed` cuts short. Returns whether there was any to do.
@@ -64,18 +72,24 @@ impl Compactor {
         let runs = &version.runs[part];
         if self.compactions.is_empty() {
             if drop_expired(&mut runs.clone(), retention, expiry) {
-                return tree
-                    .commit(None, |version| _ = drop_expired(&mut version.runs[part], retention, expiry))
-                    .map(|()| true);
+                tree.commit(None, |version| {
+                    let runs = &mut version.runs[part];
+                    let before = runs.len();
+                    drop_expired(runs, retention, expiry);
+                    self.spared = self.spared.saturating_sub(before - runs.len());
+                })?;
+                return Ok(true);
             }
-            if let Some(victims) = garbage::worth_collecting(runs, &version.values, retention.safe_point, expiry) {
+            if self.spared == 0
+                && let Some(victims) = garbage::worth_collecting(runs, &version.values, retention.safe_point, expiry)
+            {
                 if self.tail.is_in(|file| victims.contains(&file)) {
                     self.tail = Tail::default();
                 }
                 self.start(tree, runs, 0, victims)?;
             }
         }
-        let taken = self.compactions.last().map_or(0, |compaction| compaction.below + compaction.inputs + 1);
+        let taken = self.compactions.last().map_or(self.spared, |compaction| compaction.below + compaction.inputs + 1);
         let sizes: Vec<u64> = runs[..runs.len().saturating_sub(taken)].iter().map(Run::bytes).collect();
         let count = match self.part {
             Part::Verdicts => policy::by_age(&sizes, tree.site.table_bytes),

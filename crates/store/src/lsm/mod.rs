@@ -38,7 +38,7 @@ use leasehold_core::node::disk::{Opened, StoreId};
 use scheduler::{Queues, Scheduler, Task};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use store::TableStore;
 use table::Caches;
@@ -62,6 +62,7 @@ pub struct Stores {
     caches: Arc<Caches>,
     gauges: Arc<Gauges>,
     schedulers: Schedulers,
+    met_damage: BTreeMap<StoreId, Arc<AtomicBool>>,
     reporter: Arc<Reporter>,
     pacer: Arc<Pacer>,
     flushers: Workers,
@@ -86,6 +87,7 @@ impl Stores {
             caches: Arc::new(Caches::new(options.memory_bytes / 2)),
             gauges: Arc::new(Gauges { memtable_bytes: 0.into(), segment }),
             schedulers: Schedulers::default(),
+            met_damage: BTreeMap::new(),
             reporter,
             pacer,
             flushers,
@@ -124,7 +126,8 @@ impl Stores {
         let exists = tree.exists()?;
         let checkpoint = if exists { tree.load()? } else { None };
         let queues = Queues { flushes: self.flushers.queue.clone(), compactions: self.compactors.queue.clone() };
-        let scheduler = Arc::new(Scheduler::new(tree, queues, self.reporter.clone()));
+        let met_damage = self.met_damage.entry(id).or_default().clone();
+        let scheduler = Arc::new(Scheduler::new(tree, queues, self.reporter.clone(), met_damage));
         if exists {
             scheduler.compact()
         } else {
@@ -143,6 +146,7 @@ impl Stores {
     }
 
     pub fn destroy(&mut self, id: StoreId) {
+        self.met_damage.remove(&id);
         let (scheduler, path, reporter) =
             (self.schedulers.lock().unwrap().remove(&id), self.path(id), self.reporter.clone());
         self.share_memory();

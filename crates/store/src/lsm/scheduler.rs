@@ -70,10 +70,12 @@ pub struct Scheduler {
     holders: AtomicU64,
     pub closed: AtomicBool,
     pub fault: OnceLock<StoreError>,
+    /// Whether the compactors have met damage. It outlasts a reopening.
+    met_damage: Arc<AtomicBool>,
 }
 
 impl Scheduler {
-    pub fn new(tree: Tree, queues: Queues, reporter: Arc<Reporter>) -> Scheduler {
+    pub fn new(tree: Tree, queues: Queues, reporter: Arc<Reporter>, met_damage: Arc<AtomicBool>) -> Scheduler {
         Scheduler {
             tree,
             flusher: Mutex::default(),
@@ -92,6 +94,7 @@ impl Scheduler {
             holders: AtomicU64::new(0),
             closed: AtomicBool::new(false),
             fault: OnceLock::new(),
+            met_damage,
         }
     }
 
@@ -178,7 +181,7 @@ impl Scheduler {
 
     /// Returns whether there may be more to do.
     fn compact_once(&self, compactors: &mut [Compactor; 3]) -> Result<bool> {
-        if self.tree.version().open_next_table()? {
+        if self.unless_damaged(self.tree.version().open_next_table())? == Some(true) {
             return Ok(true);
         }
         let (retention, mut changed) = (self.retention.lock().unwrap().clone(), false);
@@ -186,7 +189,10 @@ impl Scheduler {
         let _pressure = self.tree.site.pacer.as_ref().map(|pacer| pacer.compacting(runs));
         for (compactor, earned) in compactors.iter_mut().zip(&self.earned) {
             compactor.earned += earned.swap(0, SeqCst);
-            changed |= compactor.work(&self.tree, &retention, &self.closed)?;
+            match self.unless_damaged(compactor.work(&self.tree, &retention, &self.closed))? {
+                Some(worked) => changed |= worked,
+                None => compactor.spare_runs(&self.tree),
+            }
         }
         self.count_runs();
         let in_use = self.tree.remove_unused()? && self.holders.load(SeqCst) == 0;
@@ -195,6 +201,14 @@ impl Scheduler {
             std::thread::sleep(Duration::from_millis(1));
         }
         Ok(changed || in_use)
+    }
+
+    /// The first damage fails the store, so that it is rebuilt. If it is opened again instead, no peer had a better one.
+    fn unless_damaged<T>(&self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(StoreError::Damaged(_)) if self.met_damage.swap(true, SeqCst) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     fn count_runs(&self) {

@@ -7,7 +7,7 @@ use super::table::{Caches, Entry, Residence, TableWriter};
 use super::value_writer::{Spares, Tail, ValueWriter};
 use super::values::{Extent, Pointer, ValueFiles};
 use crate::error::Result;
-use leasehold_core::rows::{EXPIRES, NEWEST, REPLACES, header};
+use leasehold_core::rows::{EXPIRES, NEWEST, REPLACES, StoreError, header};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -103,7 +103,10 @@ impl RunWriter {
         let count = &mut self.replacing[usize::from(is_deletion)];
         *count += 1;
         let stride = (*count / SAMPLES[usize::from(is_deletion)]).next_power_of_two();
-        let found = if rand::random_range(0..stride) == 0 { run::get(self.below.iter(), key, NEWEST)? } else { None };
+        let found =
+            if rand::random_range(0..stride) == 0 { run::get(self.below.iter(), key, NEWEST) } else { Ok(None) };
+        // An estimate can do without a damaged row. Whoever needs that row meets the damage.
+        let found = if let Err(StoreError::Damaged(_)) = found { None } else { found? };
         let Some(found) = found else { return Ok(0) };
         Ok((found.bytes() + Pointer::of(&found)?.map_or(0, |pointer| pointer.bytes as u64)) * stride)
     }

@@ -2,7 +2,8 @@
 
 use crate::harness::*;
 use crate::model::*;
-use leasehold_core::node::disk::{Change, Disk, Entry};
+use leasehold_core::node::disk::{Change, Disk, Entry, Store};
+use leasehold_core::rows::{NEWEST, Put, Space};
 use rand::prelude::*;
 use std::fs;
 use std::io::Write;
@@ -155,6 +156,40 @@ fn a_harmed_store_is_right_or_refuses_even_after_merging() {
         assert!(node.events.try_recv().is_err(), "damage must not stop the node");
     }
     assert!(refused > 100, "only {refused} were noticed");
+}
+
+#[test]
+fn a_store_that_is_opened_again_after_damage_goes_on_merging_its_new_rows() {
+    let row = |index: u64| Put { space: Space::Rows, key: key(index), value: value(false, index, &[7; 100]) };
+    fn key(index: u64) -> bytes::Bytes {
+        format!("{:03} {index}", index * 37 % 1_000).into()
+    }
+    let write = |store: &mut dyn Store, index: u64| {
+        store.write(index, Vec::from_iter((index * 100..index * 100 + 100).map(row)));
+        store.checkpoint(index, index.to_le_bytes().into());
+        eventually("the flush ends", || !store.checkpointed().is_ok_and(|done| done < index));
+        store.checkpointed().is_ok()
+    };
+    let root = tempfile::tempdir().unwrap();
+    assert!(write(&mut *Node::open(root.path()).open_store().unwrap().0, 1));
+    let (table, _) = files(&root.path().join("data/stores")).into_iter().max_by_key(|(_, bytes)| *bytes).unwrap();
+    let mut bytes = fs::read(&table).unwrap();
+    bytes[100] ^= 1;
+    fs::write(table, bytes).unwrap();
+
+    let mut node = Node::open(root.path());
+    let (mut store, _) = node.open_store().unwrap();
+    (2..=20).for_each(|index| _ = write(&mut *store, index));
+    eventually("a compaction meets the damage", || store.checkpointed().is_err());
+    drop(store);
+    let (mut store, last) = node.open_store().unwrap();
+    // More flushes than a store may have runs.
+    assert!((last + 1..=200).all(|index| write(&mut *store, index)), "it has failed again");
+    eventually("the new runs are merged", || store.backlog() == 0);
+    let read = |index| store.get(Space::Rows, &key(index), NEWEST);
+    assert!((100..200).any(|index| read(index).is_err()));
+    assert!((100..20_100).all(|index| read(index).ok().is_none_or(|found| found == Some(row(index).value))));
+    assert!((19_000..20_100).all(|index| read(index).is_ok()));
 }
 
 fn flip_every_hundredth_byte(folder: &Path) {
