@@ -149,7 +149,21 @@ fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[test]
 fn a_folder_is_not_upgraded_while_a_peer_runs_the_old_build() {
-    let (dir, old_peer) = (unpack("format-3.tar.gz"), TcpListener::bind("127.0.0.1:0").unwrap());
+    refuses_to_upgrade(unpack("format-3.tar.gz"));
+}
+
+#[test]
+fn a_folder_with_a_damaged_log_is_not_upgraded_early_either() {
+    let dir = unpack("format-3.tar.gz");
+    let (segment, mut bytes) = contents(&dir.path().join("a/log")).pop_first().unwrap();
+    let middle = bytes.iter().rposition(|&byte| byte != 0).unwrap() / 2;
+    bytes[middle..][..4_096].iter_mut().for_each(|byte| *byte ^= 1);
+    fs::write(segment, bytes).unwrap();
+    refuses_to_upgrade(dir);
+}
+
+fn refuses_to_upgrade(dir: TempDir) {
+    let old_peer = TcpListener::bind("127.0.0.1:0").unwrap();
     let (folder, log) = (dir.path().join("a"), dir.path().join("a.log"));
     let before = contents(&folder);
     let mut command = Command::new(BINARY);
@@ -157,8 +171,11 @@ fn a_folder_is_not_upgraded_while_a_peer_runs_the_old_build() {
     let routes = format!("b.invalid:7400={},c.invalid:7400={}", free_address(), old_peer.local_addr().unwrap());
     command.env("LEASEHOLD_ROUTES", routes).stderr(File::create(&log).unwrap());
     let _node = Process::spawn(command).unwrap();
-    let (mut socket, _) = old_peer.accept().unwrap();
-    socket.write_all(&frame(&Hello { version: 4, ..Hello::new(0, Some(3), Lane::Work) })).unwrap();
+    let _greeter = std::thread::spawn(move || {
+        let (mut socket, _) = old_peer.accept().unwrap();
+        socket.write_all(&frame(&Hello { version: 4, ..Hello::new(0, Some(3), Lane::Work) })).unwrap();
+        socket
+    });
 
     let said = || fs::read_to_string(&log).unwrap();
     eventually("it says what to do", || said().contains("stop every node"));

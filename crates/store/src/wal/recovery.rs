@@ -8,7 +8,7 @@
 //! record that counts, so one that is damaged or missing costs nothing.
 
 use super::index::Index;
-use super::record::Head;
+use super::record::{Head, Item};
 use super::segment::{self, BLOCK_BYTES, Contents, Segment};
 use super::writer::Tail;
 use crate::error::{At, Result, damaged};
@@ -66,12 +66,33 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
     Ok(Found { index, files, tail, spares })
 }
 
-/// Changes no file. A damaged WAL has no record.
+/// Changes no file.
 pub fn node_record(folder: &Path) -> Result<Option<Bytes>> {
     match read(folder) {
-        Err(StoreError::Damaged(_)) => Ok(None),
+        Err(StoreError::Damaged(_)) => last_sound_node_record(folder),
         log => Ok(log?.and_then(|log| log.index.node)),
     }
+}
+
+/// Of those that come before the damage in their segments.
+fn last_sound_node_record(folder: &Path) -> Result<Option<Bytes>> {
+    let mut last = None;
+    for number in segment::list(folder)? {
+        let read = Contents::read(folder, number).and_then(|contents| {
+            contents.records(|record, _| {
+                for (item, _) in &record.items {
+                    if let Item::Node(node) = item {
+                        last = Some(Bytes::copy_from_slice(node));
+                    }
+                }
+                Ok(())
+            })
+        });
+        if let Err(fault @ StoreError::Fatal(_)) = read {
+            return Err(fault);
+        }
+    }
+    Ok(last)
 }
 
 /// `None` if there is no segment.
