@@ -39,7 +39,7 @@ impl Run {
     }
 
     /// Where two disks are in doubt, an operator puts back a folder that was mislaid, and accepts the risk. At most one disk
-    /// of a group then lacks anything, so that loses nothing.
+    /// of a group then lacks anything, so that loses nothing. If that is not the disk of the node that asks, the operator says so.
     fn attend_to_disks(&mut self) -> Step {
         // One for each node, and as many again for groups that found out only then.
         for _ in 0..2 * self.mix.setup.nodes {
@@ -56,9 +56,10 @@ impl Run {
                 self.strike(Fault::Crash { node, power: false, damage: Some(Damage::Undone) }, 0);
                 continue;
             }
+            let intact = !self.world.is_bad(node);
             for group in groups {
-                self.world.findings.tally.count("risks accepted");
-                self.world.accept_risk(node, Some(group), false);
+                self.world.findings.tally.count(if intact { "risks accepted as intact" } else { "risks accepted" });
+                self.world.accept_risk(node, Some(group), intact);
             }
             self.run_until(self.world.now + SECOND);
         }

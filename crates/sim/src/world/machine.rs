@@ -131,8 +131,12 @@ impl World {
         self.servers.iter().any(|server| server.copies.bad)
     }
 
+    pub fn is_bad(&self, node: NodeId) -> bool {
+        self.servers[node as usize - 1].copies.bad
+    }
+
     pub fn accept_risk(&mut self, node: NodeId, group: Option<GroupId>, intact: bool) {
-        let may_lose = !intact || self.server(node).copies.bad;
+        let may_lose = !intact || self.is_bad(node);
         self.history.repairs.extend(may_lose.then_some((self.now, NEVER)));
         let risk = Risk { group, intact, unix_micros: 1_800_000_000 * SECOND + self.now };
         self.ask(node, 0, META, Request::Command(Command::AcceptRisk(risk).into()));
