@@ -152,7 +152,7 @@ pub trait Store: Rows + Send {
     fn ingest(&mut self, puts: Vec<Put>);
 
     /// Begins to read out all versions by space and key, newest first, in batches of about `batch_bytes`. They hold every
-    /// write queued so far, and may hold later ones.
+    /// write queued so far, and no later one.
     fn export(&mut self, batch_bytes: usize) -> Box<dyn Export>;
 
     /// Queues a checkpoint: make all earlier writes durable, then replace the stored blob atomically.

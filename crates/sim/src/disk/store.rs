@@ -171,15 +171,20 @@ impl Store for MemoryStore {
     fn export(&mut self, batch_bytes: usize) -> Box<dyn Export> {
         let written = |(_, index, job): &(Micros, u64, Job)| matches!(job, Job::Write(_)).then_some(*index);
         let written = self.with(|files, _| files.open.jobs.iter().filter_map(written).max()).unwrap_or(0);
+        let mut rows = self.with(|files, _| files.open.rows.clone());
+        for (.., job) in self.with(|files, _| files.open.jobs.clone()) {
+            if let Job::Write(puts) = job {
+                rows.extend(puts);
+            }
+        }
+        let mut left = VecDeque::new();
+        for (space, rows) in Space::ALL.into_iter().zip(rows.0) {
+            for (key, versions) in rows {
+                left.extend(versions.into_values().rev().map(|value| Put { space, key: key.clone(), value }));
+            }
+        }
         let store = MemoryStore { disk: self.disk.clone(), id: self.id };
-        Box::new(MemoryExport {
-            store,
-            written,
-            batch_bytes,
-            spaces: &Space::ALL,
-            resume: Vec::new(),
-            read: Vec::new(),
-        })
+        Box::new(MemoryExport { store, written, batch_bytes, left })
     }
 
     fn checkpoint(&mut self, index: u64, blob: Checkpoint) {
@@ -222,17 +227,12 @@ impl Store for MemoryStore {
     }
 }
 
-/// Each batch is read when it is asked for, so it holds as many later writes as it can.
 struct MemoryExport {
     store: MemoryStore,
     /// The store must show this entry's writes before the first batch.
     written: u64,
     batch_bytes: usize,
-    /// The spaces that are left, and where the scan of the first goes on.
-    spaces: &'static [Space],
-    resume: Vec<u8>,
-    /// A batch may end between two versions of a row. These are left.
-    read: Vec<Put>,
+    left: VecDeque<Put>,
 }
 
 impl Export for MemoryExport {
@@ -243,31 +243,14 @@ impl Export for MemoryExport {
         if self.store.visible() < self.written {
             return Poll::Pending;
         }
-        while self.read.is_empty()
-            && let Some((&space, later)) = self.spaces.split_first()
-        {
-            let (mut puts, mut bytes) = (Vec::new(), 0);
-            self.store.scan(space, &self.resume, None, &mut |key, _| {
-                let versions = self.store.with(|files, _| files.open.rows.0[space as usize][key].clone());
-                for value in versions.into_values().rev() {
-                    bytes += key.len() + value.len();
-                    puts.push(Put { space, key: Bytes::copy_from_slice(key), value });
-                }
-                bytes < self.batch_bytes
-            })?;
-            match puts.last().filter(|_| bytes >= self.batch_bytes) {
-                Some(last) => self.resume = [&last.key[..], &[0]].concat(),
-                None => (self.spaces, self.resume) = (later, Vec::new()),
-            }
-            self.read = puts;
-        }
+        self.store.with(|files, _| files.sound())?;
         let mut bytes = 0;
         let has_room = |put: &&Put| {
             let before = bytes;
             bytes += put.key.len() + put.value.len();
             before < self.batch_bytes
         };
-        let count = self.read.iter().take_while(has_room).count();
-        Poll::Ready(Ok((count > 0).then(|| self.read.drain(..count).collect())))
+        let count = self.left.iter().take_while(has_room).count();
+        Poll::Ready(Ok((count > 0).then(|| self.left.drain(..count).collect())))
     }
 }

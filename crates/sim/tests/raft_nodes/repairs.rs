@@ -190,6 +190,36 @@ fn a_learners_log_counts() {
     await_agreement(&mut cluster, &[2, 3, 4]);
 }
 
+#[test]
+fn a_learners_snapshot_has_no_rows_that_a_repair_gives_up() {
+    let cut_off = |id| Vec::from_iter((1..=4).flat_map(|other| [(id, other), (other, id)]));
+    // The two logs end alike, so the one that is not cut off wins.
+    for loser in [2, 4] {
+        let mut cluster = Cluster::new(17);
+        sell_many(&mut cluster, "sold", 600);
+        cluster.add_node();
+        cluster.send(3, META, Request::Command(Command::Drain { node: 2 }.into()));
+        cluster.wait_for(10_000, |cluster| cluster.said("shard 0: sending node 4 a snapshot") > 0);
+        cluster.cuts = cut_off(4);
+        cluster.pass(10);
+        cluster.kill(2);
+        sell_many(&mut cluster, "unseen", 3);
+        cluster.cuts.clear();
+        cluster.wait_for(10_000, |cluster| cluster.said("shard 0: installed a snapshot") > 0);
+        cluster.in_flight.clear();
+        [1, 3].into_iter().for_each(|id| cluster.wipe(id));
+        cluster.start(2);
+        cluster.pass(2_000);
+        accept_risk(&mut cluster, 1, None);
+        cluster.pass(300);
+        cluster.cuts = cut_off(loser);
+        cluster.wait_for(10_000, |cluster| cluster.said("shard 0: installed a snapshot") > 1);
+        cluster.cuts.clear();
+        await_agreement(&mut cluster, &[1, 3, 4]);
+        assert_eq!(["sold", "unseen"].map(|it| count(&mut cluster, it)), [600, 0], "without node {loser}");
+    }
+}
+
 /// Node 3 is down while these are replaced, or has logged the first step and not heard that it committed. The group's other two disks are then lost.
 fn repair_after_missing_the_removal_of(retired: &[NodeId], logs_first_step: bool) {
     let mut cluster = Cluster::with_nodes(6, 8, 1);

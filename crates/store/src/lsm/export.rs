@@ -1,14 +1,15 @@
 //! Reads all of a store's rows for a snapshot, on a thread of its own.
 //!
-//! Invariant: the batches end without an error only if every row was in one of them.
+//! Invariant: the batches end without an error only if every row was in one of them, and they have no later write.
 //!
 //! The thread starts after a flush, so it needs the tables alone. It reads past the block cache, which stays with the
 //! rows that transactions use, and it keeps a few batches ahead of the event loop. Tables that are compacted meanwhile
-//! stay on the disk until it has passed them, and value files until it has passed the rows.
+//! stay on the disk until it has passed them, and value files until it ends.
 
 use super::run::Merge;
 use super::scheduler::Scheduler;
 use super::values::ValueReader;
+use super::version::Version;
 use crate::error::Result;
 use crate::os;
 use bytes::BytesMut;
@@ -37,20 +38,23 @@ pub fn pair(batch_bytes: usize) -> (Reader, Batches) {
 }
 
 impl Reader {
+    /// In the flusher's turn, so before the next flush.
     pub fn start(self, scheduler: Arc<Scheduler>) -> Result<()> {
+        let version = scheduler.tree.version();
         let run = move || {
-            let end = scheduler.reporter.check(scheduler.holding_files(|| self.read(&scheduler)));
+            let end = scheduler.reporter.check(scheduler.holding_files(|| self.read(version)));
             let _ = self.batches.send(end.map(|()| None));
         };
         os::spawn_in_background("export", run).map(drop)
     }
 
     /// Also returns once nobody wants the batches.
-    fn read(&self, scheduler: &Scheduler) -> Result<()> {
-        for space in Space::ALL {
-            let version = scheduler.tree.version();
-            let (mut rows, mut values) = (version.stream(space)?, ValueReader::new(version.values.clone()));
-            drop(version);
+    fn read(&self, version: Arc<Version>) -> Result<()> {
+        let streams = Space::ALL.map(|space| (space, version.stream(space)));
+        let mut values = ValueReader::new(version.values.clone());
+        drop(version);
+        for (space, rows) in streams {
+            let mut rows = rows?;
             while rows.key().is_some() {
                 if self.batches.send(Ok(Some(self.batch(space, &mut rows, &mut values)?))).is_err() {
                     return Ok(());

@@ -11,7 +11,7 @@ const SEED: u64 = 8;
 const COPY: StoreId = StoreId { generation: 2, ..STORE };
 
 #[test]
-fn a_copy_made_during_writes_and_merges_is_exact_after_the_replay() {
+fn a_copy_made_during_writes_and_merges_is_exact_before_and_after_the_replay() {
     let root = tempfile::tempdir().unwrap();
     let mut node = Node::open(root.path());
     let mut store = node.disk.open(STORE).unwrap().store;
@@ -30,6 +30,7 @@ fn a_copy_made_during_writes_and_merges_is_exact_after_the_replay() {
 
     let mut node = Node::open(root.path());
     let mut copy = node.disk.open(COPY).unwrap().store;
+    assert!(StoreModel::after(SEED, 300).check_all(&*copy));
     (301..=last).for_each(|index| copy.write(index, entry(SEED, index)));
     assert!(StoreModel::after(SEED, last).check_all(&*copy));
 }

@@ -2,8 +2,8 @@
 //!
 //! Invariant: the rows sent hold every write up to the checkpoint sent with them.
 //!
-//! The checkpoint is taken first. The store then reads its rows out while writes go on, so
-//! they may hold later writes too, which the receiver's replay of the log makes right. A [`Window`] of
+//! The store reads its rows out as they were at the checkpoint, while writes go on. A repair could give up
+//! the entries of later ones before the receiver had them. A [`Window`] of
 //! chunks is in flight, and all of a node's snapshots share one throttle. A snapshot that its leader
 //! needs for a majority waits neither for that nor for its turn, since the shard is down meanwhile.
 //!
