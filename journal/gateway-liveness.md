@@ -101,7 +101,7 @@ How many holders could still commit, with the cut starting at three points betwe
 | 60 s, 45 s | 6 of 6 | 6 of 6 | 3 of 3 | 3 of 3 | |
 
 A 60 s lease also survived 40 s without the gateway's route, 3 times of 3. An inbound cut loses the echo, which then waits for the
-application's own timer. `grpcio` does not give access to its socket, so that stays a documented limit.
+application's own timer. `grpcio` does not give access to its socket, so the client [dials again](python-cut-detour.md).
 
 ## Requests that are sent ahead
 

@@ -1,9 +1,15 @@
-# Python trusts a gateway whose certificate is revoked
+# Python trusted a gateway whose certificate was revoked
 
-**Open.** Found by reading: the manual admits it.
+**Found by** reading: the manual admitted it.
 
-**Cause.** `grpcio` 1.86 has no argument for a list of revoked certificates, and does not show a client its peer's certificate. So whoever has a revoked gateway's key, and can take over its address, can pose as the gateway until that certificate expires or the authority is changed.
+**Cause.** `grpcio` 1.86 has no argument for a list of revoked certificates, and does not show a client its peer's certificate. Its core can read such lists, but Python cannot reach that.
 
-**Fixes considered,** neither of them built. A check with `ssl` on a separate connection proves nothing about gRPC's own. Doing TLS with `ssl` and relaying to gRPC would work, but sends every byte through Python.
+**Fix.** With a `revoked.pem`, the client fetches the certificate of each of a gateway's IP addresses with `ssl`, and checks it. gRPC then gets the certificates that passed as its only roots, so
+the check binds its own connection. It is repeated whenever gRPC has no connection, which takes up a renewed certificate. If a load balancer sends gRPC to a gateway that has not been seen, it is repeated with more dials.
 
-**Test.** `test_a_gateway_whose_certificate_is_revoked_is_refused`, which is expected to fail.
+`cryptography` reads the list. `ssl`'s own check refuses an authority that has no list, which happens during a change of authority.
+
+**Tests.** `test_a_gateway_whose_certificate_is_revoked_is_refused`, `test_a_revoked_gateway_is_refused_though_an_honest_one_was_checked` and
+`test_a_list_shuts_out_neither_a_renewed_certificate_nor_several_behind_one_address`.
+
+**Cost.** A dependency, and with a list one more handshake for each address at each connection. Behind a load balancer with many different certificates, a first call may fail as transient.

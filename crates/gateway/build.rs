@@ -1,9 +1,16 @@
 use prost::Message;
-use std::path::Path;
+use std::path::PathBuf;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let descriptors = protox::compile(["leasehold/v1/gateway.proto"], ["proto"])?;
-    std::fs::write(Path::new(&std::env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
-    Ok(tonic_prost_build::configure().bytes(".").compile_fds(descriptors)?)
+    let out = PathBuf::from(std::env::var("OUT_DIR")?);
+    std::fs::write(out.join("descriptors.bin"), descriptors.encode_to_vec())?;
+    tonic_prost_build::configure().bytes(".").build_server(false).compile_fds(descriptors.clone())?;
+
+    // The server decodes a transaction's requests by itself, once it knows that they fit.
+    std::fs::create_dir_all(out.join("server"))?;
+    let server = tonic_prost_build::configure().build_client(false).out_dir(out.join("server"));
+    let server = server.extern_path(".leasehold.v1", "crate::api");
+    Ok(server.extern_path(".leasehold.v1.Request", "crate::encoded::Encoded").compile_fds(descriptors)?)
 }

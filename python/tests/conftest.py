@@ -36,6 +36,15 @@ def eventually(condition: Callable[[], object]) -> None:
         time.sleep(0.02)
 
 
+@contextlib.contextmanager
+def reserved_address() -> Iterator[str]:
+    """Its port stays taken, for all but a gateway, until that listens."""
+    with socket.socket() as place:
+        place.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        place.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{place.getsockname()[1]}"
+
+
 class Cluster:
     def __init__(self, up: Process, folder: Path) -> None:
         manifest = folder / "cluster.json"
@@ -58,11 +67,7 @@ class Gateway:
 
 class MeteredGateway(Gateway):
     def __init__(self, spawn: Spawn, endpoints: str) -> None:
-        # Its port stays taken, for all but the gateway, until that listens.
-        with socket.socket() as place:
-            place.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            place.bind(("127.0.0.1", 0))
-            self._metrics = f"127.0.0.1:{place.getsockname()[1]}"
+        with reserved_address() as self._metrics:
             super().__init__(spawn, endpoints, "--metrics", self._metrics)
 
     def page(self, path: str) -> list[str]:

@@ -4,16 +4,20 @@ import asyncio
 import concurrent.futures
 import contextlib
 import gc
+import http.client
+import re
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
+from typing import Any
 
 import grpc
 import pytest
-from conftest import BINARY, Cluster, Gateway, MeteredGateway, Spawn, eventually, read_line
+from conftest import BINARY, Cluster, Gateway, MeteredGateway, Spawn, eventually, read_line, reserved_address
 from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 from grpc_reflection.v1alpha.proto_reflection_descriptor_database import ProtoReflectionDescriptorDatabase
@@ -371,3 +375,79 @@ def test_commits_through_two_gateways_are_in_order(
                 txn.lock([row])
                 txn.put(row, "1")
             assert (payment.commit() or 0) < (receipt.commit() or 0)
+
+
+@pytest.mark.parametrize("then", ["serves", "stops"])
+def test_a_gateway_that_starts_while_the_nodes_are_down_waits_and_is_not_ready(
+    cluster: Cluster, spawn: Spawn, ways: list[Proxy], key: str, then: str
+) -> None:
+    def status(path: str) -> int | None:
+        with contextlib.suppress(OSError), contextlib.closing(http.client.HTTPConnection(metrics)) as connection:
+            connection.request("GET", path)
+            return connection.getresponse().status
+        return None
+
+    def health() -> object:
+        with grpc.insecure_channel(address) as channel:
+            return health_pb2_grpc.HealthStub(channel).Check(health_pb2.HealthCheckRequest()).status
+
+    for way in ways:
+        way.refuses = True
+    with reserved_address() as address, reserved_address() as metrics:
+        gateway = spawn(BINARY, "gateway", "--listen", address, "--metrics", metrics, "--endpoints", cluster.endpoints)
+        eventually(lambda: gateway.poll() is not None or (status("/health") == 200 and ways[0].accepted > 2))
+    assert (gateway.poll(), status("/ready"), health()) == (None, 503, health_pb2.HealthCheckResponse.NOT_SERVING)
+    with leasehold.Client(address) as db:
+        with pytest.raises(leasehold.Unavailable, match="not reached the cluster") as refused:
+            db.get(key)
+        assert refused.value.transient
+        if then == "stops":
+            gateway.terminate()
+            assert gateway.wait() == 0
+            return
+        for way in ways:
+            way.refuses = False
+        assert read_line(gateway) == f"Listening on {address}."
+        assert (status("/ready"), health(), db.get(key)) == (200, health_pb2.HealthCheckResponse.SERVING, None)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
+@pytest.mark.parametrize("before", [[], [gateway_pb2.Request(start_ts=gateway_pb2.Empty()).SerializeToString()]])
+def test_writes_that_would_not_fit_are_not_decoded(cluster: Cluster, spawn: Spawn, before: list[bytes]) -> None:
+    gateway = Gateway(spawn, cluster.endpoints, "--memory-mib", "16")
+    empty_writes = gateway_pb2.Request(writes=[gateway_pb2.Write()]).SerializeToString() * 8_000_000
+    with grpc.insecure_channel(gateway.address) as channel:
+        transact: Any = channel.stream_stream("/leasehold.v1.Gateway/Transact", None, gateway_pb2.Response.FromString)
+        assert list(transact(iter([*before, empty_writes])))[-1].ended.kind == "overloaded"
+    peak_kib = Path(f"/proc/{gateway.process.pid}/status").read_text().split("VmHWM:")[1].split()[0]
+    assert int(peak_kib) >> 10 < 200
+
+
+def test_the_manual_the_api_and_the_package_have_the_same_kinds_of_error() -> None:
+    root = Path(__file__).parents[2]
+    manual = (root / "docs/gateway.md").read_text().split("\n## Errors")[1].split("\n## ")[0]
+    api = (root / "crates/gateway/proto/leasehold/v1/gateway.proto").read_text().split("message Error {")[1]
+    kinds = {*leasehold.errors._KINDS, "unknown"}
+    assert set(re.findall(r"^\| `(\w+)`", manual, re.MULTILINE)) - {"kind"} == kinds
+    assert set(re.findall(r"^  // (\w+)  ", api.split("\n}")[0], re.MULTILINE)) == kinds
+    assert all(
+        f"`{kind.__name__}`" in (root / "docs/python.md").read_text() for kind in leasehold.errors._KINDS.values()
+    )
+
+
+def test_a_take_that_fails_has_taken_nothing(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, ways: list[Proxy], key: str
+) -> None:
+    with leasehold.Client(Gateway(spawn, cluster.endpoints).address, lease=600, timeout=60) as app:
+        txn, left = app.transaction(), 10
+        txn.start_ts()
+        txn.put(key, "10")
+        for way in ways:
+            way.requests.clear()
+        with contextlib.suppress(leasehold.Unavailable):
+            txn.take(key, 3)
+            left = 7
+        for way in ways:
+            way.heal()
+        txn.commit()
+    assert db.get(key) == b"%d" % left

@@ -333,3 +333,23 @@ def test_a_detach_that_has_read_nothing_waits_for_its_row(cluster: Cluster, db: 
             holder.put(key, "bob")
         db.resume(handle.result()).commit()
     assert db.get(key) == b"ann"
+
+
+def test_a_resumers_block_does_not_end_well_after_its_detach_was_interrupted_as_it_ended(
+    db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt(_: object, ended: queue.SimpleQueue[object]) -> None:
+        ended.get()
+        raise KeyboardInterrupt
+
+    with (
+        pytest.raises(leasehold.Unavailable),
+        db.resume(paid_hold(db, key)) as txn,
+        monkeypatch.context() as patch,
+        pytest.raises(KeyboardInterrupt),
+    ):
+        patch.setattr("leasehold._blocking._wait", interrupt)
+        txn.detach(60)
+    assert txn.next_handle is not None
+    db.resume(txn.next_handle).commit()
+    assert db.get(key) == b"ann"

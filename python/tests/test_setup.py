@@ -9,13 +9,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, Cluster, Gateway, Spawn, read_line
+from conftest import BINARY, Cluster, Gateway, Spawn, eventually, read_line
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 from proxy import Proxy
 
 import leasehold
+from leasehold._endpoint import Endpoint
 
 
 def refusal(address: str, tls: Path | None = None) -> str:
@@ -63,17 +64,89 @@ def test_tls_mistakes_are_named(cluster: Cluster, spawn: Spawn, tmp_path: Path) 
         leasehold.Client(gateway, tls=ours)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="grpcio takes no list of revoked certificates")
-def test_a_gateway_whose_certificate_is_revoked_is_refused(spawn: Spawn, tmp_path: Path) -> None:
-    ours, stolen = tmp_path / "ours", tmp_path / "stolen"
-    subprocess.check_call([BINARY, "certs", "--dir", ours, "--host", "127.0.0.1"])
-    shutil.copytree(ours, stolen)
-    subprocess.check_call([BINARY, "certs", "--dir", ours, "--revoke", "gateway"])
-    shutil.copy(ours / "revoked.pem", ours / "client")
-    process = spawn(BINARY, "node", "--dir", f"{tmp_path}/node", "--listen", "127.0.0.1:0", "--tls", f"{stolen}/node")
-    node = read_line(process).removeprefix("Listening on ").removesuffix(".")
-    subprocess.check_call([BINARY, "init", "--nodes", node, "--replicas", "1", "--tls", stolen / "operator"])
-    assert "revoked" in refusal(Gateway(spawn, node, "--tls", f"{stolen}/gateway").address, ours / "client")
+class Theft:
+    """A cluster, and a gateway that goes on with a revoked certificate and has not heard of that."""
+
+    def __init__(self, spawn: Spawn, folder: Path) -> None:
+        self._spawn, self._certs, stolen = spawn, folder / "ours", folder / "stolen"
+        subprocess.check_call([BINARY, "certs", "--dir", self._certs, "--host", "127.0.0.1", "--host", "localhost"])
+        shutil.copytree(self._certs, stolen)
+        subprocess.check_call([BINARY, "certs", "--dir", self._certs, "--revoke", "gateway"])
+        self.client = self._certs / "client"
+        shutil.copy(self._certs / "revoked.pem", self.client)
+        node = spawn(BINARY, "node", "--dir", f"{folder}/node", "--listen", "127.0.0.1:0", "--tls", f"{stolen}/node")
+        self._node = read_line(node).removeprefix("Listening on ").removesuffix(".")
+        subprocess.check_call([BINARY, "init", "--nodes", self._node, "--replicas", "1", "--tls", stolen / "operator"])
+        self.revoked = Gateway(spawn, self._node, "--tls", f"{stolen}/gateway").address
+
+    def honest(self, name: str) -> Gateway:
+        hosts = ["--host", "127.0.0.1", "--host", "localhost"]
+        subprocess.check_call([BINARY, "certs", "--dir", self._certs, "--role", "gateway", "--name", name, *hosts])
+        return Gateway(self._spawn, self._node, "--tls", f"{self._certs}/{name}")
+
+
+@pytest.fixture
+def theft(spawn: Spawn, tmp_path: Path) -> Theft:
+    return Theft(spawn, tmp_path)
+
+
+def test_a_gateway_whose_certificate_is_revoked_is_refused(theft: Theft, monkeypatch: pytest.MonkeyPatch) -> None:
+    assert "revoked" in refusal(theft.revoked, theft.client)
+    with leasehold.Client(theft.revoked, tls=theft.client) as db:
+        for call in db.watch, lambda: db.outcome("token"):
+            with pytest.raises(leasehold.Unavailable, match="revoked"):
+                call()
+
+    monkeypatch.setattr("leasehold._gateways._shuffle", lambda _: None)
+    both = [theft.revoked, theft.honest("new").address.replace("127.0.0.1", "localhost")]
+    with leasehold.Client(both, tls=theft.client) as db, leasehold.Client(both, tls=theft.client) as other:
+        commits = other.watch()
+        db.put("seat", "ann")
+        assert next(commits).writes == [(b"seat", b"ann")]
+
+    listed = (theft.client / "revoked.pem").read_text()
+    for damaged in "", listed[:-40], listed + listed[:-40], (theft.client / "ca.pem").read_text():
+        (theft.client / "revoked.pem").write_text(damaged)
+        with pytest.raises(leasehold.Invalid, match=r"revoked\.pem"):
+            leasehold.Client(both, tls=theft.client)
+
+
+def test_a_revoked_gateway_is_refused_though_an_honest_one_was_checked(
+    theft: Theft, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def swap_after_check(endpoint: Endpoint, dials: int) -> leasehold.Unavailable | None:
+        balancer.targets = [honest]
+        result = await check(endpoint, dials)
+        balancer.targets = [theft.revoked]
+        return result
+
+    honest, check = theft.honest("new").address, Endpoint.check_certificates
+    monkeypatch.setattr(Endpoint, "check_certificates", swap_after_check)
+    with (
+        Proxy(honest) as balancer,
+        leasehold.Client(balancer.address, tls=theft.client) as db,
+        pytest.raises(leasehold.Unavailable),
+    ):
+        db.get("seat")
+
+
+def test_a_list_shuts_out_neither_a_renewed_certificate_nor_several_behind_one_address(theft: Theft) -> None:
+    first, second = theft.honest("first"), theft.honest("second")
+    with Proxy(first.address) as balancer:
+        with leasehold.Client(balancer.address, tls=theft.client) as db:
+            with db.transaction() as txn:
+                txn.lock(["seat"])
+                balancer.targets = [second.address]
+                first.process.terminate()
+                eventually(lambda: (db.run(lambda other: other.get("seat")), balancer.accepted > 2)[1])
+                txn.put("seat", "ann")
+            first.process.wait()
+            assert db.get("seat") == b"ann"
+
+        balancer.targets = [second.address, theft.honest("third").address]
+        for _ in range(6):
+            with leasehold.Client(balancer.address, tls=theft.client) as db:
+                assert db.run(lambda txn: txn.get("seat")) == b"ann"
 
 
 def test_a_nodes_port_is_named(cluster: Cluster) -> None:

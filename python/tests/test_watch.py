@@ -3,15 +3,18 @@
 import asyncio
 import contextlib
 import gc
+import json
 import os
 import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
-from conftest import BINARY, Cluster, Gateway, Spawn
+from conftest import BINARY, Cluster, Gateway, Spawn, eventually
 from proxy import Proxy
 
 import leasehold
@@ -149,22 +152,119 @@ def test_unread_watches_take_bounded_memory_hold_up_no_other_and_miss_nothing(
         assert sys.platform != "linux" or mebibytes() < 300
 
 
-@pytest.mark.xfail(strict=True, raises=leasehold.TooOld, reason="a gateway takes what it has sent for handled")
-def test_a_slow_watch_without_a_name_keeps_the_history_after_its_cursor(tmp_path: Path) -> None:
-    argv = [BINARY, "up", "--dir", str(tmp_path), "--nodes", "1", "--shards", "1", "--history", "1s", "--port", "0"]
+@contextlib.contextmanager
+def own_cluster(folder: Path, *arguments: str) -> Iterator[Cluster]:
+    argv = [BINARY, "up", "--dir", str(folder), "--nodes", "1", "--port", "0", *arguments]
     with subprocess.Popen(argv, text=True) as up:
         try:
-            with leasehold.Client(Cluster(up, tmp_path).gateway) as db, db.watch(prefix="order/") as slow:
-                db.put("order/1", "paid")
-                db.put("order/2", "paid")
-                cursor = next(slow).cursor
-                # Each look keeps the history for a while, so they are far apart.
-                for seconds in 10, 20, 40:
-                    for _ in range(seconds * 10):
-                        db.put("other", "row")
-                        time.sleep(0.1)
-                    # As it would go on if its gateway died now.
-                    with db.watch(prefix="order/", since=cursor) as moved:
-                        next(moved)
+            yield Cluster(up, folder)
         finally:
             up.terminate()
+
+
+@pytest.fixture
+def forgetful(tmp_path: Path) -> Iterator[Cluster]:
+    with own_cluster(tmp_path, "--shards", "1", "--history", "4s") as cluster:
+        yield cluster
+
+
+def consumers(cluster: Cluster) -> list[dict[str, Any]]:
+    status = subprocess.run([BINARY, "status", "--json", "--endpoints", cluster.endpoints], stdout=subprocess.PIPE)
+    return list(json.loads(status.stdout)["consumers"])
+
+
+def test_a_slow_watch_without_a_name_keeps_the_history_after_its_cursor(forgetful: Cluster, spawn: Spawn) -> None:
+    gateways = [Gateway(spawn, forgetful.endpoints) for _ in range(2)]
+    with leasehold.Client([gateway.address for gateway in gateways]) as db:
+        with db.watch(prefix="order/") as slow:
+            db.put("order/1", "paid")
+            db.put("order/2", "paid")
+            cursor = next(slow).cursor
+            used = db._inner._gateways.current().endpoint.address
+            next(gateway for gateway in gateways if gateway.address == used).process.kill()
+            for _ in range(300):
+                db.put("other", "row")
+                time.sleep(0.1)
+            with db.watch(prefix="order/", since=cursor) as moved:
+                assert next(moved).writes == next(slow).writes == [(b"order/2", b"paid")]
+        eventually(lambda: consumers(forgetful) == [])
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_name_that_acknowledges_by_hand_passes_a_quiet_time_but_no_commit(
+    cluster: Cluster, db: leasehold.Client, key: str, moves: bool
+) -> None:
+    def lag() -> float:
+        commits.next_batch()
+        return next(float(one["lag_ms"]) / 1000 for one in consumers(cluster) if one["name"] == key)
+
+    with db.watch(prefix=key, name=key, manual_ack=True) as commits:
+        db.put(key, "a")
+        first = next(commits)
+        eventually(lambda: lag() >= 5)
+        commits.acknowledge(first.cursor)
+        if moves:
+            commits._inner._loop.call_soon_threadsafe(commits._inner._drop)
+        eventually(lambda: lag() < 4)
+        db.put(key, "b")
+        next(commits)
+        eventually(lambda: lag() >= 5)
+    for since in None, first.cursor:
+        with db.watch(prefix=key, name=key, manual_ack=True, since=since) as commits:
+            assert next(commits).writes[0][1] == b"b"
+
+
+def test_a_consumer_whose_acknowledgements_are_refused_is_told(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    with db.watch(prefix=key, name=key) as commits:
+        subprocess.check_call([BINARY, "drop-consumer", key, "--endpoints", cluster.endpoints])
+        db.watch(prefix="other/", name=key).close()
+        with pytest.raises(leasehold.Invalid, match="another range"):
+            eventually(commits.next_batch)
+
+
+def test_short_waits_keep_the_stream_and_add_up(cluster: Cluster, db: leasehold.Client, key: str) -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client(cluster.gateway) as app, await app.watch(prefix=key) as commits:
+            stream = commits._open
+            await asyncio.to_thread(db.put, key, bytes(2**20))
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    assert (await asyncio.wait_for(anext(commits), 0.0001)).writes == [(key.encode(), bytes(2**20))]
+                    return
+                assert commits._open is stream
+
+    asyncio.run(main())
+
+
+def test_a_value_that_takes_longer_than_the_timeout_arrives(cluster: Cluster, db: leasehold.Client, key: str) -> None:
+    rows = [(f"{key}{row}".encode(), os.urandom(size)) for row, size in enumerate([0, 2**14, 9, 2**19, 2**14 + 1])]
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, timeout=4) as app:
+        commits, seen = app.watch(prefix=key), list[leasehold.Committed]()
+        proxy.reply_bytes_per_second = 80_000
+        with db.transaction() as txn:
+            for row in rows:
+                txn.put(*row)
+        while not seen:
+            seen = commits.next_batch()
+            assert proxy.accepted == 1
+        assert seen[0].writes == rows
+
+
+def test_a_watch_gets_on_while_its_gateways_link_is_slow(
+    spawn: Spawn, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with own_cluster(tmp_path, "--shards", "24") as cluster, Proxy(cluster.endpoints) as link:
+        with leasehold.Client(cluster.gateway) as db, db.transaction() as txn:
+            since = txn.start_ts()
+            for order in range(200):
+                db.put(f"order/{order}", os.urandom(8_000))
+        monkeypatch.setenv("LEASEHOLD_ROUTES", f"{cluster.endpoints}={link.address}")
+        with leasehold.Client(Gateway(spawn, cluster.endpoints, "--threads", "1").address) as app:
+            link.reply_bytes_per_second = 80_000
+            commits, seen, deadline = app.watch(since=since), 0, time.monotonic() + 120
+            while seen < 200:
+                assert time.monotonic() < deadline
+                with contextlib.suppress(leasehold.Unavailable):
+                    seen += len(commits.next_batch())

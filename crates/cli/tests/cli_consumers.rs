@@ -65,6 +65,35 @@ async fn a_name_keeps_history_until_it_is_dropped_and_operators_see_it() {
     until_collected(&db, Timestamp::from_tick(born.tick() + 2_000_000)).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_that_acknowledges_by_hand_passes_a_quiet_time_but_no_commit() {
+    let site = site(Vec::new());
+    let db = Client::connect(site.cluster.endpoints()).await.unwrap();
+    let options = WatchOptions::default().name("outbox").manual_ack();
+    let until_lag = async |watch: &mut Watch, is_met: fn(u64) -> bool| {
+        let lag_ms = || site.report(&["status"])["consumers"][0]["lag_ms"].as_u64().unwrap();
+        let poll = async {
+            while !is_met(lag_ms()) {
+                assert!(watch.next_batch().await.unwrap().is_empty());
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), poll).await.expect("the lag is not as it should be");
+    };
+    let mut watch = db.watch_with(.., options.clone()).await.unwrap();
+    site.ok(&["put", "seat", "ann"]);
+    let first = watch.next().await.unwrap().cursor;
+    until_lag(&mut watch, |ms| ms > 4_000).await;
+    watch.consumer().acknowledge(first).await.unwrap();
+    until_lag(&mut watch, |ms| ms < 3_000).await;
+
+    site.ok(&["put", "seat", "bob"]);
+    let second = watch.next().await.unwrap().cursor;
+    until_lag(&mut watch, |ms| ms > 4_000).await;
+    watch = db.watch_with(.., options.clone().since(second)).await.unwrap();
+    until_lag(&mut watch, |ms| ms > 6_000).await;
+    assert_eq!(next_value(&mut db.watch_with(.., options.since(first)).await.unwrap()).await, "bob");
+}
+
 async fn until_collected(db: &Client, at: Timestamp) {
     use leasehold::proto::{Get, Request, Response};
     let read = async |shard| db.call_leader(shard, Request::Get(Get { at, keys: Vec::new() })).await.unwrap().response;

@@ -19,6 +19,8 @@ pub struct Subscription {
     bookmark: Bookmark,
     /// Where it began, if that was past its bookmark. It knows nothing of the commits in between.
     skipped_to: Option<FeedPlace>,
+    /// The bookmark once all that the application has been given is acknowledged.
+    given: Option<Bookmark>,
     /// What the meta group last confirmed.
     confirmed: Option<Bookmark>,
     confirmed_at: Timestamp,
@@ -46,6 +48,7 @@ impl Subscription {
             cluster: map.cluster,
             bookmark: Bookmark::at(cursor.place_in(map.cluster)?),
             skipped_to: None,
+            given: None,
             confirmed: None,
             confirmed_at: Timestamp::NONE,
             period: (map.history_ms / 4).clamp(50, 10_000) * MS,
@@ -96,12 +99,28 @@ impl Subscription {
     /// The application is done with everything up to `cursor`. If it has had commits since the last call, the
     /// last of them is at or before `last_commit`.
     pub fn handled(&mut self, cursor: Cursor, last_commit: Option<Cursor>) -> Result<(), Error> {
+        self.bookmark = self.moved_to(cursor, last_commit)?;
+        Ok(())
+    }
+
+    /// The same for an application that acknowledges by hand, and may not be done. Once it has acknowledged its last
+    /// commit, the bookmark follows `cursor`. Or it would fall behind, and be given up, just because nothing commits.
+    pub fn given(&mut self, cursor: Cursor, last_commit: Option<Cursor>) -> Result<(), Error> {
+        self.given = Some(self.moved_to(cursor, last_commit)?);
+        Ok(())
+    }
+
+    /// How often a consumer must be heard while history is kept for it.
+    pub fn period(&self) -> Micros {
+        self.period
+    }
+
+    fn moved_to(&self, cursor: Cursor, last_commit: Option<Cursor>) -> Result<Bookmark, Error> {
         let place = cursor.place_in(self.cluster)?.max(self.bookmark.place);
         let last_commit = last_commit.map(|cursor| cursor.place_in(self.cluster)).transpose()?;
         let quiet_since =
             last_commit.into_iter().chain(self.skipped_to).fold(self.bookmark.quiet_since, Ord::max).min(place);
-        self.bookmark = Bookmark { place, quiet_since };
-        Ok(())
+        Ok(Bookmark { place, quiet_since })
     }
 
     pub fn reached_present(&mut self, now: Micros) {
@@ -125,7 +144,12 @@ impl Subscription {
     }
 
     pub fn advance(&self) -> Request {
-        Request::Subscribe(Box::new(self.who.clone()), Subscribe::Advance(self.bookmark, self.confirmed_at))
+        let done = self.confirmed.iter().map(|it| it.place).fold(self.bookmark.place, Ord::max);
+        let quiet = self.given.filter(|given| given.quiet_since <= done && given.place > self.bookmark.place);
+        Request::Subscribe(
+            Box::new(self.who.clone()),
+            Subscribe::Advance(quiet.unwrap_or(self.bookmark), self.confirmed_at),
+        )
     }
 
     pub fn is_confirmed(&self, cursor: Cursor) -> bool {

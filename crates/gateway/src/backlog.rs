@@ -28,6 +28,11 @@ fn memory(request: &Request) -> usize {
     size_of::<Received>() + request.encoded_len() + (request.writes.len() + keys) * ITEM_BYTES
 }
 
+/// Whether an empty backlog could take this many bytes now.
+pub fn has_room(room: &Semaphore, bytes: usize) -> bool {
+    bytes <= MAX_BYTES.min(FREE_BYTES + room.available_permits())
+}
+
 pub struct Received {
     pub request: Request,
     /// The latest ping that its sender had echoed.

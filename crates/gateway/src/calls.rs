@@ -49,7 +49,12 @@ pub async fn execute(db: &Client, txn: &mut Transaction, call: Call, outbox: &Ou
                 Some(wait) => txn.take_within(key, amount, Duration::from_millis(wait.into())).await?,
                 None => txn.take(key, amount).await?,
             }
-            Response { token: txn.token().await?.to_string(), ..Kind::Done(Empty {}).into() }
+            // A take from the transaction's own write asks no shard, so its token may have to. The take stands if that fails.
+            let token = match txn.token().await {
+                Err(Error::Unavailable(_) | Error::Overloaded) => String::new(),
+                token => token?.to_string(),
+            };
+            Response { token, ..Kind::Done(Empty {}).into() }
         }
         Call::Held(api::Held { start, end, limit }) => {
             let keys = db.held(Range { start, end }, limit.unwrap_or(u64::MAX).min(MAX_HELD_KEYS) as usize).await?;

@@ -1,7 +1,8 @@
 //! `leasehold gateway`.
 
-use crate::api::gateway_server::SERVICE_NAME;
 use crate::metrics::Metrics;
+use crate::server::gateway_server::SERVICE_NAME;
+use crate::service::Methods;
 use crate::worker::{Shared, Worker};
 use anyhow::{Context, Result, ensure};
 use leasehold::{Client, WatchMemory};
@@ -77,30 +78,41 @@ async fn serve(args: Args) -> Result<()> {
         write_room: Arc::new(Semaphore::new((args.memory_mib as usize) << 20)),
         watch_memory: WatchMemory::new((args.memory_mib as usize) << 18),
         last_commit: Arc::default(),
+        members: Arc::default(),
         routes: Routes::new(health_service),
         stopping,
     };
-    let mut workers = Vec::new();
-    for _ in 0..args.threads.map_or(std::thread::available_parallelism()?.get().min(4), usize::from) {
-        workers.push(Worker::start(&shared).await.context("cannot reach the cluster")?);
-    }
+    set_ready(&metrics, &health, false).await;
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let threads = args.threads.map_or(std::thread::available_parallelism()?.get().min(4), usize::from);
+    let workers: Vec<_> = (0..threads).map(|_| Worker::start(&shared)).collect::<Result<_>>()?;
     if let Some(address) = args.metrics {
-        let (metrics, clients): (_, Vec<_>) =
-            (metrics.clone(), workers.iter().map(|worker| worker.db.clone()).collect());
+        let (metrics, methods) = (metrics.clone(), Vec::from_iter(workers.iter().map(|worker| worker.methods.clone())));
         // It builds a runtime, which may not be dropped inside this one.
-        let serve = move || http::serve(address, tls, move |path| std::future::ready(metrics.page(&path, &clients)));
+        let serve = move || {
+            http::serve(address, tls, move |path| {
+                std::future::ready(metrics.page(&path, methods.iter().filter_map(Methods::db)))
+            })
+        };
         let bound = tokio::task::spawn_blocking(serve).await??;
         tracing::info!(%bound, "serving metrics");
     }
 
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut signalled = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
-    set_ready(&metrics, &health, true).await;
-    // Whoever started the gateway may wait for this line, or may be gone.
-    _ = writeln!(std::io::stdout(), "Listening on {}.", listener.local_addr()?);
+    let address = listener.local_addr()?;
+    let reach_cluster = async {
+        for worker in &workers {
+            worker.connect(&shared).await.context("cannot use the cluster")?;
+        }
+        set_ready(&metrics, &health, true).await;
+        // Whoever started the gateway may wait for this line, or may be gone.
+        _ = writeln!(std::io::stdout(), "Listening on {address}.");
+        watch_cluster(workers[0].methods.db().expect("it has connected"), &metrics, &health).await;
+        anyhow::Ok(())
+    };
     tokio::select! {
         () = accept(listener, &workers, room) => {}
-        () = watch_cluster(&workers[0].db, &metrics, &health) => {}
+        result = reach_cluster => result?,
         () = signalled() => {}
     }
 
@@ -166,8 +178,8 @@ async fn drain(workers: &[Worker], metrics: &Metrics) {
     while metrics.open.get() > 0 {
         sleep(SETTLE).await;
     }
-    for worker in workers {
-        worker.db.flush().await;
+    for db in workers.iter().filter_map(|worker| worker.methods.db()) {
+        db.flush().await;
     }
     sleep(SETTLE).await;
 }

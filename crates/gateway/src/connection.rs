@@ -7,7 +7,7 @@
 //! then come sooner. A user timeout lifts that limit for retransmissions, and not for the probes that it sends while
 //! the peer's window is closed or the route is gone. So the cap grows with the lease.
 
-use crate::group::Groups;
+use crate::group::{Groups, Members};
 use leasehold_net::{Access, Credential};
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
@@ -64,11 +64,14 @@ impl<T: AsRawFd + Unpin> Connection<T> {
         socket: T,
         address: SocketAddr,
         credential: Option<Arc<Credential>>,
+        members: Arc<Members>,
         place: OwnedSemaphorePermit,
     ) -> Self {
+        let access = credential.as_ref().map_or(Access::all(), |credential| &credential.access);
+        let groups = Arc::new(Groups::new(members, access.clone()));
         Connection {
             socket,
-            caller: Caller { address, longest: LongestLease::default(), groups: Arc::default(), credential },
+            caller: Caller { address, longest: LongestLease::default(), groups, credential },
             tuned_for: 0,
             _place: place,
         }

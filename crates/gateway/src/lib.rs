@@ -6,6 +6,7 @@ mod backlog;
 mod calls;
 pub mod command;
 mod connection;
+mod encoded;
 mod group;
 mod lease;
 mod link;
@@ -16,12 +17,17 @@ mod transact;
 mod watch;
 mod worker;
 
-/// The API's messages, server and client.
+/// The API's messages and client.
 #[allow(clippy::doc_lazy_continuation)]
 pub mod api {
     tonic::include_proto!("leasehold.v1");
 
     pub(crate) const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+}
+
+#[allow(clippy::doc_lazy_continuation)]
+mod server {
+    include!(concat!(env!("OUT_DIR"), "/server/leasehold.v1.rs"));
 }
 
 fn locked<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

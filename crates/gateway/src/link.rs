@@ -17,7 +17,7 @@ use std::sync::Arc;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_stream::{Stream, StreamExt};
-use tonic::Status;
+use tonic::{Code, Status};
 
 pub type Outbox = mpsc::Sender<Result<Response, Status>>;
 
@@ -124,6 +124,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
             room = outbox.reserve(), if ping_due => room.map_err(|_| Gone::Closed)?.send(Ok(self.ping().1)),
             Some(received) = async { Some(inbox?.next().await) } => match received {
                 None => self.inbox = None,
+                Some(Err(status)) if status.code() == Code::ResourceExhausted => return Err(Gone::Flooded),
                 Some(Err(status)) => {
                     _ = self.outbox.try_send(Err(status));
                     return Err(Gone::Closed);

@@ -43,7 +43,7 @@ impl Metrics {
             silent: counter("expiries_total", "Transactions rolled back because their application fell silent")?,
             failures: add(&registry, failures)?,
             heartbeats: counter("heartbeats_total", "Heartbeat messages to nodes")?,
-            ready: AtomicBool::new(true),
+            ready: AtomicBool::new(false),
             registry,
         })
     }
@@ -63,10 +63,10 @@ impl Metrics {
         }
     }
 
-    pub fn page(&self, path: &str, clients: &[Client]) -> Page {
+    pub fn page<'a>(&self, path: &str, clients: impl Iterator<Item = &'a Client>) -> Page {
         match path {
             "/metrics" => {
-                let heartbeats: u64 = clients.iter().map(|db| db.stats().heartbeats).sum();
+                let heartbeats: u64 = clients.map(|db| db.stats().heartbeats).sum();
                 self.heartbeats.inc_by(heartbeats.saturating_sub(self.heartbeats.get()));
                 Page::metrics(&self.registry)
             }

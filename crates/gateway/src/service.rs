@@ -1,17 +1,18 @@
 //! The gRPC methods.
 
-use crate::api::gateway_server::{Gateway, GatewayServer};
 use crate::api::outcome::State;
-use crate::api::{self, GetOutcomeRequest, Request, Response, WatchRequest};
+use crate::api::{self, GetOutcomeRequest, Response, WatchRequest};
 use crate::connection::Caller;
+use crate::encoded::Encoded;
 use crate::metrics::Metrics;
+use crate::server::gateway_server::{Gateway, GatewayServer};
 use crate::transact::{read_to_end, transact};
 use crate::watch::{acknowledge, watch};
 use leasehold::limits::MAX_FRAME_BYTES;
 use leasehold::{Client, Error, Outcome, WatchMemory};
 use leasehold_net::Role;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 use tokio::sync::{Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
@@ -31,8 +32,16 @@ pub struct Service {
     pub last_commit: Arc<AtomicU64>,
 }
 
-impl Service {
-    pub fn into_server(self) -> GatewayServer<Service> {
+/// It has a service once the cluster has been reached.
+#[derive(Clone, Default)]
+pub struct Methods(pub Arc<OnceLock<Service>>);
+
+impl Methods {
+    pub fn db(&self) -> Option<&Client> {
+        self.0.get().map(|service| &service.db)
+    }
+
+    pub fn into_server(self) -> GatewayServer<Methods> {
         GatewayServer::new(self).max_decoding_message_size(MAX_FRAME_BYTES)
     }
 
@@ -42,21 +51,22 @@ impl Service {
         if access.role < Role::Client {
             return Err(Status::permission_denied("a monitor's certificate is only for metrics and health"));
         }
-        Ok(Service { db: self.db.limited_to(&access.permissions), ..self.clone() })
+        let service = self.0.get().ok_or_else(|| Status::unavailable("the gateway has not reached the cluster yet"))?;
+        Ok(Service { db: service.db.limited_to(&access.permissions), ..service.clone() })
     }
 }
 
 #[tonic::async_trait]
-impl Gateway for Service {
+impl Gateway for Methods {
     type TransactStream = ReceiverStream<Result<Response, Status>>;
     type KeepAliveStream = ReceiverStream<Result<api::GroupPing, Status>>;
     type WatchStream = ReceiverStream<Result<api::Commits, Status>>;
 
     async fn watch(&self, request: tonic::Request<WatchRequest>) -> Result<tonic::Response<Self::WatchStream>, Status> {
-        if self.metrics.watches.get() >= MAX_WATCHES {
+        let (service, (outbox, messages)) = (self.on_behalf_of(&request)?, mpsc::channel(1));
+        if service.metrics.watches.get() >= MAX_WATCHES {
             return Err(Status::resource_exhausted(format!("the gateway has {MAX_WATCHES} watches open")));
         }
-        let (service, (outbox, messages)) = (self.on_behalf_of(&request)?, mpsc::channel(1));
         service.metrics.watches.inc();
         tokio::spawn(async move {
             watch(&service, request.into_inner(), outbox).await;
@@ -70,19 +80,21 @@ impl Gateway for Service {
         request: tonic::Request<api::AcknowledgeRequest>,
     ) -> Result<tonic::Response<api::Acknowledged>, Status> {
         let db = self.on_behalf_of(&request)?.db;
-        let error = acknowledge(&db, request.into_inner()).await.err().map(Into::into);
-        Ok(tonic::Response::new(api::Acknowledged { error }))
+        Ok(tonic::Response::new(match acknowledge(&db, request.into_inner()).await {
+            Ok(again) => api::Acknowledged { error: None, again_ms: again.as_millis() as u32 },
+            Err(error) => api::Acknowledged { error: Some(error.into()), again_ms: 0 },
+        }))
     }
 
     async fn transact(
         &self,
-        request: tonic::Request<Streaming<Request>>,
+        request: tonic::Request<Streaming<Encoded>>,
     ) -> Result<tonic::Response<Self::TransactStream>, Status> {
-        if self.metrics.open.get() >= MAX_OPEN {
+        let (service, caller) = (self.on_behalf_of(&request)?, Caller::of(&request).clone());
+        if service.metrics.open.get() >= MAX_OPEN {
             return Err(Status::resource_exhausted(format!("the gateway has {MAX_OPEN} transactions open")));
         }
         let (outbox, responses) = mpsc::channel(2);
-        let (service, caller) = (self.on_behalf_of(&request)?, Caller::of(&request).clone());
         service.metrics.open.inc();
         tokio::spawn(async move {
             let mut inbox = request.into_inner();

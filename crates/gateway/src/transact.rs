@@ -15,6 +15,7 @@ use crate::api::{self, Empty, Request, Response, request::Call};
 use crate::backlog::{Backlog, ITEM_BYTES, Received};
 use crate::calls;
 use crate::connection::Caller;
+use crate::encoded::Encoded;
 use crate::lease::Lease;
 use crate::link::{Gone, Link, Outbox};
 use crate::long_lock::LongLock;
@@ -27,18 +28,23 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep_until, timeout, timeout_at};
-use tonic::Streaming;
+use tokio_stream::{Stream, StreamExt};
+use tonic::{Code, Status, Streaming};
 
 /// For a stream's first message to arrive, and for room to send its last.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Commits that are this far apart are in order, whoever sends them.
 const ORDERED_APART: Duration = Duration::from_millis(50);
 
-pub async fn transact(service: &Service, caller: &Caller, inbox: &mut Streaming<Request>, outbox: Outbox) {
-    let last = match timeout(PATIENCE, inbox.message()).await {
-        Ok(Ok(Some(first))) => Ok(run(service, caller, first, inbox, &outbox).await),
-        Ok(Err(status)) => Err(status),
-        Ok(Ok(None)) | Err(_) => Ok(None),
+pub async fn transact(service: &Service, caller: &Caller, inbox: &mut Streaming<Encoded>, outbox: Outbox) {
+    let mut inbox = inbox.map(|request| request?.decode_within(&service.write_room));
+    let last = match timeout(PATIENCE, inbox.next()).await {
+        Ok(Some(Ok(first))) => Ok(run(service, caller, first, inbox, &outbox).await),
+        Ok(Some(Err(status))) if status.code() == Code::ResourceExhausted => {
+            Ok(Some(Kind::Ended(service.metrics.failure(flooded())).into()))
+        }
+        Ok(Some(Err(status))) => Err(status),
+        Ok(None) | Err(_) => Ok(None),
     };
     if let Some(last) = last.transpose() {
         _ = timeout(PATIENCE, outbox.send(last)).await;
@@ -51,12 +57,16 @@ pub async fn read_to_end<T>(mut inbox: Streaming<T>) {
     _ = timeout(PATIENCE, async { while let Ok(Some(_)) = inbox.message().await {} }).await;
 }
 
+fn flooded() -> api::Error {
+    api::Error { message: "the gateway has no room for more writes or keys".into(), ..Error::Overloaded.into() }
+}
+
 /// Returns the stream's last message, if anyone is there to read it.
 async fn run(
     service: &Service,
     caller: &Caller,
     mut first: Request,
-    inbox: &mut Streaming<Request>,
+    inbox: impl Stream<Item = Result<Request, Status>> + Unpin,
     outbox: &Outbox,
 ) -> Option<Response> {
     let Service { db, metrics, write_room, .. } = service;
@@ -75,10 +85,7 @@ async fn run(
     let resumes = handle.is_some();
     let gone = |why: Gone, lease_ms| match why {
         Gone::Closed => None,
-        Gone::Flooded => {
-            let message = "the gateway has no room for more requests that are sent ahead of their turn".into();
-            ended(api::Error { message, ..Error::Overloaded.into() })
-        }
+        Gone::Flooded => ended(flooded()),
         Gone::Silent => {
             metrics.expired(&asked.name, lease_ms);
             ended(if resumes { Error::given_back() } else { Error::RolledBack(AbortReason::Expired) }.into())

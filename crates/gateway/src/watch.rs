@@ -21,6 +21,7 @@ const BETWEEN_CURSORS: Duration = Duration::from_millis(300);
 
 /// One row can take a message past this. An unread watch has about three on their way.
 const MESSAGE_BYTES: usize = 128 << 10;
+const LEAST_MESSAGE_BYTES: usize = 1 << 10;
 const PAGE_BYTES: usize = 256 << 10;
 
 /// How long a reader may keep its batch waiting while memory is scarce, and otherwise.
@@ -33,9 +34,10 @@ const GIVE_UP: Duration = Duration::from_secs(5);
 
 pub async fn watch(service: &Service, request: WatchRequest, outbox: Outbox) {
     let work = async {
+        let cut_at = request.message_bytes.map(|bytes| (bytes as usize).clamp(LEAST_MESSAGE_BYTES, MESSAGE_BYTES));
         let (range, options) = settings(request)?;
         let options = options.page(PAGE_BYTES).memory(service.watch_memory.clone());
-        pass_on(service, service.db.watch_with(range, options).await?, &outbox).await
+        pass_on(service, service.db.watch_with(range, options).await?, cut_at, &outbox).await
     };
     tokio::select! {
         Err(error) = work => {
@@ -45,17 +47,18 @@ pub async fn watch(service: &Service, request: WatchRequest, outbox: Outbox) {
     }
 }
 
+/// Says how soon to do so again.
 pub async fn acknowledge(
     db: &Client,
-    AcknowledgeRequest { watch, last_commit }: AcknowledgeRequest,
-) -> Result<(), Error> {
-    let watch = watch.filter(|watch| !watch.name.is_empty());
+    AcknowledgeRequest { watch, last_commit, id }: AcknowledgeRequest,
+) -> Result<Duration, Error> {
+    let watch = watch.filter(|watch| watch.name.is_empty() == id.is_some());
     let Some(ref watch @ WatchRequest { from: Some(watch_request::From::Cursor(ref handled)), .. }) = watch else {
-        return Err(Error::Invalid("to acknowledge takes a name and a cursor".into()));
+        return Err(Error::Invalid("to acknowledge takes a cursor, and either a name or an id".into()));
     };
     let (range, options) = settings(watch.clone())?;
     let last_commit = cursor(if last_commit.is_empty() { handled } else { &last_commit })?;
-    db.acknowledge(range, options, last_commit, cursor(handled)?).await
+    db.acknowledge(range, options, id, last_commit, cursor(handled)?).await
 }
 
 fn cursor(text: &str) -> Result<Cursor, Error> {
@@ -63,7 +66,7 @@ fn cursor(text: &str) -> Result<Cursor, Error> {
 }
 
 fn settings(
-    WatchRequest { start, end, from, part, parts, name, keep_ms }: WatchRequest,
+    WatchRequest { start, end, from, part, parts, name, keep_ms, message_bytes: _ }: WatchRequest,
 ) -> Result<(Range, WatchOptions), Error> {
     // What has been sent may never be read, so only the application can acknowledge.
     let options = WatchOptions::default().part(part as usize, parts.max(1) as usize).manual_ack();
@@ -77,8 +80,8 @@ fn settings(
     Ok((Range { start, end }, options))
 }
 
-async fn pass_on(service: &Service, mut watch: Watch, outbox: &Outbox) -> Result<(), Error> {
-    let mut unsent = Unsent { commits: VecDeque::new(), rows_sent: 0, cursor: watch.cursor() };
+async fn pass_on(service: &Service, mut watch: Watch, cut_at: Option<usize>, outbox: &Outbox) -> Result<(), Error> {
+    let mut unsent = Unsent { commits: VecDeque::new(), rows_sent: 0, value_sent: 0, cursor: watch.cursor(), cut_at };
     loop {
         let blocked_at = Instant::now();
         let slot = loop {
@@ -114,22 +117,32 @@ struct Unsent {
     commits: VecDeque<Committed>,
     /// Of the next commit.
     rows_sent: usize,
+    /// Bytes of the next row's value.
+    value_sent: usize,
     /// After the last commit that has been sent whole.
     cursor: Cursor,
+    /// The size of a message, if the application takes values in parts.
+    cut_at: Option<usize>,
 }
 
 impl Unsent {
     /// `end` is the cursor after the whole batch.
     fn next_message(&mut self, end: Cursor) -> Vec<Commit> {
-        let (mut message, mut bytes) = (Vec::new(), 0);
-        while let Some(next) = self.commits.front().filter(|_| bytes < MESSAGE_BYTES) {
+        let (mut message, mut bytes, most) = (Vec::new(), 0, self.cut_at.unwrap_or(MESSAGE_BYTES));
+        while let Some(next) = self.commits.front().filter(|_| bytes < most) {
             let mut commit = Commit { commit_ts: next.commit_ts.0, ..Commit::default() };
-            let mut rows = next.writes[self.rows_sent..].iter().cloned().map(|(key, value)| Row { key, value });
-            while let Some(row) = (bytes < MESSAGE_BYTES).then(|| rows.next()).flatten() {
+            while let Some((key, value)) = next.writes.get(self.rows_sent).filter(|_| bytes < most) {
+                let mut row = Row { key: key.clone(), value: value.as_ref().map(|it| it.slice(self.value_sent..)) };
+                match row.value.as_mut().filter(|rest| self.cut_at.is_some() && rest.len() > most - bytes) {
+                    Some(rest) => {
+                        rest.truncate(most - bytes);
+                        (self.value_sent, commit.more_of_value) = (self.value_sent + rest.len(), true);
+                    }
+                    None => (self.rows_sent, self.value_sent) = (self.rows_sent + 1, 0),
+                }
                 bytes += prost::encoding::message::encoded_len(1, &row);
                 commit.writes.push(row);
             }
-            self.rows_sent += commit.writes.len();
             commit.more = self.rows_sent < next.writes.len();
             if !commit.more {
                 (self.rows_sent, self.cursor, commit.cursor) = (0, next.cursor, next.cursor.to_string());

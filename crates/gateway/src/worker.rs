@@ -2,10 +2,11 @@
 
 use crate::api::DESCRIPTORS;
 use crate::connection::Connection;
+use crate::group::Members;
 use crate::metrics::Metrics;
-use crate::service::Service;
+use crate::service::{Methods, Service};
 use anyhow::Result;
-use leasehold::{Client, ClientBuilder, WatchMemory};
+use leasehold::{ClientBuilder, WatchMemory};
 use leasehold_net::Tls;
 use std::convert::Infallible;
 use std::io::ErrorKind;
@@ -24,10 +25,12 @@ use tonic::service::Routes;
 use tonic::transport::server::Server;
 
 const HANDSHAKE: Duration = Duration::from_secs(10);
+const BETWEEN_DIALS: Duration = Duration::from_millis(500);
 const STREAMS_PER_CONNECTION: u32 = 20_000;
 
 pub struct Worker {
-    pub db: Client,
+    pub methods: Methods,
+    members: Arc<Members>,
     runtime: Handle,
     door: Door,
 }
@@ -47,6 +50,7 @@ pub struct Shared {
     pub write_room: Arc<Semaphore>,
     pub watch_memory: WatchMemory,
     pub last_commit: Arc<AtomicU64>,
+    pub members: Arc<Members>,
     /// The health service, to which each worker adds the rest.
     pub routes: Routes,
     /// Changes once, to tell applications to start their next transactions elsewhere.
@@ -54,50 +58,67 @@ pub struct Shared {
 }
 
 impl Worker {
-    /// Returns once it has reached the cluster. Its thread runs until the process ends.
-    pub async fn start(shared: &Shared) -> Result<Worker> {
+    /// It refuses calls until it has connected. Its thread runs until the process ends.
+    pub fn start(shared: &Shared) -> Result<Worker> {
         let own = Builder::new_current_thread().enable_all().build()?;
         let runtime = own.handle().clone();
         std::thread::Builder::new().name("gateway".into()).spawn(move || own.block_on(std::future::pending::<()>()))?;
-        let db = runtime.spawn(shared.client.clone().connect(shared.endpoints.clone())).await??;
 
         let reflection = || {
             tonic_reflection::server::Builder::configure()
                 .register_encoded_file_descriptor_set(DESCRIPTORS)
                 .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
         };
-        let service = Service {
-            db: db.clone(),
-            metrics: shared.metrics.clone(),
-            write_room: shared.write_room.clone(),
-            watch_memory: shared.watch_memory.clone(),
-            last_commit: shared.last_commit.clone(),
-        };
+        let methods = Methods::default();
         let routes = (shared.routes.clone())
-            .add_service(service.into_server())
+            .add_service(methods.clone().into_server())
             .add_service(reflection().build_v1()?)
             .add_service(reflection().build_v1alpha()?);
         let door = match &shared.tls {
             None => Door::Plain(serve(&runtime, routes, shared.stopping.clone())),
             Some(tls) => Door::Tls(tls.clone(), serve(&runtime, routes, shared.stopping.clone())),
         };
-        Ok(Worker { db, runtime, door })
+        Ok(Worker { methods, members: shared.members.clone(), runtime, door })
+    }
+
+    /// Waits for as long as the nodes are down.
+    pub async fn connect(&self, shared: &Shared) -> Result<()> {
+        let mut has_said = false;
+        let db = loop {
+            match self.runtime.spawn(shared.client.clone().connect(shared.endpoints.clone())).await? {
+                Err(error) if error.is_transient() => {
+                    if !std::mem::replace(&mut has_said, true) {
+                        tracing::warn!(%error, "waiting for the cluster");
+                    }
+                    tokio::time::sleep(BETWEEN_DIALS).await;
+                }
+                outcome => break outcome?,
+            }
+        };
+        self.methods.0.get_or_init(|| Service {
+            db,
+            metrics: shared.metrics.clone(),
+            write_room: shared.write_room.clone(),
+            watch_memory: shared.watch_memory.clone(),
+            last_commit: shared.last_commit.clone(),
+        });
+        Ok(())
     }
 
     pub fn admit(&self, socket: std::net::TcpStream, place: OwnedSemaphorePermit) {
-        let door = self.door.clone();
+        let (door, members) = (self.door.clone(), self.members.clone());
         self.runtime.spawn(async move {
             socket.set_nodelay(true)?;
             let (address, socket) = (socket.peer_addr()?, TcpStream::from_std(socket)?);
             match door {
-                Door::Plain(server) => _ = server.send(Connection::new(socket, address, None, place)).await,
+                Door::Plain(server) => _ = server.send(Connection::new(socket, address, None, members, place)).await,
                 Door::Tls(tls, server) => {
                     let mut config = (*tls.server_config()).clone();
                     config.alpn_protocols = vec![b"h2".to_vec()];
                     let handshake = TlsAcceptor::from(Arc::new(config)).accept(socket);
                     let stream = tokio::time::timeout(HANDSHAKE, handshake).await??;
                     let credential = tls.credential(stream.get_ref().1).ok_or(ErrorKind::PermissionDenied)?;
-                    _ = server.send(Connection::new(stream, address, Some(credential), place)).await;
+                    _ = server.send(Connection::new(stream, address, Some(credential), members, place)).await;
                 }
             }
             std::io::Result::Ok(())

@@ -67,7 +67,7 @@ def _run_loop(started: queue.SimpleQueue[Exception | None]) -> None:
             loop.run_forever()
 
 
-def _finish(coroutine: Coroutine[Any, Any, T], interrupted: Callable[[], None] = lambda: None) -> T:
+def _finish(coroutine: Coroutine[Any, Any, T], of: _Inner | None = None, detaches: bool = False) -> T:
     """Shares no lock with the loop's thread, as a `concurrent.futures.Future` would: a signal handler may call the
     client while this thread holds it."""
     try:
@@ -91,12 +91,15 @@ def _finish(coroutine: Coroutine[Any, Any, T], interrupted: Callable[[], None] =
     def cancel() -> None:
         for task in running:
             task.cancel()
-        interrupted()
+        if of is not None:
+            (of._lose_handle if detaches else of._interrupt)()
 
     try:
         loop.call_soon_threadsafe(start)
         results = [_wait(loop, ended)]
     except BaseException:
+        if of is not None:
+            of._doomed = True
         # After a KeyboardInterrupt the call would otherwise go on unseen.
         loop.call_soon_threadsafe(cancel)
         raise
@@ -135,7 +138,7 @@ def _blocking(
     @functools.wraps(method)
     def call(self: "Transaction", /, *args: P.args, **kwargs: P.kwargs) -> T:
         named = {name: _evaluated(value) for name, value in kwargs.items()}
-        return _finish(method(self._inner, *map(_evaluated, args), **named), self._inner._interrupt)
+        return _finish(method(self._inner, *map(_evaluated, args), **named), self._inner)
 
     return call
 
@@ -156,7 +159,11 @@ class Transaction:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        (_finish if error is None else _clean_up)(self._inner.__aexit__(kind, error, trace))
+        ending = self._inner.__aexit__(kind, error, trace)
+        if error is None:
+            _finish(ending, self._inner)
+        else:
+            _clean_up(ending)
 
     get = _blocking(_Inner.get)
     batch_get = _blocking(_Inner.batch_get)
@@ -176,7 +183,7 @@ class Transaction:
         From then on every call raises `Detached`, and leaving the `with` block does nothing.
         """
         self._inner._check_open()
-        return _finish(self._inner.detach(ttl), self._inner._lose_handle)
+        return _finish(self._inner.detach(ttl), self._inner, detaches=True)
 
     def rollback(self) -> None:
         """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit.
@@ -196,7 +203,7 @@ class Transaction:
 
         def rows(scan: PagedScan) -> Iterator[tuple[bytes, bytes]]:
             while not scan.done:
-                yield from _finish(self._inner._page(scan))
+                yield from _finish(self._inner._page(scan), self._inner)
 
         return rows(self._inner._begin_scan(scan_of(start, end, prefix, limit)))
 

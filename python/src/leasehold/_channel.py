@@ -1,17 +1,19 @@
 """The connection to one gateway."""
 
 import asyncio
+import copy
 import itertools
 import secrets
 from collections.abc import AsyncIterator
-from typing import TypeAlias, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 import grpc
 from google.protobuf.message import Message
 
 from leasehold import _process, errors
+from leasehold._detour import Detours
 from leasehold._endpoint import Endpoint
-from leasehold._stream import DIAGNOSIS_SECONDS, Stream, keep_alive, now
+from leasehold._stream import DIAGNOSIS_SECONDS, Stream, _Outbox, keep_alive, now
 from leasehold.v1 import gateway_pb2 as pb
 
 _Transact: TypeAlias = "grpc.aio.StreamStreamMultiCallable[pb.Request, pb.Response]"
@@ -19,6 +21,7 @@ _Call: TypeAlias = "grpc.aio.StreamStreamCall[pb.Request, pb.Response]"
 _Watch: TypeAlias = "grpc.aio.UnaryStreamMultiCallable[pb.WatchRequest, pb.Commits]"
 WatchCall: TypeAlias = "grpc.aio.UnaryStreamCall[pb.WatchRequest, pb.Commits]"
 _Answer = TypeVar("_Answer", bound=Message)
+_State = grpc.ChannelConnectivity
 
 _OPTIONS: list[tuple[str, int | str]] = [
     # A gateway that comes back is used again within a second, not gRPC's two minutes, even at a new IP address.
@@ -35,10 +38,12 @@ _OPTIONS: list[tuple[str, int | str]] = [
 ]
 _SHARE_PINGS_FROM = 4
 """This many open streams."""
+_DIALS = (1, 4, 16)
+"""A load balancer may show one gateway's certificate, and then send gRPC to another. So each try dials more often."""
 
 
 class Channel:
-    """Connects at its first call."""
+    """Connects at its first call. Await `check` before each."""
 
     def __init__(self, endpoint: Endpoint) -> None:
         self.endpoint = endpoint
@@ -55,10 +60,61 @@ class Channel:
         self._questions: set[grpc.aio.Call] = set()
         self._diagnosis: asyncio.Task[str | None] | None = None
         self._diagnosed_at = 0.0
+        self._detours = Detours(self.streams, self.group, lambda: Channel(endpoint))
+        self._checking: asyncio.Task[errors.Unavailable | None] | None = None
+        self._retired: dict[asyncio.Task[None], grpc.aio.Channel] = {}
 
-    def open(self) -> Stream:
+    async def check(self, seconds: float) -> None:
+        """If certificates may be revoked, waits for a connection to a gateway whose own is not."""
+        if not self.endpoint.must_check or (self._channel and self._channel.get_state() is _State.READY):
+            return
+        if self._checking is None or self._checking.done():
+            self._checking = asyncio.create_task(self._connect_checked())
+        checking, self.asked_at = self._checking, self.asked_at or now()
+        await asyncio.wait([checking], timeout=seconds)
+        if not checking.done():
+            self.silent = True
+            raise errors.Unavailable(f"gateway {self.endpoint.address} has fallen silent")
+        self.asked_at = None
+        if not checking.cancelled() and (error := checking.result()):
+            raise copy.copy(error)
+        if self._channel is None:
+            raise errors.Unavailable(f"the connection to gateway {self.endpoint.address} was closed")
+
+    async def _connect_checked(self) -> errors.Unavailable | None:
+        for dials in _DIALS:
+            if error := await self.endpoint.check_certificates(dials):
+                return error
+            # gRPC's channel keeps the certificates that it was made with.
+            self._retire()
+            channel = self._connect()
+            while (state := channel.get_state(try_to_connect=True)) in (_State.IDLE, _State.CONNECTING):
+                await channel.wait_for_state_change(state)
+            if state is _State.READY:
+                break
+        return None
+
+    def _retire(self) -> None:
+        """The calls that are open go on, as they do at a gateway that is stopping."""
+
+        async def close(channel: grpc.aio.Channel, ends: list[asyncio.Future[Any]]) -> None:
+            if ends:
+                await asyncio.wait(ends)
+            await _process.close_channel(channel)
+
+        channel, self._channel = self._channel, None
+        if channel is not None:
+            self._retired[task := asyncio.create_task(close(channel, self._ends()))] = channel
+            task.add_done_callback(self._retired.pop)
+
+    def _ends(self) -> list[asyncio.Future[Any]]:
+        questions = (asyncio.ensure_future(call.code()) for call in self._questions)
+        return [*(stream.reader for stream in self.streams.values()), *questions]
+
+    def open(self, lease_ms: int) -> Stream:
         number = next(self._numbers)
-        stream = self.streams[number] = Stream(self, number)
+        stream = self.streams[number] = Stream(self, number, lease_ms)
+        self._detours.watch()
         self.asked_at = self.asked_at or now()
         stream.reader.add_done_callback(lambda _: self.streams.pop(number))
         self.share_pings()
@@ -97,22 +153,25 @@ class Channel:
             raise answer
         return answer
 
-    async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> None:
+    async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> float:
+        """Says how soon to do so again. Its answer may wait behind the watch's commits, so it proves no silence."""
         if isinstance(answer := await self._ask("Acknowledge", request, pb.Acknowledged, seconds), errors.Error):
             raise answer
         if answer.HasField("error"):
             raise errors._from_message(answer.error)
+        return answer.again_ms / 1000
 
     async def _ask(self, name: str, request: Message, kind: type[_Answer], seconds: float) -> _Answer | errors.Error:
         """Returns its error: a traceback through this frame would keep the call, and so gRPC, alive."""
         deadline, method = now() + seconds, f"/leasehold.v1.Gateway/{name}"
+        await self.check(seconds)
         ask: grpc.aio.UnaryUnaryMultiCallable[Message, _Answer]
         ask = self._connect().unary_unary(method, type(request).SerializeToString, kind.FromString)
-        self._questions.add(call := _process.track(ask(request, timeout=seconds)))
+        self._questions.add(call := _process.track(ask(request, timeout=deadline - now())))
         try:
             return await call
         except grpc.aio.AioRpcError as error:
-            self.silent |= error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
+            self.silent |= kind is not pb.Acknowledged and error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
             return await self.explain(error, deadline - now())
         except asyncio.CancelledError:
             # gRPC also raises this for a call whose channel was closed.
@@ -145,11 +204,8 @@ class Channel:
 
         When a refusal crosses a write, gRPC reports an internal error instead. So this stream writes nothing.
         """
-
-        async def nothing() -> AsyncIterator[pb.Request]:
-            yield await asyncio.Future[pb.Request]()
-
-        call = self.transact(nothing())
+        nothing = _Outbox(pb.Request)
+        call = self.transact(nothing.messages())
         try:
             async with asyncio.timeout(seconds):
                 await call.read()
@@ -159,30 +215,35 @@ class Channel:
             pass
         finally:
             call.cancel()
+            nothing.close()
         return None
 
     async def close_when_idle(self) -> None:
         """Waits for the calls that are open. No more may be started."""
-        ends = [*(stream.reader for stream in self.streams.values()), *(call.code() for call in self._questions)]
-        await asyncio.gather(*ends, return_exceptions=True)
+        await asyncio.gather(*self._ends(), return_exceptions=True)
         await self.close()
 
     async def close(self) -> None:
-        channel, self._channel = self._channel, None
+        channels = [one for one in (self._channel, *self._retired.values()) if one is not None]
+        tasks = [task for task in (self._checking, *self._retired) if task is not None]
+        self._channel = self._checking = None
         for stream in self.streams.values():
             stream.cancel()
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(self._detours.close(), *tasks, return_exceptions=True)
         if self._sharing is not None:
             self._sharing.cancel()
             await asyncio.wait([self._sharing])
         await asyncio.gather(*(stream.reader for stream in self.streams.values()), return_exceptions=True)
-        if channel is not None:
+        for channel in channels:
             await _process.close_channel(channel)
 
     def _connect(self) -> grpc.aio.Channel:
         if self._channel is None:
             # Without the scheme, a host called `unix` would be taken for one.
-            target, tls = f"dns:///{self.endpoint.address}", self.endpoint.tls
-            self._channel = _process.open_channel(target, tls.credentials() if tls else None, _OPTIONS)
+            target = f"dns:///{self.endpoint.address}"
+            self._channel = _process.open_channel(target, self.endpoint.credentials(), _OPTIONS)
         return self._channel
 
     async def _diagnose(self, seconds: float) -> str | None:

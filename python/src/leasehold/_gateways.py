@@ -103,6 +103,16 @@ class Gateways:
             _order.note_commit(answer.timestamp)
             return answer
 
+    async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> float:
+        """Says how soon to do so again. After a failure the next gateway is used."""
+        self.enter()
+        channel = self.current()
+        try:
+            return await channel.acknowledge(request, min(seconds, self.timeout))
+        except errors.Unavailable:
+            self.failed(channel)
+            raise
+
     def roll_back(self, token: str) -> asyncio.Task[None]:
         """Frees, in the background, the locks of a transaction whose own stream cannot."""
 
@@ -147,7 +157,7 @@ class Gateways:
         await asyncio.gather(*self._settling, return_exceptions=True)
         # One that the application keeps would keep gRPC alive, and so a forked child from working.
         for watch in self.watches:
-            watch._drop()
+            watch._stop()
         for channel in [*self._channels, *self._replaced.values()]:
             await channel.close()
         await asyncio.gather(*self._replaced)

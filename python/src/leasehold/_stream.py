@@ -56,11 +56,12 @@ class _Outbox(Generic[_Message]):
         self._closed = True
         self._news.set()
 
-    def end_of(self, lease: pb.Lease) -> float:
+    def counts_from(self, lease: pb.Lease) -> float:
+        """When the last message left that the gateway had read by this report."""
         while self._forgotten + 1 < lease.received:
             self._left_at.popleft()
             self._forgotten += 1
-        return self._left_at[0] + lease.good_ms / 1000
+        return self._left_at[0]
 
     async def messages(self) -> AsyncIterator[_Message]:
         while not self._closed:
@@ -80,7 +81,7 @@ class _Outbox(Generic[_Message]):
 
 
 class Stream:
-    def __init__(self, channel: "Channel", number: int) -> None:
+    def __init__(self, channel: "Channel", number: int, lease_ms: int) -> None:
         self._channel = channel
         self.member = pb.Member(group=channel.group, number=number)
         self._outbox = _Outbox(pb.Request)
@@ -92,6 +93,23 @@ class Stream:
         self._serial: float = 0
         self._heard_at = now()
         self._accepted = False
+        self._lease = lease_ms / 1000
+        self._reached_at = now()
+        """When the latest message left that is known to have reached the gateway on this connection."""
+        self.detoured_at = -math.inf
+
+    @property
+    def interval(self) -> float:
+        """The longest time between the gateway's pings."""
+        return min(self._lease / 5, 1)
+
+    def is_stuck(self, at: float) -> bool:
+        """Its echoes do not seem to arrive, but it can still be saved.
+
+        An echo is confirmed by the next ping. After a cut that its lease survives, TCP resends within two leases.
+        """
+        late = self._reached_at + 2.5 * self.interval + _SLICE_SECONDS
+        return self._accepted and late < at < min(late + 2 * self._lease, max(late, self.detoured_at) + self._lease)
 
     def send(self, request: pb.Request) -> None:
         self._outbox.send(request)
@@ -99,9 +117,13 @@ class Stream:
     def hear(self) -> None:
         self._heard_at, self._channel.asked_at = now(), None
 
-    def note_lease(self, serial: float, good_until: float) -> None:
-        if serial > self._serial:
-            self._serial, self.good_until = serial, good_until
+    def note_lease(self, lease: pb.Lease, counts_from: float) -> None:
+        self._reached_at = max(self._reached_at, counts_from)
+        if lease.serial > self._serial:
+            self._serial, self.good_until = lease.serial, counts_from + lease.good_ms / 1000
+
+    def _lose_lease(self) -> None:
+        self._serial, self.good_until = math.inf, -math.inf
 
     async def receive(self, patience: float, to_accept: float) -> pb.Response:
         """The next message that is not a ping.
@@ -143,9 +165,11 @@ class Stream:
                 self.hear()
                 answered = True
                 if response.HasField("lease"):
-                    self.note_lease(response.lease.serial, self._outbox.end_of(response.lease))
+                    self.note_lease(response.lease, self._outbox.counts_from(response.lease))
                 elif response.HasField("ended"):
-                    self.note_lease(math.inf, -math.inf)
+                    self._lose_lease()
+                if response.HasField("resumed"):
+                    self._lease = response.resumed.lease_ms / 1000
                 if response.HasField("ping"):
                     self._outbox.echo(response.ping.number)
                     self._channel.share_pings()
@@ -160,7 +184,7 @@ class Stream:
             call.cancel()
         finally:
             self._call = None
-            self.note_lease(math.inf, -math.inf)
+            self._lose_lease()
             self._inbox.put_nowait(reason)
             self._outbox.close()
 
@@ -175,10 +199,10 @@ async def keep_alive(channel: "Channel") -> None:
         async for ping in call:
             outbox.echo(ping.number)
             for number, lease in ping.leases.items():
-                good_until = outbox.end_of(lease)
+                counts_from = outbox.counts_from(lease)
                 if stream := channel.streams.get(number):
                     stream.hear()
-                    stream.note_lease(lease.serial, good_until)
+                    stream.note_lease(lease, counts_from)
     except grpc.aio.AioRpcError:
         pass
     except asyncio.CancelledError:

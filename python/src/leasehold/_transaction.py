@@ -94,6 +94,8 @@ class Transaction:
         self._turn = 0
         """The last of the hold's turns up to which none but this has resumed it."""
         self._busy = False
+        self._doomed = False
+        """Another thread has given a call up, and the loop may not have heard yet."""
         self._finished = False
         self._given_up = False
         """The application has asked to roll it back or give it back."""
@@ -178,6 +180,7 @@ class Transaction:
         if int64(amount) < 0:
             raise errors.Invalid("a negative amount cannot be taken")
         await self._call(pb.Request(take=pb.Take(key=encode(key), amount=amount, wait_ms=self._wait_ms(wait))))
+        self._wrote = True
 
     async def start_ts(self) -> int:
         """The timestamp of all that the transaction reads. A lock call may move it up."""
@@ -229,7 +232,7 @@ class Transaction:
     def lease_lost(self) -> bool:
         """The lease is lost or in doubt, so do not charge the card. This is advice: the commit is what counts."""
         stream = self._stream
-        if self._failure is not None or self._finished:
+        if self._failure is not None or self._finished or self._doomed:
             return True
         return self._answered and (stream is None or now() >= stream.good_until)
 
@@ -320,9 +323,8 @@ class Transaction:
             # Settling its token would end the hold, which the old handle or `next_handle` can still resume.
             self._decided = True
         elif self._token:
-            self._detached = self._finished = False
-            self._failure = self._failure or self._rolled_back("a call was interrupted")
             self._gateways.roll_back(self._token)
+        self._detached = self._finished = False
         self._interrupt()
 
     async def _resume(self, handle: str) -> Self:
@@ -492,7 +494,8 @@ class Transaction:
     async def _attempt(self, requests: list[pb.Request], to_accept: float) -> list[pb.Response]:
         if self._stream is None or self._channel is None:
             self._channel = self._gateways.current()
-            self._stream = self._channel.open()
+            to_accept -= await self._check_channel(self._channel, to_accept)
+            self._stream = self._channel.open(self._options.lease_ms)
             self._on_drop = weakref.finalize(self, self._stream.cancel)
             # Or it would end the transaction before an `atexit` handler could commit it.
             self._on_drop.atexit = False
@@ -510,12 +513,27 @@ class Transaction:
             self._on_drop()
             self._stream = None
             if isinstance(error, errors.Unavailable):
-                if self._finished:
-                    raise errors.RolledBack("the transaction was ended during this call", transient=False) from None
+                self._check_not_ended_meanwhile()
                 self._gateways.failed(self._channel)
             raise
         self._answered = True
         return answers
+
+    async def _check_channel(self, channel: Channel, seconds: float) -> float:
+        """Says how much of the time that has used up."""
+        began = now()
+        try:
+            await channel.check(seconds)
+        except errors.Unavailable:
+            self._gateways.failed(channel)
+            self._check_not_ended_meanwhile()
+            raise
+        self._check_not_ended_meanwhile()
+        return min(now() - began, seconds / 2)
+
+    def _check_not_ended_meanwhile(self) -> None:
+        if self._finished:
+            raise errors.RolledBack("the transaction was ended during this call", transient=False) from None
 
     def _with_writes(self, call: pb.Request) -> list[pb.Request]:
         """The messages for a call and the buffered writes, each small enough for the gateway."""
@@ -546,9 +564,10 @@ class Transaction:
 
     def _interrupt(self) -> None:
         """The application has given a call up, and so cannot know what it has locked or taken, even if it has ended."""
-        if self._stream is not None and not self._finished and not self._may_have_committed:
+        if not self._finished and not self._may_have_committed:
             self._failure = self._failure or self._rolled_back("a call was interrupted")
-            self._on_drop()
+            if self._stream is not None:
+                self._on_drop()
 
     def _finish(self) -> None:
         self._finished = True

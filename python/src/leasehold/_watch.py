@@ -1,6 +1,8 @@
 """The feed of commits.
 
 Invariant: a broken stream is opened again right after the last commit that arrived whole.
+
+Invariant: no acknowledgement is past a commit that the application has yet to be given, or to acknowledge by hand.
 """
 
 import asyncio
@@ -8,6 +10,8 @@ import collections
 import contextlib
 import dataclasses
 import math
+import secrets
+import weakref
 from typing import Self
 
 import grpc
@@ -21,6 +25,9 @@ from leasehold.v1 import gateway_pb2 as pb
 
 _ACKNOWLEDGE_COMMITS_SECONDS = 0.25
 _ACKNOWLEDGE_QUIET_SECONDS = 2.0
+_KEEPER_PATIENCE_SECONDS = 3.0
+_MESSAGE_BYTES = 16 << 10
+"""gRPC shows only whole messages, so one must arrive within the timeout even on a slow link."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -44,25 +51,35 @@ class Watch:
         gateways.watches.add(self)
         self._loop = asyncio.get_running_loop()
         self._open: tuple[Channel, WatchCall] | None = None
+        self._reading: asyncio.Task[pb.Commits | errors.Error] | None = None
+        """It outlives a wait that is cancelled, which would otherwise end the stream."""
         self._partial: list[Row] = []
+        self._value_parts: list[bytes] = []
         self._ready: collections.deque[Committed] = collections.deque()
         self._before_ready = ""
         self._turn = asyncio.Lock()
         self._closed = False
         self._stalls = 0
-        """How many gateways have reported no progress since there last was some."""
+        """How many gateways have reported no progress, or been of no use, since there last was some."""
+        self._silences = 0
+        """How many streams have fallen silent since then."""
         self._last_commit = ""
         """Nothing has been returned between this and `cursor`."""
-        self._acknowledges = bool(request.name) and not manual_ack
-        self._acknowledging: asyncio.Task[None] | None = None
+        self._manual_ack = manual_ack
+        self._owes_ack = manual_ack and request.WhichOneof("from") is not None
+        """The application may have had commits that it has yet to acknowledge by hand."""
+        self._id = None if request.name else secrets.randbits(64)
+        self._keeper: asyncio.Task[None] | None = None
+        self._acknowledging: asyncio.Task[errors.Error | None] | None = None
         self._acknowledged = (now(), "")
         """When that last began, and the last commit by then."""
 
     def __del__(self) -> None:
-        if self._open and not _process.is_forked():
+        if not _process.is_forked():
             # A loop that is closed has ended its streams.
             with contextlib.suppress(RuntimeError):
-                self._loop.call_soon_threadsafe(self._open[1].cancel)
+                for running in filter(None, [self._open and self._open[1], self._keeper]):
+                    self._loop.call_soon_threadsafe(running.cancel)
 
     @property
     def cursor(self) -> str:
@@ -84,8 +101,12 @@ class Watch:
 
     async def acknowledge(self, cursor: str | None = None) -> None:
         """Moves the watch's name past `cursor`, or past all that has been returned."""
-        self._gateways.enter()
-        await self._tell(self._acknowledgement(cursor or self.cursor, cursor or self._last_commit))
+        if not self._request.name:
+            raise errors.Invalid("only a watch with a name can acknowledge")
+        if not cursor or cursor in (self._last_commit, self.cursor):
+            self._owes_ack = False
+        request = self._acknowledgement(cursor or self.cursor, cursor or self._last_commit)
+        await self._gateways.acknowledge(request, math.inf)
 
     async def __aenter__(self) -> Self:
         return self
@@ -97,10 +118,18 @@ class Watch:
         self._closed = True
         if self._acknowledging:
             await asyncio.wait([self._acknowledging], timeout=_ACKNOWLEDGE_COMMITS_SECONDS)
-            self._acknowledging.cancel()
+        self._stop()
+
+    def _stop(self) -> None:
+        for task in filter(None, [self._acknowledging, self._keeper]):
+            # A loop that is closed has ended its tasks.
+            with contextlib.suppress(RuntimeError):
+                task.cancel()
+        self._acknowledging = self._keeper = None
         self._drop()
 
     def _pop(self) -> Committed:
+        self._owes_ack = self._manual_ack
         self._before_ready = self._last_commit = self._ready[0].cursor
         return self._ready.popleft()
 
@@ -108,33 +137,31 @@ class Watch:
         return [self._pop() for _ in range(len(self._ready))]
 
     def _acknowledgement(self, cursor: str, last_commit: str) -> pb.AcknowledgeRequest:
-        request = pb.AcknowledgeRequest(watch=self._request, last_commit=last_commit)
+        request = pb.AcknowledgeRequest(watch=self._request, last_commit=last_commit, id=self._id)
         request.watch.cursor = cursor
         return request
 
-    async def _tell(self, request: pb.AcknowledgeRequest) -> None:
-        channel = self._open[0] if self._open else self._gateways.current()
-        await channel.acknowledge(request, self._gateways.timeout)
-
     def _acknowledge_if_due(self) -> None:
-        """To ask for more is to be done with what came before. A failure is made up for by the next time."""
-
-        async def tell(request: pb.AcknowledgeRequest) -> None:
-            with contextlib.suppress(errors.Error):
-                await self._tell(request)
-
+        """To ask for more is to be done with what came before, unless that waits to be acknowledged by hand."""
+        if self._acknowledging is not None:
+            if not self._acknowledging.done():
+                return
+            last, self._acknowledging = self._acknowledging, None
+            if not last.cancelled() and (refusal := last.result()):
+                raise refusal
         began, last_commit = self._acknowledged
         pause = _ACKNOWLEDGE_QUIET_SECONDS if last_commit == self._last_commit else _ACKNOWLEDGE_COMMITS_SECONDS
-        is_idle = self._acknowledging is None or self._acknowledging.done()
-        if self._acknowledges and self._last_commit and is_idle and now() >= began + pause:
+        if self._request.name and self._last_commit and not self._owes_ack and now() >= began + pause:
             self._acknowledged = (now(), self._last_commit)
-            self._acknowledging = asyncio.create_task(tell(self._acknowledgement(self.cursor, self._last_commit)))
+            request = self._acknowledgement(self.cursor, self._last_commit)
+            self._acknowledging = asyncio.create_task(_acknowledge(self._gateways, request))
 
     async def _fill(self) -> None:
         """Takes in one message, unless commits are at hand. Tries each gateway in turn until the timeout."""
         self._gateways.enter()
         async with self._turn:
-            self._acknowledge_if_due()
+            if not self._closed:
+                self._acknowledge_if_due()
             deadline = None
             while not self._ready:
                 if self._closed:
@@ -142,32 +169,36 @@ class Watch:
                 channel = self._open[0] if self._open else self._gateways.current()
                 try:
                     return self._take(channel, await self._receive(channel))
-                except BaseException as error:
+                except errors.Error as error:
                     self._drop()
-                    if not isinstance(error, errors.Error) or not error.transient:
+                    if not error.transient and not isinstance(error, errors.Unavailable):
                         raise
+                    # A gateway that is set up wrongly says nothing of the others.
+                    self._stalls += not error.transient
+                    self._silences += channel.silent
                     self._gateways.failed(channel)
                     deadline = deadline or now() + self._gateways.timeout
-                    if now() >= deadline or self._stalls >= len(self._gateways):
-                        self._stalls = 0
+                    if now() >= deadline or max(self._stalls, self._silences - 1) >= len(self._gateways):
+                        self._stalls = self._silences = 0
                         raise
                 await asyncio.sleep(0.05)
 
     async def _receive(self, channel: Channel) -> pb.Commits:
-        self._open = self._open or (channel, channel.watch(self._request))
-        try:
-            async with asyncio.timeout(max(self._gateways.timeout, 1)):
-                if isinstance(message := await self._open[1].read(), pb.Commits):
-                    return message
-        except grpc.aio.AioRpcError as error:
-            raise await channel.explain(error, 0 if self._request.cursor else 1) from None
-        except TimeoutError:
-            channel.silent = True
-        except asyncio.CancelledError:
-            # gRPC also raises this for a call whose channel was closed.
-            if (task := asyncio.current_task()) and task.cancelling():
-                raise
-        raise errors.Unavailable(f"the stream from gateway {channel.endpoint.address} has stopped")
+        patience = max(self._gateways.timeout, 1)
+        if self._open is None:
+            await channel.check(patience)
+            if self._closed:
+                raise errors.Invalid("the watch is closed")
+            self._open = (channel, channel.watch(self._request))
+        if self._reading is None:
+            self._reading = asyncio.create_task(_read(*self._open, patience, 0 if self._request.cursor else 1))
+        await asyncio.wait([reading := self._reading])
+        if reading is not self._reading:
+            raise errors.Unavailable("the stream was closed")
+        self._reading = None
+        if isinstance(message := reading.result(), errors.Error):
+            raise message
+        return message
 
     def _take(self, channel: Channel, message: pb.Commits) -> None:
         if message.HasField("ended"):
@@ -177,11 +208,19 @@ class Watch:
             self._stalls += 1
             raise errors.Unavailable(f"gateway {channel.endpoint.address}: {message.stall.why}")
         if message.cursor != self._request.cursor:
-            self._stalls = 0
+            self._stalls = self._silences = 0
+        if self._id is not None and self._keeper is None:
+            self._keeper = asyncio.create_task(_keep_history(weakref.ref(self)))
         self._last_commit = self._last_commit or message.cursor
         self._before_ready = self._request.cursor
         for commit in message.commits:
-            self._partial += [(row.key, row.value if row.HasField("value") else None) for row in commit.writes]
+            rows = [(row.key, row.value if row.HasField("value") else None) for row in commit.writes]
+            unfinished = [rows.pop()[1] or b""] if commit.more_of_value else []
+            if rows and self._value_parts:
+                rows[0] = rows[0][0], b"".join([*self._value_parts, rows[0][1] or b""])
+                self._value_parts = []
+            self._value_parts += unfinished
+            self._partial += rows
             if not commit.more:
                 self._ready.append(Committed(commit.commit_ts, commit.cursor, self._partial))
                 self._partial = []
@@ -190,7 +229,45 @@ class Watch:
     def _drop(self) -> None:
         if self._open:
             self._open[1].cancel()
-        self._open, self._partial = None, []
+        self._open, self._reading, self._partial, self._value_parts = None, None, [], []
+
+
+async def _read(channel: Channel, call: WatchCall, patience: float, to_diagnose: float) -> pb.Commits | errors.Error:
+    # gRPC also raises this for a call that was cancelled, or whose channel was closed.
+    with contextlib.suppress(asyncio.CancelledError):
+        try:
+            async with asyncio.timeout(patience):
+                if isinstance(message := await call.read(), pb.Commits):
+                    return message
+        except grpc.aio.AioRpcError as error:
+            return await channel.explain(error, to_diagnose)
+        except TimeoutError:
+            channel.silent = True
+    return errors.Unavailable(f"the stream from gateway {channel.endpoint.address} has stopped")
+
+
+async def _acknowledge(gateways: Gateways, request: pb.AcknowledgeRequest) -> errors.Error | None:
+    """Gives a refusal that the next time will not make up for. If the history has gone, the feed says so."""
+    try:
+        await gateways.acknowledge(request, math.inf)
+    except (errors.Invalid, errors.Forbidden) as error:
+        return error.with_traceback(None)
+    except errors.Error:
+        pass
+    return None
+
+
+async def _keep_history(of: weakref.ref[Watch]) -> None:
+    """For a watch without a name, however long the application takes. Its gateway knows only what it has sent."""
+    while (watch := of()) and not _process.is_forked():
+        gateways, request = watch._gateways, watch._acknowledgement(watch.cursor, "")
+        del watch
+        try:
+            pause = await gateways.acknowledge(request, _KEEPER_PATIENCE_SECONDS)
+        except errors.Error as error:
+            # If the history has gone, the feed says so.
+            pause = _ACKNOWLEDGE_COMMITS_SECONDS if error.transient else _ACKNOWLEDGE_QUIET_SECONDS
+        await asyncio.sleep(max(pause, _ACKNOWLEDGE_COMMITS_SECONDS))
 
 
 def request_of(
@@ -203,7 +280,9 @@ def request_of(
     if not 0 <= part < parts:
         raise errors.Invalid(f"there is no part {part} of {parts}: they count from zero")
     end = range_.end if range_.HasField("end") else None
-    request = pb.WatchRequest(start=range_.start, end=end, part=part, parts=parts, name=name)
+    request = pb.WatchRequest(
+        start=range_.start, end=end, part=part, parts=parts, name=name, message_bytes=_MESSAGE_BYTES
+    )
     request.keep_ms = math.ceil(1000 * (keep or 0))
     # A timestamp from the command's JSON is a string of digits, which no cursor is.
     if isinstance(since, str) and not since.isdecimal():

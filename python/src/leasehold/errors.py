@@ -84,7 +84,7 @@ class TooOld(Error):
 
 
 class Forbidden(Error):
-    """The certificate does not allow the call."""
+    """The certificate does not allow the call, or the nodes refuse the gateway's."""
 
 
 class Incompatible(Error):

@@ -50,6 +50,10 @@ impl Consumer {
         Ok(())
     }
 
+    pub(super) fn given(&self, cursor: Cursor, last_commit: Option<Cursor>) -> Result<()> {
+        self.0.subscription.lock().given(cursor, last_commit)
+    }
+
     pub(super) fn reached_present(&self) {
         self.0.subscription.lock().reached_present(self.now());
     }

@@ -116,7 +116,9 @@ impl Watch {
 
     /// Takes the next batch, unless some of the last is unread.
     async fn fill(&mut self) -> Result<()> {
-        if !self.manual_ack {
+        if self.manual_ack {
+            self.consumer.given(self.cursor(), self.last_commit)?;
+        } else {
             self.consumer.handled(self.cursor(), self.last_commit)?;
         }
         if self.unread.is_empty() {

@@ -80,7 +80,7 @@ impl WatchOptions {
         WatchOptions { keep, ..self }
     }
 
-    /// Only [`Consumer::acknowledge`] moves the name on. By default, asking for more acknowledges all that came before.
+    /// Only [`Consumer::acknowledge`] moves the name past a commit. By default, asking for more acknowledges all that came before.
     pub fn manual_ack(self) -> Self {
         WatchOptions { manual_ack: true, ..self }
     }
@@ -155,17 +155,26 @@ impl Client {
         Ok(watch)
     }
 
-    /// Acknowledges for a named watch that may run elsewhere. It has had no commit between `quiet_since` and `cursor`.
+    /// Acknowledges for a watch that may run elsewhere, and has a name or else an `id`. It has had no commit between
+    /// `quiet_since` and `cursor`. Says how soon to do so again.
     #[doc(hidden)]
     pub async fn acknowledge(
         &self,
         range: Range,
         options: WatchOptions,
+        id: Option<u64>,
         quiet_since: Cursor,
         cursor: Cursor,
-    ) -> Result<()> {
-        let mut subscription = Subscription::new(&self.map(), options.subscriber(self, range), quiet_since, 0)?;
+    ) -> Result<Duration> {
+        let who = options.subscriber(self, range);
+        let who = Subscriber { name: id.map_or(who.name, |id| format!("watch-{id:016x}")), ..who };
+        let mut subscription = Subscription::new(&self.map(), who, quiet_since, 0)?;
         subscription.handled(cursor, None)?;
-        Consumer::new(self, subscription).report(cursor).await
+        let period = subscription.period();
+        // One without a name needs no bookmark while it is current. No timestamp is older than its distance from a new one.
+        if id.is_none() || self.timestamp().await?.tick().saturating_sub(cursor.complete_through().tick()) > period {
+            Consumer::new(self, subscription).report(cursor).await?;
+        }
+        Ok(Duration::from_micros(period))
     }
 }

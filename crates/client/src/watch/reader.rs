@@ -35,7 +35,7 @@ pub(super) struct Reader {
     next_call_at: Instant,
     /// Until then only news ends the pause.
     idle_until: Instant,
-    /// When it first asked for what it still lacks.
+    /// When it first asked for what it still lacks, or last had a part of that. On a slow link a round takes long.
     asked_at: Option<Instant>,
 }
 
@@ -133,7 +133,8 @@ impl Reader {
             let (shard, reply) = joined.map_err(shut_down)?;
             match reply.and_then(|reply| self.feed.answer(shard, reply.response)) {
                 Err(error) if error.is_transient() => self.failure = Some(error),
-                other => other?,
+                Err(error) => return Err(error),
+                Ok(()) => self.asked_at = Some(Instant::now()),
             }
         }
         self.failure.take().map_or(Ok(()), Err)?;

@@ -79,12 +79,14 @@ class Member(_message.Message):
     def __init__(self, group: _Optional[int] = ..., number: _Optional[int] = ...) -> None: ...
 
 class GroupEcho(_message.Message):
-    __slots__ = ("group", "pong")
+    __slots__ = ("group", "pong", "elsewhere")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     PONG_FIELD_NUMBER: _ClassVar[int]
+    ELSEWHERE_FIELD_NUMBER: _ClassVar[int]
     group: int
     pong: int
-    def __init__(self, group: _Optional[int] = ..., pong: _Optional[int] = ...) -> None: ...
+    elsewhere: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, group: _Optional[int] = ..., pong: _Optional[int] = ..., elsewhere: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class GroupPing(_message.Message):
     __slots__ = ("number", "leases")
@@ -308,7 +310,7 @@ class Outcome(_message.Message):
     def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., timestamp: _Optional[int] = ..., cause: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
-    __slots__ = ("start", "end", "cursor", "after", "part", "parts", "name", "keep_ms")
+    __slots__ = ("start", "end", "cursor", "after", "part", "parts", "name", "keep_ms", "message_bytes")
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
@@ -317,6 +319,7 @@ class WatchRequest(_message.Message):
     PARTS_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     KEEP_MS_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_BYTES_FIELD_NUMBER: _ClassVar[int]
     start: bytes
     end: bytes
     cursor: str
@@ -325,21 +328,26 @@ class WatchRequest(_message.Message):
     parts: int
     name: str
     keep_ms: int
-    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., name: _Optional[str] = ..., keep_ms: _Optional[int] = ...) -> None: ...
+    message_bytes: int
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., name: _Optional[str] = ..., keep_ms: _Optional[int] = ..., message_bytes: _Optional[int] = ...) -> None: ...
 
 class AcknowledgeRequest(_message.Message):
-    __slots__ = ("watch", "last_commit")
+    __slots__ = ("watch", "last_commit", "id")
     WATCH_FIELD_NUMBER: _ClassVar[int]
     LAST_COMMIT_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
     watch: WatchRequest
     last_commit: str
-    def __init__(self, watch: _Optional[_Union[WatchRequest, _Mapping]] = ..., last_commit: _Optional[str] = ...) -> None: ...
+    id: int
+    def __init__(self, watch: _Optional[_Union[WatchRequest, _Mapping]] = ..., last_commit: _Optional[str] = ..., id: _Optional[int] = ...) -> None: ...
 
 class Acknowledged(_message.Message):
-    __slots__ = ("error",)
+    __slots__ = ("error", "again_ms")
     ERROR_FIELD_NUMBER: _ClassVar[int]
+    AGAIN_MS_FIELD_NUMBER: _ClassVar[int]
     error: Error
-    def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+    again_ms: int
+    def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ..., again_ms: _Optional[int] = ...) -> None: ...
 
 class Commits(_message.Message):
     __slots__ = ("commits", "cursor", "ended", "stall")
@@ -362,13 +370,15 @@ class Stall(_message.Message):
     def __init__(self, waited_ms: _Optional[int] = ..., why: _Optional[str] = ...) -> None: ...
 
 class Commit(_message.Message):
-    __slots__ = ("commit_ts", "cursor", "writes", "more")
+    __slots__ = ("commit_ts", "cursor", "writes", "more", "more_of_value")
     COMMIT_TS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
+    MORE_OF_VALUE_FIELD_NUMBER: _ClassVar[int]
     commit_ts: int
     cursor: str
     writes: _containers.RepeatedCompositeFieldContainer[Row]
     more: bool
-    def __init__(self, commit_ts: _Optional[int] = ..., cursor: _Optional[str] = ..., writes: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ...) -> None: ...
+    more_of_value: bool
+    def __init__(self, commit_ts: _Optional[int] = ..., cursor: _Optional[str] = ..., writes: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ..., more_of_value: bool = ...) -> None: ...

@@ -1,0 +1,11 @@
+# A `take` that failed through a gateway had been applied
+
+**Found by** an independent tester of the clients. The application repeated it, and 4 of 10 were left instead of 7.
+
+**Cause.** A take from the transaction's own write asks no shard. The gateway then asked for a token, which did, and gave that error as the take's.
+
+**Fix.** If the store does not answer for the token, the take is confirmed without one. Python commits after any take, with or without a token.
+
+**Test.** `test_a_take_that_fails_has_taken_nothing`.
+
+**Cost.** None.

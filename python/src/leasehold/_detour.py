@@ -1,0 +1,89 @@
+"""Renews leases over a new connection while their own is stuck.
+
+After a cut, TCP may wait as long again before it resends, and gRPC does not let that wait be capped.
+
+Invariant: an echo here names only streams that are still open, so it keeps nothing that the application has given up.
+
+It does not count as word from a stream's own connection, which the commit will need. So calls still time out, and
+`lease_lost` still turns true.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+import grpc
+
+from leasehold import _process, errors
+from leasehold._stream import Stream, _Outbox, now
+from leasehold.v1 import gateway_pb2 as pb
+
+if TYPE_CHECKING:
+    from leasehold._channel import Channel
+
+_BETWEEN_DIALS = 0.25
+_PATIENCE = 2.0
+"""For a connection, and for each ping on it."""
+
+
+class Detours:
+    """Those of one channel."""
+
+    def __init__(self, streams: dict[int, Stream], group: int, new_channel: Callable[[], "Channel"]) -> None:
+        self._streams, self._group, self._new_channel = streams, group, new_channel
+        self._timer: asyncio.TimerHandle | None = None
+        self._open: set[asyncio.Task[None]] = set()
+
+    def watch(self) -> None:
+        """Until no stream is left."""
+        if self._timer is None and self._streams and not _process.is_forked():
+            self._timer = asyncio.get_running_loop().call_later(_BETWEEN_DIALS, self._look)
+
+    async def close(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        for task in self._open:
+            task.cancel()
+        await asyncio.gather(*self._open, return_exceptions=True)
+
+    def _stuck(self) -> dict[int, Stream]:
+        at = now()
+        return {number: stream for number, stream in self._streams.items() if stream.is_stuck(at)}
+
+    def _look(self) -> None:
+        self._timer = None
+        self.watch()
+        if self._timer and any(now() > stream.detoured_at + 1.5 * stream.interval for stream in self._stuck().values()):
+            self._open.add(task := asyncio.create_task(self._dial()))
+            task.add_done_callback(self._open.discard)
+
+    async def _dial(self) -> None:
+        channel = self._new_channel()
+        try:
+            with contextlib.suppress(errors.Unavailable, grpc.aio.AioRpcError, TimeoutError):
+                await channel.check(_PATIENCE)
+                await self._echo(channel)
+        finally:
+            if not _process.is_forked():
+                await channel.close()
+
+    async def _echo(self, channel: "Channel") -> None:
+        if not (stuck := self._stuck()):
+            return
+        outbox = _Outbox(pb.GroupEcho)
+        outbox.send(pb.GroupEcho(group=self._group, elsewhere=stuck))
+        call = channel.group_pings(outbox.messages())
+        try:
+            while stuck:
+                async with asyncio.timeout(_PATIENCE):
+                    ping = await call.read()
+                if not isinstance(ping, pb.GroupPing):
+                    return
+                stuck = self._stuck()
+                outbox.send(pb.GroupEcho(pong=ping.number, elsewhere=stuck))
+                for number in stuck.keys() & ping.leases.keys():
+                    stuck[number].detoured_at = now()
+        finally:
+            call.cancel()
+            outbox.close()
