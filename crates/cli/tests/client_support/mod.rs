@@ -12,7 +12,7 @@ pub const LEASE: Duration = Duration::from_secs(2);
 pub struct Store {
     pub cluster: Cluster,
     pub db: Client,
-    _dir: tempfile::TempDir,
+    pub _dir: tempfile::TempDir,
 }
 
 impl Store {
