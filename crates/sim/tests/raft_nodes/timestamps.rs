@@ -162,6 +162,40 @@ fn no_request_from_the_future_hides_a_later_commit() {
     }
 }
 
+/// A resumer's detach ends it with a verdict, which commits must land above.
+#[test]
+fn no_detach_from_the_future_hides_a_later_commit() {
+    let mut cluster = apart();
+    let now = timestamp(&mut cluster, 1).unwrap();
+    cluster.has(1, "seat");
+    let txn = |number| Txn { id: TxnId { coordinator: 9, number }, primary: SHARD, lease_ms: 2_000 };
+    let (reading, hold, secret) = (cluster.reading, txn(1).id, 7);
+    let lock = Lock {
+        txn: txn(1),
+        seq: 1,
+        open: Some(Open { reading, ..Open::default() }),
+        start_ts: now,
+        pinned: false,
+        keys: vec![(Key::from("seat"), Expect::Any)],
+        wait: Wait::No,
+        yielding: false,
+        terms: Terms::default(),
+    };
+    let detach = |txn, start_ts, secret| {
+        let (saved, secret) = (Bytes::new(), Some(secret));
+        Request::Detach(Detach { txn, seq: 2, reading, ttl_ms: 60_000, start_ts, part: 0, saved, secret })
+    };
+    let resume = Resume { hold, secret, txn: txn(2).id, nonce: None, reading, part: 0, address: None };
+    assert!(matches!(cluster.call(1, SHARD, Request::Lock(lock)), Some(Response::Granted(_))));
+    assert_eq!(cluster.call(1, SHARD, detach(txn(1), now, secret)), Some(Response::Done));
+    assert!(matches!(cluster.call(1, SHARD, Request::Resume(resume)), Some(Response::Resumed(_))));
+
+    let answer = cluster.call(1, SHARD, detach(txn(2), Timestamp::from_tick(now.tick() + 30_000_000), 8));
+    let committed = commit(&mut cluster, 1, "order");
+    assert!(committed < timestamp(&mut cluster, 1).unwrap(), "a new snapshot misses an acknowledged commit");
+    assert!(matches!(answer, Some(Response::Invalid(_))), "{answer:?}");
+}
+
 #[test]
 fn a_shard_takes_a_timestamp_on_another_nodes_word_while_it_cannot_ask_the_oracle() {
     let mut cluster = apart();

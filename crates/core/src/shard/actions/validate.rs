@@ -140,13 +140,27 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         Request::Lock(Lock { start_ts: at, .. })
         | Request::Prewrite(Prewrite { start_ts: at, .. })
         | Request::Rollback { start_ts: at, .. }
+        | Request::Detach(Detach { start_ts: at, .. })
         | Request::Get(Get { at, .. })
         | Request::ListCommits(ListCommits { after: at, .. })
         | Request::Scan(Scan { at, .. }) => *at,
         Request::ListWrites(list) => list.txns.iter().map(|&(at, _)| at).max().unwrap_or_default(),
         Request::Commit(commit) => commit.start_ts.max(commit.min_commit),
         Request::Resolve { verdict, .. } => verdict.timestamp(),
-        _ => Timestamp::NONE,
+        Request::Answer(answer) => answer.verdict.timestamp(),
+        // Their own timestamps are only compared, or not looked at.
+        Request::Outcome { .. } | Request::EndHold(_) | Request::Prepare(_) => Timestamp::NONE,
+        Request::Release(_) | Request::Resume(_) | Request::Abort { .. } | Request::Question { .. } => Timestamp::NONE,
+        Request::Heartbeat(_) | Request::Held { .. } | Request::Locks { .. } | Request::Leases { .. } => {
+            Timestamp::NONE
+        }
+        // For the node or the meta group.
+        Request::Map | Request::Timestamp | Request::Probe | Request::Echo(_) | Request::Status => Timestamp::NONE,
+        Request::Check { .. } | Request::Reserve { .. } | Request::Unreserve { .. } | Request::Activity => {
+            Timestamp::NONE
+        }
+        Request::Pin(_) | Request::Subscribe(..) | Request::Command(_) => Timestamp::NONE,
+        Request::SkipPast(_) | Request::OracleClock => Timestamp::NONE,
     })
 }
 
