@@ -37,7 +37,7 @@ impl Repair {
     pub fn answered(&mut self, shard: GroupId, term: u64, highest: Timestamp) -> Option<Timestamp> {
         self.highest = self.highest.max(highest);
         // Twice the term, since elections make ticks pass a little faster than time.
-        let tick = (self.highest.tick() + LEAP_MICROS).max(2 * self.term());
+        let tick = (self.highest.tick() + LEAP_MICROS).max(self.term().saturating_mul(2));
         self.shards.answered(shard, term).then(|| Timestamp::from_tick(tick))
     }
 
