@@ -4,8 +4,8 @@
 
 **Cause.** A node believed any caller's checksum that a timestamp had been issued, so a read-only client could make a shard commit in the future. Any unlimited client could set the oracle forward, as `restore` does. A limited client could replace another coordinator's pins, or fill their table.
 
-**Fix.** The checksum is dropped from a limited certificate's calls. Setting the oracle forward needs an operator, and `restore` asks for it only if the backup is ahead. Pins are kept and counted by their certificate's limits.
+**Fix.** The checksum is dropped from a limited certificate's calls, unless it bears [the nodes' seal](limited-commit-in-outage.md). Setting the oracle forward needs an operator, and `restore` asks for it only if the backup is ahead. Pins are kept and counted by their certificate's limits.
 
 **Test.** `a_node_does_not_take_a_limited_certificates_word_for_a_timestamp`, `only_an_operator_moves_the_oracle_and_any_client_restores_an_earlier_backup` and `a_limited_certificate_neither_replaces_nor_crowds_out_other_pins`.
 
-**Cost.** A limited client that talks to the nodes itself waits for the oracle when a node has not heard of its timestamp. A restore into a new cluster needs an operator's certificate.
+**Cost.** A restore into a new cluster needs an operator's certificate.

@@ -5,7 +5,7 @@ mod server_support;
 use leasehold::{Client, Error, Outcome, Range, Transaction};
 use leasehold_gateway::api::gateway_client::GatewayClient;
 use leasehold_gateway::api::{self, Empty, request::Call as Grpc, response::Kind};
-use leasehold_local::{Cluster, Options, free_ports};
+use leasehold_local::{Cluster, Flow, Options, free_ports};
 use leasehold_net::{Session, Tls};
 use leasehold_proto::*;
 use server_support::*;
@@ -366,7 +366,7 @@ async fn a_resume_brings_a_limited_application_nothing_beyond_its_limits() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_revocation_ends_open_connections_at_nodes_and_gateways() {
-    let shop = Shop::open();
+    let mut shop = Shop::open();
     let (db, mut gateway) = (shop.client("seats").await, shop.gateway("seats").await);
     db.timestamp().await.unwrap();
     let start_ts = api::Request { call: Some(Grpc::StartTs(Empty {})), ..Default::default() };
@@ -388,6 +388,11 @@ async fn a_revocation_ends_open_connections_at_nodes_and_gateways() {
 
     std::fs::remove_file(list("node")).unwrap();
     hang_up(shop.cluster.node(0).pid);
+    let log = || std::fs::read_to_string(&shop.cluster.node(0).log).unwrap();
+    eventually("it has refused to forget the list", || log().contains("would let revoked certificates in"));
+    assert!(db.timestamp().await.is_err());
+    shop.cluster.kill(0);
+    shop.cluster.restart(0).unwrap();
     until(async || db.timestamp().await.ok()).await;
 }
 
@@ -444,13 +449,44 @@ async fn a_node_does_not_take_a_limited_certificates_word_for_a_timestamp() {
     let shop = Shop::open();
     let (db, at) = (shop.client("client").await, Timestamp::from_tick(1 << 40));
     let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&at.tick().to_le_bytes(), db.map().cluster) as u32;
-    let issued = Issued { tick: at.tick(), checksum: checksum.to_le_bytes() };
-    let read = |name| {
+    let issued = Issued { tick: at.tick(), checksum: checksum.to_le_bytes(), seal: None };
+    let read = |name, issued| {
         let get = Call::new(1, db.map().shard_of(SEAT.as_bytes()), Request::Get(Get { at, keys: vec![SEAT.into()] }));
         shop.session(name).exchange(Call { issued, ..get }).unwrap()
     };
-    assert!(matches!(read("map"), Response::Invalid(why) if why.contains("issued")));
-    assert!(matches!(read("client"), Response::Values { .. }), "the test's proof is not what a node would make");
+    let seal_with = |name, issued| Tls::load(shop.certs.join(name)).unwrap().seal(issued);
+    let moved = Issued { seal: seal_with("node", Issued { tick: 1, ..issued }).seal, ..issued };
+    for forged in [issued, seal_with("map", issued), moved] {
+        assert!(matches!(read("map", forged), Response::Invalid(why) if why.contains("issued")));
+    }
+    assert!(
+        matches!(read("client", issued), Response::Values { .. }),
+        "the test's proof is not what a node would make"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limited_certificate_commits_on_a_shard_that_cannot_ask_the_oracle() {
+    let dir = tempfile::tempdir().unwrap();
+    let (certs, data) = (dir.path().join("certs"), dir.path().join("data"));
+    issue(&certs, &[]);
+    issue(&certs, &["--role", "client", "--name", "seats", "--prefix", "seat/"]);
+    let options = Options { certs: Some(certs.clone()), shards: 1, proxied: true, ..options(&data, 6) };
+    let cluster = Cluster::start(options).unwrap();
+    let builder = Client::builder().tls(certs.join("seats")).lease(Duration::from_secs(120)).timeout(PATIENCE);
+    let db = builder.connect(cluster.endpoints()).await.unwrap();
+    let mut txn = db.begin().await.unwrap();
+    txn.lock([SEAT]).await.unwrap();
+    txn.put(SEAT, "ann");
+
+    let map = db.map();
+    for (&shard, &meta) in map.replicas(0).iter().flat_map(|shard| map.meta.iter().map(move |meta| (shard, meta))) {
+        let (shard, meta) = (shard as usize - 1, meta as usize - 1);
+        cluster.cut(shard, meta, Flow::Hold);
+        cluster.cut(meta, shard, Flow::Hold);
+    }
+    let unheard_of = db.timestamp().await.unwrap();
+    assert!(txn.commit().await.unwrap() > unheard_of);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,7 +6,7 @@
 //! certificate cannot answer as one. Limits are URIs beside it: `leasehold:read-only` and `leasehold:prefix:seat/`.
 //! `leasehold:scope:7` replaces a [scope](Permissions) that other prefixes have already.
 
-use leasehold_proto::{Call, Issued, Key, Permissions, Response};
+use leasehold_proto::{Key, Permissions, Request, Response};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use std::sync::{Arc, LazyLock};
 
@@ -89,11 +89,7 @@ impl Access {
     }
 
     /// Every call from a client passes here. Says why not, if it must not be made.
-    pub fn admit(&self, Call { request, issued, .. }: &mut Call) -> Result<(), String> {
-        if self.permissions.is_limited() {
-            // It could have made that up. The node asks the oracle instead.
-            *issued = Issued::default();
-        }
+    pub fn admit(&self, request: &mut Request) -> Result<(), String> {
         if request.needs_operator() && self.role < Role::Operator {
             return Err("this needs an operator's certificate".to_owned());
         }

@@ -29,6 +29,8 @@ impl Call {
 pub struct Issued {
     pub tick: u64,
     pub checksum: [u8; 4],
+    /// For a client with a limited certificate, whose word counts only with this. Only nodes can make it.
+    pub seal: Option<[u8; 8]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use crate::buffer::{self, Buffer};
 use crate::frames::{self, Limit};
 use leasehold_net::{Access, Credential, Tls, rustls};
+use leasehold_proto::Issued;
 use leasehold_proto::wire::{self, Hello, Refusal};
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -15,6 +16,8 @@ pub struct Link {
     socket: TcpStream,
     tls: Option<Box<rustls::Connection>>,
     credential: Option<Arc<Credential>>,
+    /// Present if the other side's certificate is limited.
+    sealer: Option<Tls>,
     inbox: Buffer,
     outbox: Buffer,
     /// Frames that are still to be encrypted.
@@ -37,6 +40,7 @@ impl Link {
             tls: tls.map(Box::new),
             outbox: Buffer::default(),
             credential: None,
+            sealer: None,
             inbox: Buffer::default(),
             plain: Vec::new(),
             readable: false,
@@ -70,6 +74,11 @@ impl Link {
     /// What the other side may do, once its hello has been taken.
     pub fn access(&self) -> &Access {
         self.credential.as_ref().map_or(Access::all(), |credential| &credential.access)
+    }
+
+    /// As the other side is given it, and must hand it back to be believed.
+    pub fn sealed(&self, issued: Issued) -> Issued {
+        self.sealer.as_ref().map_or(issued, |tls| tls.seal(issued))
     }
 
     /// Fails once the other side's certificate is no longer accepted.
@@ -122,6 +131,7 @@ impl Link {
         self.inbox.taken += used;
         if let Some((tls, connection)) = tls.zip(self.tls.as_deref()) {
             self.credential = Some(tls.credential(connection).ok_or(Refusal::Role)?);
+            self.sealer = self.access().permissions.is_limited().then(|| tls.clone());
         }
         Ok(Some(hello))
     }

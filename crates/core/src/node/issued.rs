@@ -6,7 +6,7 @@
 //! Asking the oracle about each would cost a round trip, and make commits need the meta group. So every reply carries
 //! this node's knowledge with a checksum, and coordinators send back the highest that they have heard. The checksum
 //! stops mistakes, such as a typed number or another cluster's. It is no defence against a client that forges it, so
-//! the word of one with a limited certificate never gets here.
+//! the word of one with a limited certificate gets here only if it bears the nodes' seal.
 
 use leasehold_proto::{Issued, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -30,14 +30,14 @@ impl KnownIssued {
     /// For a timestamp that the oracle gave this node.
     pub fn raise(&mut self, cluster: u64, to: Timestamp) {
         if to.tick() > self.0.tick {
-            self.0 = Issued { tick: to.tick(), checksum: checksum(cluster, to.tick()) };
+            self.0 = Issued { tick: to.tick(), checksum: checksum(cluster, to.tick()), seal: None };
         }
     }
 
     /// For what a caller or a peer says.
     pub fn hear(&mut self, cluster: u64, issued: Issued) {
         if issued.tick > self.0.tick && issued.checksum == checksum(cluster, issued.tick) {
-            self.0 = issued;
+            self.0 = Issued { seal: None, ..issued };
         }
     }
 }

@@ -13,10 +13,12 @@ mod files;
 use crate::provider::provider;
 use crate::{Credential, Role};
 use files::Files;
+use leasehold_proto::Issued;
 use leasehold_proto::wire::Refusal;
 use parking_lot::Mutex;
 use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
 use rustls::client::WebPkiServerVerifier;
+use rustls::crypto::tls13::HkdfExpander;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
@@ -67,6 +69,8 @@ struct Loaded {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     open_server: Arc<ServerConfig>,
+    /// Keyed by the private key, which a cluster's nodes share.
+    seals: Box<dyn HkdfExpander>,
 }
 
 impl Tls {
@@ -160,6 +164,13 @@ impl Tls {
         Some(credential.clone()).filter(|credential| !credential.is_withdrawn())
     }
 
+    /// Adds a code that only the holders of this certificate's key can make.
+    pub fn seal(&self, issued: Issued) -> Issued {
+        let (mut seal, message) = ([0; 8], [&issued.tick.to_le_bytes()[..], &issued.checksum]);
+        self.loaded().seals.expand_slice(&message, &mut seal).expect("it is shorter than a hash");
+        Issued { seal: Some(seal), ..issued }
+    }
+
     /// This process's own.
     pub fn own(&self) -> Arc<Credential> {
         self.loaded().own.clone()
@@ -211,7 +222,18 @@ impl Loaded {
             (clients.clone().build()?, clients.with_crls(lists()).allow_unknown_revocation_status());
         let verifier = clients.clone().build()?;
         let (server, open_server) = (server(verifier.clone())?, server(clients.allow_unauthenticated().build()?)?);
-        Ok(Loaded { files, own: Arc::new(own), verifier, authorities, client: Arc::new(client), server, open_server })
+        let suite = provider.cipher_suites.iter().find_map(|suite| suite.tls13()).ok_or("TLS 1.3 has no cipher")?;
+        let seals = suite.hkdf_provider.extract_from_secret(Some(b"leasehold issued"), files.key.secret_der());
+        Ok(Loaded {
+            files,
+            own: Arc::new(own),
+            verifier,
+            authorities,
+            client: Arc::new(client),
+            server,
+            open_server,
+            seals,
+        })
     }
 
     fn check_own(&self) -> Result<(), String> {

@@ -102,9 +102,13 @@ impl Connection {
             }
             Kind::Client => {
                 let Some(mut call) = self.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
-                if let Err(why) = self.link.access().admit(&mut call) {
+                if let Err(why) = self.link.access().admit(&mut call.request) {
                     self.forbid(&call, why);
                     return Ok(true);
+                }
+                if call.issued != self.link.sealed(call.issued) {
+                    // It may be made up. The node asks the oracle instead.
+                    call.issued = Default::default();
                 }
                 call.request.sent_from(self.from);
                 stopwatch.start(id, &call, now);

@@ -191,9 +191,10 @@ impl Callers {
 
     pub fn notify(&mut self, id: u64, now: u64, mut notice: Notice) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        if let Notice::Reply(Reply { id: call, response, .. }) = &mut notice {
+        if let Notice::Reply(Reply { id: call, issued, response, .. }) = &mut notice {
             self.stopwatch.stop(id, *call, response, now);
             connection.link.access().redact(response);
+            *issued = connection.link.sealed(*issued);
             if let Response::Status(status) = response {
                 status.commit_latency = self.stopwatch.commit_latency();
             }
