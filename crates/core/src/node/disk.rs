@@ -147,6 +147,10 @@ pub trait Store: Rows + Send {
     /// Queues the writes of the entries up to `index`. Of two puts of one version the later wins.
     fn write(&mut self, index: u64, puts: Vec<Put>);
 
+    /// The log is durable up to this entry. No write of a later one survives a crash, so a checkpoint or an export may wait for
+    /// the next call. Before the first, nothing waits.
+    fn set_logged(&mut self, index: u64);
+
     /// Queues a batch of a snapshot, for a new store. Reads may miss it until a checkpoint has followed,
     /// which must come before any write. Rows that are not in the order of an export make the store fail.
     fn ingest(&mut self, puts: Vec<Put>);

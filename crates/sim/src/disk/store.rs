@@ -1,4 +1,4 @@
-//! A replica's store: writes become visible late, a crash keeps any subset of those since the last
+//! A replica's store: writes become visible late, a crash keeps any subset of the logged ones since the last
 //! checkpoint, and what may expire really goes.
 
 use super::{Medium, MemoryDisk};
@@ -42,8 +42,8 @@ fn collect(versions: &mut Versions, space: Space, retention: &Retention) {
 pub struct Files {
     durable: Spaces,
     checkpoint: Option<Bytes>,
-    /// Visible, and not yet durable.
-    fragile: Vec<Put>,
+    /// Visible, and not yet durable, each with its entry.
+    fragile: Vec<(u64, Put)>,
     pub(super) damaged: bool,
     open: Memory,
 }
@@ -54,8 +54,15 @@ struct Memory {
     rows: Spaces,
     visible: u64,
     checkpointed: u64,
+    logged: Option<u64>,
     safe_point: Timestamp,
     jobs: VecDeque<(Micros, u64, Job)>,
+}
+
+impl Memory {
+    fn is_logged(&self, index: u64) -> bool {
+        self.logged.is_none_or(|logged| index <= logged)
+    }
 }
 
 #[derive(Clone)]
@@ -72,7 +79,8 @@ impl Files {
     pub(super) fn reopen(&mut self, rng: &mut SmallRng) -> Result<Option<Bytes>, StoreError> {
         self.sound()?;
         let share = [0.0, 0.5, 1.0][rng.random_range(0..3)];
-        self.durable.extend(self.fragile.drain(..).filter(|_| rng.random_bool(share)));
+        let logged = self.fragile.drain(..).filter(|(index, _)| self.open.is_logged(*index));
+        self.durable.extend(logged.map(|(_, put)| put).filter(|_| rng.random_bool(share)));
         self.open = Memory { rows: self.durable.clone(), ..Memory::default() };
         Ok(self.checkpoint.clone())
     }
@@ -91,12 +99,13 @@ impl Files {
         while let Some((_, index, job)) = self.open.jobs.pop_front_if(|job| job.0 <= now) {
             match job {
                 Job::Write(puts) => {
-                    self.fragile.extend_from_slice(&puts);
+                    self.fragile.extend(puts.iter().map(|put| (index, put.clone())));
                     self.open.rows.extend(puts);
                     self.open.visible = self.open.visible.max(index);
                 }
                 Job::Checkpoint(blob) => {
-                    self.durable.extend(self.fragile.drain(..));
+                    let logged = self.fragile.extract_if(.., |(index, _)| self.open.is_logged(*index));
+                    self.durable.extend(logged.map(|(_, put)| put));
                     (self.checkpoint, self.open.checkpointed) = (Some(blob), index);
                 }
             }
@@ -161,6 +170,10 @@ impl Store for MemoryStore {
         self.disk.medium().applied.extend(puts.iter().filter(|put| put.space == Space::Verdicts).cloned());
         let lag = self.disk.medium().store_lag;
         self.queue(index, Job::Write(puts), lag);
+    }
+
+    fn set_logged(&mut self, index: u64) {
+        self.with(|files, _| files.open.logged = Some(index));
     }
 
     fn ingest(&mut self, puts: Vec<Put>) {
@@ -240,7 +253,7 @@ impl Export for MemoryExport {
         if self.store.disk.medium().fails_exports {
             return Poll::Ready(Err(StoreError::Damaged("a row fails its checksum".into())));
         }
-        if self.store.visible() < self.written {
+        if self.store.visible() < self.written || !self.store.with(|files, _| files.open.is_logged(self.written)) {
             return Poll::Pending;
         }
         self.store.with(|files, _| files.sound())?;

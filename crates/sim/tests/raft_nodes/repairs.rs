@@ -191,6 +191,32 @@ fn a_learners_log_counts() {
 }
 
 #[test]
+fn a_store_keeps_no_rows_that_its_log_never_had() {
+    // Each seed's crash keeps another share of the store's writes.
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(seed);
+        sell_many(&mut cluster, "sold", 5);
+        let leaders = [SHARD, META].map(|group| cluster.leader(group));
+        let slow = (1..=3).find(|&id| !leaders.contains(&Some(id))).unwrap();
+        cluster.pass(100);
+        cluster.host(slow).log_stalled = true;
+        sell_many(&mut cluster, "unlogged", 5);
+        cluster.pass(100);
+        let without_unsynced_writes = cluster.host(slow).disk.medium().folder.clone();
+        power_off(&mut cluster, slow);
+        cluster.host(slow).disk.medium().folder = without_unsynced_writes;
+        cluster.host(slow).log_stalled = false;
+        cluster.in_flight.clear();
+        (1..=3).filter(|&id| id != slow).for_each(|id| cluster.wipe(id));
+        cluster.start(slow);
+        cluster.pass(2_000);
+        (1..=3).for_each(|id| accept_risk(&mut cluster, id, None));
+        await_agreement(&mut cluster, &[1, 2, 3]);
+        assert_eq!(["sold", "unlogged"].map(|it| count(&mut cluster, it)), [5, 0], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_learners_snapshot_has_no_rows_that_a_repair_gives_up() {
     let cut_off = |id| Vec::from_iter((1..=4).flat_map(|other| [(id, other), (other, id)]));
     // The two logs end alike, so the one that is not cut off wins.

@@ -47,6 +47,10 @@ pub struct TableStore {
     /// The flushes below this number go into the hash index.
     indexed_until: Cell<u64>,
     visible: u64,
+    /// How far the log is durable.
+    logged: u64,
+    /// The flusher's tasks that wait for the log, each with the last entry that was written before it.
+    held: VecDeque<(u64, Task)>,
     safe_point: Timestamp,
     /// The first write since the last flush that deleted or replaced a row.
     first_garbage: Timestamp,
@@ -68,6 +72,8 @@ impl TableStore {
             flushes: 0,
             indexed_until: Cell::new(0),
             visible: 0,
+            logged: u64::MAX,
+            held: VecDeque::new(),
             safe_point: Timestamp::NONE,
             first_garbage: NEWEST,
             deletions: RefCell::default(),
@@ -87,7 +93,13 @@ impl TableStore {
         self.sealed_bytes.get_mut().push_back(bytes);
         let sealed = Sealed { writes, is_read: self.flushes < self.indexed_until.get() };
         self.flushes += 1;
-        self.scheduler.submit(Task::Flush(sealed, checkpoint, pressures));
+        self.submit(Task::Flush(sealed, checkpoint, pressures));
+    }
+
+    /// In order, and once the log has every write so far.
+    fn submit(&mut self, task: Task) {
+        self.held.push_back((self.visible, task));
+        self.set_logged(self.logged);
     }
 
     fn unfinished_flushes(&self) -> u64 {
@@ -117,7 +129,7 @@ impl TableStore {
             && let Some(starts) = self.deletions.get_mut().take_due()
         {
             self.flush(None);
-            self.scheduler.submit(Task::FindGaps(starts));
+            self.submit(Task::FindGaps(starts));
         }
     }
 
@@ -223,6 +235,7 @@ impl Rows for TableStore {
 impl Store for TableStore {
     fn write(&mut self, index: u64, puts: Vec<Put>) {
         self.free_flushed();
+        self.visible = self.visible.max(index);
         for put in &puts {
             let part = Part::of(put.space, &put.key);
             if let Some((flags, at)) = header(&put.value).filter(|(flags, _)| flags & REPLACES != 0) {
@@ -235,7 +248,13 @@ impl Store for TableStore {
                 self.flush(None);
             }
         }
-        self.visible = self.visible.max(index);
+    }
+
+    fn set_logged(&mut self, index: u64) {
+        self.logged = index;
+        while let Some((_, task)) = self.held.pop_front_if(|(written, _)| *written <= index) {
+            self.scheduler.submit(task);
+        }
     }
 
     fn ingest(&mut self, puts: Vec<Put>) {
@@ -252,7 +271,7 @@ impl Store for TableStore {
     fn export(&mut self, batch_bytes: usize) -> Box<dyn Export> {
         let (reader, batches) = export::pair(batch_bytes);
         self.flush(None);
-        self.scheduler.submit(Task::Export(reader));
+        self.submit(Task::Export(reader));
         Box::new(batches)
     }
 

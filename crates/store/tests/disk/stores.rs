@@ -7,6 +7,31 @@ use leasehold_proto::Timestamp;
 use leasehold_store::{DataFolder, Options};
 use rand::prelude::*;
 
+#[test]
+fn no_write_reaches_the_disk_before_its_entry_is_logged() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let (mut store, _) = node.open_store().unwrap();
+    store.set_logged(100);
+    (1..=100).for_each(|index| store.write(index, entry(3, index)));
+    checkpoint(&mut *store, 100);
+    // They fill many memtables.
+    (101..=400).for_each(|index| store.write(index, entry(3, index)));
+    assert!(StoreModel::after(3, 400).check_all(&*store));
+    // Stores take turns, so this one's flushes leave time for the other's.
+    let mut other = node.disk.open(StoreId { group: 4, ..STORE }).unwrap().store;
+    (1..=20).for_each(|index| checkpoint(&mut *other, index));
+    drop(store);
+
+    let (mut store, _) = node.open_store().unwrap();
+    assert!(StoreModel::after(3, 100).check_all(&*store));
+    store.set_logged(100);
+    (101..=400).for_each(|index| store.write(index, entry(3, index)));
+    store.checkpoint(400, 400u64.to_le_bytes().into());
+    store.set_logged(400);
+    eventually("the checkpoint is durable", || store.checkpointed() == Ok(400));
+}
+
 fn write_patiently(store: &mut dyn Store, index: u64, puts: Vec<Put>) {
     store.write(index, puts);
     eventually("the backlog clears", || store.backlog() == 0);

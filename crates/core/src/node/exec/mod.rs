@@ -192,8 +192,8 @@ impl Executor {
         io.wake_at(io.now, raft.group);
     }
 
-    /// Entries that a majority has are applied even before they are durable here. After a crash the
-    /// store may then hold rows from beyond the log, which replaying the log again makes right.
+    /// Entries that a majority has are applied even before they are durable here. The store keeps their rows in memory
+    /// until they are: after a crash, a repair may give up whatever this log lacks.
     pub fn apply(&mut self, io: &mut Io, raft: &mut Consensus) {
         if let Err(error) = self.try_apply(io, raft) {
             self.fail(io, raft, error);

@@ -71,7 +71,7 @@ impl State {
     pub fn restore(
         io: &mut Io,
         group: GroupId,
-        store: Box<dyn Store>,
+        mut store: Box<dyn Store>,
         checkpoint: Option<&[u8]>,
     ) -> Result<(State, LogEnd), StoreError> {
         let mut machine: Box<dyn Replicated> = match group {
@@ -87,6 +87,7 @@ impl State {
             machine.restore(rest)?;
             at = header.at;
         }
+        store.set_logged(at.index);
         let mut state = State {
             machine,
             store,
@@ -126,6 +127,7 @@ impl State {
     /// Looks at the store's progress, and takes a checkpoint if one is due. The store gets that only once its entry is
     /// durable here.
     pub fn tick(&mut self, io: &mut Io, raft: &Consensus) -> Result<(), StoreError> {
+        self.store.set_logged(raft.persisted());
         self.checkpointed = self.checkpointed.max(self.store.checkpointed()?);
         let visible = self.store.visible();
         let before = std::mem::replace(&mut self.backlog, self.store.backlog());
