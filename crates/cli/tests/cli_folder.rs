@@ -108,6 +108,21 @@ fn overwrite_leaves_every_row_that_the_restored_moment_lacks() {
 }
 
 #[test]
+fn a_renamed_folder_keeps_its_consumer_and_a_copy_gets_its_own() {
+    let site = Site::start(1, 2);
+    let consumers = || site.report(&["status"])["consumers"].as_array().unwrap().len();
+    let (mut follower, first) = follow(&site, "first");
+    follower.process.kill();
+    assert!(Command::new("cp").arg("-a").args([&first, &first.with_file_name("copy")]).status().unwrap().success());
+    fs::rename(&first, first.with_file_name("renamed")).unwrap();
+    let _renamed = follow(&site, "renamed");
+    assert_eq!(consumers(), 1);
+    let (_copy, copy) = follow(&site, "copy");
+    assert_eq!(consumers(), 2);
+    kept(&site, &copy, &["put", "seat", "ann"]);
+}
+
+#[test]
 fn an_unknown_local_zone_is_an_error() {
     for zone in ["Europe/Frankfurt", "CET-1CEST"] {
         let mut command = Command::new(BINARY);

@@ -18,6 +18,7 @@ use std::fs::{self, File};
 use std::io::{BufReader, ErrorKind, Seek, SeekFrom, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 pub const BASE: &str = "base";
 pub const CHANGES: &str = "changes";
@@ -148,10 +149,18 @@ impl Folder {
         Ok(Appender { folder: self, manifest, changes, block: Vec::new(), block_bytes: 0, base_bytes: None })
     }
 
-    /// The name under which the cluster keeps its history. It stays with the folder, wherever that moves.
+    /// The name under which the cluster keeps its history. It ends with the folder's identity, so it stays with one that is
+    /// renamed, and a copy gets its own. Of two followers under one name the faster would give up the other's history.
     pub fn consumer_name(&self) -> Result<String> {
-        match fs::read_to_string(self.path.join(CONSUMER)) {
-            Ok(name) if !name.trim().is_empty() => return Ok(name.trim().to_owned()),
+        let metadata = self.handle.metadata()?;
+        let created = metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+        let identity = format!("-{:x}", metadata.ino() ^ created.as_nanos() as u64);
+        match fs::read_to_string(self.path.join(CONSUMER)).map(|text| text.trim().to_owned()) {
+            Ok(name) if name.ends_with(&identity) => return Ok(name),
+            Ok(name) if !name.is_empty() => eprintln!(
+                "This folder is a copy, and gets a consumer of its own. If the original is no longer followed, run \
+                 `leasehold drop-consumer {name}` once this one has caught up."
+            ),
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error).context(CONSUMER),
             _ => {}
         }
@@ -159,7 +168,8 @@ impl Folder {
         let folder = path.file_name().unwrap_or_default().to_string_lossy();
         let plain: String =
             folder.chars().filter(|it| it.is_ascii_alphanumeric() || "-_.".contains(*it)).take(64).collect();
-        let (name, mut file) = (format!("backup-{plain}-{:08x}", rand::random::<u32>()), self.create(CONSUMER)?);
+        let (name, mut file) =
+            (format!("backup-{plain}-{:08x}{identity}", rand::random::<u32>()), self.create(CONSUMER)?);
         writeln!(file, "{name}")?;
         file.sync_data()?;
         self.handle.sync_all()?;
