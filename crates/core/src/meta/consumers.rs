@@ -7,6 +7,7 @@
 //! current, and lets each go on from a cursor that it saved a little before its bookmark.
 //!
 //! Once a repair may have lost names, a new one cannot be told from one of those. Unless it says where it begins, it counts as lost.
+//! A name that survives may have come further than its bookmark says, so all history that is left is kept for it.
 
 use super::timeline::Timeline;
 use leasehold_proto::*;
@@ -35,6 +36,8 @@ pub struct Consumer {
     opened_at: Timestamp,
     /// A repair may have lost its bookmark.
     forgotten: bool,
+    /// The end of a repair that may have lost a later bookmark, or none.
+    doubted_at: Timestamp,
 }
 
 /// The replicated part.
@@ -51,7 +54,8 @@ pub struct Bookmarks {
 pub enum Update {
     Consumer(Id, Option<Consumer>),
     Floor(Timestamp),
-    NamesLost,
+    /// The end of a repair that may have lost names and bookmarks.
+    Repaired(Timestamp),
     Dropped(String),
 }
 
@@ -61,7 +65,14 @@ impl Bookmarks {
             Update::Consumer(id, Some(consumer)) => _ = self.consumers.insert(id, consumer),
             Update::Consumer(id, None) => _ = self.consumers.remove(&id),
             Update::Floor(floor) => self.floor = floor,
-            Update::NamesLost => self.vacant = Some(BTreeSet::new()),
+            Update::Repaired(at) => {
+                self.vacant = Some(BTreeSet::new());
+                for consumer in self.consumers.values_mut().filter(|it| it.named && !it.forgotten) {
+                    if consumer.bookmark.place.complete_through().max(consumer.doubted_at) >= self.floor {
+                        consumer.doubted_at = at;
+                    }
+                }
+            }
             Update::Dropped(name) => {
                 let Some(vacant) = &mut self.vacant else { return };
                 if vacant.len() == MAX_NAMED {
@@ -142,7 +153,9 @@ impl Consumers {
             (Subscribe::Advance(new, _), _) => new,
         };
         let (named, keep_ms) = (who.named, who.keep_ms.max(self.window_ms));
-        let consumer = Consumer { named, parts: who.part.1, share, keep_ms, bookmark, opened_at, forgotten };
+        let doubted_at = Timestamp::NONE;
+        let consumer =
+            Consumer { named, parts: who.part.1, share, keep_ms, bookmark, opened_at, forgotten, doubted_at };
         if bookmark.place.complete_through() > latest.last_step() {
             return Response::Invalid("this cluster never issued that timestamp".into());
         } else if self.is_lost(&consumer, time) {
@@ -170,9 +183,9 @@ impl Consumers {
         ids.into_iter().for_each(|id| self.update(id, None));
     }
 
-    /// A repair may have given up the entries that had some.
-    pub fn names_may_be_lost(&mut self) {
-        self.log(Update::NamesLost);
+    /// A repair that may have given up entries has ended at this timestamp.
+    pub fn repaired(&mut self, at: Timestamp) {
+        self.log(Update::Repaired(at));
     }
 
     /// Some shard has, or will be given, this safe point.
@@ -207,7 +220,7 @@ impl Consumers {
         let info = |(id @ (name, index), consumer): (&Id, &Consumer)| {
             let lag_ms = time.age_ms(consumer.bookmark.place.complete_through());
             let (lost, silent_ms, keep_ms) =
-                (self.is_lost(consumer, time), self.silent_ms(id, now_ms), consumer.keep_ms);
+                (self.kept_from(consumer, time).is_none(), self.silent_ms(id, now_ms), consumer.keep_ms);
             let part = (*index, consumer.parts);
             let is_shown = consumer.named || (!lost && lag_ms > self.window_ms);
             is_shown.then(|| ConsumerInfo { name: name.clone(), part, lag_ms, keep_ms, silent_ms, lost })
@@ -220,8 +233,13 @@ impl Consumers {
     }
 
     fn oldest(&self, time: &Timeline) -> Option<Timestamp> {
-        let kept = self.bookmarks.consumers.values().filter(|consumer| !self.is_lost(consumer, time));
-        kept.map(|consumer| consumer.bookmark.place.complete_through()).min()
+        self.bookmarks.consumers.values().filter_map(|consumer| self.kept_from(consumer, time)).min()
+    }
+
+    fn kept_from(&self, consumer: &Consumer, time: &Timeline) -> Option<Timestamp> {
+        let (floor, doubted_at) = (self.bookmarks.floor, consumer.doubted_at);
+        let may_be_further = floor < doubted_at && time.age_ms(doubted_at) <= consumer.keep_ms;
+        (may_be_further || !self.is_lost(consumer, time)).then(|| consumer.bookmark.place.complete_through().max(floor))
     }
 
     fn is_lost(&self, consumer: &Consumer, time: &Timeline) -> bool {
@@ -239,7 +257,7 @@ impl Consumers {
         if self.bookmarks.consumers.len() < MAX_NAMED || alike().count() < if named { MAX_NAMED } else { MAX_UNNAMED } {
             return true;
         }
-        let lost = alike().find(|(_, consumer)| self.is_lost(consumer, time)).map(|(id, _)| id.clone());
+        let lost = alike().find(|(_, consumer)| self.kept_from(consumer, time).is_none()).map(|(id, _)| id.clone());
         lost.map(|id| self.update(id, None)).is_some()
     }
 
@@ -356,7 +374,7 @@ mod tests {
     #[test]
     fn after_a_repair_an_unknown_name_is_lost_until_it_says_where_it_begins_or_is_dropped() {
         let mut old = with(&[("kept", HOUR)]);
-        old.names_may_be_lost();
+        old.repaired(at(HOUR));
         let mut logged = Bookmarks::default();
         old.take_updates().into_iter().for_each(|update| logged.apply(update));
         let mut consumers = Consumers::new(logged, 600_000, 0);
@@ -375,8 +393,19 @@ mod tests {
 
         // The next repair may have lost an opening that came after the drop.
         consumers.drop_all_parts("dropped".into(), 3 * HOUR);
-        consumers.names_may_be_lost();
+        consumers.repaired(at(3 * HOUR));
         assert_eq!(open(&mut consumers, "dropped", None, 4 * HOUR), None);
+    }
+
+    #[test]
+    fn a_bookmark_that_a_repair_set_back_keeps_what_is_left_for_a_day_and_skips_nothing() {
+        let mut consumers = with(&[("back", HOUR), ("gone", HOUR)]);
+        consumers.repaired(at(3 * HOUR));
+        consumers.collected_below(at(2 * HOUR));
+        assert_eq!(open(&mut consumers, "back", None, 4 * HOUR), None);
+        assert_eq!(consumers.window_end(&time(27 * HOUR), 27 * HOUR), at(2 * HOUR));
+        assert_eq!(open(&mut consumers, "back", Some(5 * HOUR), 27 * HOUR), Some(place(5 * HOUR)));
+        assert_eq!(consumers.window_end(&time(28 * HOUR), 28 * HOUR), at(5 * HOUR));
     }
 
     #[test]

@@ -291,9 +291,9 @@ impl Machine for Meta {
         let shards = self.applied.map.shards.len();
         match message {
             GroupMessage::Pins { from, pins, unresolved, unrenewed_ms, safe_point } if (from as usize) < shards => {
-                leader.consumers.collected_below(safe_point);
                 leader.safe_point.report(from, pins, unresolved, unrenewed_ms.into(), leader.timeline.now_ms());
                 let Some(_) = leader.timestamp(cx) else { return Ok(()) };
+                leader.consumers.collected_below(safe_point);
                 let window_end = leader.consumers.window_end(&leader.timeline, cx.now);
                 if let Some(retention) = leader.safe_point.retention(&self.applied.map, &leader.timeline, window_end) {
                     leader.consumers.collected_below(retention.safe_point);
@@ -312,7 +312,7 @@ impl Machine for Meta {
                     leader.skip_past(cx, past);
                     leader.change_map(|map| repair::leap(map, repair));
                     if cx.risked > leader.repaired {
-                        leader.consumers.names_may_be_lost();
+                        leader.consumers.repaired(past);
                     }
                     leader.effects.push(Effect::Repaired(repair));
                     (leader.repair, leader.repaired) = (None, repair);
