@@ -12,7 +12,7 @@ I throttled one of three nodes, with 24 shards under `bench sale-night`, to betw
 
 **Measured.** On a machine at a load of 50 to 110, 16 such runs afterwards had 828 handoffs, the latest 1.45 s after the lease. 16 runs with only the first fix had none late either, the latest at 1.55 s. So the late handoffs of the fifth check were
 not reproduced, and these runs do not show that they are gone. Nor did eight runs of `scripts/starved`, five of them on one core beside ten busy loops: of 1,354 handoffs the latest came 1.05 s after the lease.
-In one of those five the benchmark, which shared that core, lost 12,717 leases. That was not traced.
+In one of those five the benchmark, which shared that core, [lost 12,717 leases](starved-coordinators.md).
 
 **Failed attempt.** At first the minute held for transfers that even the load too. A node then got its shard back a minute after its link was repaired, and a story allows 3 s. So such a transfer can still go to a narrow link, once for each shard.
 

@@ -1,9 +1,12 @@
 //! Runs one coordinator on tokio.
 //!
-//! Invariant: inputs reach the coordinator in the order they were given, and its outputs are carried out in order.
+//! Invariant: ordinary inputs reach the coordinator in the order they were given, and its outputs are carried out in order.
 //!
 //! Tasks leave their input in an inbox, and one task steps the coordinator through all that has gathered. So busy threads
 //! never queue for the coordinator, and its state stays in one core's cache. One timer serves all calls.
+//!
+//! On a machine that is starved of processor time that can take seconds. So it goes in slices, with heartbeats between them,
+//! and what those need passes the rest.
 
 use crate::Result;
 use crate::causes::Causes;
@@ -15,7 +18,7 @@ use leasehold_proto::wire::STALL;
 use leasehold_proto::{ClusterMap, META, Request, Response};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -29,6 +32,9 @@ pub(crate) const LINGER: Duration = Duration::from_secs(2);
 /// A task that fills the inbox this far empties it itself, since it may never yield to the one that would.
 const MAX_INBOX: usize = 4_096;
 
+/// How long the coordinator works through its input before leases get a turn.
+const SLICE: Micros = 5_000;
+
 /// The least time between two searches for the map.
 const MAP_PACE: Duration = Duration::from_secs(1);
 
@@ -41,7 +47,7 @@ pub(crate) fn micros(duration: Duration) -> Micros {
 
 pub(crate) struct Driver {
     state: Mutex<State>,
-    inbox: Mutex<Vec<Input>>,
+    inbox: Mutex<Inbox>,
     /// The inbox is no longer empty.
     mail: Notify,
     pub dialer: Arc<Dialer>,
@@ -54,6 +60,12 @@ pub(crate) struct Driver {
     feed_news: watch::Sender<()>,
 }
 
+#[derive(Default)]
+struct Inbox {
+    ordinary: VecDeque<Input>,
+    urgent: Vec<Input>,
+}
+
 pub(crate) struct State {
     pub coordinator: Coordinator,
     pub links: FxHashMap<LinkId, Link>,
@@ -63,8 +75,9 @@ pub(crate) struct State {
     /// The transactions that have reached the step at which a test stops them.
     pub stopped: FxHashMap<Handle, Step>,
     pub clock: Clock,
-    /// Empty. It takes turns with the inbox, so that neither is allocated again.
-    spare_inbox: Vec<Input>,
+    /// What has left the inbox and has yet to be served, and how many have been.
+    taken: VecDeque<Input>,
+    served: u64,
     closed: bool,
     is_seeking_map: bool,
     /// When the timer will next fire.
@@ -111,7 +124,8 @@ impl Driver {
             callers: FxHashMap::default(),
             stopped: FxHashMap::default(),
             clock,
-            spare_inbox: Vec::new(),
+            taken: VecDeque::new(),
+            served: 0,
             closed: false,
             is_seeking_map: false,
             armed: None,
@@ -141,8 +155,8 @@ impl Driver {
         let input = Box::new(input);
         let waiting = {
             let mut inbox = self.inbox.lock();
-            inbox.push(input);
-            inbox.len()
+            inbox.ordinary.push_back(input);
+            inbox.ordinary.len()
         };
         match waiting {
             1 => self.mail.notify_one(),
@@ -151,25 +165,70 @@ impl Driver {
         }
     }
 
+    /// Like [`Driver::post`], for what a lease waits for. It passes the other input.
+    pub fn post_urgent(&self, input: impl FnOnce(&mut State, Micros) + Send + 'static) {
+        self.inbox.lock().urgent.push(Box::new(input));
+        self.mail.notify_one();
+    }
+
     async fn serve_inbox(self: Arc<Self>) {
-        while self.update(|state, _| !state.closed) {
+        while self.update_in_turns(|state, _| !state.closed).await {
             self.mail.notified().await;
         }
     }
 
     /// Steps the coordinator here and now, after the inbox. For what is rare, or needs an answer at once.
     pub fn update<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
+        let (mut place, mut input) = (None, Some(input));
+        loop {
+            if let Some(value) = self.slice(&mut place, &mut input) {
+                return value;
+            }
+        }
+    }
+
+    /// Likewise, for a task on the thread that may have to send a heartbeat meanwhile, or read its answer.
+    pub async fn update_in_turns<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
+        let (mut place, mut input) = (None, Some(input));
+        loop {
+            if let Some(value) = self.slice(&mut place, &mut input) {
+                return value;
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Works for one [`SLICE`] at most. The first gives `input` its `place` behind the inbox, and the last runs it.
+    fn slice<T>(
+        self: &Arc<Self>,
+        place: &mut Option<u64>,
+        input: &mut Option<impl FnOnce(&mut State, Micros) -> T>,
+    ) -> Option<T> {
         let mut guard = self.state.lock();
         let (state, mut wakeups) = (&mut *guard, Wakeups::default());
-        let mut earlier = std::mem::replace(&mut *self.inbox.lock(), std::mem::take(&mut state.spare_inbox));
+        let mut inbox = self.inbox.lock();
+        let urgent = std::mem::take(&mut inbox.urgent);
+        let place = *place.get_or_insert_with(|| {
+            state.taken.append(&mut inbox.ordinary);
+            state.served + state.taken.len() as u64
+        });
+        drop(inbox);
         let now = state.clock.now();
-        for input in earlier.drain(..) {
-            input(state, now);
+        urgent.into_iter().for_each(|input| input(state, now));
+        self.carry_out(state, &mut wakeups);
+        while state.served < place
+            && let Some(earlier) = state.taken.pop_front()
+        {
+            state.served += 1;
+            earlier(state, now);
             // Or a result could go to whoever runs the handle's next operation.
             self.carry_out(state, &mut wakeups);
+            if state.served < place && state.clock.now() > now + SLICE {
+                state.coordinator.renew(state.clock.now());
+                break;
+            }
         }
-        state.spare_inbox = earlier;
-        let value = input(state, now);
+        let value = input.take_if(|_| state.served >= place).map(|input| input(state, now));
         self.carry_out(state, &mut wakeups);
         let due = state.coordinator.next_tick();
         let sooner = due.is_some_and(|due| state.armed.is_none_or(|armed| due < armed));
@@ -241,12 +300,12 @@ impl Driver {
 
     async fn keep_time(self: Arc<Self>) {
         loop {
-            let wait = self.update(|state, now| {
+            let wait = self.update_in_turns(|state, now| {
                 state.coordinator.tick(now);
                 state.armed = state.coordinator.next_tick();
                 (!state.closed).then(|| state.armed.map_or(Micros::MAX, |due| due.saturating_sub(now)))
             });
-            let Some(wait) = wait else { return };
+            let Some(wait) = wait.await else { return };
             _ = timeout(Duration::from_micros(wait), self.rearm.notified()).await;
         }
     }
@@ -273,5 +332,101 @@ impl Driver {
         drop(links);
         self.mail.notify_one();
         self.rearm.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use leasehold_coordinator::{Op, Options};
+    use leasehold_proto::wire::{self, Hello, Lane};
+    use leasehold_proto::{Call, Expect, Issued, LeaseTime, Notice, Reply, Ways};
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::runtime::Builder;
+
+    /// Only the answer to a heartbeat has this reading.
+    const RENEWED_AT: LeaseTime = 1 << 40;
+
+    #[derive(Default)]
+    struct Seen {
+        lock: Notify,
+        backlog: AtomicBool,
+        round_trip: AtomicBool,
+    }
+
+    /// A leader that keeps a lock call waiting.
+    async fn serve(mut socket: TcpStream, seen: Arc<Seen>) -> std::io::Result<()> {
+        let (mut input, mut output) = (Vec::new(), Vec::new());
+        while Hello::decode(&input)?.map(|(_, length)| input.drain(..length)).is_none() {
+            socket.read_buf(&mut input).await?;
+        }
+        wire::encode(&Hello::new(1, Some(1), Lane::Work), &mut output);
+        loop {
+            while let Some((Call { id, group, request, .. }, length)) = wire::decode(&input).unwrap() {
+                input.drain(..length);
+                let (clock, ways, response) = match request {
+                    Request::Probe => (1, None, Response::Leader { leader: Some(1), epoch: 1 }),
+                    Request::Heartbeat(beat) if seen.backlog.load(Relaxed) => {
+                        seen.round_trip.fetch_or(beat.reading == RENEWED_AT, Relaxed);
+                        (RENEWED_AT, Some(Ways::straight_to(1)), Response::Renewed { ended: Vec::new() })
+                    }
+                    Request::Lock(_) => {
+                        seen.lock.notify_one();
+                        continue;
+                    }
+                    _ => continue,
+                };
+                let reply = Reply { id, group, term: 1, clock, issued: Issued::default(), ways, response };
+                wire::encode(&Notice::Reply(reply), &mut output);
+            }
+            socket.write_all(&std::mem::take(&mut output)).await?;
+            if socket.read_buf(&mut input).await? == 0 {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The client has one thread, and a minute of input in its inbox.
+    #[tokio::test]
+    async fn heartbeats_and_their_answers_pass_a_backlog() {
+        let (listener, seen) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Seen::default()));
+        let nodes = vec![(listener.local_addr().unwrap().to_string(), String::new())];
+        let node = seen.clone();
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(serve(socket, node.clone()));
+            }
+        });
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let (map, dialer) = (ClusterMap::new(1, nodes, 1, 1, 600_000).unwrap(), Dialer::new(&crate::Client::builder()));
+        let (config, handle) = (Config { timeout: 600_000_000, ..Config::new(1) }, runtime.handle().clone());
+        let driver = Driver::start(config, map.into(), dialer.unwrap().into(), Vec::new(), handle, Default::default());
+        driver.post(|state, now| {
+            let handle = state.coordinator.begin(Options::default()).unwrap();
+            state.coordinator.submit(
+                now,
+                handle,
+                Op::Lock { keys: vec![("seat".into(), Expect::Any)], wait: 600_000_000 },
+            );
+        });
+        seen.lock.notified().await;
+
+        let (done, passed) = oneshot::channel();
+        driver.update(|_, _| {
+            for seen in std::iter::repeat_n(seen.clone(), 4_000) {
+                driver.post(move |_, _| {
+                    seen.backlog.store(true, Relaxed);
+                    if !seen.round_trip.load(Relaxed) {
+                        std::thread::sleep(Duration::from_millis(15));
+                    }
+                });
+            }
+            driver.post(move |_, _| _ = done.send(seen.round_trip.load(Relaxed)));
+        });
+        let passed = passed.await.unwrap();
+        runtime.shutdown_background();
+        assert!(passed, "no heartbeat has echoed the answer to another");
     }
 }

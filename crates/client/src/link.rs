@@ -56,7 +56,7 @@ impl Link {
                     tokio::time::sleep(SHARING).await;
                     return driver.update(|state, _| drop(state.links.remove(&id)));
                 }
-                driver.update(|state, now| {
+                let end = driver.update_in_turns(|state, now| {
                     if served.is_err() && !full {
                         driver.seek_map(state, &address);
                     }
@@ -67,6 +67,7 @@ impl Link {
                     state.links.retain(|_, link| !Arc::ptr_eq(&link.outbox, &outbox));
                     state.coordinator.disconnected(now, id.0, id.1);
                 });
+                end.await;
             }
         });
         Link { outbox, task: task.abort_handle() }
@@ -121,8 +122,9 @@ async fn serve(
         Hello { callee: Some((id.0, address.to_owned())), reactor: id.2 as u8, ..Hello::new(cluster, None, id.1) };
     let (frames, writer) = driver.dialer.dial(address, hello).await?;
     outbox.lock().connected = true;
-    driver.update(|state, now| {
-        state.coordinator.set_reactors(id.0, frames.reactors);
+    let reactors = frames.reactors;
+    driver.post_urgent(move |state, now| {
+        state.coordinator.set_reactors(id.0, reactors);
         note(state, now, |causes| causes.connected(id.0));
     });
     if let Err(error) = tokio::try_join!(biased; read(driver, id, frames), write(outbox, writer)) {
@@ -140,9 +142,10 @@ fn note(state: &mut State, now: Micros, change: impl FnOnce(&mut Causes)) {
 async fn read(driver: &Arc<Driver>, id: LinkId, mut frames: Frames) -> io::Result<()> {
     loop {
         let notices = frames.notices().await?;
-        driver.post(move |state, now| {
+        let receive = move |state: &mut State, now| {
             notices.into_iter().for_each(|notice| state.coordinator.receive(now, id.0, notice))
-        });
+        };
+        if id.1 == Lane::Pulse { driver.post_urgent(receive) } else { driver.post(receive) }
     }
 }
 

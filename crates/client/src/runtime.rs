@@ -4,6 +4,8 @@
 //! after the application's runtime last ran one.
 //!
 //! All the clients of a process share a runtime of their own. Each leaves one task on the application's, its *beacon*.
+//! That may wait in a run queue for longer than a lease. So a *lookout* reads the time that the runtime's workers have been
+//! busy, which they publish every few dozen tasks, and not while they hang in one.
 
 use crate::driver::Driver;
 use crate::{Error, Result};
@@ -12,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) fn shared() -> Result<Handle> {
     static RUNTIME: LazyLock<std::io::Result<Runtime>> =
@@ -41,18 +44,65 @@ impl Beacon {
             && let Ok(application) = Handle::try_current()
             && !self.is_lit.swap(true, Relaxed)
         {
-            drivers.iter().for_each(signal);
-            application.spawn(shine(Lit(self.is_lit.clone()), drivers.iter().map(Arc::downgrade).collect()));
+            let (own, drivers) = (&drivers[0].runtime, Vec::from_iter(drivers.iter().map(Arc::downgrade)));
+            let signal = move || drivers.iter().filter_map(Weak::upgrade).inspect(signal).count() > 0;
+            shine(Lit(self.is_lit.clone()), &application, own, signal);
         }
     }
 }
 
 fn signal(driver: &Arc<Driver>) {
-    driver.post(|state, now| state.coordinator.application_runs(now));
+    driver.post_urgent(|state, now| state.coordinator.application_runs(now));
 }
 
-async fn shine(_lit: Lit, drivers: Vec<Weak<Driver>>) {
-    while drivers.iter().filter_map(Weak::upgrade).inspect(signal).count() > 0 {
-        tokio::time::sleep(Duration::from_micros(SIGN_OF_LIFE)).await;
+/// Calls `signal` while the application runs, until that returns false.
+fn shine(lit: Lit, application: &Handle, own: &Handle, signal: impl Fn() -> bool + Clone + Send + 'static) {
+    let pause = || tokio::time::sleep(Duration::from_micros(SIGN_OF_LIFE));
+    let (metrics, on_progress) = (application.metrics(), signal.clone());
+    let busy = move || (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum::<Duration>();
+    let lookout = AbortOnDropHandle::new(own.spawn(async move {
+        let mut seen = busy();
+        loop {
+            pause().await;
+            if std::mem::replace(&mut seen, busy()) != seen {
+                on_progress();
+            }
+        }
+    }));
+    signal();
+    application.spawn(async move {
+        let _ends_with_it = (lit, lookout);
+        while signal() {
+            pause().await;
+        }
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::atomic::AtomicUsize;
+
+    /// The beacon gets no turn before the last of the tasks, which take up to 40 s.
+    #[test]
+    fn a_runtime_that_works_through_a_long_queue_gives_signs_of_life() {
+        let one_worker = Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        for application in [Builder::new_current_thread().enable_all().build(), one_worker].map(|built| built.unwrap())
+        {
+            let signs = Arc::new(AtomicUsize::new(0));
+            let counted = signs.clone();
+            let signal = move || counted.fetch_add(1, Relaxed) < usize::MAX;
+            let tasks = (0..4_000).map(|_| {
+                let signs = signs.clone();
+                async move {
+                    let has_signs = signs.load(Relaxed) > 4;
+                    std::thread::sleep(Duration::from_millis(if has_signs { 0 } else { 10 }));
+                    has_signs
+                }
+            });
+            let tasks: Vec<_> = tasks.map(|task| application.spawn(task)).collect();
+            shine(Lit(Arc::default()), application.handle(), &shared().unwrap(), signal);
+            assert!(application.block_on(tasks.into_iter().nth(3_500).unwrap()).unwrap());
+        }
     }
 }

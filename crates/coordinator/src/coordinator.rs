@@ -22,6 +22,8 @@ const EPOCH: Micros = 3_600_000 * MS;
 /// A timer this late means that the process was stalled or its clock jumped. The answer may be waiting
 /// to be read, so the operation gets this much longer.
 const STALL: Micros = 500 * MS;
+/// A tick serves no more timers than this, so that heartbeats wait for none for long.
+const TIMERS_AT_ONCE: usize = 256;
 
 /// By then the first answer has told how old it is. Those that begin together share the message.
 const PIN_CHOSEN: Micros = 50 * MS;
@@ -368,6 +370,9 @@ impl Coordinator {
     pub fn disconnected(&mut self, now: Micros, node: NodeId, lane: wire::Lane) {
         self.set_time(now);
         self.world.router.disconnected(node, lane);
+        if lane == wire::Lane::Pulse {
+            self.world.heartbeats.disconnected(self.world.now(), node);
+        }
     }
 
     /// While there is a cause, operations fail with it instead of waiting. Their first calls still leave, and so find out
@@ -437,12 +442,17 @@ impl Coordinator {
         self.timers.extend(timer.map(|at| (at, handle)));
     }
 
-    pub fn tick(&mut self, now: Micros) {
+    /// The part of a tick that cannot wait while input does. The rest would take a reply that is yet to be given for lost.
+    pub fn renew(&mut self, now: Micros) {
         self.set_time(now);
-        let now = self.world.now();
         self.world.heartbeats.tick(&mut self.world.router);
+    }
+
+    pub fn tick(&mut self, now: Micros) {
+        self.renew(now);
+        let now = self.world.now();
         self.world.router.tick();
-        let due: Vec<(Micros, Handle)> = self.timers.range(..=(now, Handle(u64::MAX))).copied().collect();
+        let due = Vec::from_iter(self.timers.range(..=(now, Handle(u64::MAX))).take(TIMERS_AT_ONCE).copied());
         for (at, handle) in due {
             if now - at > STALL { self.set_timer(handle, Some(now + STALL)) } else { self.advance(handle) }
         }

@@ -16,6 +16,9 @@
 //! intervals, so there is time. For the same reason nothing else is sent beside it, and a follower's word
 //! that its reading was stale gives the leader a moment to answer too, so that the fresh one need go only there.
 //!
+//! A replica that cannot log a heartbeat *notes* it. It keeps only the latest notes, and loses them if it restarts. So the
+//! heartbeats of a lease that is running out say what the earlier answers have proven.
+//!
 //! A transaction that is run for somebody else is renewed only up to that one's last sign of life. So its
 //! lease ends at the same time whether or not this coordinator outlives it. The same goes for all transactions while the
 //! application, whose threads need not be the coordinator's, is silent.
@@ -25,7 +28,7 @@
 
 use crate::router::{Reading, Router, Target};
 use crate::{Handle, MS, Micros};
-use leasehold_proto::limits::heartbeat_interval_ms;
+use leasehold_proto::limits::{counts_from, heartbeat_interval_ms};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -58,12 +61,30 @@ struct Member {
     since: Micros,
     /// Or from here, by the answers to heartbeats that listed it.
     renewed_from: Micros,
+    /// What replicas have noted since then, and when the last of those heartbeats was sent.
+    noted: Option<(Noted, Micros)>,
     /// Until then it is too young to list, so short transactions send nothing.
     listed_from: Micros,
     owner: Option<Owner>,
     /// The other shards at which it is not being named yet.
     unnamed_at: Vec<GroupId>,
     named_from: Micros,
+}
+
+impl Member {
+    /// A replica has noted a heartbeat at `arrived`.
+    fn note(&mut self, beat: Beat, cap: LeaseTime, arrived: LeaseTime) {
+        let from = counts_from(self.lease_ms, beat.reading.clock, arrived).min(cap);
+        let earlier = self.noted.filter(|(noted, _)| arrived <= noted.from.saturating_add(self.lease_ms.into()));
+        let (noted, sent_at) = earlier.unwrap_or((Noted { since: arrived, from }, beat.sent_at));
+        self.noted = Some((Noted { from: from.max(noted.from), ..noted }, sent_at.max(beat.sent_at)));
+    }
+
+    /// What has been noted, once the lease may need that.
+    fn proof(&self, now: Micros) -> Option<Noted> {
+        let end = self.since.max(self.renewed_from) + Micros::from(self.lease_ms) * MS;
+        self.noted.map(|(noted, _)| noted).filter(|_| now + self.interval * 5 / 2 >= end)
+    }
 }
 
 /// Somebody else, for whom a transaction is run.
@@ -77,6 +98,7 @@ struct Owner {
 #[derive(Clone, Copy, Default)]
 struct Beat {
     sent_at: Micros,
+    reading: Reading,
     /// The leases that it renews count from here at the earliest.
     counts_from: Micros,
     /// Once the shard's clock is past this, the echoed reading buys too little.
@@ -88,6 +110,8 @@ struct Beat {
 
 struct Unanswered {
     beat: Beat,
+    /// Those that it was sent to, and whose connections have not broken since.
+    nodes: Vec<NodeId>,
     /// Of its messages that have brought no renewal.
     ids: Vec<u64>,
     /// The members that it lists, each with the sign of life that it is renewed up to.
@@ -138,13 +162,19 @@ impl Shard {
         let delay = (clock.saturating_sub(beat.clock) * MS).saturating_sub(self.interval / 2);
         for (txn, alive_at) in members {
             let from = alive_at.map_or(beat.counts_from, |at| at.saturating_sub(delay).min(beat.counts_from));
-            self.members
-                .get_mut(&txn)
-                .into_iter()
-                .for_each(|member| member.renewed_from = member.renewed_from.max(from));
+            if let Some(member) = self.members.get_mut(&txn) {
+                member.renewed_from = member.renewed_from.max(from);
+                member.noted.take_if(|(_, sent_at)| *sent_at <= beat.sent_at);
+            }
         }
         self.renewed = beat;
     }
+}
+
+/// A sign of life on the shard's clock.
+fn cap(reading: Reading, alive_at: Micros) -> LeaseTime {
+    let clock = reading.clock.saturating_add(alive_at / MS).saturating_sub(reading.heard_at / MS);
+    clock.saturating_add(SIGN_MS - 1) / SIGN_MS * SIGN_MS
 }
 
 /// The messages of one heartbeat, whose members count as renewed once all of them have been answered. `guests` has the
@@ -154,20 +184,22 @@ fn messages(
     reading: Reading,
     members: &[(TxnId, Option<Micros>)],
     guests: Vec<(TxnId, Micros)>,
+    proof: impl Fn(TxnId) -> Option<Noted>,
 ) -> Vec<Heartbeat> {
     let mut listed = members.iter().copied().chain(guests.into_iter().map(|(txn, from)| (txn, Some(from)))).peekable();
     let mut beats = Vec::new();
     while listed.peek().is_some() {
         let (mut numbers, mut capped) = (Vec::new(), BTreeMap::<LeaseTime, Vec<u64>>::new());
+        let mut noted = Vec::new();
         for (txn, alive_at) in listed.by_ref().take(limits::MAX_ITEMS) {
-            let clock = alive_at.map(|at| reading.clock.saturating_add(at / MS).saturating_sub(reading.heard_at / MS));
-            match clock.map(|clock| clock.saturating_add(SIGN_MS - 1) / SIGN_MS * SIGN_MS) {
+            noted.extend(proof(txn).map(|proof| (txn.number, proof)));
+            match alive_at.map(|at| cap(reading, at)) {
                 Some(cap) => capped.entry(cap).or_default().push(txn.number),
                 None => numbers.push(txn.number),
             }
         }
         let capped = Vec::from_iter(capped);
-        beats.push(Heartbeat { coordinator, reading: reading.clock, numbers, capped });
+        beats.push(Heartbeat { coordinator, reading: reading.clock, numbers, capped, noted });
     }
     beats
 }
@@ -203,6 +235,7 @@ impl Heartbeats {
                 interval,
                 since,
                 renewed_from: 0,
+                noted: None,
                 listed_from,
                 owner,
                 named_from,
@@ -276,6 +309,24 @@ impl Heartbeats {
             let shard = &self.shards[group];
             if shard.due.is_some() && shard.listed_at > since + SILENCE {
                 self.beat_by(group as GroupId, now);
+            }
+        }
+    }
+
+    /// A heartbeat that no replica can have got waits in no socket. For a lease that is running out it is soon repeated, so
+    /// that one comes as soon as a replica is back.
+    pub fn disconnected(&mut self, now: Micros, node: NodeId) {
+        for group in 0..self.shards.len() {
+            let Shard { unanswered, members, interval, .. } = &mut self.shards[group];
+            let Some(Unanswered { beat, nodes, .. }) = unanswered.back_mut() else { continue };
+            let is_lost = nodes.extract_if(.., |it| *it == node).count() > 0 && nodes.is_empty();
+            let is_running_out = |member: &Member| {
+                let end = beat.reading.heard_at + Micros::from(member.lease_ms) * MS;
+                (now.saturating_sub(*interval)..now + 3 * *interval).contains(&end)
+            };
+            if is_lost && members.values().any(is_running_out) {
+                let soon = now + *interval / 20;
+                self.beat_by(group as GroupId, soon);
             }
         }
     }
@@ -358,7 +409,7 @@ impl Heartbeats {
         (shard.due, shard.interval) = (Some(now + interval), interval);
         let reading = router.reading(group);
         let members = shard.list(now, silent_since);
-        let beats = messages(self.coordinator, reading, &members, guests);
+        let beats = messages(self.coordinator, reading, &members, guests, |txn| shard.members.get(&txn)?.proof(now));
         if beats.is_empty() {
             shard.unanswered.clear();
             shard.silent = false;
@@ -390,12 +441,13 @@ impl Heartbeats {
         }
         let beat = Beat {
             sent_at: now,
+            reading,
             counts_from: silent_since.unwrap_or(now).min(reading.heard_at + interval),
             stale_after: reading.clock + (interval + interval / 2) / MS,
             clock: reading.clock + (now - reading.heard_at) / MS,
             to_all: nodes.len() > 1,
         };
-        shard.unanswered.push_back(Unanswered { beat, ids, members });
+        shard.unanswered.push_back(Unanswered { beat, nodes, ids, members });
     }
 
     /// Takes a `Noted` or a `Renewed`, after the router has seen its reading.
@@ -403,7 +455,7 @@ impl Heartbeats {
         let Some(shard) = self.shards.get_mut(reply.group as usize) else { return };
         let Some(index) = shard.unanswered.iter().position(|it| it.ids.contains(&reply.id)) else { return };
         let latest = index + 1 == shard.unanswered.len();
-        let Unanswered { beat, ref mut ids, ref mut members } = shard.unanswered[index];
+        let Unanswered { beat, ref mut ids, ref mut members, .. } = shard.unanswered[index];
         let stale = reply.clock > beat.stale_after;
         if let Response::Renewed { ended } = &reply.response {
             let ended = FxHashSet::from_iter(ended.iter().map(|&(txn, _)| txn));
@@ -419,8 +471,15 @@ impl Heartbeats {
                 shard.note_renewal(beat, members, reply.clock);
                 router.check_map(reply.group);
             }
-        } else if !beat.to_all {
-            router.search(Target::Leader(reply.group));
+        } else {
+            // A replica that has no reading cannot say when it came.
+            for &(txn, alive_at) in members.iter().filter(|_| reply.clock != 0) {
+                let cap = alive_at.map_or(LeaseTime::MAX, |at| cap(beat.reading, at));
+                shard.members.get_mut(&txn).into_iter().for_each(|member| member.note(beat, cap, reply.clock));
+            }
+            if !beat.to_all {
+                router.search(Target::Leader(reply.group));
+            }
         }
         if !stale || !latest {
             return;

@@ -1,5 +1,7 @@
 //! What the store accepts. Coordinators refuse early; nodes check again.
 
+use crate::LeaseTime;
+
 pub const MAX_KEY_BYTES: usize = 4 << 10;
 /// Of a range. The key that follows the longest key is one byte longer.
 pub const MAX_BOUND_BYTES: usize = MAX_KEY_BYTES + 1;
@@ -41,4 +43,9 @@ pub const MAX_FRAME_BYTES: usize = 16 << 20;
 /// How often a lease of this length is renewed.
 pub fn heartbeat_interval_ms(lease_ms: u32) -> u64 {
     u64::from(lease_ms / 5).min(1_000)
+}
+
+/// When a lease starts for a message that echoed `reading`. Being delayed buys it no time.
+pub fn counts_from(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> LeaseTime {
+    arrived.min(reading.saturating_add(heartbeat_interval_ms(lease_ms)))
 }

@@ -156,7 +156,8 @@ impl Permissions {
             Request::Rollback { txn, start_ts: _ } | Request::Question { txn, shard: _ } => self.act(*txn, []),
             Request::Answer(answer) => self.act(answer.txn, answer.values.iter().map(|write| &write.key)),
             Request::Heartbeat(beat) => {
-                self.write([]).and_then(|()| beat.listed().try_for_each(|(_, txn)| self.observe(txn)))
+                let mut txns = beat.listed().map(|(_, txn)| txn).chain(beat.noted().map(|(_, txn)| txn));
+                self.write([]).and_then(|()| txns.try_for_each(|txn| self.observe(txn)))
             }
             Request::Detach(Detach {
                 txn,

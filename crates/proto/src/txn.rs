@@ -284,6 +284,18 @@ pub struct Heartbeat {
     /// More numbers, of transactions that are run for somebody else. Their leases count from no later than
     /// the reading at which that one was last known to be alive.
     pub capped: Vec<(LeaseTime, Vec<u64>)>,
+    /// For those of them whose earlier heartbeats no leader is known to have logged.
+    pub noted: Vec<(u64, Noted)>,
+}
+
+/// What a run of [`crate::Response::Noted`] proves of a lease, on its shard's clock: each of those heartbeats arrived within
+/// a lease of the one before it. So it stands in for them all, whatever has become of the notes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Noted {
+    /// When the first arrived. They count only if the lease still ran then.
+    pub since: LeaseTime,
+    /// By the last, the lease counts from here.
+    pub from: LeaseTime,
 }
 
 impl Heartbeat {
@@ -293,6 +305,10 @@ impl Heartbeat {
         std::iter::once((LeaseTime::MAX, &self.numbers)).chain(capped).flat_map(move |(cap, numbers)| {
             numbers.iter().map(move |&number| (cap, TxnId { coordinator: self.coordinator, number }))
         })
+    }
+
+    pub fn noted(&self) -> impl Iterator<Item = (Noted, TxnId)> {
+        self.noted.iter().map(|&(number, noted)| (noted, TxnId { coordinator: self.coordinator, number }))
     }
 }
 

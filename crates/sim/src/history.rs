@@ -28,6 +28,8 @@ pub struct History {
     pub durable: FxHashMap<TxnId, Vec<(Verdict, Micros)>>,
     /// When requests for each of a shard's rows reached a node, from the coordinator or relayed.
     pub asked: FxHashMap<(TxnId, GroupId), BTreeMap<Key, Vec<Micros>>>,
+    /// When its coordinator first sent a rollback, as it does for a commit that fails.
+    pub given_up: FxHashMap<TxnId, Micros>,
     /// When a commit request first reached a node.
     pub commit_arrived: FxHashMap<TxnId, Micros>,
     /// When each request to resume a hold, or to detach, reached a node, in order. The first has its resumer.

@@ -39,10 +39,13 @@ pub struct Noise {
     pub echoing: bool,
 }
 
+/// A message that is overtaken by no more than this has come in time.
+const SLIGHT: Micros = 10 * MS;
+
 impl Noise {
-    /// Whether the timed promises are excused while it lasts.
+    /// Whether calls may be slow or fail while it lasts.
     pub fn excuses(&self) -> bool {
-        self.lose > 0.0 || (self.hold + self.repeat > 0.0 && self.delay > 10 * MS)
+        self.lose > 0.0 || (self.hold + self.repeat > 0.0 && self.delay > SLIGHT)
     }
 }
 
@@ -71,21 +74,27 @@ impl Net {
         Net { delays, latency, noise, cuts, last_arrival }
     }
 
-    /// The arrival times of a message that is sent now, and of its copy.
-    pub fn arrivals(&mut self, rng: &mut SmallRng, now: Micros, link: (Host, Host, Lane)) -> [Option<Micros>; 2] {
+    /// The arrival times of a message that is sent now and of its copy, and whether either comes in time.
+    pub fn arrivals(
+        &mut self,
+        rng: &mut SmallRng,
+        now: Micros,
+        link: (Host, Host, Lane),
+    ) -> ([Option<Micros>; 2], bool) {
         let last = self.last_arrival.entry(link).or_default();
         let now = now + self.delays.get(&link.0).unwrap_or(&0);
         *last = (now + rng.random_range(self.latency.0..=self.latency.1)).max(*last);
         let (due, noise) = (*last, self.noise);
         if noise == Noise::default() {
-            return [Some(due), None];
+            return ([Some(due), None], true);
         }
         // Short delays are the likeliest to land inside a race, so every scale is as likely as another.
         let late = |rng: &mut SmallRng| due + (rng.random_range(0..=noise.delay) >> rng.random_range(0..8));
         let first = if rng.random_bool(noise.hold) { late(rng) } else { due };
         let echo = |rng: &mut SmallRng| if noise.echoing { due + rng.random_range(0..=noise.delay) } else { late(rng) };
         let copy = rng.random_bool(noise.repeat).then(|| echo(rng));
-        [(!rng.random_bool(noise.lose)).then_some(first), copy]
+        let arrivals = [(!rng.random_bool(noise.lose)).then_some(first), copy];
+        (arrivals, arrivals.iter().flatten().any(|&at| at <= due + SLIGHT))
     }
 
     pub fn cut(&mut self, from: Host, to: Host, cut: Cut) {

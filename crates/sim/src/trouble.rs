@@ -29,8 +29,16 @@ pub enum Trouble {
     Leap,
     /// A node refuses new work.
     Overload,
-    /// The network loses or delays messages.
+    /// The network is slow, or loses, delays or repeats messages. Only the two below excuse P4 and P5.
     Noise,
+    /// It has lost or delayed a heartbeat of this coordinator for this shard, a replica's copy of one, or an answer.
+    Missed(usize, GroupId),
+    /// Likewise for any other message that a node sent another for this group.
+    Mishap(GroupId),
+    /// Every disk is so slow that an election can take longer than P4 allows for all.
+    SlowDisks,
+    /// A leader of the group steps down, for whatever reason.
+    SteppedDown(GroupId),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -119,33 +127,39 @@ impl Timeline {
         self.spells(trouble).iter().all(|spell| spell.until <= from || until < spell.from)
     }
 
-    /// Whether the group had a majority on a timely network all the while. Things only get worse when
-    /// a spell begins, so those moments are enough to look at.
+    /// Whether the group had a majority on a timely network all the while.
     pub fn majority(&self, group: GroupId, from: Micros, until: Micros) -> bool {
+        self.never(Trouble::Noise, from, until) && self.majority_ran(group, from, until)
+    }
+
+    /// Likewise, whatever the noise. Things only get worse when a spell begins, so those moments are enough to look at.
+    pub fn majority_ran(&self, group: GroupId, from: Micros, until: Micros) -> bool {
         let troubled = |at| self.hosts[&group].iter().filter(|&&node| self.has(Trouble::Node(node), at)).count();
-        self.never(Trouble::Noise, from, until)
-            && self.never(Trouble::Leap, from, until)
+        self.never(Trouble::Leap, from, until)
             && self.failures(group, from, until).chain([from]).all(|at| troubled(at) <= 1)
     }
 
-    /// Whether it had one all the while with one replica that nothing was wrong with, whatever became of the others.
+    /// Whether the coordinator had a way to one replica that nothing was wrong with, whatever became of the others.
     pub fn reached_one(&self, app: usize, group: GroupId, from: Micros, until: Micros) -> bool {
-        let never = |troubles: [Trouble; 3]| troubles.into_iter().all(|trouble| self.never(trouble, from, until));
-        let is_open = |node| never([Trouble::Node(node), Trouble::Shunned(node), Trouble::Link(app, node)]);
-        never([Trouble::Silent(app), Trouble::Noise, Trouble::Leap])
-            && self.hosts[&group].len() <= 3
-            && self.hosts(group).any(is_open)
+        let never = |troubles: &[Trouble]| troubles.iter().all(|&trouble| self.never(trouble, from, until));
+        let is_open = |node| never(&[Trouble::Node(node), Trouble::Shunned(node), Trouble::Link(app, node)]);
+        never(&[Trouble::Silent(app), Trouble::Leap]) && self.hosts[&group].len() <= 3 && self.hosts(group).any(is_open)
     }
 
     /// Whether the coordinator had a round trip with a member of that majority all the while.
     pub fn reached(&self, app: usize, group: GroupId, from: Micros, until: Micros) -> bool {
+        self.never(Trouble::Noise, from, until) && self.had_way(app, group, from, until)
+    }
+
+    /// Likewise, whatever the noise.
+    pub fn had_way(&self, app: usize, group: GroupId, from: Micros, until: Micros) -> bool {
         let hosts = &self.hosts[&group];
         let is_closed = |node, at| self.has(Trouble::Node(node), at) || self.has(Trouble::Link(app, node), at);
         let cuts = hosts.iter().flat_map(|&node| self.began(Trouble::Link(app, node), from, until));
         let mut moments = self.failures(group, from, until).chain(cuts).chain([from]);
         // Of a group that has moved, any three may have been the members.
         self.never(Trouble::Silent(app), from, until)
-            && self.majority(group, from, until)
+            && self.majority_ran(group, from, until)
             && moments.all(|at| hosts.iter().filter(|&&node| is_closed(node, at)).count() < 3)
     }
 }

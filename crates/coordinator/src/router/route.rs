@@ -23,7 +23,7 @@ const PATIENCE: std::ops::RangeInclusive<Micros> = 100 * MS..=500 * MS;
 pub(super) const CHECK_PERIOD: Micros = 500 * MS;
 /// Trouble that lasts this long may mean that the map is out of date. A shunned way is tried this long after it failed.
 pub(super) const LONG: Micros = 1_000 * MS;
-/// A lower reading replaces a higher one only after this long, since it is most likely just late.
+/// A lower reading replaces a higher one only after this long, and only in answer to a call that was made since. Any other is just late.
 const READING_HOLD: Micros = 200 * MS;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -69,6 +69,8 @@ pub(super) struct Route {
 pub(crate) struct Reading {
     pub clock: LeaseTime,
     pub heard_at: Micros,
+    /// Of the last call that had been made then.
+    last_id: u64,
 }
 
 /// What a route's open calls are waiting for.
@@ -313,9 +315,10 @@ impl Router {
     /// Learns what any reply says about the cluster.
     pub(super) fn observe(&mut self, from: NodeId, reply: &Reply) {
         let (now, &Reply { id, group, term, clock, ways, .. }) = (self.now, reply);
-        let route = self.route(group);
-        if clock != 0 && (clock >= route.reading.clock || now - route.reading.heard_at > READING_HOLD) {
-            route.reading = Reading { clock, heard_at: now };
+        let (last_id, route) = (self.last_id, self.route(group));
+        let has_gone_back = id > route.reading.last_id && now - route.reading.heard_at > READING_HOLD;
+        if clock != 0 && (clock >= route.reading.clock || has_gone_back) {
+            route.reading = Reading { clock, heard_at: now, last_id };
         }
         if let Some(ways) = ways.filter(|_| term > route.term) {
             self.hint(from, group, term, Some(ways.leader));

@@ -408,3 +408,19 @@ fn a_verdict_is_not_sent_for_a_call_to_another_reactor() {
     router.pick_up(1, SHARD + 2);
     assert!(verdict_is_first(&router));
 }
+
+#[test]
+fn a_reading_goes_back_only_for_a_call_that_was_made_after_it() {
+    let mut router = router(3, 1);
+    let hear = |router: &mut Router, id, clock| {
+        router.now += 1_000 * MS;
+        let response = Response::Done;
+        router.reply(1, &Reply { id, group: SHARD, term: 1, clock, issued: Issued::default(), ways: None, response });
+        router.reading(SHARD).clock
+    };
+    let (early, heartbeat) = (router.next_id(), router.next_id());
+    assert_eq!(hear(&mut router, heartbeat, 20_000), 20_000);
+    assert_eq!(hear(&mut router, early, 5_000), 20_000, "it has waited in a backlog");
+    let later = router.next_id();
+    assert_eq!(hear(&mut router, later, 6_000), 6_000, "the other was of an abandoned era");
+}

@@ -6,7 +6,7 @@
 //! in the sockets of a leader that was stalled. So a new or stalled leader allows a short grace, during which overdue
 //! transactions are neither expired nor served. A heartbeat counts only if some replica received it before the deadline.
 //!
-//! After an outage the grace is longer. A follower may have minutes of heartbeats to pass on, and must first reconnect.
+//! After an outage the grace is longer. A follower may have many heartbeats to pass on, and must first reconnect.
 
 use super::outbox::Outbox;
 use super::status::Questions;
@@ -19,6 +19,8 @@ use crate::timing::{FREED_WITHIN, GRACE, MS};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::*;
 use std::collections::BTreeMap;
+
+pub use leasehold_proto::limits::counts_from;
 
 const GRACE_MS: u64 = GRACE / MS;
 /// A leader that has stood still for this long, or finds a lease so far overdue, follows an outage. No handoff is promised then.
@@ -47,11 +49,6 @@ pub struct Leases {
     last_turn: Option<u64>,
 }
 
-/// When a lease starts for a message that echoed `reading`. Being delayed buys it no time.
-pub fn counts_from(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> LeaseTime {
-    arrived.min(reading.saturating_add(heartbeat_interval_ms(lease_ms)))
-}
-
 /// Whether a request that would start a lease from `reading` is too late for that.
 pub fn is_stale(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> bool {
     arrived.saturating_sub(reading) > 2 * heartbeat_interval_ms(lease_ms)
@@ -63,9 +60,11 @@ fn end_of_grace(since: LeaseTime, now: LeaseTime) -> LeaseTime {
 }
 
 impl Leases {
-    pub fn new(table: &LockTable, now: LeaseTime) -> Leases {
-        let leases = (0..table.txns().end()).filter_map(|slot| table.txns().get(slot)?.lease);
-        Leases::inherit(leases, now)
+    pub fn new(State { table, holds, .. }: &State, now: LeaseTime) -> Leases {
+        let slots = (0..table.txns().end()).filter_map(|slot| table.txns().get(slot));
+        // A hold that is resumed may be long past its own time.
+        let running = slots.filter(|slot| holds.resumer_of(slot.state.txn.id).is_none());
+        Leases::inherit(running.filter_map(|slot| slot.lease), now)
     }
 
     fn inherit(leases: impl Iterator<Item = Lease>, now: LeaseTime) -> Leases {
@@ -112,6 +111,12 @@ impl Leases {
         arrived: LeaseTime,
     ) -> Vec<TxnId> {
         let (mut renewed, mut others) = (BTreeMap::<(u64, LeaseTime), Vec<u64>>::new(), Vec::new());
+        for (Noted { since, from }, txn) in beat.noted() {
+            let from = from.min(arrived);
+            if table.lease_mut(txn).is_some_and(|lease| since <= lease.deadline && lease.renew(from)) {
+                renewed.entry((txn.coordinator, from)).or_default().push(txn.number);
+            }
+        }
         for (cap, txn) in beat.listed() {
             let from = |lease_ms| counts_from(lease_ms, beat.reading, arrived).min(cap);
             if guests.named(txn, from) {

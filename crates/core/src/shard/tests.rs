@@ -331,7 +331,7 @@ fn a_lease_ends_where_its_last_renewal_put_it_even_after_a_restore() {
         assert_eq!(rig.shard.applied.table.totals().memory.total(), 0, "nothing is left behind");
         (rig.now - opened) / 1_000
     };
-    const NONE: Heartbeat = Heartbeat { coordinator: 1, reading: 0, numbers: Vec::new(), capped: Vec::new() };
+    const NONE: Heartbeat = Heartbeat { coordinator: 1, reading: 0, numbers: vec![], capped: vec![], noted: vec![] };
     assert_eq!(expired_after(|reading| Heartbeat { reading, numbers: vec![2], ..NONE }), 5);
     assert_eq!(expired_after(|reading| Heartbeat { reading, numbers: vec![1], ..NONE }), 8);
     assert_eq!(expired_after(|reading| Heartbeat { reading, capped: vec![(reading - 2_000, vec![1])], ..NONE }), 6);

@@ -21,6 +21,9 @@ pub const TRANSFER: Micros = 300 * MS;
 /// A serving leader answers an inspection within this time, so the last before a deadline is made then.
 pub const LAST_LOOK: Micros = 50 * MS;
 
+/// As long as an election timeout.
+const NOW_AND_THEN: Micros = 300 * MS;
+
 struct Run<'a> {
     history: &'a History,
     timeline: &'a Timeline,
@@ -53,12 +56,21 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
 }
 
 /// Whether P4 applies to a lease that ran from `from`: both shards kept a majority, and each lost at
-/// most one leader as the lease ran out.
+/// most one leader as the lease ran out. Messages that go missing now and then count as that one loss. In a row, they cost
+/// a shard its majority.
 pub fn promised(timeline: &Timeline, shards: [GroupId; 2], from: Micros, lease: Micros) -> bool {
-    let due = from + lease + HANDOFF;
+    let (ending, due) = ((from + lease).saturating_sub(SECOND), from + lease + HANDOFF);
     shards.into_iter().all(|shard| {
-        timeline.majority(shard, from.saturating_sub(SECOND), due)
-            && timeline.failures(shard, (from + lease).saturating_sub(SECOND), due).count() <= 1
+        let mut mishaps = Vec::from_iter(timeline.began(Trouble::Mishap(shard), ending.saturating_sub(SECOND), due));
+        mishaps.dedup();
+        let losses = timeline.failures(shard, ending, due).count() + usize::from(!mishaps.is_empty());
+        let since = from.saturating_sub(SECOND);
+        let elects =
+            timeline.failures(shard, since, due).chain(timeline.began(Trouble::SteppedDown(shard), since, due));
+        timeline.majority_ran(shard, since, due)
+            && mishaps.array_windows().all(|[one, next]| one + NOW_AND_THEN <= *next)
+            && losses <= 1
+            && (timeline.never(Trouble::SlowDisks, from, due) || losses + elects.count() == 0)
     })
 }
 
@@ -106,6 +118,9 @@ impl Run<'_> {
             for key in rows.keys().filter(|key| self.ran_from(it, shard, key, due) == silence.from) {
                 if self.history.verdicts.get(&id).is_none_or(|&(_, decided)| decided > silence.from) {
                     findings.tally.count("judged: locks freed on time");
+                    if !self.timeline.never(Trouble::Noise, silence.from, due) {
+                        findings.tally.count("judged: locks freed on time, through noise");
+                    }
                 }
                 let mut answers = looks().filter(|look| look.answered <= due).filter_map(|look| look.locks.as_ref());
                 if answers.all(|locks| locks.iter().any(|lock| lock.holder == id && lock.key == *key)) {

@@ -54,6 +54,11 @@ impl Hold<'_> {
             && self.timeline.clocks_ran(self.primary, 0, until)
     }
 
+    /// Whether nothing can have put it forward. Noise and outages only leave it behind.
+    fn never_ahead(&self, until: Micros) -> bool {
+        self.timeline.kept_clocks(self.primary, until) && self.timeline.clocks_ran(self.primary, 0, until)
+    }
+
     /// With the drift of a node's clock over this long.
     fn error(time: Micros) -> Micros {
         CLOCK_ERROR + time / 500
@@ -119,7 +124,7 @@ impl Hold<'_> {
         let Some((Verdict::RolledBack { reason, .. }, decided)) = self.verdict() else { return };
         let early = heartbeat_interval_ms(self.txn.lease_ms) * MS + Self::error(detach.ttl);
         let is_lost = match reason {
-            AbortReason::Expired if self.kept_time(detach.asked, decided) => {
+            AbortReason::Expired if self.kept_time(detach.asked, decided) || self.never_ahead(decided) => {
                 findings.tally.count("judged: detached holds kept");
                 decided + early < detach.asked + detach.ttl
             }

@@ -4,9 +4,8 @@ use super::{Findings, HANDOFF, Promise, lease, name};
 use crate::history::{History, TxnRecord};
 use crate::time::{At, MS, Micros, SECOND};
 use crate::trouble::{Spell, Timeline, Trouble};
-use leasehold_coordinator::Error;
 use leasehold_proto::limits::heartbeat_interval_ms;
-use leasehold_proto::{AbortReason, Verdict};
+use leasehold_proto::{AbortReason, GroupId, Verdict};
 
 /// How late a replica's first reading of the lease clock may be.
 const FIRST_READING: Micros = 400 * MS;
@@ -34,25 +33,25 @@ impl Run<'_> {
     /// A live transaction is rolled back against its will only if its coordinator lost touch with the
     /// primary during the lease before. That covers one that is still waiting for its first lock.
     fn kept(&self, txn: &TxnRecord, findings: &mut Findings) {
-        let Some(&(_, primary)) = txn.identities.last() else { return };
+        let Some(&(id, primary)) = txn.identities.last() else { return };
         let Some((verdict, decided)) = self.history.verdict(txn) else { return };
         let from = decided.saturating_sub(lease(txn) + SECOND).max(txn.began.saturating_sub(SECOND));
-        // A commit that fails for another reason stops renewing, and may hear no verdict for a while.
-        let failed_otherwise = txn.let_go.is_some_and(|called| {
-            let mut errors = txn.errors.iter().filter(|(_, when)| called < decided && called < *when);
-            errors.any(|(error, _)| ![Error::RolledBack(AbortReason::Expired), Error::given_back()].contains(error))
-        });
-        let abandoned = failed_otherwise
-            || txn.ended.into_iter().chain(txn.detach.as_ref().map(|it| it.asked)).any(|when| when < decided);
+        let ends = [self.history.given_up.get(&id).copied(), txn.ended, txn.detach.as_ref().map(|it| it.asked)];
+        let abandoned = ends.into_iter().flatten().any(|when| when < decided);
         let expired = matches!(verdict, Verdict::RolledBack { reason: AbortReason::Expired, .. });
         // Whatever restarts, a lease lasts its length. The lock that began it counts from up to an interval before it was sent.
         let earliest = txn.began + lease(txn) - heartbeat_interval_ms(txn.lease_ms) * MS - CLOCK_ERROR;
-        let timely = self.timeline.never(Trouble::Noise, 0, decided) && self.timeline.clocks_ran(primary, 0, decided);
-        if expired && !abandoned && decided < earliest && timely && self.timeline.kept_clocks(primary, decided) {
+        let kept_time = self.timeline.clocks_ran(primary, 0, decided) && self.timeline.kept_clocks(primary, decided);
+        if expired && !abandoned && decided < earliest && kept_time {
             findings.broken(Promise::Kept, format!("the lease of {} ended early, at {}", name(txn), At(decided)));
         }
-        let reached = self.timeline.reached(txn.app, primary, from, decided)
-            || self.timeline.reached_one(txn.app, primary, txn.began.saturating_sub(SECOND), decided);
+        let began = txn.began.saturating_sub(SECOND);
+        // Noise can put a verdict off for long, so the lease may have ended at any time.
+        let is_noisy = !self.timeline.never(Trouble::Noise, from, decided);
+        let from = if is_noisy { began } else { from };
+        let has_way = self.timeline.had_way(txn.app, primary, from, decided)
+            || self.timeline.reached_one(txn.app, primary, began, decided);
+        let reached = has_way && !self.missed_two_fifths(txn, primary, from, decided);
         // P6 demands this expiry, however long leaders that follow an outage have put it off.
         let owned = txn.resumed.unwrap_or(txn.began).max(txn.first_grant().unwrap_or(decided));
         let mut silences = self.timeline.spells(Trouble::Silent(txn.app)).iter();
@@ -71,7 +70,16 @@ impl Run<'_> {
             findings.broken(Promise::Kept, evidence);
         } else if txn.first_grant().is_some_and(|granted| granted + lease(txn) < decided) {
             findings.tally.count("judged: locks kept past a lease");
+            if is_noisy {
+                findings.tally.count("judged: locks kept past a lease, through noise");
+            }
         }
+    }
+
+    /// Whether noise spoilt round trips of heartbeats in two different fifths of one lease. P5 does not cover even one.
+    fn missed_two_fifths(&self, txn: &TxnRecord, primary: GroupId, from: Micros, until: Micros) -> bool {
+        let missed = |from, until| self.timeline.began(Trouble::Missed(txn.app, primary), from, until);
+        missed(from, until).any(|at| missed(at + lease(txn) / 5, until.min(at + lease(txn))).next().is_some())
     }
 
     /// A holder that falls silent before it asks to commit or detach, and stays so for too long, can do neither.

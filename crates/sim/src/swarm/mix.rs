@@ -18,7 +18,7 @@ pub enum Shape {
     Small,
     /// The same, with faults that always overlap and come three times as often, and long holds.
     Stormy,
-    /// A small cluster on a slow network, slow disks or both. The promises that need a timely one are not judged.
+    /// A small cluster on a slow network, slow disks or both. Calls may be slow or fail there.
     Slow,
     /// Leaders change all the time, while copies of half of all messages arrive up to 3 s late.
     Echoing,

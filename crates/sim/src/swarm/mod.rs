@@ -96,6 +96,9 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
     if shape == Shape::Slow {
         run.world.timeline.begin(Trouble::Noise, 0);
     }
+    if run.mix.setup.sync.1 > 100 * MS {
+        run.world.timeline.begin(Trouble::SlowDisks, 0);
+    }
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| run.play())) {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         run.world.findings.broken(Promise::NoPanic, message.unwrap_or_default().to_owned());

@@ -105,6 +105,9 @@ impl World {
                     if call.relay && matches!(call.request, Request::Commit(_)) {
                         self.findings.tally.count("commits sent through a follower");
                     }
+                    if let Request::Rollback { txn, .. } = call.request {
+                        self.history.given_up.entry(txn).or_insert(self.now);
+                    }
                     let connection = self.dial(app, node, lane);
                     self.send(Host::App(app), Host::Node(node), lane, Message::Call(connection, call));
                 }

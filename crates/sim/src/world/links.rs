@@ -4,11 +4,11 @@ use super::capacity::Interface;
 use super::{Event, World};
 use crate::net::{Cut, Host};
 use crate::time::{MS, Micros};
-use crate::trouble::Trouble;
+use crate::trouble::{Spell, Trouble};
 use leasehold_core::node::PeerMessage;
 use leasehold_proto::frames::Size;
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{Call, NodeId, Notice};
+use leasehold_proto::{Call, Heartbeat, NodeId, Notice, Request, Response, TxnId};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -80,7 +80,10 @@ impl World {
         assert!(size.is_within(limit), "{from} sends {to} a message that its receiver would refuse");
         let packet = Box::new(Packet { from, to, lane, message });
         let leaves = self.pass(from, &packet, self.now).max(self.pass_congestion(&packet));
-        let [first, copy] = self.net.arrivals(&mut self.rng, leaves, (from, to, lane));
+        let ([first, copy], in_time) = self.net.arrivals(&mut self.rng, leaves, (from, to, lane));
+        if !in_time {
+            self.note_mishap(&packet);
+        }
         if let Some(at) = copy {
             let mut copy = packet.clone();
             if let Message::Call(_, call) = &mut copy.message {
@@ -95,12 +98,33 @@ impl World {
         }
     }
 
+    /// Tells the checks whose leases, and which groups, have missed this packet.
+    fn note_mishap(&mut self, packet: &Packet) {
+        let missed = |group, beat: &Heartbeat| {
+            Trouble::Missed(World::app_of(TxnId { coordinator: beat.coordinator, number: 0 }), group)
+        };
+        let troubles = match (&packet.message, packet.to) {
+            (Message::Peer(message), _) => {
+                let of = |(group, beat): (_, Option<_>)| beat.map_or(Trouble::Mishap(group), |it| missed(group, it));
+                message.subjects().map(of).collect()
+            }
+            (Message::Call(_, Call { group, request: Request::Heartbeat(beat), .. }), _) => vec![missed(*group, beat)],
+            (Message::Notice(_, Notice::Reply(reply)), Host::App(app))
+                if matches!(reply.response, Response::Noted | Response::Renewed { .. }) =>
+            {
+                vec![Trouble::Missed(app, reply.group)]
+            }
+            _ => Vec::new(),
+        };
+        troubles.into_iter().for_each(|it| self.timeline.add(it, Spell { from: self.now, until: self.now }));
+    }
+
     pub(super) fn arrive(&mut self, packet: Packet) {
         if let Some(copies) = self.links.filters.iter().find(|it| (it.picks)(&packet)).map(|it| it.copies) {
             self.note_packet("caught", &packet);
             self.links.caught.push(packet.clone());
             if !copies {
-                return;
+                return self.note_mishap(&packet);
             }
         }
         if self.is_jammed(&packet) {

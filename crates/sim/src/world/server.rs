@@ -8,7 +8,7 @@ use super::{Event, Happening, Process, World};
 use crate::disk::MemoryDisk;
 use crate::net::Host;
 use crate::time::{MS, Micros};
-use crate::trouble::{RECOVERY, Trouble};
+use crate::trouble::{RECOVERY, Spell, Trouble};
 use leasehold_core::node::{self, Config, Node, Outputs};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
@@ -209,6 +209,9 @@ impl World {
                 node::Event::Leading { .. } => self.findings.tally.count("elections"),
                 node::Event::Ended { reason: leasehold_proto::AbortReason::Expired, .. } => {
                     self.findings.tally.count("leases expired")
+                }
+                node::Event::SteppedDown { group, .. } => {
+                    self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })
                 }
                 node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
                 node::Event::Superseded { group } => self.superseded(id, group),

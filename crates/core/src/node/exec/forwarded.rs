@@ -7,6 +7,8 @@
 //! until the log has got well past it, and send it again to every new leader. A replica that hears no peer forwards
 //! nothing meanwhile: its coordinators can neither commit nor roll back, so a leader must be free to expire them.
 //!
+//! A heartbeat says what was [noted](Noted) before it, so an outage of any length leaves only each coordinator's latest.
+//!
 //! A replica that has stood still reads a coordinator's repeats one after the other. They all echo the same
 //! reading, so the last renews as much as all of them, and only that is passed on.
 
@@ -27,7 +29,10 @@ const KEEP: u64 = 3_000 * MS;
 /// A leader whose answers have waited this long for the log notes heartbeats too. It is less than any interval.
 const LATE: u64 = 300 * MS;
 
-/// The oldest notes go first beyond this.
+/// A note also goes once its coordinator's next has come so much later. By then that one has had the answer.
+const SUPERSEDED: u64 = 10_000 * MS;
+
+/// Beyond this a second is enough for that. If too many are left even so, the oldest go.
 const MAX_BYTES: usize = 8 << 20;
 
 /// Heartbeats that were read this close together count as having come at once.
@@ -62,7 +67,8 @@ impl Note {
 
     fn size(&self) -> usize {
         let capped = self.beat.capped.iter().map(|group| size_of_val(group) + size_of_val(&group.1[..]));
-        size_of::<Note>() + size_of_val(&self.beat.numbers[..]) + capped.sum::<usize>()
+        let lists = size_of_val(&self.beat.numbers[..]) + size_of_val(&self.beat.noted[..]);
+        size_of::<Note>() + lists + capped.sum::<usize>()
     }
 }
 
@@ -103,7 +109,15 @@ impl Forwarded {
         }
         self.bytes += note.size();
         self.notes.push_back(note);
-        self.drop_before(0);
+        if self.bytes > MAX_BYTES {
+            self.drop_superseded(1_000 * MS);
+            // Room for more than one, since this takes a pass over all.
+            let mut excess = self.bytes.saturating_sub(MAX_BYTES / 8 * 7);
+            self.drop_if(|note| {
+                let left = excess.saturating_sub(note.size());
+                std::mem::replace(&mut excess, left) > 0
+            });
+        }
     }
 
     /// Sends all again, but of a heartbeat that came to several replicas only the first to arrive. Its lease counts from
@@ -124,18 +138,29 @@ impl Forwarded {
     fn expire(&mut self, now: u64, logged_at: u64) {
         if now >= self.logged.1 + KEEP {
             let (earlier, _) = std::mem::replace(&mut self.logged, (logged_at, now));
-            self.drop_before(earlier.saturating_sub(KEEP));
+            self.drop_if(|note| note.noted_at + KEEP < earlier);
+            self.drop_superseded(SUPERSEDED);
         }
     }
 
-    fn drop_before(&mut self, time: u64) {
-        while let Some(note) = self.notes.pop_front_if(|note| self.bytes > MAX_BYTES || note.noted_at < time) {
-            if let Some(id) = note.id() {
-                self.known.remove(&id);
+    /// Another replica's notes can come long after they arrived there, so they supersede none that came here.
+    fn drop_superseded(&mut self, after: u64) {
+        let source = |note: &Note| (note.beat.coordinator, note.from.caller.node);
+        let latest = FxHashMap::from_iter(self.notes.iter().map(|note| (source(note), note.noted_at)));
+        self.drop_if(|note| note.noted_at + after < latest[&source(note)]);
+    }
+
+    /// Asks about the oldest first.
+    fn drop_if(&mut self, mut goes: impl FnMut(&Note) -> bool) {
+        let mut was_sent = (0..self.sent).map(|_| 1);
+        self.notes.retain(|note| {
+            let (sent, goes) = (was_sent.next().unwrap_or(0), goes(note));
+            if goes {
+                note.id().into_iter().for_each(|id| _ = self.known.remove(&id));
+                (self.bytes, self.sent) = (self.bytes - note.size(), self.sent - sent);
             }
-            self.bytes -= note.size();
-            self.sent = self.sent.saturating_sub(1);
-        }
+            !goes
+        });
     }
 }
 
@@ -248,17 +273,24 @@ mod tests {
         assert_eq!(kept, [1, 1, 1, 0]);
     }
 
-    /// An open bug: journal/noted-heartbeats.md.
+    /// The second coordinator has a long lease, and is heard only once.
     #[test]
-    #[should_panic(expected = "the chain of renewals is broken")]
     fn notes_bridge_an_outage_of_any_length() {
-        let mut notes = Forwarded::default();
-        for id in 0..600 {
-            let from = ReplyTo { caller: Caller { node: 1, connection: 1 }, id };
-            let beat = Heartbeat { numbers: (0..4_000).collect(), reading: id * 1_000, ..Heartbeat::default() };
-            notes.add(Note { from, beat, noted_at: id * 1_000 * MS, arrived: None, elsewhere: false, is_spare: false });
+        for (transactions, most_notes) in [(10, 15), (4_000, 15), (300_000, 4)] {
+            let mut notes = Forwarded::default();
+            for (coordinator, id) in [(2, 0)].into_iter().chain((1..600).map(|id| (1, id))) {
+                let (from, noted_at) =
+                    (ReplyTo { caller: Caller { node: 1, connection: coordinator }, id }, id * 1_000 * MS);
+                let numbers = vec![1; if coordinator == 1 { transactions } else { 1 }];
+                let beat = Heartbeat { coordinator, numbers, reading: id * 1_000, ..Heartbeat::default() };
+                notes.add(Note { from, beat, noted_at, arrived: None, elsewhere: false, is_spare: false });
+                notes.expire(noted_at, 0);
+                assert!(notes.notes.len() <= most_notes && notes.bytes <= MAX_BYTES);
+            }
+            let kept = Vec::from_iter(notes.notes.iter().map(|note| note.from.id));
+            assert!(kept.starts_with(&[0]) && kept.ends_with(&[598, 599]), "{kept:?}");
+            assert_eq!(notes.bytes, notes.notes.iter().map(Note::size).sum());
         }
-        assert_eq!(notes.notes[0].noted_at, 0, "the chain of renewals is broken");
     }
 
     #[test]
@@ -268,7 +300,7 @@ mod tests {
             [(vec![1, 2], vec![]), (vec![3], vec![]), (vec![], vec![(7, vec![4])]), (vec![], vec![(7, vec![5])])];
         for (id, (numbers, capped)) in [4, 3, 2, 1].into_iter().zip(parts.clone()).cycle().take(8) {
             let from = ReplyTo { caller: Caller { node: 1, connection: 1 }, id };
-            let beat = Heartbeat { coordinator: 1, reading: 7, numbers, capped };
+            let beat = Heartbeat { coordinator: 1, reading: 7, numbers, capped, noted: Vec::new() };
             notes.add(Note { from, beat, noted_at: 0, arrived: Some(8), elsewhere: true, is_spare: false });
         }
         assert_eq!(Vec::from_iter(notes.notes.into_iter().map(|note| (note.beat.numbers, note.beat.capped))), parts);

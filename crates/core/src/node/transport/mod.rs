@@ -16,6 +16,7 @@ mod links;
 pub mod message;
 mod meter;
 mod pieces;
+mod subjects;
 mod trials;
 
 pub(super) use leaders::Leaders;

@@ -68,7 +68,7 @@ impl Leader {
         let mut leader = Leader {
             id,
             timestamps: Timestamps::new(&state.header),
-            leases: Leases::new(&state.table, cx.now),
+            leases: Leases::new(&state, cx.now),
             state,
             overlay: Overlay::default(),
             puts: Puts::default(),
@@ -376,14 +376,14 @@ impl Leader {
         let (present, absent): (Vec<_>, _) = unrenewed.into_iter().partition(|&it| self.state.table.get(it).is_some());
         let mut ended = Vec::new();
         match self.find_ended(cx, present, &mut ended)? {
-            false => {}
+            false => self.out.reply_now(from, Response::Noted),
             true if absent.is_empty() => self.leases.answer(from, ended),
             true => self.inquiries.add(beat.coordinator, from, absent, ended),
         }
         Ok(())
     }
 
-    /// Returns false if a fate is open. No answer would then be true, and the coordinator sends another heartbeat.
+    /// Returns false if a fate is open. No `Renewed` would then be true, but the coordinator needs a reading for its other leases.
     fn find_ended(&mut self, cx: &Context, txns: Vec<TxnId>, ended: &mut Vec<(TxnId, Verdict)>) -> Result<bool> {
         for txn in txns {
             match self.check_txn_status(cx, txn)? {

@@ -179,3 +179,14 @@ fn a_lock_that_was_parked_is_not_granted_once_its_caller_has_gone() {
     let Activity { open, locks, .. } = rig.shard.activity(rig.now);
     assert_eq!((open, locks), (1, 0));
 }
+
+#[test]
+fn a_heartbeat_that_lists_a_lease_in_doubt_still_brings_a_reading() {
+    let mut rig = Rig::new();
+    open(&mut rig, txn(1, 0), Timestamp(1), Vec::new());
+    rig.settle();
+    rig.now += 9_000;
+    let beat = Heartbeat { coordinator: 1, reading: rig.now, numbers: vec![1], ..Heartbeat::default() };
+    rig.send(2, Request::Heartbeat(beat));
+    assert_eq!(only_reply(&mut rig), Response::Noted);
+}

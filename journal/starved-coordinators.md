@@ -1,0 +1,12 @@
+# Starved coordinators lost their leases
+
+**Found by** `scripts/starved`, one run of which lost 12,717 leases. Its logs were gone. Eight more such runs lost none, nor did three with starved nodes or outages. With only the benchmark's four coordinators
+on one core, beside 40 busy loops and at 3,000 arrivals a second, two runs lost 10,002 and 9,058. I logged each heartbeat, at the node and then in the client.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The client served its whole inbox before it sent a heartbeat, and the answer joined the end of the next. Heartbeats came up to 8 s apart, and echoed readings up to 23 s old | The inbox is served in slices of 5 ms, with heartbeats between them. Their answers and the signs of life pass it, and a tick serves at most 256 timers | `heartbeats_and_their_answers_pass_a_backlog` |
+| A reply from that backlog replaced a newer reading, once that was 0.2 s old | Only the answer to a later call can take a reading back | `a_reading_goes_back_only_for_a_call_that_was_made_after_it` |
+| The task that [shows the application to be alive](busy-runtime.md) waited up to 20 s in its run queue, so a busy application counted as hung | The runtime's own count of busy time is a sign of life too | `a_runtime_that_works_through_a_long_queue_gives_signs_of_life` |
+
+**Cost.** An idle client wakes twenty times a second, not ten. A hung application's leases count from up to 0.4 s after its last task, not 0.3 s.
