@@ -268,3 +268,24 @@ def test_a_watch_gets_on_while_its_gateways_link_is_slow(
                 assert time.monotonic() < deadline
                 with contextlib.suppress(leasehold.Unavailable):
                     seen += len(commits.next_batch())
+
+
+@pytest.mark.parametrize("gateways", [1, 2])
+def test_an_answer_that_takes_a_gateway_longer_than_the_timeout_arrives(
+    spawn: Spawn, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, gateways: int
+) -> None:
+    with own_cluster(tmp_path, "--shards", "1") as cluster, Proxy(cluster.endpoints) as link:
+        with leasehold.Client(cluster.gateway) as db, db.transaction() as txn:
+            since = txn.start_ts()
+            db.put("order", value := os.urandom(2**20))
+        monkeypatch.setenv("LEASEHOLD_ROUTES", f"{cluster.endpoints}={link.address}")
+        addresses = [Gateway(spawn, cluster.endpoints, "--threads", "1").address for _ in range(gateways)]
+        with leasehold.Client(addresses, timeout=3) as app:
+            link.reply_bytes_per_second = 150_000
+            commits, deadline = app.watch(since=since), time.monotonic() + 150
+            while True:
+                assert time.monotonic() < deadline
+                with contextlib.suppress(leasehold.Unavailable):
+                    if batch := commits.next_batch():
+                        break
+            assert batch[0].writes == [(b"order", value)]

@@ -35,9 +35,10 @@ const GIVE_UP: Duration = Duration::from_secs(5);
 pub async fn watch(service: &Service, request: WatchRequest, outbox: Outbox) {
     let work = async {
         let cut_at = request.message_bytes.map(|bytes| (bytes as usize).clamp(LEAST_MESSAGE_BYTES, MESSAGE_BYTES));
+        let give_up = if request.patient { Duration::MAX } else { GIVE_UP };
         let (range, options) = settings(request)?;
         let options = options.page(PAGE_BYTES).memory(service.watch_memory.clone());
-        pass_on(service, service.db.watch_with(range, options).await?, cut_at, &outbox).await
+        pass_on(service, service.db.watch_with(range, options).await?, cut_at, give_up, &outbox).await
     };
     tokio::select! {
         Err(error) = work => {
@@ -66,7 +67,7 @@ fn cursor(text: &str) -> Result<Cursor, Error> {
 }
 
 fn settings(
-    WatchRequest { start, end, from, part, parts, name, keep_ms, message_bytes: _ }: WatchRequest,
+    WatchRequest { start, end, from, part, parts, name, keep_ms, message_bytes: _, patient: _ }: WatchRequest,
 ) -> Result<(Range, WatchOptions), Error> {
     // What has been sent may never be read, so only the application can acknowledge.
     let options = WatchOptions::default().part(part as usize, parts.max(1) as usize).manual_ack();
@@ -80,7 +81,13 @@ fn settings(
     Ok((Range { start, end }, options))
 }
 
-async fn pass_on(service: &Service, mut watch: Watch, cut_at: Option<usize>, outbox: &Outbox) -> Result<(), Error> {
+async fn pass_on(
+    service: &Service,
+    mut watch: Watch,
+    cut_at: Option<usize>,
+    give_up: Duration,
+    outbox: &Outbox,
+) -> Result<(), Error> {
     let mut unsent = Unsent { commits: VecDeque::new(), rows_sent: 0, value_sent: 0, cursor: watch.cursor(), cut_at };
     loop {
         let blocked_at = Instant::now();
@@ -97,7 +104,7 @@ async fn pass_on(service: &Service, mut watch: Watch, cut_at: Option<usize>, out
         };
         let Ok(slot) = slot else { return Ok(()) };
         let stall = watch.stall();
-        if let Some(stall) = stall.as_ref().filter(|it| it.waited >= GIVE_UP && !service.metrics.ready.load(Relaxed)) {
+        if let Some(stall) = stall.as_ref().filter(|it| it.waited >= give_up && !service.metrics.ready.load(Relaxed)) {
             return Err(Error::Unavailable(format!("the gateway cannot reach the cluster: {stall}")));
         }
         let stall = stall.map(|it| Stall { waited_ms: it.waited.as_millis() as u64, why: it.to_string() });

@@ -61,6 +61,11 @@ class Watch:
         self._closed = False
         self._stalls = 0
         """How many gateways have reported no progress, or been of no use, since there last was some."""
+        self._stalled_for = 0
+        """How many timeouts the stream's stall has lasted."""
+        self._stay = 0
+        """How many of those to wait out before it moves. This grows while no gateway does better: a slow link looks the
+        same, and there each move begins anew."""
         self._silences = 0
         """How many streams have fallen silent since then."""
         self._last_commit = ""
@@ -162,13 +167,17 @@ class Watch:
         async with self._turn:
             if not self._closed:
                 self._acknowledge_if_due()
-            deadline = None
+            deadline = stall = None
             while not self._ready:
                 if self._closed:
                     raise errors.Invalid("the watch is closed")
                 channel = self._open[0] if self._open else self._gateways.current()
                 try:
-                    return self._take(channel, await self._receive(channel))
+                    stall = self._take(channel, await self._receive(channel))
+                    if stall is None or self._stalled_for <= self._stay or len(self._gateways) == 1:
+                        break
+                    self._stalls += 1
+                    raise stall
                 except errors.Error as error:
                     self._drop()
                     if not error.transient and not isinstance(error, errors.Unavailable):
@@ -179,9 +188,12 @@ class Watch:
                     self._gateways.failed(channel)
                     deadline = deadline or now() + self._gateways.timeout
                     if now() >= deadline or max(self._stalls, self._silences - 1) >= len(self._gateways):
+                        self._stay = 2 * self._stay + 1 if self._stalls else self._stay
                         self._stalls = self._silences = 0
                         raise
                 await asyncio.sleep(0.05)
+            if stall is not None:
+                raise stall
 
     async def _receive(self, channel: Channel) -> pb.Commits:
         patience = max(self._gateways.timeout, 1)
@@ -189,6 +201,7 @@ class Watch:
             await channel.check(patience)
             if self._closed:
                 raise errors.Invalid("the watch is closed")
+            self._request.patient, self._stalled_for = self._stay > 0 or len(self._gateways) == 1, 0
             self._open = (channel, channel.watch(self._request))
         if self._reading is None:
             self._reading = asyncio.create_task(_read(*self._open, patience, 0 if self._request.cursor else 1))
@@ -200,15 +213,15 @@ class Watch:
             raise message
         return message
 
-    def _take(self, channel: Channel, message: pb.Commits) -> None:
+    def _take(self, channel: Channel, message: pb.Commits) -> errors.Error | None:
+        """Gives an error each time that a stall has lasted another timeout."""
         if message.HasField("ended"):
             self._stalls += 1
             raise errors._from_message(message.ended)
-        if message.stall.waited_ms >= 1000 * self._gateways.timeout:
-            self._stalls += 1
-            raise errors.Unavailable(f"gateway {channel.endpoint.address}: {message.stall.why}")
+        before, self._stalled_for = self._stalled_for, int(message.stall.waited_ms / 1000 / self._gateways.timeout)
         if message.cursor != self._request.cursor:
             self._stalls = self._silences = 0
+            self._stay = min(self._stay, 2 * before)
         if self._id is not None and self._keeper is None:
             self._keeper = asyncio.create_task(_keep_history(weakref.ref(self)))
         self._last_commit = self._last_commit or message.cursor
@@ -225,6 +238,9 @@ class Watch:
                 self._ready.append(Committed(commit.commit_ts, commit.cursor, self._partial))
                 self._partial = []
         self._request.cursor = message.cursor
+        if self._stalled_for > before and not self._ready:
+            return errors.Unavailable(f"gateway {channel.endpoint.address}: {message.stall.why}")
+        return None
 
     def _drop(self) -> None:
         if self._open:
