@@ -124,14 +124,19 @@ fn a_script_commits_without_a_take_or_a_lock_only_if_it_is_told_to() {
 #[test]
 fn the_writes_after_a_mistyped_begin_do_not_commit_one_by_one() {
     let site = Site::start(1, 1);
-    for begin in ["BEGIN;", "begin transaction", "begin # prices", "start transaction", "begni", "resum x"] {
+    for begin in
+        ["BEGIN;", "begin transaction", "begin # prices", "start transaction", "begni", "resum x", "being", "tx"]
+    {
         let ran = site.script(format!("{begin}\nput a 1\nadd b 1\ncommit\n"));
         assert!(ran.lines().iter().all(|answer| answer["ok"] == false), "{ran:?}");
     }
     assert_eq!(site.script(b"begin # caf\xe9\nput a 1\ncommit\n").lines()[1]["ok"], false);
     assert_eq!(site.ok(&["scan"]), "");
 
-    assert_eq!(site.script("ptu a 1\nput b 2\n").lines()[1]["ok"], true);
+    assert_eq!(site.script("put a\nput b 2\n").lines()[1]["ok"], true);
+    let mut program = site.shell(&["--commit-despite-errors"]);
+    assert_eq!(program.ask("ptu a 1")["ok"], false);
+    program.ok(&["put b 2"]);
     assert_eq!(site.script("resume x\n").err, "", "nothing was open, so nothing was rolled back");
 }
 

@@ -87,7 +87,8 @@ async fn converse(session: &mut Session, json: bool, despite_errors: bool) -> Re
                 (answer, Some(statement))
             }
             Err(error) => {
-                if syntax::resembles_begin(&text) {
+                let is_unread = !terminal && !despite_errors;
+                if syntax::resembles_begin(&text) || is_unread && !syntax::is_other_than_begin(&text) {
                     session.fail_begin();
                 }
                 (Err(error), None)

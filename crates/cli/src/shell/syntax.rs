@@ -61,6 +61,13 @@ pub fn resembles_begin(line: &str) -> bool {
     })
 }
 
+/// Whether a line that [`parse`] refused is sure to have been meant as another statement than those.
+pub fn is_other_than_begin(line: &str) -> bool {
+    let verb = line.split_ascii_whitespace().next().unwrap_or_default().to_ascii_lowercase();
+    ["lock", "get", "put", "delete", "add", "take", "scan", "held", "detach", "commit", "rollback", "help"]
+        .contains(&verb.as_str())
+}
+
 /// `None` for a blank line or a comment.
 pub fn parse(line: &str) -> Result<Option<Statement>> {
     let line = line.trim_start_matches('\u{feff}').trim_ascii();
