@@ -3,6 +3,7 @@
 mod client_support;
 
 use client_support::{LEASE, Store, some};
+use leasehold::proto::{Request, Response};
 use leasehold::{Client, Error, Transaction, TxnOptions};
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
@@ -54,4 +55,30 @@ fn a_client_outlives_the_runtime_that_connected_it() {
     let bought =
         Runtime::new().unwrap().block_on(async { tokio::time::timeout(Duration::from_secs(60), purchase).await });
     assert_eq!(bought, Ok(some("ann")));
+}
+
+#[test]
+fn a_runtime_that_runs_no_task_does_not_get_back_in_line_until_it_does() {
+    let (rival, hung) = (Runtime::new().unwrap(), tokio::runtime::Builder::new_current_thread().enable_all().build());
+    let (store, hung) = (rival.block_on(Store::small()), hung.unwrap());
+    let long = Duration::from_secs(300);
+    let holder = rival.block_on(hold(&store.db, long));
+    let db = hung.block_on(store.connect(Client::builder().timeout(long).lock_wait(long)));
+    let shard = db.map().shard_of(b"seat");
+    let until_a_second_with = async |waiters| {
+        let (began, mut since) = (Instant::now(), Instant::now());
+        while since.elapsed() < Duration::from_secs(1) {
+            let reply = store.db.call_leader(shard, Request::Activity).await.unwrap();
+            if !matches!(reply.response, Response::Activity(activity) if activity.waiters == waiters) {
+                assert!(began.elapsed() < Duration::from_secs(30), "the line does not stay at {waiters}");
+                since = Instant::now();
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let buyer = hung.spawn(async move { drop(hold(&db, LEASE).await) });
+    hung.block_on(until_a_second_with(1));
+    rival.block_on(until_a_second_with(0));
+    drop(holder);
+    hung.block_on(buyer).unwrap();
 }

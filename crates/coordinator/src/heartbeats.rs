@@ -331,7 +331,7 @@ impl Heartbeats {
         }
     }
 
-    fn silent_since(&self, now: Micros) -> Option<Micros> {
+    pub fn silent_since(&self, now: Micros) -> Option<Micros> {
         self.alive_at.filter(|&at| now > at + SILENCE)
     }
 

@@ -92,6 +92,8 @@ pub(crate) struct Acquire {
     reading: Reading,
     /// The identity may be replaced.
     first: bool,
+    /// It has been, after a rollback.
+    has_started_over: bool,
     /// The primary to choose if there are no keys. Without one, such a call does nothing.
     opens: Option<GroupId>,
     wants_values: bool,
@@ -107,6 +109,7 @@ impl Acquire {
             start: StartTs::of(txn, pinned),
             reading: Reading::new(world, Timestamp::NONE),
             first: txn.identity.is_none(),
+            has_started_over: false,
             opens: None,
             wants_values: true,
             held_bytes: txn.locked_bytes,
@@ -263,6 +266,11 @@ impl Acquire {
                 Plan::Skip(plan) => plan.primary(),
             };
             let Some(primary) = primary.or(self.opens) else { return Ok(Progress::Done(())) };
+            // The new lease would count from now, though the application has been hung since before the last one ended.
+            if self.has_started_over && world.heartbeats.silent_since(world.now()).is_some() {
+                pending::<()>(world, self.reading.give_up_at)?;
+                return Ok(Progress::Until(world.now() + SIGN_OF_LIFE));
+            }
             // A timestamp that cannot move must be known to every shard.
             let has_start_ts = !self.start.pinned || self.reading.at(txn, world, usize::MAX).is_some();
             if !has_start_ts || !txn.identify_with_lease(world, primary) {
@@ -299,6 +307,7 @@ impl Acquire {
     }
 
     fn start_over(&mut self, txn: &mut Transaction, world: &mut World) {
+        self.has_started_over = true;
         txn.discard_identity(world);
         self.forget_grants(world);
     }
