@@ -117,8 +117,8 @@ impl Host {
 /// Starts the moves that are due. Repairs come first, and balance waits until all nodes are well or given up.
 pub fn plan(map: &mut ClusterMap, health: &Health) {
     let epoch = map.epoch + 1;
-    // An operator who drains a silent node has given it up.
-    let is_drained = |id| health.silent.contains(&id) && map.nodes.iter().any(|node| node.id == id && node.draining);
+    // A node that is drained may answer and yet take no copy, as when its disk hangs.
+    let is_drained = |id| map.nodes.iter().any(|node| node.id == id && node.draining);
     for doomed in map.moves.iter_mut().filter(|under_way| under_way.from != under_way.to) {
         if health.dead.contains(&doomed.to) || is_drained(doomed.to) {
             (doomed.from, doomed.epoch) = (doomed.to, epoch);

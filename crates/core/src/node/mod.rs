@@ -225,7 +225,8 @@ impl Node {
             self.next_heartbeat = now + HEARTBEAT - TICK / 2;
         }
         self.io.reservations.tick(now);
-        self.io.throttle.recount(self.replicas.values().flat_map(|replica| replica.sender.receivers()).collect());
+        let slots = self.replicas.values().flat_map(|replica| replica.sender.slots(self.io.now)).collect();
+        self.io.throttle.recount(slots);
         if self.io.transport.tick(now) {
             let fellows = self.replicas.values().flat_map(|replica| replica.raft.others(&self.io));
             BTreeSet::from_iter(fellows).into_iter().for_each(|to| self.io.send(to, Part::Ping));

@@ -157,7 +157,7 @@ impl Replica {
             }
         }
         self.raft.execution = Execution {
-            sending_snapshot: self.sender.receivers().next().is_some(),
+            sending_snapshot: self.sender.slots(io.now).next().is_some(),
             refuses_snapshots: self.sender.is_resting(io.now),
             ..self.exec.execution()
         };

@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, SHARD};
 use leasehold_core::node::Tuning;
-use leasehold_proto::NodeId;
+use leasehold_proto::{Command, META, NodeId, Response};
 
 /// Node 1 leads.
 fn tuned(seed: u64, change: impl FnOnce(&mut Tuning)) -> Cluster {
@@ -149,14 +149,25 @@ fn a_shard_serves_though_no_replica_can_give_a_whole_snapshot() {
     cluster.wait_for(10_000, |cluster| agree(cluster, &[1, 2]));
 }
 
-#[test]
-fn a_receiver_whose_disk_hangs_holds_up_no_snapshot_for_another_node() {
-    let mut cluster = Cluster::with_shards(8, 30);
+/// It leads 30 shards, and so sends every snapshot.
+fn led_by_node_1(seed: u64) -> Cluster {
+    let mut cluster = Cluster::with_shards(seed, 30);
     cluster.pass(2_000);
-    // Node 1 then sends every snapshot.
     cluster.node(2).transfer_leaders();
     cluster.node(3).transfer_leaders();
     cluster.wait_for(2_000, |cluster| (0..30).all(|shard| cluster.leader(shard) == Some(1)));
+    cluster
+}
+
+#[track_caller]
+fn await_stores(cluster: &mut Cluster, id: NodeId) {
+    let has_store = |cluster: &Cluster, shard| cluster.replica(id, shard).is_some_and(|replica| replica.applied > 0);
+    cluster.wait_for(20_000, |cluster| (0..30).all(|shard| has_store(cluster, shard)));
+}
+
+#[test]
+fn a_receiver_whose_disk_hangs_holds_up_no_snapshot_for_another_node() {
+    let mut cluster = led_by_node_1(8);
     cluster.add_node();
     cluster.host(4).disk.medium().stores_stalled = true;
     cluster.pass(3_000);
@@ -164,6 +175,40 @@ fn a_receiver_whose_disk_hangs_holds_up_no_snapshot_for_another_node() {
         |cluster: &Cluster| cluster.events.iter().filter(|(_, it)| it.to_string().contains("sending node 4")).count();
     assert!(sending(&cluster) > 0);
     cluster.wipe(3);
-    let has_store = |cluster: &Cluster, shard| cluster.replica(3, shard).is_some_and(|replica| replica.applied > 0);
-    cluster.wait_for(20_000, |cluster| (0..30).all(|shard| has_store(cluster, shard)));
+    await_stores(&mut cluster, 3);
+}
+
+#[test]
+fn two_receivers_whose_disks_hang_hold_up_no_snapshot_for_a_third() {
+    let mut cluster = led_by_node_1(9);
+    for id in [4, 5] {
+        cluster.add_node();
+        cluster.host(id).disk.medium().stores_stalled = true;
+    }
+    cluster.pass(3_000);
+    for sending in ["sending node 4", "sending node 5"] {
+        assert!(cluster.events.iter().any(|(id, it)| *id == 1 && it.to_string().contains(sending)));
+    }
+    cluster.wipe(3);
+    await_stores(&mut cluster, 3);
+}
+
+#[test]
+fn a_new_node_whose_disk_hangs_at_any_step_of_a_move_can_be_drained() {
+    for hangs_after in (0..800).step_by(20) {
+        let mut cluster = Cluster::with_shards(10, 3);
+        cluster.add_node();
+        cluster.pass(hangs_after);
+        cluster.host(4).log_stalled = true;
+        cluster.host(4).disk.medium().stores_stalled = true;
+        cluster.pass(3_000);
+        assert_eq!(cluster.command(3, Command::Drain { node: 4 }), Some(Response::Done));
+        cluster.wait_for(20_000, |cluster| {
+            let map = cluster.node(3).map().unwrap();
+            map.groups().all(|group| !map.replicas(group).contains(&4))
+        });
+        cluster.kill(4);
+        cluster.kill(1);
+        cluster.wait_for(2_000, |cluster| [0, 1, 2, META].into_iter().all(|group| cluster.leader(group).is_some()));
+    }
 }

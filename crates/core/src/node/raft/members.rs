@@ -164,6 +164,7 @@ impl Consensus {
             Members { index: self.log_end().index + 1, term: self.term(), epoch: io.map.epoch, ..old.clone() };
         let informed = |follower: &Follower| follower.last_ack.members == old.index;
         let live = || self.followers.iter().filter(|follower| follower.is_live(io.now));
+        let is_drained = |follower: &Follower| io.map.node(follower.id).is_some_and(|node| node.draining);
         let moves_out = under_way.filter(|it| old.all().any(|id| id == it.from) || old.epoch < it.epoch);
         match (self.missing_voter(io, under_way), under_way) {
             (Some(id), _) if !old.learners.contains(&id) => new.learners.push(id),
@@ -180,9 +181,11 @@ impl Consensus {
                 new.learners.retain(|&id| id != from);
             }
             // The old replica is deleted once the map drops it, so those who stay must never count on it again, as
-            // a voter or as the helper through which the leader reaches its majority.
+            // a voter or as the helper through which the leader reaches its majority. One that is being drained may
+            // have a disk that hangs, and can leave only by the next move.
             (None, Some(done))
-                if live().all(informed)
+                if live().all(|follower| informed(follower) || is_drained(follower))
+                    && self.has_majority(informed)
                     && self.members.durable_index(&io.wal) == old.index
                     && self.has_majority(|follower| io.transport.is_steady(io.now, follower.id)) =>
             {

@@ -12,8 +12,16 @@ use leasehold_proto::NodeId;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-/// The snapshots that a node sends at one time. They go to different nodes, so that one whose disk hangs holds up no other.
+/// The snapshots that a node sends at one time, not counting those that are stuck. They go to different nodes, so that one
+/// whose disk hangs holds up no other.
 const MAX_SNAPSHOTS: usize = 2;
+
+/// A snapshot under way.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Slot {
+    to: NodeId,
+    is_stuck: bool,
+}
 
 /// The throttle makes up for rounds that come this late.
 const SLACK: u64 = 2 * MS;
@@ -24,10 +32,9 @@ const SLACK: u64 = 2 * MS;
 pub(super) struct Throttle {
     bytes_per_sec: u64,
     next_at: Arc<AtomicU64>,
-    /// The receiver of each snapshot under way.
-    sending: Arc<Mutex<Vec<NodeId>>>,
+    sending: Arc<Mutex<Vec<Slot>>>,
     /// This reactor's part of `sending`.
-    own: Vec<NodeId>,
+    own: Vec<Slot>,
 }
 
 impl Throttle {
@@ -42,12 +49,12 @@ impl Throttle {
         self.next_at.fetch_add(cost, Relaxed) + cost
     }
 
-    /// At each tick: the receivers of the snapshots that this reactor is sending.
-    pub fn recount(&mut self, receivers: Vec<NodeId>) {
-        if receivers != self.own {
+    /// At each tick: the snapshots that this reactor is sending.
+    pub fn recount(&mut self, slots: Vec<Slot>) {
+        if slots != self.own {
             let mut sending = self.sending.lock().unwrap();
-            for to in std::mem::replace(&mut self.own, receivers) {
-                let at = sending.iter().position(|&it| it == to).expect("it has counted its own");
+            for slot in std::mem::replace(&mut self.own, slots) {
+                let at = sending.iter().position(|&it| it == slot).expect("it has counted its own");
                 sending.swap_remove(at);
             }
             sending.extend(&self.own);
@@ -56,10 +63,10 @@ impl Throttle {
 
     fn has_slot(&self, to: NodeId) -> bool {
         let sending = self.sending.lock().unwrap();
-        sending.len() < MAX_SNAPSHOTS && !sending.contains(&to)
+        sending.iter().filter(|slot| !slot.is_stuck).count() < MAX_SNAPSHOTS && sending.iter().all(|slot| slot.to != to)
     }
 
     fn take_slot(&mut self, to: NodeId) {
-        self.recount([&self.own[..], &[to]].concat());
+        self.recount([&self.own[..], &[Slot { to, is_stuck: false }]].concat());
     }
 }

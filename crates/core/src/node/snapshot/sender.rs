@@ -10,6 +10,7 @@
 //! The log from the checkpoint on is kept until the follower has caught up, unless it outgrows the
 //! snapshot. So a transfer of any length ends as long as it is faster than the shard's writes.
 
+use super::Slot;
 use super::window::{self, Window};
 use crate::machine::Checkpoint;
 use crate::node::disk::Export;
@@ -124,9 +125,9 @@ pub struct Sender {
 }
 
 impl Sender {
-    /// Of the snapshots under way.
-    pub fn receivers(&self) -> impl Iterator<Item = NodeId> {
-        self.rebuilds.iter().filter(|(_, rebuild)| rebuild.stream.is_some()).map(|(&to, _)| to)
+    pub fn slots(&self, now: u64) -> impl Iterator<Item = Slot> {
+        let streams = self.rebuilds.iter().filter_map(|(&to, rebuild)| Some((to, rebuild.stream.as_ref()?)));
+        streams.map(move |(to, stream)| Slot { to, is_stuck: stream.window.is_stuck(now) })
     }
 
     /// Its store has failed to give a whole snapshot, and it tries no other for a while.

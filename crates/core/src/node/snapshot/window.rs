@@ -20,6 +20,9 @@ const RESEND: u64 = 200 * MS;
 /// A receiver that answers copies for this long with less than it has acknowledged has begun again.
 const FORGETFUL: u64 = 1_000 * MS;
 
+/// A transfer is stuck once its receiver has taken no chunk for this long.
+const STUCK: u64 = 5_000 * MS;
+
 #[derive(Default)]
 pub(super) struct Window {
     /// Of every chunk that has passed through it.
@@ -84,6 +87,10 @@ impl Window {
             (self.first, self.sent, self.probing) = (number + 1, self.sent.saturating_sub(count), false);
             (self.progress_at, self.resend_at) = (now, now + RESEND);
         }
+    }
+
+    pub fn is_stuck(&self, now: u64) -> bool {
+        now >= self.progress_at + STUCK
     }
 
     /// A late copy of the first chunk can begin a transfer again at a receiver that has given it up.
