@@ -105,6 +105,10 @@ pub struct Traffic {
     pub snapshots_installed: u64,
 }
 
+/// For the operator, when [`ReplicaStatus::damage`] is set.
+pub const CURE_FOR_DAMAGE: &str = "Start any other replica that is down. Otherwise take a backup, and restore that to a new \
+    cluster. If a row cannot be read, the node's log names it, and `leasehold backup --skip` leaves it out.";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub group: GroupId,
@@ -121,6 +125,8 @@ pub struct ReplicaStatus {
     pub checkpointed: u64,
     /// Why it is not yet a full member, in words for the operator.
     pub waiting: Option<String>,
+    /// It leads, no follower can take over, and this keeps it from copying its store to them.
+    pub damage: Option<String>,
     /// Leaders that it has seen take office since the node started.
     pub elections: u64,
     pub activity: Activity,

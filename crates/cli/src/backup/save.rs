@@ -10,9 +10,10 @@ use super::{Progress, follow, report};
 use crate::data::Common;
 use crate::file::FileArg;
 use crate::output;
+use crate::spelling::{self, spell};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use leasehold::{Client, Error, Key, Snapshot, Timestamp, Value};
+use leasehold::{Client, Error, Key, Snapshot, Value};
 use leasehold_local::Interrupts;
 use leasehold_proto::{GroupId, Request, Response, Scan};
 use std::fs::File;
@@ -40,11 +41,16 @@ pub struct Args {
     /// How long the cluster keeps history for a follower that is away, up to 30 days [default: 24h]
     #[arg(long, requires = "follow", value_name = "TIME", value_parser = leasehold_flags::duration)]
     keep: Option<Duration>,
+    /// Leave out the rows from FIRST to LAST, such as damaged ones that no replica can read. May be repeated
+    #[arg(long, num_args = 2, value_names = ["FIRST", "LAST"], value_parser = spelling::parse, conflicts_with = "follow")]
+    skip: Vec<Key>,
     #[command(flatten)]
     common: Common,
 }
 
-pub fn run(Args { file, follow, keep, common }: Args) -> Result<ExitCode> {
+pub fn run(Args { file, follow, keep, skip, common }: Args) -> Result<ExitCode> {
+    let (skipped, _) = skip.as_chunks();
+    ensure!(skipped.iter().all(|[first, last]| first <= last), "--skip takes the lower key first");
     match &file {
         FileArg::Standard if follow => bail!("--follow needs a folder"),
         FileArg::Path(path) if follow => {
@@ -59,12 +65,13 @@ pub fn run(Args { file, follow, keep, common }: Args) -> Result<ExitCode> {
         let saving = async {
             match &file {
                 FileArg::Path(path) => {
-                    let summary = save(db, path).await.with_context(|| format!("cannot back up to {file}"))?;
+                    let summary = save(db, skipped, path).await.with_context(|| format!("cannot back up to {file}"))?;
                     output::line(report("Saved", summary, common.json))?
                 }
                 FileArg::Standard => {
-                    let summary =
-                        write(db, db.snapshot().await?, stdout()).await.context("cannot back up to standard output")?;
+                    let summary = write(db, db.snapshot().await?, skipped, stdout())
+                        .await
+                        .context("cannot back up to standard output")?;
                     eprintln!("{}", report("Saved", summary, common.json))
                 }
             }
@@ -77,22 +84,35 @@ pub fn run(Args { file, follow, keep, common }: Args) -> Result<ExitCode> {
     })
 }
 
-async fn save(db: &Client, path: &Path) -> Result<Summary> {
+async fn save(db: &Client, skipped: &[[Key; 2]], path: &Path) -> Result<Summary> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let partial = tempfile::Builder::new().prefix("leasehold-partial-").tempfile_in(folder)?;
-    let summary = write(db, db.snapshot().await?, WriteBehind::new(partial.as_file())).await?;
+    let summary = write(db, db.snapshot().await?, skipped, WriteBehind::new(partial.as_file())).await?;
     partial.as_file().sync_all()?;
     partial.persist_noclobber(path)?;
     File::open(folder)?.sync_all()?;
     Ok(summary)
 }
 
-pub async fn write(db: &Client, snapshot: Snapshot, out: impl Write) -> Result<Summary> {
+/// The first stretch of keys from `start` on that has none of the `skipped`.
+fn next_stretch(mut start: Key, skipped: &[[Key; 2]]) -> (Key, Option<Key>) {
+    while let Some([_, last]) = skipped.iter().find(|[first, last]| (first..=last).contains(&&start)) {
+        start = [&last[..], &[0]].concat().into();
+    }
+    let end = skipped.iter().map(|[first, _]| first).filter(|&first| *first > start).min().cloned();
+    (start, end)
+}
+
+/// `skipped` has the first and last key of each range to leave out.
+pub async fn write(db: &Client, snapshot: Snapshot, skipped: &[[Key; 2]], out: impl Write) -> Result<Summary> {
     let at = snapshot.timestamp();
     let pages_of = |shard| {
         Box::pin(stream::try_unfold(Some(Key::new()), move |start| async move {
-            let Some(start) = start else { return anyhow::Ok(None) };
-            Ok(Some(page(db, shard, at, start).await.with_context(|| format!("shard {shard}"))?))
+            let Some((start, end)) = start.map(|start| next_stretch(start, skipped)) else { return anyhow::Ok(None) };
+            let scan = Scan { at, start, end, limit: PAGE_ROWS };
+            let place = || format!("shard {shard}, from the key \"{}\" on", spell(&scan.start));
+            let (rows, resume) = page(db, shard, &scan).await.with_context(place)?;
+            Ok(Some((rows, resume.or(scan.end))))
         }))
     };
     let mut pages = stream::iter(0..db.map().shards.len() as GroupId).flat_map_unordered(SHARDS_AT_ONCE, pages_of);
@@ -104,12 +124,11 @@ pub async fn write(db: &Client, snapshot: Snapshot, out: impl Write) -> Result<S
     writer.finish()
 }
 
-/// A shard's rows from `start`, and where the next page starts.
-async fn page(db: &Client, shard: GroupId, at: Timestamp, start: Key) -> Result<(Vec<(Key, Value)>, Option<Key>)> {
+/// A shard's rows, and where the next page starts.
+async fn page(db: &Client, shard: GroupId, scan: &Scan) -> Result<(Vec<(Key, Value)>, Option<Key>)> {
     let deadline = Instant::now() + PATIENCE;
     loop {
-        let request = Request::Scan(Scan { at, start: start.clone(), end: None, limit: PAGE_ROWS });
-        let error = match db.call_leader(shard, request).await.map(|reply| reply.response) {
+        let error = match db.call_leader(shard, Request::Scan(scan.clone())).await.map(|reply| reply.response) {
             Ok(Response::Rows { rows, resume, .. }) => return Ok((rows, resume)),
             Ok(Response::TooOld) => Error::TooOld,
             Ok(Response::Overloaded) => Error::Overloaded,

@@ -5,7 +5,7 @@ use super::survey::{Absence, Survey};
 use crate::output::count;
 use crate::spelling::spell;
 use leasehold_proto::wire::Refusal;
-use leasehold_proto::{GroupId, META, NodeId, NodeInfo, Role};
+use leasehold_proto::{CURE_FOR_DAMAGE, GroupId, META, NodeId, NodeInfo, Role};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -72,6 +72,8 @@ pub struct Replica {
     pub state: State,
     /// Why it is not yet a full member.
     pub waiting: Option<String>,
+    /// What keeps it from rebuilding the others.
+    pub damage: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -182,7 +184,8 @@ fn group(survey: &Survey, id: GroupId) -> Group {
             Some(_) => State::Follower,
         };
         let waiting = status.and_then(|status| status.waiting.as_ref()).map(spell);
-        Replica { address: spell(survey.address(node)), state, waiting }
+        let damage = status.and_then(|status| status.damage.as_ref()).map(spell);
+        Replica { address: spell(survey.address(node)), state, waiting, damage }
     };
     let activity = leader.map(|(_, status)| &status.activity);
     Group {
@@ -210,7 +213,15 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
     let why = |replica: &Replica| {
         format!("{} is recovering ({})", replica.address, replica.waiting.as_deref().unwrap_or("it is being rebuilt"))
     };
+    let damaged = group.replicas.iter().find_map(|replica| Some((&replica.address, replica.damage.as_ref()?)));
     Some(match (&group.leader, recovering) {
+        (leader, _) if let Some((address, damage)) = damaged => (
+            format!(
+                "{} {address} has the only current copy of its rows, and cannot rebuild the others ({damage}).",
+                if leader.is_some() { "serving, but" } else { "not serving, and" }
+            ),
+            CURE_FOR_DAMAGE.into(),
+        ),
         (Some(_), Some(replica)) => {
             (format!("serving, but {}.", why(replica)), "Wait: it catches up by itself.".into())
         }

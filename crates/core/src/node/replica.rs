@@ -82,6 +82,9 @@ impl Replica {
         self.react(io);
         self.raft.tick(io, heartbeat);
         self.react(io);
+        if heartbeat && self.sender.damage().is_some() {
+            self.raft.send_log_start(io);
+        }
         if heartbeat && self.exec.is_serving() && self.raft.differs_from_map(io) {
             // The machine has been told the index of its next entry.
             let flushed = self.exec.flush(io, &mut self.raft);
@@ -126,9 +129,9 @@ impl Replica {
     fn snapshot_failed(&mut self, io: &mut Io, error: StoreError) {
         match error {
             StoreError::Damaged(why) if !self.raft.has_follower_with_store(io.now) => {
-                self.sender.rest(io.now);
-                let cure = "no other replica can rebuild it, so take a backup and restore that to a new cluster";
-                io.outputs.events.push(Event::Damaged { group: self.raft.group, error: format!("{why}; {cure}") });
+                let error = format!("{why}; no other replica can rebuild it. {CURE_FOR_DAMAGE}");
+                io.outputs.events.push(Event::Damaged { group: self.raft.group, error });
+                self.sender.rest(io.now, why);
             }
             error => self.exec.fail(io, &mut self.raft, error),
         }
@@ -206,6 +209,7 @@ impl Replica {
             is_current: raft.is_current(io.now),
             checkpointed,
             waiting,
+            damage: self.sender.damage().map(str::to_owned),
             elections: raft.elections(),
             activity,
         }

@@ -6,6 +6,7 @@ mod cluster;
 mod disks;
 mod garbled;
 mod greetings;
+mod last_store;
 mod lock_memory;
 mod repairs;
 mod scale;

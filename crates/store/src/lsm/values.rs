@@ -158,5 +158,9 @@ fn extent(files: &ValueFiles, pointer: Pointer) -> Result<&Extent> {
 
 fn check<'a>(path: &Path, entry: &Entry, record: &'a [u8]) -> Result<&'a [u8]> {
     let checked = record.split_last_chunk().filter(|(body, sum)| **sum == checksum(entry, body));
-    checked.map(|(body, _)| body).ok_or_else(|| damaged(path, "a value fails its checksum"))
+    checked.map(|(body, _)| body).ok_or_else(|| {
+        // Not in the error, which `status` shows to certificates with other prefixes.
+        tracing::error!("the value of \"{}\" in {} is damaged", entry.key().escape_ascii(), path.display());
+        damaged(path, "a value fails its checksum")
+    })
 }

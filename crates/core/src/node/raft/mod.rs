@@ -16,6 +16,7 @@ mod election;
 mod followers;
 mod incarnation;
 mod lag;
+mod last_store;
 mod log;
 mod members;
 mod read_index;
@@ -348,11 +349,25 @@ impl Consensus {
         self.execution.applied.is_some() && (at.index <= self.committed() || self.log().at(at.index) == Some(at))
     }
 
+    /// Whether its leader can have committed `at`, with these members.
+    pub fn is_plausible_start(&self, at: LogEnd, members: &Members) -> bool {
+        let is_entry = at.in_range() && (1..=self.term()).contains(&at.term) && at.index > 0;
+        is_entry && members.is_valid() && members.index <= at.index
+    }
+
+    /// Whether its log can begin after `at`, and lose nothing that it has acknowledged.
+    pub fn may_start_at(&self, at: LogEnd) -> bool {
+        at.index >= self.log().base().index || at.term > self.log_end().term
+    }
+
     /// Goes on from a snapshot at `at`, which is in `store`. Returns the WAL write that says so.
-    ///
-    /// Later entries are kept if they follow from it, because the replica may have acknowledged them.
     pub fn install(&mut self, io: &mut Io, store: StoreId, at: LogEnd, members: Members) -> u64 {
         self.stable.generation = Some(store.generation);
+        self.start_at(io, at, members)
+    }
+
+    /// Later entries are kept if they follow from `at`, because the replica may have acknowledged them.
+    fn start_at(&mut self, io: &mut Io, at: LogEnd, members: Members) -> u64 {
         if self.log().at(at.index) == Some(at) {
             self.commit_to(at.index);
             self.trim(io, at);

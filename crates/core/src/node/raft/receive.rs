@@ -29,7 +29,11 @@ impl Consensus {
                     if pre { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
                 self.step(io, kind, Message { from, term, reject: !granted, ..Default::default() });
             }
-            Body::Append { .. } | Body::Heartbeat(_) | Body::ReadIndex { .. } | Body::Chunk { .. } => {
+            Body::Append { .. }
+            | Body::Heartbeat(_)
+            | Body::ReadIndex { .. }
+            | Body::Chunk { .. }
+            | Body::LogStart { .. } => {
                 if term < self.term() {
                     self.send(from, Body::Stale);
                 } else if self.resigned != (term, from) && self.follow(io, from, term, in_doubt) {
@@ -62,6 +66,7 @@ impl Consensus {
     fn hear_leader(&mut self, io: &mut Io, from: NodeId, body: Body) -> Option<Body> {
         match body {
             Body::Append { prev, commit, entries } => self.append(io, from, prev, commit, entries),
+            Body::LogStart { at, members } => self.hear_log_start(io, from, at, members),
             Body::Heartbeat(RaftHeartbeat { commit, committed, matched, everyone, has_store, base, round }) => {
                 self.lag.hear(io.now, committed, self.execution.applied.unwrap_or(0));
                 if has_store && self.execution.applied.is_none() {

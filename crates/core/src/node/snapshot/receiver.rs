@@ -98,8 +98,7 @@ impl Receiver {
         if raft.reaches(at) {
             return Ok(ChunkAck::Done);
         }
-        let sensible = at.in_range() && (1..=raft.term()).contains(&at.term) && at.index > 0;
-        if !sensible || !members.is_valid() || members.index > at.index {
+        if !raft.is_plausible_start(at, &members) {
             return Ok(ChunkAck::Refused);
         }
         self.abandon(io);
@@ -152,7 +151,7 @@ impl Receiver {
         let (ack, install) = match state.store.checkpointed() {
             Ok(index) if index < at.index => return None,
             Ok(_) if raft.reaches(*at) => (ChunkAck::Done, false),
-            Ok(_) if at.index >= raft.log().base().index || at.term > raft.log_end().term => (ChunkAck::Done, true),
+            Ok(_) if raft.may_start_at(*at) => (ChunkAck::Done, true),
             _ => (ChunkAck::Refused, false),
         };
         raft.send(*from, Body::ChunkAck { transfer: *transfer, number: *number, ack });

@@ -255,6 +255,11 @@ pub(in crate::node) enum Body {
         number: u64,
         ack: ChunkAck,
     },
+    /// From a leader that has the last store, and cannot copy it: a replica without one should keep the log after `at`.
+    LogStart {
+        at: LogEnd,
+        members: Members,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

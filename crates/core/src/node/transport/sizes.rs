@@ -192,7 +192,7 @@ fn the_status_of_a_node_with_every_shard_and_the_longest_keys_is_taken() {
         handoffs: vec![small(); 10],
         ..Activity::default()
     };
-    let replica = ReplicaStatus { activity, waiting: None, ..small() };
+    let replica = ReplicaStatus { activity, waiting: None, damage: None, ..small() };
     let mut status = NodeStatus { replicas: vec![replica; MAX_SHARDS as usize], ..small() };
     status.fit_in_reply();
     assert_taken(0, &status, Size::NOTICE);

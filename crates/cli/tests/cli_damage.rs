@@ -1,0 +1,62 @@
+//! An operator gets the sound rows off the last disk, which has a flipped bit.
+
+mod cli_support;
+
+use cli_support::{BINARY, Site, eventually};
+use leasehold_local::{Cluster, Options};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const ROWS: usize = 20;
+
+fn value(row: usize) -> String {
+    format!("<{row:03}>").repeat(4_000)
+}
+
+/// The value file of shard 0 that has `text`, and where.
+fn find(node: &Path, text: &str) -> Option<(PathBuf, usize)> {
+    let list = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let files = list(node.join("stores")).flat_map(list);
+    files.filter(|file| file.extension().is_some_and(|it| it == "values")).find_map(|file| {
+        let at = fs::read(&file).ok()?.windows(text.len()).position(|bytes| bytes == text.as_bytes())?;
+        Some((file, at))
+    })
+}
+
+#[test]
+fn status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row() {
+    let folder = tempfile::tempdir().unwrap();
+    let (binary, node_args) = (Some(BINARY.into()), vec!["--checkpoint-kib".into(), "64".into()]);
+    let options = Options { binary, node_args, nodes: 3, shards: 1, ..Options::new(folder.path().join("cluster")) };
+    let mut site = Site { cluster: Cluster::start(options).unwrap(), folder };
+    let nodes = [0, 1, 2].map(|node| site.cluster.node(node).clone());
+    let put = |key: &str, value: &str| eventually(|| site.run(&["put", key, value]), |ran| ran.code == 0);
+    (0..ROWS).for_each(|row| _ = put(&format!("order/{row:02}"), &value(row)));
+    // The last is flushed only after a checkpoint that has the orders, so no replay writes those again.
+    for last in ["<one>", "<two>", "<three>"] {
+        put("z", &last.repeat(5_000));
+        eventually(|| (put("padding", &value(999)), find(&nodes[0].dir, last)).1, Option::is_some);
+    }
+    (0..3).for_each(|node| site.cluster.kill(node));
+    let (file, at) = find(&nodes[0].dir, "<007><007>").unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[at] ^= 4;
+    fs::write(&file, bytes).unwrap();
+    nodes[1..].iter().for_each(|node| fs::remove_dir_all(&node.dir).unwrap());
+    (0..3).for_each(|node| site.cluster.restart(node).unwrap());
+
+    let repair = || {
+        site.run(&["accept-risk", &nodes[1].address, "--yes"]);
+        site.run(&["status"])
+    };
+    let status = eventually(repair, |ran| ran.code == 0 && ran.out.contains("has the only current copy"));
+    assert!(status.out.contains("backup --skip") && !status.out.contains("order/07"), "{status:?}");
+    assert!(fs::read_to_string(&nodes[0].log).unwrap().contains("order/07"));
+
+    assert!(site.refused(&["backup", "rest", "--skip", "b", "a"]).contains("lower key first"));
+    site.ok(&["backup", "rest", "--skip", "order/07", "order/07", "--skip", "q", "zz", "--skip", "p", "r"]);
+    let new = Site::start(1, 2);
+    new.ok(&["restore", site.folder.path().join("rest").to_str().unwrap()]);
+    let sound = (0..ROWS).filter(|&row| row != 7).map(|row| format!("order/{row:02}\t{}\n", value(row)));
+    assert!(new.ok(&["scan"]) == String::from_iter(sound));
+}

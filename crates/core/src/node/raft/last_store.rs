@@ -1,0 +1,41 @@
+//! Keeps a group serving when only its leader has a store, and that is too damaged to be copied.
+//!
+//! Invariant: such a follower's log begins at an entry that is committed, and durable at the leader.
+//!
+//! A replica needs no store to vote and to acknowledge entries, but it needs a log that meets the leader's. Usually a snapshot
+//! gives it one. Here the leader just tells it where to begin, and later how far to trim. It answers no call until a
+//! snapshot has arrived after all. If it wins an election, it passes on its log and transfers the group.
+
+use super::{Consensus, Outgoing};
+use crate::node::io::Io;
+use crate::node::record::{LogEnd, Members};
+use crate::node::transport::message::Body;
+use leasehold_proto::NodeId;
+
+impl Consensus {
+    /// Only while every voter answers. One that is away may have a sound store, which would fall behind the log for good.
+    pub fn send_log_start(&mut self, io: &Io) {
+        let index = self.log().base().index.max(self.members().index);
+        let is_last = self.voting_followers().all(|it| it.is_live(io.now) && self.needs_snapshot(it));
+        if let Some(at) = self.log().at(index).filter(|_| is_last && index <= self.persisted()) {
+            for to in Vec::from_iter(self.voting_followers().map(|follower| follower.id)) {
+                self.send(to, Body::LogStart { at, members: self.members().clone() });
+            }
+        }
+    }
+
+    /// A replica keeps the log that goes with its store, however old or damaged that is.
+    pub(super) fn hear_log_start(&mut self, io: &mut Io, leader: NodeId, at: LogEnd, members: Members) {
+        if self.store_id().is_some() || !self.is_plausible_start(at, &members) || !self.may_start_at(at) {
+            return;
+        }
+        let mut write = self.persist(io);
+        if at != self.log().base() {
+            write = self.start_at(io, at, members);
+        }
+        if at == self.log_end() {
+            let answer = Outgoing { to: leader, term: self.term(), body: Body::Appended { index: at.index } };
+            self.outbox.extend(self.stable.hold(&io.wal, write, answer));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! One good disk is left, and its store is too damaged to be copied.
+
+use crate::cluster::{Cluster, SHARD};
+use crate::repairs::sell;
+use leasehold_proto::*;
+
+fn key(row: usize) -> String {
+    format!("{row:0100}")
+}
+
+/// Node 1 has the store, with 100 rows, and the repair has ended.
+fn repaired(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed);
+    (0..100).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    cluster.host(1).disk.medium().fails_exports = true;
+    [2, 3].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.pass(2_000);
+    assert_eq!(cluster.command(2, Command::AcceptRisk(Risk::default())), Some(Response::Done));
+    cluster.wait_for(10_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());
+    cluster
+}
+
+#[test]
+fn a_repair_ends_and_the_shard_serves_through_restarts() {
+    let mut cluster = repaired(1);
+    for (round, id) in (1..).zip([1, 2, 3, 1]) {
+        (100 * round..100 * (round + 1)).for_each(|row| sell(&mut cluster, &key(row)));
+        cluster.kill(id);
+        cluster.start(id);
+    }
+    cluster.pass(3_000);
+    assert!((0..500).all(|row| cluster.has(1, &key(row))));
+    let leader = cluster.replica(1, SHARD).unwrap();
+    assert!(leader.damage.is_some() && leader.first_index > 300);
+    assert_eq!(cluster.replica(2, SHARD).unwrap().first_index, leader.first_index, "its log is trimmed too");
+}
+
+#[test]
+fn a_commit_that_only_the_replicas_without_a_store_have_synced_is_kept() {
+    let mut cluster = repaired(2);
+    sell(&mut cluster, "first");
+    cluster.host(1).log_stalled = true;
+    sell(&mut cluster, "seat");
+    let logged = cluster.replica(1, SHARD).unwrap().last_index;
+    cluster.kill(1);
+    cluster.host(1).log_stalled = false;
+    cluster.start(1);
+    assert!(cluster.replica(1, SHARD).unwrap().last_index < logged);
+    assert!(cluster.has(1, "seat"));
+}
+
+#[test]
+fn the_others_are_rebuilt_once_the_damage_has_gone() {
+    let mut cluster = repaired(3);
+    sell(&mut cluster, "seat");
+    cluster.host(1).disk.medium().fails_exports = false;
+    cluster.wait_for(70_000, |cluster| [2, 3].iter().all(|&id| cluster.replica(id, SHARD).unwrap().applied > 0));
+    cluster.pass(100);
+    assert_eq!(cluster.replica(1, SHARD).unwrap().damage, None);
+    cluster.kill(1);
+    assert!(cluster.has(2, "seat") && cluster.has(2, &key(0)));
+}
+
+#[test]
+fn a_sound_store_that_is_away_is_waited_for() {
+    let mut cluster = Cluster::new(4);
+    (0..100).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.host(1).disk.medium().fails_exports = true;
+    cluster.wipe(3);
+    cluster.wait_for(2_000, |cluster| cluster.replica(3, SHARD).is_some_and(|it| it.term > 0));
+    cluster.kill(2);
+    cluster.pass(5_000);
+    assert!(cluster.replica(1, SHARD).unwrap().damage.is_some());
+    assert_eq!(cluster.replica(3, SHARD).unwrap().last_index, 0);
+}
+
+#[test]
+#[should_panic(expected = "the rows are on one disk only")]
+fn the_sound_rows_of_a_damaged_last_store_are_copied_to_the_other_replicas() {
+    let mut cluster = repaired(5);
+    cluster.pass(70_000);
+    assert!(cluster.replica(2, SHARD).unwrap().applied > 0, "the rows are on one disk only");
+}

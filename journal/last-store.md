@@ -1,0 +1,19 @@
+# One flipped bit on the last disk kept every shard down
+
+**Found by** an independent tester of the operator's tools. Two disks were lost, and one of 300 rows was damaged on the third. No `accept-risk` ended the repair, `status` blamed the network,
+and the log advised a backup, which needs a serving cluster.
+
+**Cause.** The leader [kept its store](latent-damage.md), but every snapshot failed. An empty replica takes no log without one, so the shard had no majority, and the repair of every other group waited for it.
+
+**Fix.** If all the other voters answer and need a snapshot, such a leader tells those without a store where their logs begin. They then vote and acknowledge, and the shard serves. `status` names the damage, the log names
+the row, and `backup --skip` saves all the others.
+
+**Wrong guess.** I meant to advise overwriting the damaged row. But a write reads the row's last version too.
+
+**Left.** The rows stay on one disk until they are restored elsewhere, and each call that reaches the damage stops the shard for 5 s. To copy such a store, a snapshot would have to mark what is unreadable, or the
+receiver would answer that those rows do not exist. No store has such a mark. `the_sound_rows_of_a_damaged_last_store_are_copied_to_the_other_replicas` is expected to fail.
+A replica with an old store keeps it, and so takes no log: if both others have one, one of them must be emptied.
+
+**Tests.** `last_store` in the simulator's `raft_nodes`, and `status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row`.
+
+**Cost.** None without damage.
