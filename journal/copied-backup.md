@@ -6,8 +6,8 @@
 
 **Cause.** The consumer's name is a file of the folder, so the other follower moved the one bookmark on.
 
-**Fix.** The name ends with a number made of the folder's inode and its time of creation. A folder that finds another's takes a new name, and says so.
+**Fix.** The name ends with a number made of the folder's inode and its time of creation. A folder that finds another's takes a new name.
 
 **Test.** `a_renamed_folder_keeps_its_consumer_and_a_copy_gets_its_own`.
 
-**Cost.** A folder that moves to another file system leaves its old name to be dropped. A clone of a whole disk has the same inodes and times, so delete `consumer` in it.
+**Cost.** A folder that moves to another file system leaves its old name behind, which `status` lists as a stopped consumer. A clone of a whole disk has the same inodes and times, so delete `consumer` in it.

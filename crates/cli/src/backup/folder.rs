@@ -157,10 +157,6 @@ impl Folder {
         let identity = format!("-{:x}", metadata.ino() ^ created.as_nanos() as u64);
         match fs::read_to_string(self.path.join(CONSUMER)).map(|text| text.trim().to_owned()) {
             Ok(name) if name.ends_with(&identity) => return Ok(name),
-            Ok(name) if !name.is_empty() => eprintln!(
-                "This folder is a copy, and gets a consumer of its own. If the original is no longer followed, run \
-                 `leasehold drop-consumer {name}` once this one has caught up."
-            ),
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error).context(CONSUMER),
             _ => {}
         }
