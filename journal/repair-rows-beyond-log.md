@@ -15,3 +15,8 @@ Rebuilding every follower after a repair was weighed on paper. It would leave on
 **Tests.** `a_learners_snapshot_has_no_rows_that_a_repair_gives_up` and `a_copy_made_during_writes_and_merges_is_exact_before_and_after_the_replay`.
 
 **Cost.** A sender keeps replaced tables of verdicts, and value files, until the transfer ends.
+
+**Still open.** A leader that has restarted, and has yet to replay its log, has later rows in its store than at its checkpoint, and sends them. The receiver keeps them without their entries if the
+sender's disk and the third are lost before it has the log, and it is then repaired. It may show part of a transaction, or the rows of one that it rolls back. The sender cannot wait for its replay, since it may
+need that receiver for a majority. The cure would be to send the log's tail with the snapshot, which has not been tried.
+`a_copy_from_a_leader_that_has_yet_to_replay_has_no_rows_that_a_second_repair_gives_up` is expected to fail.

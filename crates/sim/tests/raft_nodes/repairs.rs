@@ -246,6 +246,34 @@ fn a_learners_snapshot_has_no_rows_that_a_repair_gives_up() {
     }
 }
 
+/// An open bug: journal/repair-rows-beyond-log.md.
+#[test]
+#[should_panic(expected = "the copy has rows from beyond its log")]
+fn a_copy_from_a_leader_that_has_yet_to_replay_has_no_rows_that_a_second_repair_gives_up() {
+    // A restart keeps the rows since the last checkpoint only now and then.
+    for seed in 0..16 {
+        let mut cluster = Cluster::new(seed);
+        sell_many(&mut cluster, "sold", 5);
+        cluster.pass(100);
+        cluster.kill(1);
+        [2, 3].into_iter().for_each(|id| cluster.wipe(id));
+        cluster.start(1);
+        cluster.pass(2_000);
+        accept_risk(&mut cluster, 2, None);
+        let copy = |cluster: &Cluster| {
+            [2, 3].into_iter().find(|&id| cluster.replica(id, SHARD).is_some_and(|it| it.applied > 0))
+        };
+        cluster.wait_for(10_000, |cluster| copy(cluster).is_some());
+        let copy = copy(&cluster).unwrap();
+        let has_no_entry = cluster.replica(copy, SHARD).unwrap().last_index == 1;
+        cluster.in_flight.clear();
+        [1, 5 - copy].into_iter().for_each(|id| cluster.wipe(id));
+        cluster.pass(2_000);
+        (1..=3).for_each(|id| accept_risk(&mut cluster, id, None));
+        assert!(!has_no_entry || count(&mut cluster, "sold") == 0, "the copy has rows from beyond its log");
+    }
+}
+
 /// Node 3 is down while these are replaced, or has logged the first step and not heard that it committed. The group's other two disks are then lost.
 fn repair_after_missing_the_removal_of(retired: &[NodeId], logs_first_step: bool) {
     let mut cluster = Cluster::with_nodes(6, 8, 1);
@@ -507,10 +535,9 @@ fn vouching_for_the_meta_groups_disks_spares_new_names_and_still_turns_no_timest
     // The meta group is on nodes 4 to 6. What the operator says of node 5 is wrong.
     let mut cluster = Cluster::with_nodes(16, 6, 1);
     cluster.pass(1_000);
-    cluster.kill(5);
+    [6, 5].into_iter().for_each(|id| cluster.kill(id));
     let old = cluster.host(5).disk.medium().folder.clone();
     cluster.start(5);
-    cluster.kill(6);
     cluster.pass(3_000);
     let (leader, hour_later) = (cluster.leader(META).unwrap(), Timestamp::from_tick(3_600_000_000));
     assert_eq!(cluster.call(leader, META, Request::SkipPast(hour_later)), Some(Response::Done));
