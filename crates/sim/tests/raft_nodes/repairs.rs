@@ -544,6 +544,8 @@ fn vouching_for_the_meta_groups_disks_spares_new_names_and_still_turns_no_timest
     cluster.kill(4);
     power_off(&mut cluster, 5);
     cluster.host(5).disk.medium().folder = old;
+    // Node 4's last messages would show node 5 that its disk is old.
+    cluster.in_flight.clear();
     cluster.issued = Issued::default();
     [5, 6].into_iter().for_each(|id| cluster.start(id));
     cluster.pass(2_000);

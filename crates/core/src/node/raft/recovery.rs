@@ -191,7 +191,7 @@ impl Recovery {
     fn has_most_disks(&self, own: &Own) -> bool {
         let has_log = |id: &&NodeId| match self.reports.get(id) {
             Some(report) => report.disk != RecoveryState::Bad && report.log != LogEnd::default(),
-            None => **id == own.id && own.log != LogEnd::default(),
+            None => **id == own.id && self.state != RecoveryState::Bad && own.log != LogEnd::default(),
         };
         let members = self.newest_members(own);
         members.voters.iter().filter(has_log).count() >= members.majority()
@@ -430,6 +430,24 @@ mod tests {
         recovery.hear(4, recovery.nonce, report(30, members(20, &[1, 2, 4])));
         assert_eq!(recovery.try_to_rejoin(2 * MS, &own, rng), Some(2));
         assert!(!recovery.allows(LogEnd { term: 1, index: 10 }));
+    }
+
+    #[test]
+    fn an_operator_cannot_vouch_for_a_disk_that_is_known_to_be_old() {
+        let members = Members { index: 1, term: 1, voters: vec![1, 2, 3], ..Members::default() };
+        let known = Membership { current: members.clone(), proposed: Vec::new(), recorded_in: 0 };
+        let log = LogEnd { term: 1, index: 10 };
+        let own = Own { id: 1, term: 1, log, members: &known, listed: &[1, 2, 3] };
+        for (disk, may_have_lost) in [(RecoveryState::Unproven, false), (RecoveryState::Bad, true)] {
+            let rng = &mut SmallRng::seed_from_u64(1);
+            let mut recovery = Recovery::new(disk, 0, rng);
+            let report =
+                Report { term: 1, log, disk: RecoveryState::Proven, members: members.clone(), proposed: vec![] };
+            recovery.hear(2, recovery.nonce, report);
+            recovery.accept_risk(Risk { intact: true, ..Risk::default() });
+            assert!([0, LAST_CALL].into_iter().any(|now| recovery.try_to_rejoin(now, &own, rng).is_some()));
+            assert_eq!(recovery.risked() > 0, may_have_lost, "{disk:?}");
+        }
     }
 
     #[test]
