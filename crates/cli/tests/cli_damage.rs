@@ -13,11 +13,11 @@ fn value(row: usize) -> String {
     format!("<{row:03}>").repeat(4_000)
 }
 
-/// The value file of shard 0 that has `text`, and where.
-fn find(node: &Path, text: &str) -> Option<(PathBuf, usize)> {
+/// The value files that have `text`, and where. A compaction may have made a copy.
+fn find(node: &Path, text: &'static str) -> impl Iterator<Item = (PathBuf, usize)> {
     let list = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let files = list(node.join("stores")).flat_map(list);
-    files.filter(|file| file.extension().is_some_and(|it| it == "values")).find_map(|file| {
+    files.filter(|file| file.extension().is_some_and(|it| it == "values")).filter_map(move |file| {
         let at = fs::read(&file).ok()?.windows(text.len()).position(|bytes| bytes == text.as_bytes())?;
         Some((file, at))
     })
@@ -35,13 +35,14 @@ fn status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row() {
     // The last is flushed only after a checkpoint that has the orders, so no replay writes those again.
     for last in ["<one>", "<two>", "<three>"] {
         put("z", &last.repeat(5_000));
-        eventually(|| (put("padding", &value(999)), find(&nodes[0].dir, last)).1, Option::is_some);
+        eventually(|| (put("padding", &value(999)), find(&nodes[0].dir, last).next()).1, Option::is_some);
     }
     (0..3).for_each(|node| site.cluster.kill(node));
-    let (file, at) = find(&nodes[0].dir, "<007><007>").unwrap();
-    let mut bytes = fs::read(&file).unwrap();
-    bytes[at] ^= 4;
-    fs::write(&file, bytes).unwrap();
+    for (file, at) in find(&nodes[0].dir, "<007><007>") {
+        let mut bytes = fs::read(&file).unwrap();
+        bytes[at] ^= 4;
+        fs::write(&file, bytes).unwrap();
+    }
     nodes[1..].iter().for_each(|node| fs::remove_dir_all(&node.dir).unwrap());
     (0..3).for_each(|node| site.cluster.restart(node).unwrap());
 

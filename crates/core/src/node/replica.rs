@@ -18,13 +18,16 @@ pub(super) struct Replica {
     pub exec: Executor,
     pub sender: snapshot::Sender,
     receiver: snapshot::Receiver,
+    /// What stopped a snapshot of its store, while that is the last one.
+    damage: Option<String>,
 }
 
 impl Replica {
     pub fn open(io: &mut Io, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) -> Replica {
         let mut raft = Consensus::new(io, group, record, last_index);
         let exec = Executor::open(io, &mut raft);
-        let mut replica = Replica { raft, exec, sender: Default::default(), receiver: Default::default() };
+        let mut replica =
+            Replica { raft, exec, sender: Default::default(), receiver: Default::default(), damage: None };
         replica.react(io);
         replica.raft.start_election_timer(io);
         replica.raft.persist(io);
@@ -82,7 +85,8 @@ impl Replica {
         self.react(io);
         self.raft.tick(io, heartbeat);
         self.react(io);
-        if heartbeat && self.sender.damage().is_some() {
+        self.damage.take_if(|_| self.raft.has_follower_with_store(io.now));
+        if heartbeat && self.damage.is_some() {
             self.raft.send_log_start(io);
         }
         if heartbeat && self.exec.is_serving() && self.raft.differs_from_map(io) {
@@ -103,6 +107,7 @@ impl Replica {
         self.exec.apply(io, &mut self.raft);
         if let Some(snapshot) = self.receiver.finish(io, &mut self.raft) {
             self.exec.install(io, &mut self.raft, snapshot);
+            self.damage = None;
         }
         self.react(io);
         self.raft.campaign_if_due(io);
@@ -131,7 +136,8 @@ impl Replica {
             StoreError::Damaged(why) if !self.raft.has_follower_with_store(io.now) => {
                 let error = format!("{why}; no other replica can rebuild it. {CURE_FOR_DAMAGE}");
                 io.outputs.events.push(Event::Damaged { group: self.raft.group, error });
-                self.sender.rest(io.now, why);
+                self.sender.rest(io.now);
+                self.damage = Some(why);
             }
             error => self.exec.fail(io, &mut self.raft, error),
         }
@@ -209,7 +215,7 @@ impl Replica {
             is_current: raft.is_current(io.now),
             checkpointed,
             waiting,
-            damage: self.sender.damage().map(str::to_owned),
+            damage: self.damage.clone().filter(|_| raft.is_leader()),
             elections: raft.elections(),
             activity,
         }

@@ -51,12 +51,27 @@ fn a_commit_that_only_the_replicas_without_a_store_have_synced_is_kept() {
 }
 
 #[test]
+fn the_damage_is_still_named_after_an_election() {
+    let mut cluster = repaired(6);
+    // The next snapshot would take long to reach it.
+    cluster.host(1).disk.medium().fails_exports = false;
+    [2, 3].into_iter().for_each(|id| cluster.host(id).disk.medium().stores_stalled = true);
+    let term = cluster.replica(1, SHARD).unwrap().term;
+    cluster.cuts.extend([(2, 1), (3, 1)]);
+    cluster.pass(500);
+    cluster.cuts.clear();
+    cluster.wait_for(10_000, |cluster| cluster.leader(SHARD) == Some(1));
+    let leader = cluster.replica(1, SHARD).unwrap();
+    assert!(leader.term > term && leader.damage.is_some());
+}
+
+#[test]
 fn the_others_are_rebuilt_once_the_damage_has_gone() {
     let mut cluster = repaired(3);
     sell(&mut cluster, "seat");
     cluster.host(1).disk.medium().fails_exports = false;
     cluster.wait_for(70_000, |cluster| [2, 3].iter().all(|&id| cluster.replica(id, SHARD).unwrap().applied > 0));
-    cluster.pass(100);
+    cluster.pass(500);
     assert_eq!(cluster.replica(1, SHARD).unwrap().damage, None);
     cluster.kill(1);
     assert!(cluster.has(2, "seat") && cluster.has(2, &key(0)));

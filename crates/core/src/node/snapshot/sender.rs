@@ -122,8 +122,6 @@ pub struct Needs {
 pub struct Sender {
     rebuilds: BTreeMap<NodeId, Rebuild>,
     resting_until: u64,
-    /// What stopped the last snapshot, until one has been whole.
-    damage: Option<String>,
 }
 
 impl Sender {
@@ -133,12 +131,8 @@ impl Sender {
     }
 
     /// Its store has failed to give a whole snapshot, and it tries no other for a while.
-    pub fn rest(&mut self, now: u64, damage: String) {
-        *self = Sender { resting_until: now + REST, damage: Some(damage), ..Sender::default() };
-    }
-
-    pub fn damage(&self) -> Option<&str> {
-        self.damage.as_deref()
+    pub fn rest(&mut self, now: u64) {
+        *self = Sender { resting_until: now + REST, ..Sender::default() };
     }
 
     pub fn is_resting(&self, now: u64) -> bool {
@@ -206,7 +200,6 @@ impl Sender {
         if ack == ChunkAck::Next {
             stream.window.acknowledge(number, io.now);
         } else if stream.window.holds(number) {
-            self.damage.take_if(|_| ack == ChunkAck::Done);
             io.traffic.snapshots_sent += u64::from(ack == ChunkAck::Done);
             raft.snapshot_ended(from, (ack == ChunkAck::Done).then_some(stream.index));
             (rebuild.stream, rebuild.not_before) = (None, io.now + PAUSE);
