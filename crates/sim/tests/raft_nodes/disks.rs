@@ -195,9 +195,11 @@ fn two_receivers_whose_disks_hang_hold_up_no_snapshot_for_a_third() {
 
 #[test]
 fn a_new_node_whose_disk_hangs_at_any_step_of_a_move_can_be_drained() {
-    for hangs_after in (0..800).step_by(20) {
+    for (as_voter, hangs_after) in (0..300).step_by(20).flat_map(|ms| [(false, ms), (true, ms)]) {
         let mut cluster = Cluster::with_shards(10, 3);
         cluster.add_node();
+        let votes = |cluster: &Cluster, shard| cluster.replica(4, shard).is_some_and(|it| it.voters.contains(&4));
+        cluster.wait_for(10_000, |cluster| !as_voter || (0..3).any(|shard| votes(cluster, shard)));
         cluster.pass(hangs_after);
         cluster.host(4).log_stalled = true;
         cluster.host(4).disk.medium().stores_stalled = true;
