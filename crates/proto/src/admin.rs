@@ -125,7 +125,7 @@ pub struct ReplicaStatus {
     pub checkpointed: u64,
     /// Why it is not yet a full member, in words for the operator.
     pub waiting: Option<String>,
-    /// It leads, no follower can take over, and this keeps it from copying its store to them.
+    /// It leads, and this keeps it from copying its store to a follower. No other had a store when it was found.
     pub damage: Option<String>,
     /// Leaders that it has seen take office since the node started.
     pub elections: u64,

@@ -217,8 +217,9 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
     Some(match (&group.leader, recovering) {
         (leader, _) if let Some((address, damage)) = damaged => (
             format!(
-                "{} {address} has the only current copy of its rows, and cannot rebuild the others ({damage}).",
-                if leader.is_some() { "serving, but" } else { "not serving, and" }
+                "{} {address} {}cannot rebuild another replica ({damage}).",
+                if leader.is_some() { "serving, but" } else { "not serving, and" },
+                if group.ready() > 1 { "" } else { "has the only current copy of its rows, and " }
             ),
             CURE_FOR_DAMAGE.into(),
         ),

@@ -18,7 +18,7 @@ pub(super) struct Replica {
     pub exec: Executor,
     pub sender: snapshot::Sender,
     receiver: snapshot::Receiver,
-    /// What stopped a snapshot of its store, while that is the last one.
+    /// What stopped a snapshot of its store, when that was the last one. It is kept until no follower needs one.
     damage: Option<String>,
 }
 
@@ -85,7 +85,8 @@ impl Replica {
         self.react(io);
         self.raft.tick(io, heartbeat);
         self.react(io);
-        self.damage.take_if(|_| self.raft.has_follower_with_store(io.now));
+        let wants_none = || !self.raft.followers().iter().any(|follower| self.raft.needs_snapshot(follower));
+        self.damage.take_if(|_| self.raft.has_follower_with_store(io.now) && wants_none());
         if heartbeat && self.damage.is_some() {
             self.raft.send_log_start(io);
         }

@@ -147,6 +147,8 @@ fn a_shard_serves_though_no_replica_can_give_a_whole_snapshot() {
     assert!(cluster.events.iter().any(|(_, event)| event.to_string().contains("take a backup")));
     // The one that gave up its store has taken it up again.
     cluster.wait_for(10_000, |cluster| agree(cluster, &[1, 2]));
+    cluster.pass(500);
+    assert!(cluster.replica(cluster.leader(SHARD).unwrap(), SHARD).unwrap().damage.is_some());
 }
 
 /// It leads 30 shards, and so sends every snapshot.
