@@ -131,6 +131,9 @@ with writes behind a waiting lock call stopped every echo on their connection.
 
 The first two were ruled out by that arithmetic. The first 64 KiB of a stream are not counted, so a full gateway still takes commits.
 
+The test of this, `writes_that_wait_their_turn_hold_up_no_echo`, failed 16 times of 16 on a loaded machine. Its holder read no pings while the other streams were opened, which took
+2.7 to 5.9 s of a 2 s lease. It now echoes throughout, and passed 16 times of 16 beside the old one.
+
 ## A commit behind a call that failed
 
 A client sent `lock` (if absent) and `commit` together. The lock failed, and the commit overwrote the seat. But a client that reads

@@ -244,16 +244,23 @@ async fn writes_that_wait_their_turn_hold_up_no_echo() {
 
     // Together they have more than the connection's window behind their lock calls.
     let (mut waiters, value) = (tokio::task::JoinSet::new(), &*"x".repeat(1 << 20).leak());
-    for _ in 0..40 {
-        let mut waiter = App::lock_for(&mut gateway, 20_000).await;
-        waiters.spawn(async move {
-            for _ in 0..4 {
-                waiter.requests.send(write("large", value)).await.unwrap();
-            }
-            waiter.answer().await
-        });
+    let flood = async {
+        for _ in 0..40 {
+            let mut waiter = App::lock_for(&mut gateway, 20_000).await;
+            waiters.spawn(async move {
+                for _ in 0..4 {
+                    waiter.requests.send(write("large", value)).await.unwrap();
+                }
+                waiter.answer().await
+            });
+        }
+        tokio::time::sleep(Duration::from_secs(4)).await;
+    };
+    // Opening their streams can take longer than her lease, so she echoes meanwhile too.
+    tokio::select! {
+        answer = ann.answer() => panic!("the transaction has ended: {answer:?}"),
+        () = flood => {}
     }
-    timeout(Duration::from_secs(4), ann.answer()).await.expect_err("the transaction has ended");
     assert!(matches!(ann.commit("still ann").await, Kind::Committed(_)));
     assert!(waiters.join_all().await.iter().all(|answer| matches!(answer, Kind::Rows(_))));
     assert_eq!(site.ok(&["get", "seat"]), "still ann\n");
