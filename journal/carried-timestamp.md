@@ -4,6 +4,6 @@
 
 **Cause.** The new request that carries a verdict round a cut did not pass the check that its timestamp was issued. With that kind of call left out, 16 runs of 16 passed.
 
-**Fix.** The shard ignores a carried verdict until it knows its timestamp to be issued. That test shows it.
+**Fix.** It now passes [the checks of every request](carried-verdicts.md). That test shows it.
 
-**Cost.** A true verdict may have to be carried once more.
+**Cost.** A limited certificate's verdict may wait for the oracle.

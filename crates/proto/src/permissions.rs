@@ -283,6 +283,13 @@ impl Permissions {
     }
 }
 
+impl TxnId {
+    /// Whether every certificate that may act for this transaction may act for the other too.
+    pub fn speaks_for(self, other: TxnId) -> bool {
+        [0, other.number >> COUNTER_BITS].contains(&(self.number >> COUNTER_BITS))
+    }
+}
+
 /// The first key after all that start with `prefix`, if there is one.
 pub fn prefix_end(prefix: &[u8]) -> Option<Key> {
     let last = prefix.iter().rposition(|&byte| byte < u8::MAX)?;

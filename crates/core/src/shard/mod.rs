@@ -177,11 +177,7 @@ impl Machine for Shard {
     }
 
     fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result {
-        self.step(cx, |leader| match request {
-            Request::Question { txn, shard } => leader.asked_through(cx, from, txn, shard),
-            Request::Answer(answer) => leader.answered_through(cx, from, *answer),
-            request => leader.request(cx, from, request),
-        })
+        self.step(cx, |leader| leader.request(cx, from, request))
     }
 
     fn is_part_of_handoff(&self, request: &Request) -> bool {

@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod counters;
+mod couriers;
 mod deadlocks;
 mod edges;
 mod large;

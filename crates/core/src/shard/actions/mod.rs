@@ -71,6 +71,8 @@ pub struct Effects<'a> {
     pub unfolded: Option<&'a Key>,
     /// These writes are true even if their entry never commits.
     pub certain: &'a [Mutation],
+    /// The changes are wrong if this leader is deposed, so no read may rest on them until it has shown that it is not.
+    pub holds_reads_back: bool,
 }
 
 /// A transaction that has been given rows or shares.
@@ -162,6 +164,8 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         Request::Prewrite(prewrite) => prewrite::prewrite(s, prewrite, slot, fx),
         Request::Commit(commit) => commit::commit(s, call, commit, waited, slot, fx),
         Request::Resolve { txn, verdict, carried } => resolve::request(s, *txn, *verdict, carried.as_deref(), fx),
+        Request::Answer(answer) => resolve::answer(s, answer, fx),
+        &Request::Question { txn, shard } => verdict::question(s, txn, shard, fx),
         &Request::Rollback { txn, start_ts } => verdict::rollback(s, txn, start_ts, fx),
         &Request::Outcome { txn, unopened } => verdict::outcome(s, txn, unopened),
         &Request::Abort { txn } => verdict::abort(s, txn, fx),
@@ -209,7 +213,11 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
     {
         return Err(Response::TooOld.into());
     }
-    if !table.is_indexed() && !matches!(request, Request::Rollback { .. } | Request::Resolve { .. }) {
+    let needs_no_index = matches!(
+        request,
+        Request::Rollback { .. } | Request::Resolve { .. } | Request::Question { .. } | Request::Answer(_)
+    );
+    if !table.is_indexed() && !needs_no_index {
         return Err(Until::Indexed.into());
     }
     resolve::await_large_commit(s, request)?;

@@ -6,6 +6,7 @@
 //! the leader clears a step's worth of it in each entry. Meanwhile only the intents of a commit still hold their
 //! rows. Whoever needs one of those waits for it, so nobody sees that the commit is applied in parts.
 
+use super::verdict::is_stand_in;
 use super::{Act, Effects, Snapshot, validate, vote};
 use crate::shard::Result;
 use crate::shard::table::TxnState;
@@ -30,14 +31,45 @@ pub(super) fn request<'a>(
     fx: &mut Effects<'a>,
 ) -> Act {
     match carried {
+        _ if is_doubtful(s, txn, verdict) => fx.in_the_way.push(txn),
         None if may_lack_values(s.state.table.get(txn), verdict) => fx.in_the_way.push(txn),
         _ => resolve(s, txn, verdict, carried.unwrap_or_default(), fx),
     }
     Ok(Response::Done.into())
 }
 
+/// From a coordinator that has asked the primary for this shard.
+pub(super) fn answer<'a>(s: &Snapshot, answer: &'a CarriedVerdict, fx: &mut Effects<'a>) -> Act {
+    if is_doubtful(s, answer.txn, answer.verdict) {
+        fx.in_the_way.push(answer.txn);
+    } else {
+        from_primary(s, answer.txn, answer.verdict, &answer.values, fx);
+    }
+    Ok(Response::Done.into())
+}
+
+/// Whether this verdict is taken from the primary alone, and from no coordinator.
+fn is_doubtful(s: &Snapshot, txn: TxnId, verdict: Verdict) -> bool {
+    let Some(holder) = s.state.table.get(txn) else { return false };
+    // The coordinator may have stood still while a repair took the commit back.
+    let may_be_lost = s.state.repairs.fences.contains_key(&holder.txn.primary)
+        && matches!(verdict, Verdict::Committed(at) if s.state.repairs.outdate(at));
+    // A limited certificate may speak for its hold, but not for a resumer that has none of its limits.
+    let ends_stranger = s.state.holds.decided_with(txn, verdict).is_some_and(|kin| !txn.speaks_for(kin));
+    may_be_lost || ends_stranger
+}
+
+/// If this leader is deposed and its successor has resolved a transaction, the primary may have dropped the values or
+/// the verdict itself. So an answer that lacks either holds reads back.
+pub fn from_primary<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, carried: &'a [Mutation], fx: &mut Effects<'a>) {
+    let holder = s.state.table.get(txn);
+    fx.holds_reads_back = holder.is_some_and(TxnState::awaits_verdict) && is_stand_in(verdict)
+        || carried.is_empty() && may_lack_values(holder, verdict);
+    resolve(s, txn, verdict, carried, fx);
+}
+
 /// Whether the verdict alone may not say what becomes of the transaction's rows here.
-pub fn may_lack_values(holder: Option<&TxnState>, verdict: Verdict) -> bool {
+fn may_lack_values(holder: Option<&TxnState>, verdict: Verdict) -> bool {
     matches!(verdict, Verdict::Committed(_)) && holder.is_some_and(TxnState::has_votes)
 }
 

@@ -19,8 +19,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
         require(map.shard_of(key) == shard, "the key belongs to another shard")
     };
     let key = |key: &Key| key_of(shard, key);
-    let writes = |shard: GroupId, start_ts: Timestamp, writes: &[Mutation]| {
-        require(start_ts != Timestamp::NONE, "a write needs a start timestamp")?;
+    let rows = |shard: GroupId, writes: &[Mutation]| {
         all_keys(writes.iter().map(|write| &write.key))?;
         let mut bytes = 0;
         for write in writes {
@@ -31,6 +30,22 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
         }
         at_most("bytes written in one request", bytes, MAX_LOGGED_BYTES)
     };
+    let writes = |start_ts: Timestamp, writes: &[Mutation]| {
+        require(start_ts != Timestamp::NONE, "a write needs a start timestamp")?;
+        rows(shard, writes)
+    };
+    let votes = |shard: GroupId, carried: &[Mutation]| {
+        let are_votes = carried.iter().all(|write| write.held && write.delta.is_none() && !has_tag(&write.key));
+        require(are_votes, "only the values of votes can be carried")?;
+        at_most("votes on a shard", carried.len(), MAX_VOTES)?;
+        at_most("bytes carried", carried.iter().map(Mutation::bytes).sum(), MAX_CARRIED_BYTES)?;
+        rows(shard, carried)
+    };
+    let brought = |verdict: Verdict, carried: &[Mutation]| {
+        require(carried.is_empty() || matches!(verdict, Verdict::Committed(_)), "a rollback carries no values")?;
+        votes(shard, carried)
+    };
+    let is_other = |&other: &GroupId| other != shard && (other as usize) < map.shards.len();
     if let Some(txn) = txn_of(request) {
         require((txn.primary as usize) < map.shards.len(), "the primary is not a shard")?;
         require((MIN_LEASE_MS..=MAX_LEASE_MS).contains(&txn.lease_ms), "the lease must be from 2 s to 10 min")?;
@@ -52,24 +67,26 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
             all_keys(release.keys.iter())?;
             all_keys(release.shares.iter().map(|(key, _)| key))
         }
-        Request::Prewrite(prewrite) => writes(shard, prewrite.start_ts, &prewrite.writes),
+        Request::Prewrite(prewrite) => writes(prewrite.start_ts, &prewrite.writes),
         Request::Commit(commit) => {
             require(commit.txn.primary == shard, "only the primary takes a commit")?;
-            let is_other = |&other: &GroupId| other != shard && (other as usize) < map.shards.len();
             let are_others = commit.others.iter().all(is_other) && commit.others.is_sorted_by(|a, b| a < b);
             require(are_others, "the other shards that it writes must be listed in order")?;
             // Their own shards cannot refuse them after the verdict.
             for (other, carried) in &commit.carried {
-                let are_votes = is_other(other)
-                    && carried.iter().all(|write| write.held && write.delta.is_none() && !has_tag(&write.key));
-                require(are_votes && !commit.one_shot, "only the values of votes can be carried")?;
-                at_most("votes on a shard", carried.len(), MAX_VOTES)?;
-                writes(*other, commit.start_ts, carried)?;
+                require(is_other(other) && !commit.one_shot, "only the values of votes can be carried")?;
+                votes(*other, carried)?;
             }
             require(commit.carried.is_sorted_by(|a, b| a.0 < b.0), "carried values must be in the order of shards")?;
             let carried = commit.carried.iter().flat_map(|(_, writes)| writes);
             at_most("bytes carried", carried.map(Mutation::bytes).sum(), MAX_CARRIED_BYTES)?;
-            writes(shard, commit.start_ts, &commit.writes)
+            writes(commit.start_ts, &commit.writes)
+        }
+        Request::Resolve { verdict, carried, .. } => brought(*verdict, carried.as_deref().unwrap_or_default()),
+        Request::Question { shard: asker, .. } => require(is_other(asker), "a question must be for another shard"),
+        Request::Answer(answer) => {
+            require(answer.shard == shard, "the answer is for another shard")?;
+            brought(answer.verdict, &answer.values)
         }
         Request::Prepare(prepare) => {
             at_most("writes", prepare.writes as usize, MAX_LOCKS + MAX_COUNTERS)?;
@@ -108,6 +125,7 @@ pub fn txn_of(request: &Request) -> Option<Txn> {
 pub fn subject(request: &Request) -> Option<TxnId> {
     match *request {
         Request::Rollback { txn, .. } | Request::Outcome { txn, .. } | Request::Abort { txn } => Some(txn),
+        Request::Question { txn, .. } => Some(txn),
         Request::Resume(Resume { hold, .. }) | Request::EndHold(Turn { hold, .. }) => Some(hold),
         Request::Release(_) => None,
         _ => txn_of(request).map(|txn| txn.id),

@@ -8,7 +8,7 @@
 //! timestamp is below the safe point is told "too old" rather than given a guess.
 
 use super::resolve::decide;
-use super::{Act, Effects, Snapshot, invalid};
+use super::{Act, Effects, OVERLOADED, Snapshot, invalid};
 use crate::shard::Result;
 use crate::shard::table::Slot;
 use crate::shard::table::effect::{Change, Record, Values};
@@ -79,6 +79,31 @@ pub fn roll_back(s: &Snapshot, txn: TxnId, reason: AbortReason, start_ts: Timest
     let verdict = Verdict::RolledBack { reason, floor: s.timestamps.max_read_ts().max(start_ts) };
     decide(s, txn, verdict, Values::default(), fx);
     verdict
+}
+
+/// For a shard that needs the verdict, so one that has no record is rolled back. `Unknown` if this is not its primary.
+pub fn for_shard(s: &Snapshot, txn: TxnId, fx: &mut Effects) -> Result<TxnStatus> {
+    Ok(match status(s, txn)? {
+        TxnStatus::Unknown if s.state.table.get(txn).is_none() => {
+            TxnStatus::Decided(roll_back(s, txn, AbortReason::NeverOpened, Timestamp::NONE, fx))
+        }
+        status => status,
+    })
+}
+
+/// A coordinator asks for a shard that gets no answer itself.
+pub(super) fn question(s: &Snapshot, txn: TxnId, shard: GroupId, fx: &mut Effects) -> Act {
+    if s.out.is_full() && s.state.carried.has(shard, txn) {
+        return Err(OVERLOADED);
+    }
+    match for_shard(s, txn, fx)? {
+        TxnStatus::Decided(verdict) => {
+            let values = s.state.carried.get(shard, txn)?;
+            Ok(Response::Answer(Box::new(CarriedVerdict { shard, txn, verdict, values })).into())
+        }
+        TxnStatus::Open { .. } | TxnStatus::Overdue => Ok(Response::Undecided.into()),
+        TxnStatus::Unknown => Err(invalid("only the primary takes a question")),
+    }
 }
 
 pub(super) fn outcome(s: &Snapshot, txn: TxnId, unopened: Option<Timestamp>) -> Act {

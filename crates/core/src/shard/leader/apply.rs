@@ -22,6 +22,9 @@ impl Leader {
     /// `caller` sent the request.
     pub(super) fn apply(&mut self, cx: &Context, effects: &mut Effects, caller: Option<Caller>) {
         self.timestamps.raise(effects.read_at);
+        if effects.holds_reads_back {
+            self.confirm_before_reading();
+        }
         effects.leaves.and_then(|txn| self.queues.leave(txn));
         // A hold and its resumer share one verdict.
         let ended = effects.changes.iter().find_map(|(txn, change)| match *change {

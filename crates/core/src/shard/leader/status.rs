@@ -3,7 +3,7 @@
 //! Invariant: a primary promises only what its `max_read_ts` and its log hold it to.
 
 use super::Leader;
-use crate::machine::{Caller, Context, ReplyTo};
+use crate::machine::{Caller, Context};
 use crate::shard::Result;
 use crate::shard::actions::resolve;
 use crate::shard::actions::verdict::{self, TxnStatus};
@@ -43,43 +43,16 @@ impl Leader {
 
     /// `None` if this is not its primary.
     fn verdict_for_shard(&mut self, cx: &Context, txn: TxnId, asked_at: LeaseTime) -> Result<Option<Status>> {
-        Ok(Some(match self.check_txn_status(cx, txn)? {
+        self.expire(cx, txn);
+        Ok(Some(match self.act(cx, |s, fx| verdict::for_shard(s, txn, fx))? {
             TxnStatus::Decided(verdict) => Status::Decided(verdict, Vec::new()),
             TxnStatus::Open { .. } | TxnStatus::Overdue => {
                 let leases = self.state.holds.resumer_of(txn).into_iter().chain([txn]);
                 let end = leases.filter_map(|txn| Some(self.state.table.slot(txn)?.lease?.deadline)).max();
                 Status::OpenUntil(asked_at.saturating_add(end.unwrap_or(0).saturating_sub(cx.now)))
             }
-            TxnStatus::Unknown if self.state.table.get(txn).is_some() => return Ok(None),
-            TxnStatus::Unknown => {
-                let reason = AbortReason::NeverOpened;
-                let verdict = self.act(cx, |s, fx| verdict::roll_back(s, txn, reason, Timestamp::NONE, fx));
-                Status::Decided(verdict, Vec::new())
-            }
+            TxnStatus::Unknown => return Ok(None),
         }))
-    }
-
-    /// A coordinator asks for a shard that gets no answer itself.
-    pub fn asked_through(&mut self, cx: &Context, from: ReplyTo, txn: TxnId, shard: GroupId) -> Result {
-        let response = match self.verdict_for_shard(cx, txn, 0)? {
-            Some(Status::Decided(verdict, _)) => {
-                let values = self.state.carried.get(shard, txn)?;
-                Response::Answer(Box::new(CarriedVerdict { shard, txn, verdict, values }))
-            }
-            _ => Response::Undecided,
-        };
-        self.out.reply(from, response);
-        Ok(())
-    }
-
-    pub fn answered_through(&mut self, cx: &Context, from: ReplyTo, answer: CarriedVerdict) -> Result {
-        // A repair hears every primary itself. A timestamp that is not known to be issued may be made up, and a true answer
-        // is carried again.
-        if !self.is_under_repair(cx) && self.timestamps.is_issued(cx, answer.verdict.timestamp()) {
-            self.take_verdict(cx, answer.txn, answer.verdict, &answer.values);
-        }
-        self.out.reply(from, Response::Done);
-        Ok(())
     }
 
     /// One that has no record commits above `max_read_ts`, if ever. Its votes cannot be demoted, since its opening request
@@ -99,24 +72,12 @@ impl Leader {
         })
     }
 
-    /// If this leader is deposed and its successor has resolved a transaction, the primary may have dropped the values or
-    /// the verdict itself. So an answer that lacks either holds reads back.
-    fn take_verdict(&mut self, cx: &Context, txn: TxnId, verdict: Verdict, carried: &[Mutation]) {
-        let holder = self.state.table.get(txn);
-        if holder.is_some_and(|holder| holder.awaits_verdict()) && verdict::is_stand_in(verdict)
-            || carried.is_empty() && resolve::may_lack_values(holder, verdict)
-        {
-            self.confirm_before_reading();
-        }
-        self.act(cx, |s, effects| resolve::resolve(s, txn, verdict, carried, effects));
-    }
-
     pub(super) fn answered(&mut self, cx: &Context, from: GroupId, txns: Vec<(TxnId, Status)>) -> Result {
         let mut delivered = Vec::new();
         for (txn, status) in txns {
             match status {
                 Status::Decided(verdict, carried) => {
-                    self.take_verdict(cx, txn, verdict, &carried);
+                    self.act(cx, |s, effects| resolve::from_primary(s, txn, verdict, &carried, effects));
                     if let Verdict::Committed(at) = verdict
                         && self.is_under_repair(cx)
                     {

@@ -103,6 +103,8 @@ impl Call {
             Request::Release(release) => release.keys.len(),
             Request::Prewrite(prewrite) => prewrite.writes.len(),
             Request::Commit(commit) => commit.writes.len() + commit.carried.iter().map(|it| it.1.len()).sum::<usize>(),
+            Request::Resolve { carried, .. } => carried.as_ref().map_or(0, Vec::len),
+            Request::Answer(answer) => answer.values.len(),
             Request::Prepare(prepare) => prepare.rows.len(),
             Request::Get(get) => get.keys.len(),
             Request::ListCommits(list) => 2 * list.ranges.0.len(),

@@ -1,0 +1,148 @@
+//! Verdicts that coordinators bring: late, twice, malformed or made up.
+
+use super::*;
+use leasehold_proto::limits::*;
+
+fn write(key: impl Into<Key>, bytes: usize) -> Mutation {
+    Mutation { key: key.into(), value: Some(vec![0; bytes].into()), delta: None, held: true }
+}
+
+/// The two requests that bring a verdict.
+const WAYS: [fn(TxnId, Verdict, Vec<Mutation>) -> Request; 2] = [
+    |txn, verdict, values| Request::Answer(Box::new(CarriedVerdict { shard: 0, txn, verdict, values })),
+    |txn, verdict, values| Request::Resolve { txn, verdict, carried: Some(values) },
+];
+
+impl Rig {
+    fn with_holder(holder: Txn) -> Rig {
+        let mut rig = Rig::new();
+        rig.lock(holder, Expect::Any);
+        rig.advance(10);
+        rig
+    }
+
+    fn rollback(&self) -> Verdict {
+        Verdict::RolledBack { reason: AbortReason::Expired, floor: self.timestamp() }
+    }
+
+    fn locks(&self) -> usize {
+        self.shard.applied.table.totals().locks
+    }
+
+    fn refuses(&mut self, request: Request) -> bool {
+        let (before, _) = (self.entries, self.send(1, request));
+        matches!(only_reply(self), Response::Invalid(_)) && self.entries == before
+    }
+}
+
+#[test]
+fn values_that_no_commit_could_have_carried_are_refused() {
+    for way in WAYS {
+        let (ann, too_many) = (txn(1, 1), (0..=MAX_VOTES).map(|number| write(format!("seat{number}"), 1)));
+        let mut rig = Rig::with_holder(ann);
+        rig.map.slots[slot(b"elsewhere")] = 1;
+        let commit = Verdict::Committed(rig.timestamp());
+        for values in [
+            vec![write("", 1)],
+            vec![write("elsewhere", 1)],
+            vec![write(vec![1; MAX_KEY_BYTES + 1], 1)],
+            vec![write(SEAT, MAX_CARRIED_BYTES)],
+            vec![write(SEAT, 1), write(SEAT, 2)],
+            vec![Mutation { delta: Some(1), ..write(SEAT, 1) }],
+            too_many.collect(),
+        ] {
+            assert!(rig.refuses(way(ann.id, commit, values)));
+        }
+        assert!(rig.refuses(way(ann.id, rig.rollback(), vec![write(SEAT, 1)])));
+        rig.send(1, way(ann.id, Verdict::Committed(Timestamp(u64::MAX)), vec![]));
+        assert!(matches!(only_reply(&mut rig), Response::Invalid(_)));
+        assert_eq!(rig.locks(), 1);
+    }
+}
+
+#[test]
+fn a_question_or_an_answer_at_the_wrong_shard_is_refused() {
+    let (ann, unknown) = (txn(1, 1), txn(2, 0));
+    let mut rig = Rig::with_holder(ann);
+    let answer = CarriedVerdict { shard: 1, txn: ann.id, verdict: rig.rollback(), values: vec![] };
+    assert!(rig.refuses(Request::Answer(Box::new(answer))));
+    assert!(rig.refuses(Request::Question { txn: ann.id, shard: 1 }));
+    assert!([0, 2, META].into_iter().all(|shard| rig.refuses(Request::Question { txn: unknown.id, shard })));
+}
+
+#[test]
+fn a_rollback_leaves_its_primary_only_with_the_entry_that_has_it() {
+    // The first has a lease that has just run out, and the second no record.
+    for number in [1, 2] {
+        let mut rig = Rig::with_holder(txn(1, 0));
+        rig.advance(4_900);
+        rig.now += 120;
+        rig.send(9, Request::Question { txn: txn(number, 0).id, shard: 1 });
+        assert_eq!(replies(&rig.with(|shard, cx| shard.flush_immediate(cx)).unwrap().immediate), []);
+        let batch = rig.flush();
+        let [(9, Response::Answer(answer))] = replies(&batch.after_commit)[..] else { panic!("no answer") };
+        assert!(batch.entry.is_some() && matches!(answer.verdict, Verdict::RolledBack { .. }));
+        rig.restart();
+        rig.send(9, Request::Question { txn: answer.txn, shard: 1 });
+        assert_eq!(only_reply(&mut rig), Response::Answer(answer.clone()));
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_verdict_changes_nothing() {
+    for way in WAYS {
+        let (ann, bob) = (txn(1, 1), txn(2, 0));
+        let mut rig = Rig::with_holder(ann);
+        let copy = way(ann.id, Verdict::Committed(rig.timestamp()), vec![write(SEAT, 1)]);
+        rig.send(0, copy.clone());
+        rig.advance(10);
+        rig.commit(bob, Some("bob"), true);
+        rig.advance(10);
+        // Once by itself, and once after a late copy of her lock.
+        rig.send(0, copy.clone());
+        rig.lock(ann, Expect::Any);
+        rig.send(0, copy);
+        rig.advance(10);
+        let at = rig.timestamp();
+        rig.send(1, Request::Get(Get { at, keys: vec![SEAT] }));
+        assert_eq!(only_reply(&mut rig), Response::Values { at, values: vec![Some("bob".into())] });
+        assert_eq!(rig.locks(), 0);
+    }
+}
+
+#[test]
+fn a_commit_from_before_its_primarys_repair_is_taken_only_from_the_primary() {
+    for way in WAYS {
+        let ann = txn(1, 1);
+        let mut rig = Rig::with_holder(ann);
+        let lost = Verdict::Committed(rig.timestamp());
+        rig.advance(10);
+        let fence = GroupMessage::Fence { from: 1, repair: 7, at: rig.timestamp() };
+        rig.with(|shard, cx| shard.message(cx, fence)).unwrap();
+        rig.send(0, way(ann.id, lost, vec![write(SEAT, 1)]));
+        assert_eq!(asked(&rig.advance(100)), [(Route::Leader, ann.id, Need::Verdict)]);
+        rig.answer(vec![(ann.id, Status::Decided(rig.rollback(), vec![]))]);
+        rig.advance(10);
+        assert_eq!((rig.locks(), rig.rows.keys()), (0, 0));
+    }
+}
+
+#[test]
+fn a_limited_certificate_cannot_drop_what_another_has_prewritten_for_its_hold() {
+    for way in WAYS {
+        let limited = Permissions::new(false, vec![SEAT]);
+        let (hold, resumer) = (txn(limited.number(1), 1), txn(2, 1));
+        let mut rig = Rig::with_holder(hold);
+        let turn = Turn { hold: hold.id, number: 1, floor: Timestamp::NONE };
+        let (terms, start_ts) = (Terms { resumes: Some(turn), has_max_hold: false }, rig.timestamp());
+        let writes = vec![Mutation { held: false, ..write("account", 1) }];
+        rig.send(1, Request::Prewrite(Prewrite { txn: resumer, terms, start_ts, writes }));
+        let Response::Prewritten { min_commit } = only_reply(&mut rig) else { panic!("it is refused") };
+        let made_up = way(hold.id, rig.rollback(), vec![]);
+        assert_eq!(limited.check(&made_up), Ok(()));
+        rig.send(0, made_up);
+        rig.send(0, way(resumer.id, Verdict::Committed(min_commit), vec![]));
+        rig.advance(10);
+        assert_eq!((rig.locks(), rig.rows.keys()), (0, 1));
+    }
+}
