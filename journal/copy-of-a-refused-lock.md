@@ -1,11 +1,14 @@
-# A late copy of a refused first lock takes its row (open)
+# A late copy of a refused first lock took its row
 
 **Found by** the simulator, in one `small` seed of 3,000. It has not been seen on real processes.
 
-**Cause.** A transaction whose only request was refused sends no rollback, since it has nothing in the store. If the network or a relay has doubled that request, the copy can still be granted.
-Nobody renews its lease, so the row is free when that ends, and P4 holds. But a failed call should keep nothing.
+**Cause.** A transaction whose only request was refused sends no rollback, since it has nothing in the store. If a relay had doubled that request, the copy could still be granted.
+Nobody renewed its lease, so P4 held. But a failed call should keep nothing.
 
-**Not fixed.** Always sending the rollback would cure it. That is a log entry for every refusal, which an overloaded shard cannot afford, so it was not tried. A leader that remembered
-its own refusals for a few seconds, as it does other shards' rollbacks, looks right and has not been tried either.
+**Fix.** The replica remembers its refusals for 2 to 4 s, also into its next term, and turns a copy away. By then a copy is too stale to open a record. A relay's copies all go to one node,
+and a coordinator that has itself sent the request twice does roll back. Always sending the rollback was not tried: that is a log entry for every refusal, which an overloaded shard cannot afford.
 
-**Test.** `a_late_copy_of_a_refused_first_lock_takes_nothing` is expected to fail.
+**Test.** `a_late_copy_of_a_refused_first_lock_takes_nothing` and `a_refused_first_lock_stays_refused_in_the_replicas_next_term`.
+
+**Cost.** One entry in a hash table for each refusal. A coordinator whose refusal was lost asks again under a new identity. The memory is bounded, so a copy that comes after more than 28,000 other refusals
+of its shard may still hold its row for one lease.

@@ -353,3 +353,11 @@ pub enum Response {
     Activity(Box<Activity>),
     Status(Box<NodeStatus>),
 }
+
+impl Response {
+    /// Whether this answer to a request with an [`Open`] says that the identity gets no rows, and so needs no rollback.
+    pub fn refuses_opening(&self) -> bool {
+        use Response::*;
+        matches!(self, Unexpected { .. } | Insufficient { .. } | Conflict { .. } | Overloaded | Stale)
+    }
+}

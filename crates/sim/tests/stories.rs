@@ -98,9 +98,7 @@ fn a_row_that_nobody_wanted_is_free_although_its_shard_is_cut_off_from_the_prima
     assert!(!told.contains("seat/A1: held"), "the row is still locked");
 }
 
-/// An open bug: journal/copy-of-a-refused-lock.md.
 #[test]
-#[should_panic(expected = "a refused call keeps its row")]
 fn a_late_copy_of_a_refused_first_lock_takes_nothing() {
     let script = "overload seat\nadvance 100ms\ncopy ann's lock to seat\nann: lock seat/A1\nlet through\n\
         resume seat\nadvance 300ms\ndeliver\nadvance 100ms\nlocks\n---\n";

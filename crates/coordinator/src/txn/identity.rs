@@ -171,13 +171,7 @@ impl Transaction {
                 }
                 _ if reply.group != identity.txn.primary || identity.opened => {}
                 Response::Granted(_) | Response::Queued { .. } => (identity.opened, identity.opened_at) = (true, now),
-                Response::Unexpected { .. }
-                | Response::Insufficient { .. }
-                | Response::Conflict { .. }
-                | Response::Overloaded
-                | Response::Stale => {
-                    identity.refused = !repeated;
-                }
+                response if response.refuses_opening() => identity.refused = !repeated,
                 _ => {}
             }
         }

@@ -34,7 +34,7 @@ use crate::machine::*;
 use crate::migrate;
 use crate::retention::Retention;
 use crate::rows::{Put, StoreError};
-use leader::Leader;
+use leader::{Leader, Legacy};
 use leasehold_proto::*;
 use mvcc::versions::Puts;
 pub use mvcc::versions::verdict_in;
@@ -67,8 +67,7 @@ pub struct Shard {
     id: GroupId,
     applied: State,
     leader: Option<Box<Leader>>,
-    /// As of the end of the last term that this replica led.
-    counters: Counters,
+    legacy: Legacy,
     /// For the applied state.
     charge: Charge,
     puts: Puts,
@@ -82,7 +81,7 @@ impl Shard {
             id,
             applied: State::new(tuning.step_bytes),
             leader: None,
-            counters: Counters::default(),
+            legacy: Legacy::default(),
             charge: Charge::new(tuning.budget),
             puts: Puts::default(),
             garbage: Vec::new(),
@@ -153,7 +152,7 @@ impl Machine for Shard {
     fn activity(&self, now: LeaseTime) -> Activity {
         match &self.leader {
             Some(leader) => leader.activity(now),
-            None => Activity { counters: self.counters, ..Activity::default() },
+            None => Activity { counters: self.legacy.counters, ..Activity::default() },
         }
     }
 
@@ -164,13 +163,13 @@ impl Machine for Shard {
     fn lead(&mut self, cx: &Context) {
         self.follow();
         let charge = self.charge.for_leader();
-        self.leader = Some(Box::new(Leader::new(cx, self.id, self.applied.fork(), self.counters, charge)));
+        self.leader = Some(Box::new(Leader::new(cx, self.id, self.applied.fork(), std::mem::take(&mut self.legacy), charge)));
     }
 
     fn follow(&mut self) {
         if let Some(leader) = self.leader.take() {
             let state;
-            (state, self.counters) = leader.end();
+            (state, self.legacy) = leader.end();
             self.garbage.push(Box::new(state.into_garbage()));
             self.free_some_garbage();
         }

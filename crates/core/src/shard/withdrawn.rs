@@ -1,12 +1,15 @@
-//! The requests that transactions without a verdict here have lately taken back.
+//! The requests that transactions without a verdict here have lately taken back, or have been refused for good.
 //!
-//! Invariant: it only turns away what its coordinator no longer wants, so forgetting any of it is safe.
+//! Invariant: it only turns away what its coordinator no longer wants, or will ask for under a new identity. So forgetting
+//! any of it is safe.
 //!
 //! A verdict passes a lock request that waits for the disk, or that took another way. It leaves nothing in the table, so
-//! the request would then be granted, and the lock would stay until somebody wants it or its lease is nearly over.
+//! the request would then be granted, and the lock would stay until somebody wants it or its lease is nearly over. So would
+//! a relay's copy of a first request, since no rollback follows its refusal. Such a copy goes to the same replica, which
+//! therefore remembers all this from term to term.
 
 use crate::timing::{MS, TICK};
-use leasehold_proto::{Lock, Prewrite, Request, TxnId};
+use leasehold_proto::{Lock, Prewrite, Request, Response, TxnId};
 use rustc_hash::FxHashMap;
 
 /// A transaction is remembered for one to two generations. Each ends after so many ticks, or transactions.
@@ -17,16 +20,15 @@ const ALL: u32 = u32::MAX;
 
 #[derive(Default)]
 pub struct Withdrawn {
-    /// The newer first. Each transaction has the lowest sequence number that may still be served.
-    generations: [FxHashMap<TxnId, u32>; 2],
-    ticks: u64,
+    taken_back: Recent,
+    /// Apart from those, which an overload's refusals would soon push out.
+    refused: Recent,
 }
 
 impl Withdrawn {
     /// A release has overtaken the lock requests before this one.
     pub fn below(&mut self, txn: TxnId, seq: u32) {
-        let seq = seq.max(self.lowest(txn));
-        self.generations[0].insert(txn, seq);
+        self.taken_back.raise(txn, seq);
     }
 
     /// The transaction has been rolled back.
@@ -34,15 +36,47 @@ impl Withdrawn {
         self.below(txn, ALL);
     }
 
+    /// For a transaction that has nothing here.
     pub fn covers(&self, request: &Request) -> bool {
         match request {
-            Request::Lock(Lock { txn, seq, .. }) => *seq < self.lowest(txn.id),
-            Request::Prewrite(Prewrite { txn, .. }) => self.lowest(txn.id) == ALL,
+            Request::Lock(Lock { txn, seq, .. }) => *seq < self.taken_back.lowest(txn.id),
+            Request::Prewrite(Prewrite { txn, .. }) => self.taken_back.lowest(txn.id) == ALL,
             _ => false,
         }
     }
 
+    pub fn note_answer(&mut self, request: &Request, response: &Response) {
+        if let Request::Lock(Lock { txn, seq, open: Some(_), .. }) = request
+            && response.refuses_opening()
+        {
+            self.refused.raise(txn.id, seq + 1);
+        }
+    }
+
+    pub fn has_refused(&self, request: &Request) -> bool {
+        matches!(request, Request::Lock(Lock { txn, seq, open: Some(_), .. }) if *seq < self.refused.lowest(txn.id))
+    }
+
     pub fn tick(&mut self) {
+        self.taken_back.tick();
+        self.refused.tick();
+    }
+}
+
+#[derive(Default)]
+struct Recent {
+    /// The newer first. Each transaction has the lowest sequence number that may still be served.
+    generations: [FxHashMap<TxnId, u32>; 2],
+    ticks: u64,
+}
+
+impl Recent {
+    fn raise(&mut self, txn: TxnId, seq: u32) {
+        let seq = seq.max(self.lowest(txn));
+        self.generations[0].insert(txn, seq);
+    }
+
+    fn tick(&mut self) {
         self.ticks += 1;
         if self.ticks >= GENERATION_TICKS || self.generations[0].len() >= GENERATION_TXNS {
             (self.generations[1], self.ticks) = (std::mem::take(&mut self.generations[0]), 0);

@@ -200,7 +200,7 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
             return Err(invalid("the transaction is detached"));
         }
     }
-    if slot.is_none() && s.withdrawn.covers(request) {
+    if slot.is_none() && s.withdrawn.covers(request) || s.withdrawn.has_refused(request) {
         // A primary says why, since that decides whether the work is tried again.
         let own = txn.filter(|txn| txn.primary == s.shard);
         let verdict = own.map(|txn| s.rows.verdict(txn.id)).transpose()?.flatten();

@@ -1,7 +1,7 @@
 //! A shard's leader. It owns the parts, and passes each input to the one whose job it is.
 //!
 //! A request goes to its [action](actions). The leader [applies](apply) the effects, and then sends the answer or makes
-//! the request [wait](super::waits). All of it is dropped when the term ends.
+//! the request [wait](super::waits). All but its [`Legacy`] is dropped when the term ends.
 
 mod apply;
 mod repair;
@@ -33,6 +33,13 @@ use super::{Result, mvcc};
 use crate::machine::*;
 use leasehold_proto::*;
 
+/// What a replica keeps from one term that it leads to the next.
+#[derive(Default)]
+pub struct Legacy {
+    pub counters: Counters,
+    withdrawn: Withdrawn,
+}
+
 pub struct Leader {
     id: GroupId,
     /// The speculative state, and the rows: as they will be once all of this leader's effects are applied.
@@ -63,7 +70,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(cx: &Context, id: GroupId, mut state: State, counters: Counters, charge: Charge) -> Leader {
+    pub fn new(cx: &Context, id: GroupId, mut state: State, Legacy { counters, withdrawn }: Legacy, charge: Charge) -> Leader {
         state.table.index_step();
         let mut leader = Leader {
             id,
@@ -77,7 +84,7 @@ impl Leader {
             oracle: Oracle::default(),
             queues: WaitQueues::default(),
             parked: Parked::default(),
-            withdrawn: Withdrawn::default(),
+            withdrawn,
             listeners: Listeners::default(),
             deadlocks: Detector::new(id),
             inquiries: Inquiries::default(),
@@ -95,8 +102,8 @@ impl Leader {
         leader
     }
 
-    pub fn end(self) -> (State, Counters) {
-        (self.state, self.counters)
+    pub fn end(self) -> (State, Legacy) {
+        (self.state, Legacy { counters: self.counters, withdrawn: self.withdrawn })
     }
 
     #[cfg(test)]
@@ -169,6 +176,9 @@ impl Leader {
         // It leaves no verdict, and may have overtaken the request that opens the record.
         if let (&Request::Rollback { txn, .. }, Outcome::Answer(Response::TooOld)) = (&call.request, &outcome) {
             self.withdrawn.all(txn);
+        }
+        if let Outcome::Answer(response) | Outcome::Advice(response) = &outcome {
+            self.withdrawn.note_answer(&call.request, response);
         }
         match outcome {
             Outcome::Wait(until @ Until::NextSlice(_)) => {

@@ -190,3 +190,16 @@ fn a_heartbeat_that_lists_a_lease_in_doubt_still_brings_a_reading() {
     rig.send(2, Request::Heartbeat(beat));
     assert_eq!(only_reply(&mut rig), Response::Noted);
 }
+
+#[test]
+fn a_refused_first_lock_stays_refused_in_the_replicas_next_term() {
+    let mut rig = Rig::new();
+    let copy = Request::Lock(rig.lock_request(txn(1, 0), vec![(SEAT, Expect::Equals("ann".into()))], Wait::Never));
+    rig.send(1, copy.clone());
+    assert_eq!(only_reply(&mut rig), Response::Unexpected { key: SEAT });
+    rig.commit(txn(2, 0), Some("ann"), true);
+    rig.advance(10);
+    rig.restart();
+    rig.send(1, copy);
+    assert_eq!((only_reply(&mut rig), rig.shard.applied.table.totals().locks), (Response::LockLost, 0));
+}
