@@ -155,7 +155,6 @@ fn keyless(txn: Txn) -> Vec<Request> {
             writes: 0,
             write_bytes: 0,
             ttl_ms: 1,
-            trial: false,
         }),
         Request::Question { txn: txn.id, shard: 0 },
         Request::Answer(Box::new(CarriedVerdict {

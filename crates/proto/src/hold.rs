@@ -25,6 +25,7 @@ pub struct Turn {
 }
 
 /// Before a detach, to every shard that the transaction has used: keeps for the hold all that its commit will need.
+/// A resumer's hold gets that only with the verdict [`crate::AbortReason::Detached`].
 /// After this the transaction must be detached or rolled back. [`crate::Response::Done`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prepare {
@@ -36,8 +37,6 @@ pub struct Prepare {
     pub writes: u32,
     pub write_bytes: u32,
     pub ttl_ms: u32,
-    /// From a resumer, to all its shards first: makes sure of it under the resumer's own name, and leaves the hold as it is.
-    pub trial: bool,
 }
 
 /// To the primary: keeps a part of the coordinator's state in the record, and with the last part stops taking

@@ -134,7 +134,7 @@ impl Permissions {
                 self.act(txn.id, keys.iter().chain(shares.iter().map(|(key, _)| key)))
             }
             Request::Prewrite(Prewrite { txn, terms, writes, start_ts: _ })
-            | Request::Prepare(Prepare { txn, terms, rows: writes, writes: _, write_bytes: _, ttl_ms: _, trial: _ }) => {
+            | Request::Prepare(Prepare { txn, terms, rows: writes, writes: _, write_bytes: _, ttl_ms: _ }) => {
                 self.act_on(txn, terms, writes.iter().map(|write| &write.key))
             }
             Request::Commit(Commit {

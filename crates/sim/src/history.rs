@@ -192,7 +192,7 @@ impl History {
             Request::Lock(Lock { txn, keys, .. }) => (txn, keys.iter().map(|(key, _)| key).collect()),
             Request::Prewrite(Prewrite { txn, writes, .. }) => (txn, writes.iter().map(|it| &it.key).collect()),
             // A resumer that detaches asks for its rows on the hold's behalf.
-            Request::Prepare(Prepare { txn, terms: Terms { resumes: Some(turn), .. }, rows, trial: false, .. }) => {
+            Request::Prepare(Prepare { txn, terms: Terms { resumes: Some(turn), .. }, rows, .. }) => {
                 (&Txn { id: turn.hold, ..*txn }, rows.iter().map(|it| &it.key).collect())
             }
             Request::Commit(commit) => {

@@ -79,9 +79,7 @@ fn feed() {
     tell_all("feed");
 }
 
-/// An open bug: journal/refused-second-detach.md.
 #[test]
-#[should_panic(expected = "the hold keeps a dead resumer's row")]
 fn a_resumer_that_dies_as_it_detaches_leaves_the_hold_as_it_was() {
     let script = "ann: lock seat/A1\nann: detach 5m\nbob: resume ann\nbob: lock seat/A2\n\
         hold bob's detach to seat\nbob: detach 5m\nkill bob\nlose\nadvance 8s\nlocks\n---\n";

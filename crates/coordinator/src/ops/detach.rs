@@ -7,7 +7,7 @@
 //! identity. So an old owner has nothing left to send, and a detach that fails may roll back: nobody has its handle.
 //!
 //! A resumer is a transaction of its own. Rolling that back, as any failure or drop does, leaves the hold as it was.
-//! No rollback takes back what it has prepared for the hold, so all its shards must first accept that on trial.
+//! If it detaches, each shard gives the hold what it has prepared there, on hearing that verdict.
 
 use super::acquire::Acquire;
 use super::{Advance, Progress, by_shard, ended, pending, prewrite, refusal};
@@ -24,8 +24,7 @@ enum Stage {
     /// The keys that are written, and neither held nor reserved.
     Locking(Box<Acquire>),
     Locked,
-    /// With whether that is on trial.
-    Preparing(bool),
+    Preparing,
     /// With the parts that are durable, and the sequence number of the next once that has been sent.
     Saving(usize, Option<u32>),
 }
@@ -60,7 +59,7 @@ impl Detaching {
 
     pub fn reply(&mut self, world: &World, response: Response) {
         match (&mut self.stage, response) {
-            (Stage::Preparing(_), Response::Done) => {}
+            (Stage::Preparing, Response::Done) => {}
             (Stage::Saving(parts, _), Response::Done) => self.stage = Stage::Saving(*parts + 1, None),
             // The reply has brought a fresh reading.
             (_, Response::Stale) => return,
@@ -96,16 +95,12 @@ impl Detaching {
         let (part, seq) = match self.stage {
             Stage::Saving(parts, _) if parts == all_parts => return Ok(self.let_go(txn, world)),
             Stage::Saving(parts, seq) => (parts, seq),
-            Stage::Preparing(false) => (0, None),
-            Stage::Preparing(true) => {
-                self.prepare(txn, world, false);
-                return Ok(progress);
-            }
+            Stage::Preparing => (0, None),
             Stage::Locking(_) | Stage::Locked => {
                 let saved = txn.save();
                 within("a detached transaction", saved.len(), MAX_DETACHED_BYTES)?;
                 self.saved = saved;
-                self.prepare(txn, world, txn.turn().is_some());
+                self.prepare(txn, world);
                 return Ok(progress);
             }
         };
@@ -125,11 +120,11 @@ impl Detaching {
         Ok(progress)
     }
 
-    fn prepare(&mut self, txn: &mut Transaction, world: &mut World, trial: bool) {
-        self.stage = Stage::Preparing(trial);
+    fn prepare(&mut self, txn: &mut Transaction, world: &mut World) {
+        self.stage = Stage::Preparing;
         let (id, terms) = (txn.identity().txn, txn.terms());
         let row = |key: &Key, delta| Mutation { key: key.clone(), value: None, delta, held: true };
-        // A resumer's own locks end with it, so the hold must take them too.
+        // The hold is to get a resumer's own locks, so none may have been lost.
         let held = txn.held.keys().filter(|key| terms.resumes.is_some() && txn.delta(key).is_none());
         let rows = held.map(|key| row(key, None)).chain(txn.deltas().map(|(key, delta)| row(key, Some(delta))));
         let rows = BTreeMap::from_iter(by_shard(world, rows, |row| &row.key));
@@ -139,7 +134,7 @@ impl Detaching {
             let (writes, write_bytes) = (writes.len() as u32, writes.iter().map(Mutation::bytes).sum::<usize>() as u32);
             for rows in chunk::all(rows).chain(rows.is_empty().then_some(rows)) {
                 let prepare =
-                    Prepare { txn: id, terms, rows: rows.into(), writes, write_bytes, ttl_ms: self.ttl_ms, trial };
+                    Prepare { txn: id, terms, rows: rows.into(), writes, write_bytes, ttl_ms: self.ttl_ms };
                 txn.call_shard(world, shard, Request::Prepare(prepare));
             }
         }
@@ -160,7 +155,7 @@ impl Detaching {
         match self.stage {
             Stage::Locking(acquire) => acquire.undo(txn, world),
             Stage::Locked => {}
-            Stage::Preparing(_) | Stage::Saving(..) => txn.abort(world),
+            Stage::Preparing | Stage::Saving(..) => txn.abort(world),
         }
     }
 }

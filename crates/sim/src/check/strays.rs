@@ -21,8 +21,7 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                 let is_stray = look.locks.iter().flatten().any(|lock| lock.key == *key && lock.holder == identity);
                 // A resumer that detaches again leaves its rows to its hold.
                 let is_bequeathed = |heir: &TxnRecord| {
-                    let has_detached =
-                        heir.hold == Some(identity) && heir.detach.as_ref().is_some_and(|it| it.asked < until);
+                    let has_detached = heir.hold == Some(identity) && history.detached_again(heir);
                     has_detached && heir.locks.iter().any(|(held, _)| held == key)
                 };
                 let mut terms = history.terms.range((look.shard, 0)..=(look.shard, u64::MAX));

@@ -136,26 +136,11 @@ pub fn prewrite<'a>(s: &Snapshot, txn: Txn, deltas: &[Delta<'a>], min_commit: Ti
     }
 }
 
-/// The deltas among these writes that a resumer's trial has made sure of.
-pub fn kept_deltas<'a>(s: &Snapshot, txn: TxnId, writes: &'a [Mutation]) -> Vec<Delta<'a>> {
-    let kept = writes.iter().filter(|write| s.graph().share(txn, &write.key).is_some_and(|it| it.floor == Share::KEPT));
-    kept.filter_map(|write| Some(Delta { key: &write.key, amount: write.delta?, stored: None })).collect()
-}
-
-/// Gives the hold shares that cover these deltas of `txn`, and all that they covered before. Others count them as
-/// prewritten. But their floor is above any commit, so they are never applied, and nobody waits for them.
-pub fn keep<'a>(s: &Snapshot, hold: TxnId, txn: TxnId, deltas: &[Delta<'a>], fx: &mut Effects<'a>) {
+/// Gives a transaction that is being detached shares that cover these deltas.
+pub fn keep<'a>(s: &Snapshot, txn: TxnId, deltas: &[Delta<'a>], fx: &mut Effects<'a>) {
     for &Delta { key, amount, stored } in deltas {
-        let [kept, own] = [hold, txn].map(|txn| s.graph().share(txn, key).unwrap_or_default());
-        let (reserved, earlier) = (kept.reserved.max(own.reserved), kept.delta.unwrap_or(0));
-        let (lowest, highest) = (amount.min(earlier), amount.max(earlier));
-        // A share has one delta. Beside a credit, a debit is kept as a reservation.
-        let (reserved, delta) = match lowest.min(0).unsigned_abs() {
-            debit if debit > reserved && highest <= 0 => (reserved, Some(lowest)),
-            debit => (reserved.max(debit), Some(highest)),
-        };
-        let share = Share { seq: u32::MAX, reserved, delta, floor: Share::KEPT };
-        fx.change(hold, Change::Share { key, stored, share });
+        let share = s.graph().share(txn, key).unwrap_or_default().keeping(0, amount);
+        fx.change(txn, Change::Share { key, stored, share });
     }
 }
 

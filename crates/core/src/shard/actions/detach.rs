@@ -6,12 +6,15 @@
 //! what that coordinator knew, and the lease ends in 30 s whatever heartbeats come. A webhook on another server resumes it,
 //! which opens a transaction of its own beside the [hold](crate::shard::table::holds). That server dies, and its transaction expires like
 //! any other. The hold is untouched, and the webhook's retry commits both.
+//!
+//! A resumer that detaches prepares under its own name. Its verdict, if that is [`AbortReason::Detached`], gives all it has
+//! to the hold. So a shard where it has prepared takes no rollback of it that a coordinator may have made up.
 
 use super::verdict::{self, TxnStatus};
 use super::{Act, Effects, NO_MEMORY, Outcome, Snapshot, counter, invalid, resolve, validate};
 use crate::shard::lease::{counts_from, is_stale};
 use crate::shard::table::counters::SHARE_BYTES;
-use crate::shard::table::effect::{Change, List, Prepared, Record, Target};
+use crate::shard::table::effect::{Change, Prepared, Record};
 use crate::shard::table::holds::Detached;
 use crate::shard::table::{LOCK_BYTES, Slot, TXN_BYTES, TxnState};
 use crate::shard::waits::Until;
@@ -19,7 +22,7 @@ use leasehold_proto::limits::MAX_DETACHED_BYTES;
 use leasehold_proto::*;
 
 pub fn prepare<'a>(s: &Snapshot, prepare: &'a Prepare, slot: Option<&Slot>, fx: &mut Effects<'a>) -> Act {
-    let (&Prepare { txn, terms, ref rows, writes, write_bytes, ttl_ms, trial }, table) = (prepare, &s.state.table);
+    let (&Prepare { txn, terms, ref rows, writes, write_bytes, ttl_ms }, table) = (prepare, &s.state.table);
     if txn.primary == s.shard {
         verdict::status_of(s, txn.id, slot)?.require_open()?;
     }
@@ -27,43 +30,29 @@ pub fn prepare<'a>(s: &Snapshot, prepare: &'a Prepare, slot: Option<&Slot>, fx: 
         return Ok(if rows.is_empty() && writes == 0 { Response::Done } else { Response::LockLost }.into());
     }
     let hold = Txn { id: terms.resumes.map_or(txn.id, |turn| turn.hold), ..txn };
-    let (mut deltas, mut locks) = (counter::check_deltas(s, txn.id, rows, fx)?, List::new());
-    for Mutation { key, .. } in rows.iter().filter(|row| row.delta.is_none()) {
-        if table.held_by(hold.id, key).is_none() {
-            locks.push(Target::Free(key, table.held_by(txn.id, key).ok_or(Response::LockLost)?.lock.version));
-        }
+    let deltas = counter::check_deltas(s, txn.id, rows, fx)?;
+    let is_held = |key: &Key| table.held_by(txn.id, key).or_else(|| table.held_by(hold.id, key)).is_some();
+    if rows.iter().any(|row| row.delta.is_none() && !is_held(&row.key)) {
+        return Err(Response::LockLost.into());
     }
     let needed = TXN_BYTES + writes as usize * LOCK_BYTES.max(SHARE_BYTES) + write_bytes as usize;
-    let kept = table.get(hold.id);
-    let reserved = kept.map_or(0, TxnState::reserved);
-    let keys = rows.iter().map(|row| SHARE_BYTES + row.key.len());
-    let more = needed.saturating_sub(reserved) + if hold == txn { 0 } else { keys.sum() };
+    let reserved = |txn: Txn| table.get(txn.id).map_or(0, TxnState::reserved);
+    let more = needed.saturating_sub(reserved(txn) + if hold == txn { 0 } else { reserved(hold) });
     if more > 0 && !s.has_room(hold.id, 0, more, true) {
         return Err(NO_MEMORY);
     }
-    if trial {
-        counter::keep(s, txn.id, txn.id, &deltas, fx);
-        return Ok(Response::Done.into());
-    } else if hold != txn {
-        deltas.extend(counter::kept_deltas(s, txn.id, rows));
-    }
-    if let (None, Some(turn)) = (kept, terms.resumes) {
+    if let (None, Some(turn)) = (table.get(hold.id), terms.resumes) {
         // Only the resumer has used this shard so far. From here on the two are kin.
         fx.enter(s, hold, s.cx.now);
         if txn.primary != s.shard && s.state.holds.kin(txn.id).is_none() {
             fx.change(txn.id, Change::Resumes { hold: hold.id, turn: turn.number, nonce: None });
         }
     }
-    if !locks.is_empty() {
-        // No late release has a higher number.
-        let (seq, none) = (u32::MAX, Timestamp::NONE);
-        fx.change(hold.id, Change::Grant { seq, start_ts: none, floor: none, rows: locks });
-    }
-    counter::keep(s, hold.id, txn.id, &deltas, fx);
-    fx.change(hold.id, Change::Prepare(Prepared { bytes: needed.max(reserved), ttl_ms }));
+    counter::keep(s, txn.id, &deltas, fx);
+    fx.change(txn.id, Change::Prepare(Prepared { bytes: reserved(txn) + more, ttl_ms }));
     if txn.primary != s.shard {
         // Its resumers prewrite, so readers need not ask about its votes.
-        fx.change(hold.id, Change::Demote);
+        fx.change(txn.id, Change::Demote);
     }
     Ok(Response::Done.into())
 }
@@ -161,6 +150,10 @@ pub fn follow_turn(s: &Snapshot, txn: Txn, Turn { hold, number, floor }: Turn, f
         return Err(Response::LockLost.into());
     }
     if let Some(earlier) = s.state.holds.resumer_of(hold) {
+        if s.state.heir_of(earlier).is_some() {
+            fx.in_the_way.push(earlier);
+            return Err(Until::Verdict(earlier).into());
+        }
         resolve::resolve(s, earlier, Verdict::RolledBack { reason: AbortReason::Requested, floor }, &[], fx);
         fx.read_at = floor;
     }

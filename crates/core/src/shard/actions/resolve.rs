@@ -30,8 +30,11 @@ pub(super) fn request<'a>(
     carried: Option<&'a [Mutation]>,
     fx: &mut Effects<'a>,
 ) -> Act {
+    let is_detached = matches!(verdict, Verdict::RolledBack { reason: AbortReason::Detached, .. });
+    // A coordinator that gives up a detach makes up a rollback, although the primary may have accepted the detach.
+    let may_be_wrong = !is_detached && !verdict.ends_hold() && s.state.heir_of(txn).is_some();
     match carried {
-        _ if is_doubtful(s, txn, verdict) => fx.in_the_way.push(txn),
+        _ if may_be_wrong || is_doubtful(s, txn, verdict) => fx.in_the_way.push(txn),
         None if may_lack_values(s.state.table.get(txn), verdict) => fx.in_the_way.push(txn),
         _ => resolve(s, txn, verdict, carried.unwrap_or_default(), fx),
     }

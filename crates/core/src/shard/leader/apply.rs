@@ -8,7 +8,7 @@ use crate::shard::actions::{Effects, Given};
 use crate::shard::table::Blob;
 use crate::shard::table::counters::{Counter, Share};
 use crate::shard::table::effect::{Change, Effect, Number, Prepared, Record, Target, Values};
-use crate::shard::table::state::committed;
+use crate::shard::table::state::{bequeaths, committed};
 use crate::shard::waits::graph::Graph;
 use crate::shard::waits::parked::Event;
 use leasehold_proto::*;
@@ -149,6 +149,11 @@ impl Leader {
             answers.extend(self.queues.leave(txn).map(|waiter| (waiter.reply, answer)));
             if let Verdict::RolledBack { reason: AbortReason::Expired, .. } = verdict {
                 self.handoffs.note(Graph { state: &self.state, queues: &self.queues }, cx.now, txn);
+            }
+            if let Some((hold, Prepared { ttl_ms, .. })) = self.state.heir_of(txn).filter(|_| bequeaths(verdict))
+                && let Some(hold) = self.state.table.get(hold)
+            {
+                self.questions.prepared(cx.now, hold.txn, ttl_ms);
             }
             // A hold outlives its time only while it is resumed.
             if let Some(lease) = self.state.holds.hold_of(txn).and_then(|hold| self.state.table.slot(hold)?.lease) {

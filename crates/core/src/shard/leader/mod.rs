@@ -244,6 +244,7 @@ impl Leader {
                 Some(fresh) => self.ask_for_promises(cx, holders, fresh),
                 None => Some(Event::Ticket(self.oracle.ask())),
             },
+            &mut Until::Verdict(txn) => Some(Event::News(txn)),
             Until::GraceEnds => Some(Event::GraceEnds),
             Until::Indexed | Until::Cleared => Some(Event::TableReady),
             Until::Ordered(keys) => {

@@ -54,6 +54,19 @@ impl Share {
     pub fn credit(&self) -> i128 {
         self.delta.map_or(0, |delta| delta.max(0).into())
     }
+
+    /// A hold's share that covers this reservation and this delta, and all that it covered before. Others count it as
+    /// prewritten. But its floor is above any commit, so it is never applied, and nobody waits for it.
+    pub fn keeping(self, reserved: u64, amount: i64) -> Share {
+        let (reserved, earlier) = (self.reserved.max(reserved), self.delta.unwrap_or(0));
+        let (lowest, highest) = (amount.min(earlier), amount.max(earlier));
+        // A share has one delta. Beside a credit, a debit is kept as a reservation.
+        let (reserved, delta) = match lowest.min(0).unsigned_abs() {
+            debit if debit > reserved && highest <= 0 => (reserved, Some(lowest)),
+            debit => (reserved.max(debit), Some(highest)),
+        };
+        Share { seq: u32::MAX, reserved, delta, floor: Share::KEPT }
+    }
 }
 
 /// The counters that one transaction has a share in.

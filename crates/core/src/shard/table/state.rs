@@ -7,8 +7,8 @@
 
 use super::budget::Shares;
 use super::carried::Carried;
-use super::counters::CounterTable;
-use super::effect::{Change, Effect, Record, Target, Values, Write};
+use super::counters::{CounterTable, Share};
+use super::effect::{Change, Effect, Prepared, Record, Target, Values, Write};
 use super::holds::Detached;
 use super::holds::Holds;
 use super::{Blob, Kind, LockTable, RowLock, TxnState};
@@ -17,6 +17,7 @@ use crate::retention::Retention;
 use crate::shard::mvcc::change_log::ChangeLog;
 use crate::shard::mvcc::versions::Puts;
 use leasehold_proto::*;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -129,7 +130,42 @@ impl State {
         }
     }
 
+    /// The hold of a resumer that has prepared to detach, with what that has prepared.
+    pub fn heir_of(&self, resumer: TxnId) -> Option<(TxnId, Prepared)> {
+        Some((self.holds.hold_of(resumer)?, self.table.get(resumer)?.prepared?))
+    }
+
+    /// Gives the hold its resumer's locks, kept shares and reserved memory. However many those are, it takes one step.
+    fn bequeath(&mut self, resumer: TxnId, hold: TxnId, prepared: Prepared) {
+        let (Some(from), Some(to)) = (self.table.get(resumer), self.table.get(hold)) else { return };
+        let own = || from.locks.from(0).map(|(_, lock)| lock).filter(|lock| !lock.is_released());
+        let mut new: FxHashSet<&[u8]> = own().map(|lock| &*lock.key).collect();
+        to.locks.from(0).take(if new.is_empty() { 0 } else { usize::MAX }).for_each(|(_, it)| _ = new.remove(&*it.key));
+        // No late release has a higher number.
+        let inherit = |lock: &RowLock| RowLock { seq: u32::MAX, floor: Timestamp::NONE, kind: Kind::Locked, ..lock.clone() };
+        let locks = Vec::from_iter(own().filter(|lock| new.contains(&*lock.key)).map(inherit));
+        let (keys, counters) = (from.counters.clone(), &mut self.counters);
+        self.table.edit(hold, |edit| {
+            locks.into_iter().for_each(|lock| edit.push(lock));
+            for key in keys.iter() {
+                let share = |txn| counters.get(key).and_then(|counter| counter.share(txn)).copied().unwrap_or_default();
+                if let Share { reserved, delta: Some(amount), floor: Share::KEPT, .. } = share(resumer)
+                    && counters.share(hold, key, None, share(hold).keeping(reserved, amount))
+                {
+                    edit.txn.counters.insert(key);
+                }
+            }
+            edit.txn.prepared = Some(Prepared { bytes: edit.txn.reserved() + prepared.bytes, ..prepared });
+        });
+    }
+
     pub fn change(&mut self, id: TxnId, change: &Change, puts: &mut Puts) {
+        if let Change::Finish { verdict, .. } = *change
+            && bequeaths(verdict)
+            && let Some((hold, prepared)) = self.heir_of(id)
+        {
+            self.bequeath(id, hold, prepared);
+        }
         let (high, table, counters) = (&mut self.header.high, &mut self.table, &mut self.counters);
         match *change {
             Change::Enter { primary, lease_ms, since, oldest, ref record } => {
@@ -260,6 +296,12 @@ impl State {
             *old = new;
         }
     }
+}
+
+/// Whether a resumer that has prepared leaves its rows to its hold. It has had a record, so a primary that knows of none has
+/// collected the verdict. The hold may then have been promised those rows.
+pub fn bequeaths(verdict: Verdict) -> bool {
+    matches!(verdict, Verdict::RolledBack { reason: AbortReason::Detached | AbortReason::NeverOpened, .. })
 }
 
 /// The rows that one [`Change::Finish`] of a commit writes: each key, the version that it had, and its new value.

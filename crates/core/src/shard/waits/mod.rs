@@ -28,7 +28,7 @@ use super::table::Keys;
 use crate::machine::ReplyTo;
 use crate::timing::MS;
 use leasehold_proto::frames::Size;
-use leasehold_proto::{Granted, Request, Timestamp, Txn};
+use leasehold_proto::{Granted, Request, Timestamp, Txn, TxnId};
 
 /// What a key or a write takes in memory, beside its bytes.
 const ITEM_BYTES: usize = 128;
@@ -54,6 +54,8 @@ pub enum Until {
     /// The primaries of these holders have said whether they are still open, or [time is up](Call::patient_until). A lock
     /// request that may not stand in line waits for that, and first for a timestamp to ask with.
     WordOf(Vec<Txn>),
+    /// This resumer has its verdict here. It was about to detach, so a later one cannot tell what the hold has.
+    Verdict(TxnId),
     /// A new or stalled leader has [collected heartbeats](super::lease), and knows whether an overdue lease has ended.
     GraceEnds,
     /// A new leader has indexed the locks.
