@@ -169,8 +169,9 @@ pub enum Holding {
     /// Perhaps other keys of the same call. It gives back those on higher-numbered shards when it is told that they are
     /// wanted. It can be in a cycle through the rest, but is never the victim.
     SameCall,
-    /// Keys from earlier calls.
-    Earlier,
+    /// Keys from earlier calls, whose sequence numbers went up to this. What the same call has on higher shards is being
+    /// given back.
+    Earlier(u32),
 }
 
 /// Sent once the locks are durable.

@@ -104,6 +104,8 @@ pub(super) struct InOrder {
     last_try: Option<(Micros, Key)>,
     /// The transaction holds keys from before this call.
     earlier: bool,
+    /// Its last sequence number from before this call.
+    earlier_seq: Option<u32>,
     /// The first part after the prefix has been found to be held by another.
     is_blocked: bool,
     look_at: Micros,
@@ -131,6 +133,7 @@ impl InOrder {
             wait_until,
             last_try: None,
             earlier,
+            earlier_seq: None,
             is_blocked: false,
             look_at: world.now() + LOOK_AGAIN,
         }
@@ -321,9 +324,9 @@ impl InOrder {
     }
 
     /// How the request for the part at `index` waits.
-    fn in_line(&self, index: usize, left: Micros) -> Wait {
+    fn in_line(&self, index: usize, left: Micros, earlier_seq: u32) -> Wait {
         let holding = match self.parts.len() > 1 || !self.parts[index].found.is_empty() {
-            _ if self.earlier => Holding::Earlier,
+            _ if self.earlier => Holding::Earlier(earlier_seq),
             true => Holding::SameCall,
             false => Holding::Nothing,
         };
@@ -331,6 +334,7 @@ impl InOrder {
     }
 
     fn ask(&mut self, txn: &mut Transaction, world: &mut World, start: &StartTs, index: usize) {
+        let earlier_seq = *self.earlier_seq.get_or_insert(txn.last_seq());
         let part = &self.parts[index];
         if part.is_complete() || txn.is_releasing(part.shard) {
             return;
@@ -342,7 +346,7 @@ impl InOrder {
         let may_wait = turn && self.wait_until.is_some() && (in_line(part) || !self.parts.iter().any(in_line));
         let left = self.wait_until.filter(|_| may_wait).map(|end| end.saturating_sub(world.now()));
         let at_once = if self.wait_until.is_none() && self.last_try.is_none() { Wait::Never } else { Wait::No };
-        let wait = left.map_or(at_once, |left| self.in_line(index, left));
+        let wait = left.map_or(at_once, |left| self.in_line(index, left, earlier_seq));
         if !(part.state == State::Idle || part.state == State::Missed && may_wait) {
             return;
         }

@@ -87,6 +87,10 @@ impl Transaction {
         self.identity.as_ref()?.verdict
     }
 
+    pub fn last_seq(&self) -> u32 {
+        self.identity.as_ref().map_or(0, |identity| identity.seq)
+    }
+
     pub fn commit_sent(&self) -> bool {
         self.identity.as_ref().is_some_and(|identity| identity.commit_sent)
     }

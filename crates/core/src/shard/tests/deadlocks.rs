@@ -33,7 +33,7 @@ fn a_cycle_through_any_of_a_thousand_sharers_is_broken_as_it_forms() {
         ask(&mut rig, 2_000, 1, &[("seat", Expect::Any)], Holding::Nothing);
         let mut waits = [(2_000, "left"), (1_000, "seat")];
         waits.rotate_left(usize::from(!locker_first));
-        waits.into_iter().for_each(|(who, key)| ask(&mut rig, who, 2, &[(key, Expect::Any)], Holding::Earlier));
+        waits.into_iter().for_each(|(who, key)| ask(&mut rig, who, 2, &[(key, Expect::Any)], Holding::Earlier(1)));
         assert_eq!(deadlocks(&rig.settle()), 1);
     }
 }
@@ -44,6 +44,6 @@ fn so_is_a_cycle_of_many_transactions_within_a_repeat() {
     let mut rig = Rig::new();
     let key = |number: u64| &*(number % LENGTH).to_string().leak();
     (1..=LENGTH).for_each(|n| ask(&mut rig, n, 1, &[(key(n), Expect::Any)], Holding::Nothing));
-    (1..=LENGTH).for_each(|n| ask(&mut rig, n, 2, &[(key(n + 1), Expect::Any)], Holding::Earlier));
+    (1..=LENGTH).for_each(|n| ask(&mut rig, n, 2, &[(key(n + 1), Expect::Any)], Holding::Earlier(1)));
     assert_eq!(deadlocks(&rig.advance(600)), 1);
 }

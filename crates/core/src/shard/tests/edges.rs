@@ -152,7 +152,7 @@ fn a_long_queue_costs_no_more_probes_than_a_short_one() {
 }
 
 fn wait_holding(rig: &mut Rig, txn: Txn, keys: &[(Key, Expect)]) {
-    rig.send(0, Request::Lock(rig.lock_request(txn, keys.into(), in_line(Holding::Earlier))));
+    rig.send(0, Request::Lock(rig.lock_request(txn, keys.into(), in_line(Holding::Earlier(0)))));
 }
 
 fn probes(outputs: Vec<Output>) -> impl Iterator<Item = Vec<Probe>> {

@@ -8,7 +8,7 @@
 //! knows of her wait before the probe sets out, so of two waits that close a cycle together the later finds it.
 //!
 //! A call gives back what it holds on higher shards than the one at which it waits, so no search follows those locks.
-//! It tells the call that they are wanted, in case their own shard's word of that was lost.
+//! It knows them from earlier calls' by their sequence numbers. It tells the call that they are wanted, in case their own shard's word of that was lost.
 //! Calls that hold nothing older can then form a cycle only on one shard, through a key that is kept for a waiter.
 //! That waiter goes to the back of the line, and nobody fails.
 //!
@@ -47,8 +47,9 @@ pub struct Search {
     number: u64,
     origin: WaitId,
     hops: u32,
-    /// The shard on which the next transaction is in the way.
+    /// The shard on which the next transaction is in the way, and the sequence number of the oldest lock by which it is.
     met_at: GroupId,
+    met_seq: u32,
     follows_all_sharers: bool,
     /// The best to fail of those passed, and what it would lose.
     victim: Option<(u32, WaitId)>,
@@ -146,7 +147,7 @@ impl Detector {
             }
             Probe::Start(wait) => self.start_search(graph, wait, Reach::Everywhere),
             Probe::Find(search, hold) if let Some(resumer) = graph.state.holds.resumer_of(hold) => {
-                self.probed(graph, Probe::Find(search, resumer))
+                self.probed(graph, Probe::Find(Search { met_seq: 0, ..search }, resumer))
             }
             Probe::Find(search, txn) if graph.queues.waiter(txn).is_none() => {
                 self.forward(search, txn);
@@ -178,7 +179,7 @@ impl Detector {
         let follows_all_sharers = keys.iter().any(|key| graph.blockers_at(origin.txn, key).nth(SHARERS).is_some());
         self.searches += 1;
         let (number, met_at) = (self.searches, self.shard);
-        let search = Search { number, origin, hops: 0, met_at, follows_all_sharers, victim: None, kept_for: None };
+        let search = Search { number, origin, hops: 0, met_at, met_seq: 0, follows_all_sharers, victim: None, kept_for: None };
         self.chase(graph, search, origin.txn, reach)
     }
 
@@ -195,8 +196,8 @@ impl Detector {
         while let Some((mut search, txn)) = stack.pop() {
             let is_followed = |waiter: &&Waiter| search.hops == 0 || may_be_in_cycle(graph, waiter);
             let Some(waiter) = graph.queues.waiter(txn).filter(is_followed) else { continue };
-            let (wait, holds_earlier) = (self.wait_id(waiter), waiter.holding() == Holding::Earlier);
-            if search.met_at > self.shard && !holds_earlier {
+            let (wait, holding) = (self.wait_id(waiter), waiter.holding());
+            if search.met_at > self.shard && !matches!(holding, Holding::Earlier(seq) if search.met_seq <= seq) {
                 self.notices.push(Output::Notice(waiter.reply.caller, Notice::Wanted { group: search.met_at, txn }));
                 continue;
             }
@@ -209,13 +210,13 @@ impl Detector {
                 continue;
             }
             (search.hops, search.met_at) = (search.hops + 1, self.shard);
-            if holds_earlier {
+            if let Holding::Earlier(_) = holding {
                 search.consider(wait, waiter.ahead);
             }
             let blockers = blockers(graph, &waiter.request, &search);
             self.work += blockers.len().max(waiter.request.keys.len());
-            for (blocker, is_kept) in blockers {
-                let search = Search { kept_for: search.kept_for.or(is_kept.then_some(blocker)), ..search };
+            for Blocker { txn: blocker, is_kept, seq: met_seq } in blockers {
+                let search = Search { met_seq, kept_for: search.kept_for.or(is_kept.then_some(blocker)), ..search };
                 match graph.state.table.get(blocker).map(|holder| holder.txn.primary) {
                     _ if graph.queues.waiter(blocker).is_some() => stack.push((search, blocker)),
                     Some(primary) if reach == Reach::Everywhere && primary == self.shard => {
@@ -244,22 +245,33 @@ fn may_be_in_cycle(graph: Graph, waiter: &Waiter) -> bool {
     waiter.holding() != Holding::Nothing || keys.iter().any(|(key, _)| graph.queues.kept_for(key) == Some(txn.id))
 }
 
-/// Those whom the search follows from this request. Each comes with whether it is there only because a key is kept for it.
-fn blockers(graph: Graph, lock: &Lock, search: &Search) -> Vec<(TxnId, bool)> {
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Blocker {
+    txn: TxnId,
+    /// It is in the way only because a key is kept for it.
+    is_kept: bool,
+    seq: u32,
+}
+
+/// Those whom the search follows from this request.
+fn blockers(graph: Graph, lock: &Lock, search: &Search) -> Vec<Blocker> {
     let (most, origin) = (if search.follows_all_sharers { usize::MAX } else { SHARERS }, search.origin.txn);
     let mut blockers = Vec::new();
     for wanted @ (key, expect) in &lock.keys {
         for other in graph.blockers_at(lock.txn.id, wanted).take(most) {
-            let is_kept = graph.state.table.held_by(other, key).is_none() && graph.share(other, key).is_none();
+            let held = graph.state.table.held_by(other, key).map(|held| held.lock.seq);
+            let seq = held.into_iter().chain(graph.share(other, key).map(|share| share.seq)).min();
+            let (is_kept, seq) = (seq.is_none(), seq.unwrap_or(u32::MAX));
+            blockers.push(Blocker { txn: other, is_kept, seq });
             // A hold waits for whatever its resumer does. Only the primary is sure to know the latest.
-            blockers.extend(graph.state.holds.resumer_of(other).into_iter().chain([other]).map(|it| (it, is_kept)));
+            blockers.extend(graph.state.holds.resumer_of(other).map(|txn| Blocker { txn, is_kept, seq: 0 }));
         }
         let is_own = origin == lock.txn.id || graph.state.holds.kin(origin) == Some(lock.txn.id);
-        if !is_own && expect.share().is_none() && graph.share(origin, key).is_some() {
-            blockers.push((origin, false));
+        if !is_own && expect.share().is_none() && let Some(share) = graph.share(origin, key) {
+            blockers.push(Blocker { txn: origin, is_kept: false, seq: share.seq });
         }
     }
     blockers.sort_unstable();
-    blockers.dedup_by_key(|(txn, _)| *txn);
+    blockers.dedup_by_key(|blocker| blocker.txn);
     blockers
 }
