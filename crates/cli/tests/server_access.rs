@@ -157,12 +157,12 @@ fn keyless(txn: Txn) -> Vec<Request> {
             ttl_ms: 1,
         }),
         Request::Question { txn: txn.id, shard: 0 },
-        Request::Answer(Box::new(CarriedVerdict {
+        Request::Answer(Box::new(CarriedAnswer {
             shard: 0,
             txn: txn.id,
-            verdict: Verdict::Committed(Timestamp(1)),
-            values: Vec::new(),
+            fate: Fate::Decided(Verdict::Committed(Timestamp(1)), Vec::new()),
         })),
+        Request::Sealed(vec![0; 64].into()),
         Request::EndHold(Turn { hold: txn.id, number: 1, floor: Timestamp::NONE }),
         Request::Heartbeat(Heartbeat { capped: vec![(1, vec![number])], ..heartbeat }),
     ]

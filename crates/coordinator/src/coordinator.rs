@@ -315,6 +315,7 @@ impl Coordinator {
             Notice::Unanswered { group, txn, primary } => {
                 world.router.carry(primary, Request::Question { txn, shard: group });
             }
+            Notice::Sealed(Envelope { to, bytes }) => world.router.carry(to, Request::Sealed(bytes)),
             Notice::Leader { .. } | Notice::Awaited { .. } => {}
         }
     }
@@ -336,6 +337,8 @@ impl Coordinator {
             self.advance(handle);
         } else if let Response::Answer(answer) = reply.response {
             world.router.carry(answer.shard, Request::Answer(answer));
+        } else if let Response::Sealed(Envelope { to, bytes }) = reply.response {
+            world.router.carry(to, Request::Sealed(bytes));
         } else if let Response::Noted | Response::Renewed { .. } = reply.response {
             let sent_at = world.heartbeats.sent_at(&reply);
             world.heartbeats.reply(&mut world.router, &reply);

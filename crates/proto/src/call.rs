@@ -78,13 +78,13 @@ pub enum Request {
     },
     Heartbeat(Heartbeat),
     /// To a primary, on behalf of a shard that has sent [`Notice::Unanswered`]. A transaction that has no record is rolled
-    /// back. [`Response::Answer`] or [`Response::Undecided`].
+    /// back. [`Response::Answer`].
     Question {
         txn: TxnId,
         shard: GroupId,
     },
     /// To that shard: [`Response::Done`].
-    Answer(Box<CarriedVerdict>),
+    Answer(Box<CarriedAnswer>),
     /// To a transaction's primary. Changes nothing.
     /// [`Response::Decided`], [`Response::Undecided`] or [`Response::TooOld`].
     Outcome {
@@ -134,6 +134,8 @@ pub enum Request {
     SkipPast(Timestamp),
     /// To [`META`], for a backup that notes the time of day. [`Response::OracleClock`].
     OracleClock,
+    /// The bytes of an [`Envelope`]. The server puts the request that is inside in its place.
+    Sealed(Bytes),
 }
 
 pub fn longer_bound(start: &Key, end: &Option<Key>) -> usize {
@@ -195,23 +197,51 @@ pub enum Notice {
         group: GroupId,
         txn: TxnId,
     },
-    /// The transaction is in the receiver's way, and the shard gets no answer from its primary. Advice to send that a
+    /// The transaction holds something on the shard, which gets no answer from its primary. Advice to send that a
     /// [`Request::Question`], which is repeated while it holds.
     Unanswered {
         group: GroupId,
         txn: TxnId,
         primary: GroupId,
     },
+    /// In place of that.
+    Sealed(Envelope),
+}
+
+/// A question or an answer that the receiver's certificate does not cover. It is to pass it on, and can neither read nor change it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub to: GroupId,
+    pub bytes: Bytes,
 }
 
 /// What a primary would have told `shard`, if the two could talk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct CarriedVerdict {
+pub struct CarriedAnswer {
     pub shard: GroupId,
     pub txn: TxnId,
-    pub verdict: Verdict,
-    /// What its commit carried for that shard, unless the shard has said that it has them.
-    pub values: Vec<Mutation>,
+    pub fate: Fate,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fate {
+    /// With what its commit carried for that shard, unless the shard has said that it has them.
+    Decided(Verdict, Vec<Mutation>),
+    /// It is open, so reads up to this may pass its locks.
+    CommitsAbove(Timestamp),
+}
+
+impl Fate {
+    pub fn timestamp(&self) -> Timestamp {
+        match *self {
+            Fate::Decided(verdict, _) => verdict.timestamp(),
+            Fate::CommitsAbove(at) => at,
+        }
+    }
+
+    pub fn values(&self) -> &[Mutation] {
+        if let Fate::Decided(_, values) = self { values } else { &[] }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -313,7 +343,7 @@ pub enum Response {
     /// The transaction's durable verdict. Any request to the primary may get this.
     Decided(Verdict),
     Undecided,
-    Answer(Box<CarriedVerdict>),
+    Answer(Box<CarriedAnswer>),
     Resumed(Resumed),
     /// Another has resumed the hold, and has it still or has detached it again.
     NotDetached,
@@ -352,6 +382,8 @@ pub enum Response {
     Leases(Vec<LeaseInfo>),
     Activity(Box<Activity>),
     Status(Box<NodeStatus>),
+    /// In place of [`Response::Answer`].
+    Sealed(Envelope),
 }
 
 impl Response {

@@ -9,6 +9,8 @@
 //! touch only its keys. No node has to remember who began a transaction. The hash is short, so the authority sees to it that
 //! different prefixes never share a scope.
 //!
+//! The one exception is what a node has sealed in an [`Envelope`].
+//!
 //! The matches here list every variant and field, so that a new one does not compile until it has been judged.
 
 use crate::*;
@@ -154,7 +156,7 @@ impl Permissions {
                 self.act(*txn, carried.iter().flatten().map(|write| &write.key))
             }
             Request::Rollback { txn, start_ts: _ } | Request::Question { txn, shard: _ } => self.act(*txn, []),
-            Request::Answer(answer) => self.act(answer.txn, answer.values.iter().map(|write| &write.key)),
+            Request::Answer(answer) => self.act(answer.txn, answer.fate.values().iter().map(|write| &write.key)),
             Request::Heartbeat(beat) => {
                 let mut txns = beat.listed().map(|(_, txn)| txn).chain(beat.noted().map(|(_, txn)| txn));
                 self.write([]).and_then(|()| txns.try_for_each(|txn| self.observe(txn)))
@@ -173,6 +175,7 @@ impl Permissions {
                 self.act(*hold, []).and_then(|()| self.observe(*txn))
             }
             Request::EndHold(Turn { hold, number: _, floor: _ }) => self.act(*hold, []),
+            Request::Sealed(_) => Err(Forbidden("has brought an envelope that this node cannot open".to_owned())),
             Request::Outcome { txn, unopened: _ } => self.observe(*txn),
             Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_) => {
                 Err(Forbidden("may not change the whole cluster".to_owned()))
@@ -233,6 +236,7 @@ impl Permissions {
             | Response::Decided(_)
             | Response::Undecided
             | Response::Answer(_)
+            | Response::Sealed(_)
             | Response::Noted
             | Response::Renewed { .. }
             | Response::Values { .. }

@@ -76,6 +76,10 @@ impl Link {
         self.credential.as_ref().map_or(Access::all(), |credential| &credential.access)
     }
 
+    pub fn sealer(&self) -> Option<&Tls> {
+        self.sealer.as_ref()
+    }
+
     /// As the other side is given it, and must hand it back to be believed.
     pub fn sealed(&self, issued: Issued) -> Issued {
         self.sealer.as_ref().map_or(issued, |tls| tls.seal(issued))

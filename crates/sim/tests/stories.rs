@@ -87,13 +87,22 @@ fn a_resumer_that_dies_as_it_detaches_leaves_the_hold_as_it_was() {
     assert!(!told.contains("seat/A2: held"), "the hold keeps a dead resumer's row");
 }
 
-/// An open bug: journal/shards-cut-apart.md.
 #[test]
-#[should_panic(expected = "the row is still locked")]
 fn a_row_that_nobody_wanted_is_free_although_its_shard_is_cut_off_from_the_primary() {
     let script = "ann: lock order/7\nann: lock seat/A1\ncut seat from order\nkill ann\nadvance 8s\nlocks\n---\n";
     let told = leasehold_sim::story::tell(script, false).script;
     assert!(!told.contains("seat/A1: held"), "the row is still locked");
+}
+
+/// An open bug: journal/shards-cut-apart.md.
+#[test]
+#[should_panic(expected = "the row is still listed")]
+fn the_first_listing_after_a_cut_that_nobody_bridged_shows_no_dead_holder() {
+    let script = "ann: lock order/7\nann: lock seat/A1\ncut seat from order account\nkill ann\nadvance 8s\n\
+        bob: held seat\nadvance 300ms\ncat: held seat\n---\n";
+    let told = leasehold_sim::story::tell(script, false).script;
+    assert!(told.contains("cat: sees held: []"), "{told}");
+    assert!(told.contains("bob: sees held: []"), "the row is still listed");
 }
 
 #[test]

@@ -133,8 +133,7 @@ impl Detaching {
             let [rows, writes] = [&rows, &writes].map(|all| all.get(&shard).map_or(&[][..], Vec::as_slice));
             let (writes, write_bytes) = (writes.len() as u32, writes.iter().map(Mutation::bytes).sum::<usize>() as u32);
             for rows in chunk::all(rows).chain(rows.is_empty().then_some(rows)) {
-                let prepare =
-                    Prepare { txn: id, terms, rows: rows.into(), writes, write_bytes, ttl_ms: self.ttl_ms };
+                let prepare = Prepare { txn: id, terms, rows: rows.into(), writes, write_bytes, ttl_ms: self.ttl_ms };
                 txn.call_shard(world, shard, Request::Prepare(prepare));
             }
         }

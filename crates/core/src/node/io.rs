@@ -99,6 +99,15 @@ impl Io {
         }
     }
 
+    /// Who relays between two groups' leaders: the sender's replicas, and in turn one node that has neither group, nor the oracle.
+    pub fn helpers_between(&self, from: GroupId, to: GroupId) -> Vec<NodeId> {
+        let groups = [from, to, META].map(|group| self.map.replicas(group));
+        let (nodes, turn) = (&self.map.nodes, (self.id + self.now / HELPERS_TURN) as usize);
+        let others = nodes.iter().map(|node| node.id).filter(|id| !groups.iter().any(|group| group.contains(id)));
+        let other = others.clone().nth(turn % others.count().max(1));
+        groups[0].iter().copied().chain(other).collect()
+    }
+
     fn send_with(&mut self, helpers: Helpers, to: NodeId, part: Part, urgent: bool) {
         let helpers = match helpers {
             Helpers::Replicas(group) => self.map.replicas(group),
@@ -189,3 +198,6 @@ pub(super) enum Helpers<'a> {
     Replicas(GroupId),
     Nodes(&'a [NodeId]),
 }
+
+/// Each repeat of a shard's question tries another.
+const HELPERS_TURN: u64 = 500 * MS;

@@ -13,6 +13,7 @@
 //! The verdict clears her locks, and the same log entry grants the seat to Bob.
 
 mod actions;
+mod errands;
 mod history;
 mod inquiries;
 mod leader;
@@ -163,7 +164,8 @@ impl Machine for Shard {
     fn lead(&mut self, cx: &Context) {
         self.follow();
         let charge = self.charge.for_leader();
-        self.leader = Some(Box::new(Leader::new(cx, self.id, self.applied.fork(), std::mem::take(&mut self.legacy), charge)));
+        self.leader =
+            Some(Box::new(Leader::new(cx, self.id, self.applied.fork(), std::mem::take(&mut self.legacy), charge)));
     }
 
     fn follow(&mut self) {

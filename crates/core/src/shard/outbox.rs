@@ -154,7 +154,7 @@ fn value_bytes(response: &Response) -> usize {
         }
         Response::Granted(granted) => granted.value_bytes(),
         Response::Held { keys, .. } => keys.iter().map(|key| key.len()).sum(),
-        Response::Answer(answer) => answer.values.iter().map(Mutation::bytes).sum(),
+        Response::Answer(answer) => answer.fate.values().iter().map(Mutation::bytes).sum(),
         Response::Resumed(resumed) => resumed.saved.len(),
         _ => 0,
     }

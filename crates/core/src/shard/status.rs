@@ -12,12 +12,13 @@
 //! repeated only if it was not answered, if that time is nearly up, or if the primary has a new leader. Neither a name nor
 //! an answer is believed for longer than [`Guest::trust_ms`].
 //!
-//! Two shards can be cut apart while each keeps a majority. So if a question goes unanswered, a few of the coordinators that
-//! the guest is in the way of are told to ask too, and to bring the verdict.
+//! Two shards can be cut apart while each keeps a majority. So if a question goes unanswered, the coordinators that
+//! the guest is in the way of are in turn told to ask too, and to bring the verdict. So are [other callers](super::errands).
 //!
 //! A primary asks too: a commit that leaves it with [values](super::table::carried) for another shard sets a timer, and one
 //! question then covers all such commits. That shard is asked again only while values are left.
 
+use super::errands::Errands;
 use super::table::carried::Carried;
 use super::table::state::State;
 use super::table::sweep::Sweep;
@@ -28,13 +29,13 @@ use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 /// How long a verdict is given to come by itself: for whoever wants a guest's rows, and for a reader of its intents.
 const PATIENCE_MS: u64 = 50;
 const READERS_PATIENCE_MS: u64 = 10;
 /// A question about a verdict is repeated after this long. Those that are in no hurry go together, as often.
-const REPEAT_MS: u64 = 500;
+pub const REPEAT_MS: u64 = 500;
 const REPEAT_PROMISE_MS: u64 = 100;
 /// For what is in no hurry, or makes up for a lost answer.
 const SLOW_MS: u64 = 5_000;
@@ -45,9 +46,10 @@ const GUESTS_AT_ONCE: usize = 256;
 /// With more carried values than this, a primary does not wait long to drop them.
 const CARRIED_BYTES: usize = 16 << 20;
 
-/// The coordinators that are told to ask about one guest, and how far along a line they are looked for. Some may be dead.
-const COURIERS: usize = 3;
-const LOOK_ALONG: usize = 64;
+/// The rivals that are told to ask in one round: about each guest, or in all if that is more. Most may be dead, cut off
+/// too, or limited to other prefixes.
+const RIVALS_EACH: usize = 3;
+const RIVALS_IN_ALL: usize = 256;
 
 const NEVER: LeaseTime = LeaseTime::MAX;
 
@@ -92,6 +94,7 @@ struct Guest {
     is_wanted: bool,
     /// The last coordinator that found it in its way.
     wanted_by: Option<Caller>,
+    rivals_told: usize,
     is_unanswered: bool,
     /// When to ask for the verdict, and how. The route is `None` before the first question, and `Leader` after an answer.
     ask_at: LeaseTime,
@@ -109,6 +112,12 @@ struct Promise {
     overdue: LeaseTime,
 }
 
+impl Promise {
+    fn is_lost(&self, now: LeaseTime) -> bool {
+        self.ask_at != NEVER && now >= self.overdue.saturating_add(REPEAT_MS)
+    }
+}
+
 impl Guest {
     fn new(txn: Txn) -> Guest {
         let promise = Promise { ask_at: NEVER, above: Timestamp::NONE, overdue: NEVER };
@@ -117,6 +126,7 @@ impl Guest {
             ttl_ms: None,
             is_wanted: false,
             wanted_by: None,
+            rivals_told: 0,
             is_unanswered: false,
             ask_at: NEVER,
             route: None,
@@ -136,19 +146,25 @@ impl Guest {
         }
     }
 
-    fn couriers(&self, graph: Graph) -> Vec<Caller> {
+    /// The next so many of the coordinators that it is in the way of.
+    fn rivals(&mut self, graph: Graph, most: usize) -> Vec<Caller> {
         let keys = graph.state.table.get(self.txn.id).into_iter().flat_map(|holder| {
             holder.locks.from(0).map(|(_, lock)| &lock.key[..]).chain(holder.counters.iter().map(|key| &key[..]))
         });
         let waiters = keys.filter_map(|key| graph.queues.queue(key)).flat_map(|queue| queue.waiters());
-        let callers = waiters.take(LOOK_ALONG).filter_map(|txn| Some(graph.queues.waiter(txn)?.reply.caller));
-        let mut couriers = Vec::from_iter(self.wanted_by);
-        for caller in callers {
-            if couriers.len() < COURIERS && !couriers.contains(&caller) {
-                couriers.push(caller);
-            }
-        }
-        couriers
+        let callers = waiters.filter_map(|txn| Some(graph.queues.waiter(txn)?.reply.caller));
+        let all = BTreeSet::from_iter(callers.chain(self.wanted_by));
+        let first = self.rivals_told % all.len().max(1);
+        self.rivals_told += most;
+        all.iter().cycle().skip(first).take(most.min(all.len())).copied().collect()
+    }
+
+    fn needs_courier(&self, now: LeaseTime) -> bool {
+        self.is_unanswered && self.ask_at <= now + REPEAT_MS || self.promise.is_lost(now)
+    }
+
+    fn unanswered(&self, group: GroupId) -> Notice {
+        Notice::Unanswered { group, txn: self.txn.id, primary: self.txn.primary }
     }
 
     /// Takes word, as of `then`, that its lease lasts until `end`. Nothing else puts a question off. Returns whether this has.
@@ -182,6 +198,7 @@ pub struct Questions {
     inherited: Sweep,
     /// Counters that have refused somebody since the last tick, and whom last.
     short: BTreeMap<Key, Option<Caller>>,
+    pub errands: Errands,
     notices: Vec<Output>,
     /// For each shard, when to ask it about deliveries. Any other of its timers is stale.
     deliveries: Vec<LeaseTime>,
@@ -271,9 +288,14 @@ impl Questions {
     /// Takes [`Status::OpenUntil`].
     pub fn open_until(&mut self, now: LeaseTime, txn: TxnId, end: LeaseTime) {
         if let Some(guest) = self.guests.get_mut(&txn) {
-            guest.is_unanswered = false;
+            // An answer that has been on its way for longer than the lease that it speaks of says nothing.
+            guest.is_unanswered &= end <= now;
             guest.route = Some(if guest.lives(now, end) { Route::Leader } else { Route::AllReplicas });
         }
+    }
+
+    pub fn needs_courier(&self, now: LeaseTime, txn: TxnId) -> bool {
+        self.guests.get(&txn).is_some_and(|guest| guest.needs_courier(now))
     }
 
     /// Its verdict has come.
@@ -349,6 +371,8 @@ impl Questions {
             }
         }
         let from = self.shard;
+        let notice = |txn| self.guests.get(&txn).filter(|it| it.needs_courier(now)).map(|it| it.unanswered(from));
+        self.errands.give(now, notice, &mut self.notices);
         let questions = asks.into_iter().map(move |((to, route), txns)| {
             Output::Group(to, route, GroupMessage::Question(Question { from, route, asked_at: now, txns }))
         });
@@ -364,9 +388,10 @@ impl Questions {
         if guest.ask_at <= now {
             asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, Need::Verdict));
             (guest.ask_at, guest.route) = (now + REPEAT_MS, Some(Route::AllReplicas));
-            if std::mem::replace(&mut guest.is_unanswered, true) && guest.is_wanted {
-                let notice = Notice::Unanswered { group: self.shard, txn: id, primary: txn.primary };
-                self.notices.extend(guest.couriers(graph).into_iter().map(|to| Output::Notice(to, notice.clone())));
+            if std::mem::replace(&mut guest.is_unanswered, true) {
+                let most = RIVALS_EACH.max(RIVALS_IN_ALL / self.errands.add(id));
+                let rivals = if guest.is_wanted { guest.rivals(graph, most) } else { Vec::new() };
+                self.notices.extend(rivals.into_iter().map(|to| Output::Notice(to, guest.unanswered(self.shard))));
             }
         }
         if let Promise { ask_at, above, overdue } = guest.promise
@@ -377,6 +402,9 @@ impl Questions {
             let need = holder.map(|holder| Need::Promise { above, demote: holder.deserves_demotion(now) });
             need.into_iter().for_each(|need| asks.entry((txn.primary, route)).or_default().push((id, need)));
             guest.promise.ask_at = need.map_or(NEVER, |_| now + REPEAT_PROMISE_MS);
+            if guest.promise.is_lost(now) {
+                self.errands.add(id);
+            }
         }
         guest.timer = NEVER;
         self.edit(now, txn, |_| {});

@@ -171,6 +171,13 @@ impl Tls {
         Issued { seal: Some(seal), ..issued }
     }
 
+    /// A key for envelopes, which only the holders of this certificate's key have. No seal has the same input.
+    pub fn envelope_key(&self) -> [u8; 32] {
+        let mut key = [0; 32];
+        self.loaded().seals.expand_slice(&[b"key for envelopes"], &mut key).expect("it is as short as a hash");
+        key
+    }
+
     /// This process's own.
     pub fn own(&self) -> Arc<Credential> {
         self.loaded().own.clone()

@@ -10,7 +10,7 @@ use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::stopwatch::Stopwatch;
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{Call, NodeId, Notice, Reply, Response};
+use leasehold_proto::{Call, NodeId, Notice, Reply, Request, Response};
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
@@ -102,7 +102,11 @@ impl Connection {
             }
             Kind::Client => {
                 let Some(mut call) = self.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
-                if let Err(why) = self.link.access().admit(&mut call.request) {
+                if let (Request::Sealed(bytes), Some(tls)) = (&call.request, self.link.sealer())
+                    && let Some(request) = super::envelopes::open(&tls.envelope_key(), call.group, bytes)
+                {
+                    call.request = request;
+                } else if let Err(why) = self.link.access().admit(&mut call.request) {
                     self.forbid(&call, why);
                     return Ok(true);
                 }

@@ -7,6 +7,7 @@
 //! connections that hold the most are closed.
 
 mod connection;
+mod envelopes;
 mod greeting;
 mod peer_links;
 mod room;
@@ -205,6 +206,9 @@ impl Callers {
             {
                 *response = Response::Overloaded;
             }
+        }
+        if let Some(tls) = connection.link.sealer() {
+            envelopes::seal(tls, &connection.link.access().permissions, &mut notice);
         }
         connection.link.push(&notice);
         connection.mark_dirty(id, &mut self.dirty);

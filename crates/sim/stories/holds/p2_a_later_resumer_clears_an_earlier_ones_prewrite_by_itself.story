@@ -4,7 +4,7 @@ ann: lock seat/A1
 ann: lock account/ann
 ann: put account/ann ann
 ann: detach 5m
-cut seat from account
+cut seat from account order
 bob: resume ann attempt:1
 bob: put account/ann bob
 copy bob's prewrite to account

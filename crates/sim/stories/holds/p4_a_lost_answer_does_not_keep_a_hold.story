@@ -4,7 +4,7 @@ ann: lock order/7
 ann: lock seat/A1
 ann: detach 3s
 advance 1500ms
-cut seat from order
+cut seat from order account
 advance 1600ms
 heal seat
 advance 1900ms

@@ -4,7 +4,7 @@ ann: put order/7 ann
 ann: put seat/A1 ann
 ann: stop at BeforeCommit
 ann: commit
-cut seat from order
+cut seat from order account
 deafen ann from order
 ann: go on
 advance 25s

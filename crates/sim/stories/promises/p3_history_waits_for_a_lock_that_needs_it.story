@@ -6,7 +6,7 @@ ann: put seat/A1 ann
 ann: stop at BeforeResolve
 ann: commit
 kill ann
-cut seat from order
+cut seat from order account
 advance 30s
 locks
 ---

@@ -2,7 +2,7 @@
 ann: lock order/7
 ann: lock seat/A1
 bob: lock seat/A1
-cut seat from order
+cut seat from order account
 advance 2s
 kill ann
 advance 6s

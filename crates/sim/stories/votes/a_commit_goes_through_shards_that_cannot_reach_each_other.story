@@ -1,4 +1,4 @@
-cut account from order
+cut account from order seat
 ann: lock order/7
 ann: put account/ann paid
 ann: commit

@@ -1,7 +1,7 @@
 # The old leader sleeps on Ann's vote and Bob's read, while its successor applies her value and the primary drops it.
 cut order from account1
 ann: lock order/7 account.ann
-cut account from order &
+cut account from order seat &
 ann: put account.ann paid
 ann: stop at BeforeResolve
 ann: commit

@@ -1,5 +1,5 @@
 # The primary keeps Ann's value, since it cannot ask whether that has arrived.
-cut account from order
+cut account from order seat
 copy ann's lock to account
 ann: lock order/7 account.ann
 ann: put account.ann first

@@ -13,7 +13,7 @@ cat: reads nothing
 order: 1 demotions
 
 # Now readers need no primary, and her commit needs a prewrite.
-cut account from order
+cut account from order seat
 dan: get account.ann
 heal account
 hold ann's prewrite to account

@@ -3,7 +3,7 @@ short logs
 ann: lock order/7 account.ann
 ann: put account.ann paid
 ann: stop at BeforeResolve
-cut account from order
+cut account from order seat
 ann: commit
 kill ann
 5 times: cat: put order/8 a page; cat: commit

@@ -9,3 +9,8 @@ deliver first
 advance 3s
 ann: commit
 ---
+ann: holds order/7=free
+bob: holds order/8=free
+ann: holds seat/A1=free account/shop=free
+ann: committed
+bob: holds seat/A1=free account/shop=free

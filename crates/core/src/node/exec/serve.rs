@@ -373,7 +373,7 @@ impl Executor {
                     io.unrouted.push((group, to, Work::Message(sender, message)))
                 }
                 Output::Group(to, route @ (Route::AllReplicas | Route::EveryWay), message) => io.send_to_replicas(
-                    Helpers::Replicas(group),
+                    Helpers::Nodes(&io.helpers_between(group, to)),
                     to,
                     Work::Message(sender, message),
                     route == Route::EveryWay,

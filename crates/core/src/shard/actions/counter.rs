@@ -9,6 +9,7 @@
 //! Readers therefore find only plain rows. They wait for each floor at or below their timestamp, as for any prewrite.
 //! A floor is above every verdict that the shard has seen, so a debit commits above the credits that covered it.
 
+use super::lock::await_word_of;
 use super::{Act, Effects, Snapshot, invalid, validate};
 use crate::shard::table::counters::{Counter, Share};
 use crate::shard::table::effect::{Change, Delta, Number};
@@ -163,4 +164,15 @@ pub fn await_credits(s: &Snapshot, call: &Call, txn: TxnId) -> Act<()> {
         Some(at) => Err(Until::Resolved { at, writers }.into()),
         None => Err(Until::Timestamp.into()),
     }
+}
+
+/// Holds a request back for a moment if it would be refused because of reservations whose primaries do not answer. Its own
+/// coordinator may be the first that can ask them.
+pub fn await_couriers(s: &Snapshot, call: &Call, txn: TxnId) -> Act<()> {
+    if s.questions.errands.is_empty() {
+        return Ok(());
+    }
+    let short = |(key, claim): (&Key, Claim)| s.state.counters.get(key).filter(|it| shortfall(s, claim, it, txn) > 0);
+    let debtors = claims(&call.request).filter_map(short).flat_map(Counter::shares).filter(|(_, it)| it.debit() > 0);
+    await_word_of(s, call, debtors.map(|(&it, _)| it).filter(|&it| s.questions.needs_courier(s.cx.now, it)))
 }

@@ -259,7 +259,7 @@ fn check_expectations(s: &Snapshot, call: &Call, lock: &Lock, held: &[Option<Hel
 
 /// Before these holders cost a request its keys. Another shard's transaction may have ended, and been acknowledged, unheard.
 /// Its primary is asked as for a read at a new timestamp, but only for a moment, since the call is not to wait.
-fn await_word_of(s: &Snapshot, call: &Call, holders: impl Iterator<Item = TxnId>) -> Act<()> {
+pub(super) fn await_word_of(s: &Snapshot, call: &Call, holders: impl Iterator<Item = TxnId>) -> Act<()> {
     let holders = holders.filter_map(|txn| s.state.table.get(txn)).filter(|holder| holder.awaits_verdict());
     let unsure = holders.filter(|holder| call.fresh.is_none_or(|fresh| holder.commits_above < fresh));
     let mut holders = Vec::from_iter(unsure.map(|holder| holder.txn));

@@ -23,6 +23,7 @@ mod vote;
 use super::mvcc::overlay::View;
 use super::oracle::Oracle;
 use super::outbox::Outbox;
+use super::status::Questions;
 use super::table::budget::Charge;
 use super::table::effect::Change;
 use super::table::state::State;
@@ -49,6 +50,7 @@ pub struct Snapshot<'a> {
     pub queues: &'a WaitQueues,
     pub parked: &'a Parked,
     pub timestamps: &'a Timestamps,
+    pub questions: &'a Questions,
     pub oracle: &'a Oracle,
     pub withdrawn: &'a Withdrawn,
     pub out: &'a Outbox,
@@ -73,6 +75,8 @@ pub struct Effects<'a> {
     pub certain: &'a [Mutation],
     /// The changes are wrong if this leader is deposed, so no read may rest on them until it has shown that it is not.
     pub holds_reads_back: bool,
+    /// Its primary has promised to commit it above this.
+    pub promised: Option<(TxnId, Timestamp)>,
 }
 
 /// A transaction that has been given rows or shares.
@@ -229,6 +233,7 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
         detach::follow_turn(s, txn, turn, fx)?;
     }
     txn.map_or(Ok(()), |txn| counter::await_credits(s, call, txn.id))?;
+    txn.map_or(Ok(()), |txn| counter::await_couriers(s, call, txn.id))?;
     Ok(slot)
 }
 

@@ -42,11 +42,11 @@ pub(super) fn request<'a>(
 }
 
 /// From a coordinator that has asked the primary for this shard.
-pub(super) fn answer<'a>(s: &Snapshot, answer: &'a CarriedVerdict, fx: &mut Effects<'a>) -> Act {
-    if is_doubtful(s, answer.txn, answer.verdict) {
-        fx.in_the_way.push(answer.txn);
-    } else {
-        from_primary(s, answer.txn, answer.verdict, &answer.values, fx);
+pub(super) fn answer<'a>(s: &Snapshot, answer: &'a CarriedAnswer, fx: &mut Effects<'a>) -> Act {
+    match answer.fate {
+        Fate::Decided(verdict, _) if is_doubtful(s, answer.txn, verdict) => fx.in_the_way.push(answer.txn),
+        Fate::Decided(verdict, ref values) => from_primary(s, answer.txn, verdict, values, fx),
+        Fate::CommitsAbove(at) => fx.promised = Some((answer.txn, at)),
     }
     Ok(Response::Done.into())
 }

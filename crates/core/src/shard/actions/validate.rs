@@ -86,7 +86,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
         Request::Question { shard: asker, .. } => require(is_other(asker), "a question must be for another shard"),
         Request::Answer(answer) => {
             require(answer.shard == shard, "the answer is for another shard")?;
-            brought(answer.verdict, &answer.values)
+            if let Fate::Decided(verdict, values) = &answer.fate { brought(*verdict, values) } else { Ok(()) }
         }
         Request::Prepare(prepare) => {
             at_most("writes", prepare.writes as usize, MAX_LOCKS + MAX_COUNTERS)?;
@@ -165,7 +165,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         Request::ListWrites(list) => list.txns.iter().map(|&(at, _)| at).max().unwrap_or_default(),
         Request::Commit(commit) => commit.start_ts.max(commit.min_commit),
         Request::Resolve { verdict, .. } => verdict.timestamp(),
-        Request::Answer(answer) => answer.verdict.timestamp(),
+        Request::Answer(answer) => answer.fate.timestamp(),
         // Their own timestamps are only compared, or not looked at.
         Request::Outcome { .. } | Request::EndHold(_) | Request::Prepare(_) => Timestamp::NONE,
         Request::Release(_) | Request::Resume(_) | Request::Abort { .. } | Request::Question { .. } => Timestamp::NONE,
@@ -178,7 +178,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
             Timestamp::NONE
         }
         Request::Pin(_) | Request::Subscribe(..) | Request::Command(_) => Timestamp::NONE,
-        Request::SkipPast(_) | Request::OracleClock => Timestamp::NONE,
+        Request::SkipPast(_) | Request::OracleClock | Request::Sealed(_) => Timestamp::NONE,
     })
 }
 

@@ -96,14 +96,16 @@ pub(super) fn question(s: &Snapshot, txn: TxnId, shard: GroupId, fx: &mut Effect
     if s.out.is_full() && s.state.carried.has(shard, txn) {
         return Err(OVERLOADED);
     }
-    match for_shard(s, txn, fx)? {
-        TxnStatus::Decided(verdict) => {
-            let values = s.state.carried.get(shard, txn)?;
-            Ok(Response::Answer(Box::new(CarriedVerdict { shard, txn, verdict, values })).into())
+    let fate = match for_shard(s, txn, fx)? {
+        TxnStatus::Decided(verdict) => Fate::Decided(verdict, s.state.carried.get(shard, txn)?),
+        // The coordinator has brought word of that shard's reads, which this one may not have from the oracle.
+        TxnStatus::Open { .. } | TxnStatus::Overdue => {
+            fx.read_at = s.timestamps.max_read_ts().max(s.cx.issued);
+            Fate::CommitsAbove(fx.read_at)
         }
-        TxnStatus::Open { .. } | TxnStatus::Overdue => Ok(Response::Undecided.into()),
-        TxnStatus::Unknown => Err(invalid("only the primary takes a question")),
-    }
+        TxnStatus::Unknown => return Err(invalid("only the primary takes a question")),
+    };
+    Ok(Response::Answer(Box::new(CarriedAnswer { shard, txn, fate })).into())
 }
 
 pub(super) fn outcome(s: &Snapshot, txn: TxnId, unopened: Option<Timestamp>) -> Act {

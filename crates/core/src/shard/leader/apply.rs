@@ -25,6 +25,7 @@ impl Leader {
         if effects.holds_reads_back {
             self.confirm_before_reading();
         }
+        effects.promised.into_iter().for_each(|(txn, at)| self.take_promise(cx, txn, at, false));
         effects.leaves.and_then(|txn| self.queues.leave(txn));
         // A hold and its resumer share one verdict.
         let ended = effects.changes.iter().find_map(|(txn, change)| match *change {

@@ -70,7 +70,13 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(cx: &Context, id: GroupId, mut state: State, Legacy { counters, withdrawn }: Legacy, charge: Charge) -> Leader {
+    pub fn new(
+        cx: &Context,
+        id: GroupId,
+        mut state: State,
+        Legacy { counters, withdrawn }: Legacy,
+        charge: Charge,
+    ) -> Leader {
         state.table.index_step();
         let mut leader = Leader {
             id,
@@ -121,6 +127,7 @@ impl Leader {
             queues,
             parked,
             timestamps,
+            questions: &self.questions,
             oracle,
             withdrawn,
             out,
@@ -143,6 +150,7 @@ impl Leader {
     }
 
     pub fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result {
+        self.questions.errands.called(from.caller);
         match request {
             _ if let Err(problem) = validate::request(&request, self.id, cx.map) => {
                 self.out.reply_now(from, Response::Invalid(problem));
@@ -488,6 +496,7 @@ impl Leader {
         self.queues.leave_all(caller);
         self.parked.forget(caller);
         self.listeners.forget(caller);
+        self.questions.errands.disconnected(caller);
     }
 
     pub fn tick(&mut self, cx: &Context) {

@@ -72,6 +72,15 @@ impl Leader {
         })
     }
 
+    pub(super) fn take_promise(&mut self, cx: &Context, txn: TxnId, at: Timestamp, demoted: bool) {
+        let Some(holder) = self.state.table.get_mut(txn).filter(|holder| holder.awaits_verdict()) else { return };
+        (holder.commits_above, holder.demoted) = (holder.commits_above.max(at), holder.demoted || demoted);
+        if !holder.counters.is_empty() {
+            self.change(cx, txn, &Change::RaiseFloors(at));
+        }
+        self.parked.wake(Event::News(txn));
+    }
+
     pub(super) fn answered(&mut self, cx: &Context, from: GroupId, txns: Vec<(TxnId, Status)>) -> Result {
         let mut delivered = Vec::new();
         for (txn, status) in txns {
@@ -86,15 +95,10 @@ impl Leader {
                 }
                 Status::OpenUntil(end) => self.questions.open_until(cx.now, txn, end),
                 Status::CommitsAbove { at, demoted, has_record } => {
-                    let Some(holder) = self.state.table.get_mut(txn) else { continue };
-                    (holder.commits_above, holder.demoted) = (holder.commits_above.max(at), holder.demoted || demoted);
-                    if !holder.counters.is_empty() {
-                        self.change(cx, txn, &Change::RaiseFloors(at));
-                    }
-                    if !has_record {
+                    if !has_record && self.state.table.get(txn).is_some() {
                         self.confirm_before_reading();
                     }
-                    self.parked.wake(Event::News(txn));
+                    self.take_promise(cx, txn, at, demoted);
                 }
                 Status::Delivered => delivered.extend(self.state.carried.has(from, txn).then_some(txn)),
             }

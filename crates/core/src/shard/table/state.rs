@@ -142,7 +142,8 @@ impl State {
         let mut new: FxHashSet<&[u8]> = own().map(|lock| &*lock.key).collect();
         to.locks.from(0).take(if new.is_empty() { 0 } else { usize::MAX }).for_each(|(_, it)| _ = new.remove(&*it.key));
         // No late release has a higher number.
-        let inherit = |lock: &RowLock| RowLock { seq: u32::MAX, floor: Timestamp::NONE, kind: Kind::Locked, ..lock.clone() };
+        let inherit =
+            |lock: &RowLock| RowLock { seq: u32::MAX, floor: Timestamp::NONE, kind: Kind::Locked, ..lock.clone() };
         let locks = Vec::from_iter(own().filter(|lock| new.contains(&*lock.key)).map(inherit));
         let (keys, counters) = (from.counters.clone(), &mut self.counters);
         self.table.edit(hold, |edit| {

@@ -7,9 +7,13 @@ fn write(key: impl Into<Key>, bytes: usize) -> Mutation {
     Mutation { key: key.into(), value: Some(vec![0; bytes].into()), delta: None, held: true }
 }
 
+type Way = fn(TxnId, Verdict, Vec<Mutation>) -> Request;
+
 /// The two requests that bring a verdict.
-const WAYS: [fn(TxnId, Verdict, Vec<Mutation>) -> Request; 2] = [
-    |txn, verdict, values| Request::Answer(Box::new(CarriedVerdict { shard: 0, txn, verdict, values })),
+const WAYS: [Way; 2] = [
+    |txn, verdict, values| {
+        Request::Answer(Box::new(CarriedAnswer { shard: 0, txn, fate: Fate::Decided(verdict, values) }))
+    },
     |txn, verdict, values| Request::Resolve { txn, verdict, carried: Some(values) },
 ];
 
@@ -64,7 +68,7 @@ fn values_that_no_commit_could_have_carried_are_refused() {
 fn a_question_or_an_answer_at_the_wrong_shard_is_refused() {
     let (ann, unknown) = (txn(1, 1), txn(2, 0));
     let mut rig = Rig::with_holder(ann);
-    let answer = CarriedVerdict { shard: 1, txn: ann.id, verdict: rig.rollback(), values: vec![] };
+    let answer = CarriedAnswer { shard: 1, txn: ann.id, fate: Fate::Decided(rig.rollback(), vec![]) };
     assert!(rig.refuses(Request::Answer(Box::new(answer))));
     assert!(rig.refuses(Request::Question { txn: ann.id, shard: 1 }));
     assert!([0, 2, META].into_iter().all(|shard| rig.refuses(Request::Question { txn: unknown.id, shard })));
@@ -81,7 +85,7 @@ fn a_rollback_leaves_its_primary_only_with_the_entry_that_has_it() {
         assert_eq!(replies(&rig.with(|shard, cx| shard.flush_immediate(cx)).unwrap().immediate), []);
         let batch = rig.flush();
         let [(9, Response::Answer(answer))] = replies(&batch.after_commit)[..] else { panic!("no answer") };
-        assert!(batch.entry.is_some() && matches!(answer.verdict, Verdict::RolledBack { .. }));
+        assert!(batch.entry.is_some() && matches!(answer.fate, Fate::Decided(Verdict::RolledBack { .. }, _)));
         rig.restart();
         rig.send(9, Request::Question { txn: answer.txn, shard: 1 });
         assert_eq!(only_reply(&mut rig), Response::Answer(answer.clone()));
@@ -145,4 +149,39 @@ fn a_limited_certificate_cannot_drop_what_another_has_prewritten_for_its_hold() 
         rig.advance(10);
         assert_eq!((rig.locks(), rig.rows.keys()), (0, 1));
     }
+}
+
+fn couriers(outputs: &[Output]) -> usize {
+    outputs.iter().filter(|output| matches!(output, Output::Notice(_, Notice::Unanswered { .. }))).count()
+}
+
+#[test]
+fn answers_that_come_too_late_to_say_anything_do_not_keep_couriers_away() {
+    for is_late in [false, true] {
+        let (mut rig, mut told) = (Rig::with_holder(txn(1, 1)), 0);
+        rig.lock(txn(2, 0), Expect::Any);
+        for _ in 0..10 {
+            told += couriers(&rig.advance(300));
+            let end = if is_late { rig.now - 1_000 } else { rig.now + 1_000 };
+            rig.answer(vec![(txn(1, 1).id, Status::OpenUntil(end))]);
+        }
+        assert_eq!(told > 0, is_late);
+    }
+}
+
+#[test]
+fn a_silent_primary_costs_a_caller_a_bounded_number_of_errands_and_each_has_its_turn() {
+    let mut rig = Rig::new();
+    for number in 1..=1_000 {
+        let lock = rig.lock_request(txn(number, 1), vec![(number.to_string().into(), Expect::Any)], Wait::No);
+        rig.send(number, Request::Lock(lock));
+    }
+    rig.advance(6_000);
+    let outputs = rig.advance(8_000);
+    assert!(couriers(&outputs) <= 17 * 64);
+    let txns = outputs.iter().filter_map(|output| match output {
+        Output::Notice(_, Notice::Unanswered { txn, .. }) => Some(txn),
+        _ => None,
+    });
+    assert_eq!(std::collections::BTreeSet::from_iter(txns).len(), 1_000);
 }

@@ -179,7 +179,8 @@ impl Detector {
         let follows_all_sharers = keys.iter().any(|key| graph.blockers_at(origin.txn, key).nth(SHARERS).is_some());
         self.searches += 1;
         let (number, met_at) = (self.searches, self.shard);
-        let search = Search { number, origin, hops: 0, met_at, met_seq: 0, follows_all_sharers, victim: None, kept_for: None };
+        let search =
+            Search { number, origin, hops: 0, met_at, met_seq: 0, follows_all_sharers, victim: None, kept_for: None };
         self.chase(graph, search, origin.txn, reach)
     }
 
@@ -267,7 +268,10 @@ fn blockers(graph: Graph, lock: &Lock, search: &Search) -> Vec<Blocker> {
             blockers.extend(graph.state.holds.resumer_of(other).map(|txn| Blocker { txn, is_kept, seq: 0 }));
         }
         let is_own = origin == lock.txn.id || graph.state.holds.kin(origin) == Some(lock.txn.id);
-        if !is_own && expect.share().is_none() && let Some(share) = graph.share(origin, key) {
+        if !is_own
+            && expect.share().is_none()
+            && let Some(share) = graph.share(origin, key)
+        {
             blockers.push(Blocker { txn: origin, is_kept: false, seq: share.seq });
         }
     }

@@ -1,0 +1,56 @@
+//! A certificate with other prefixes than a holder's carries its verdict between two shards that are cut apart.
+
+mod server_support;
+
+use leasehold::Client;
+use leasehold::testing::Step;
+use leasehold_local::{Cluster, Flow, Options};
+use leasehold_proto::GroupId;
+use server_support::*;
+use std::time::Duration;
+
+const PRIMARY: GroupId = 0;
+const ROWS: GroupId = 1;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rival_with_other_prefixes_brings_the_verdict_and_values_that_it_may_not_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let (certs, data) = (dir.path().join("certs"), dir.path().join("data"));
+    issue(&certs, &[]);
+    issue(&certs, &["--role", "client", "--name", "seats", "--prefix", "seat/"]);
+    let options = Options { certs: Some(certs.clone()), shards: 2, replicas: 1, proxied: true, ..options(&data, 5) };
+    let cluster = Cluster::start(options).unwrap();
+    let connect = async |name| {
+        let builder = Client::builder().tls(certs.join(name)).lease(Duration::from_secs(600)).timeout(PATIENCE);
+        builder.connect(cluster.endpoints()).await.unwrap()
+    };
+    let (db, rival) = (connect("client").await, connect("seats").await);
+    let map = db.map();
+    let key = |name, shard| (0..).map(|n| format!("{name}/{n}")).find(|it| map.shard_of(it.as_bytes()) == shard);
+    let [order, seat, account] =
+        [("order", PRIMARY), ("seat", ROWS), ("account", ROWS)].map(|(name, shard)| key(name, shard).unwrap());
+    let mut holder = db.begin().await.unwrap();
+    holder.lock([&order]).await.unwrap();
+    holder.lock([&seat, &account]).await.unwrap();
+    [&seat, &account].iter().for_each(|key| holder.put(key, "ann"));
+
+    assert_ne!(map.replicas(PRIMARY), map.replicas(ROWS));
+    let far = map.replicas(PRIMARY)[0] as usize - 1;
+    for other in (0..cluster.node_count()).filter(|&other| other != far) {
+        cluster.cut(far, other, Flow::Hold);
+        cluster.cut(other, far, Flow::Hold);
+    }
+    let control = holder.control();
+    control.stop_at(Step::BeforeResolve);
+    tokio::select! {
+        early = holder.commit_in_place() => panic!("{early:?}"),
+        _ = control.stopped() => control.abandon(),
+    }
+    // Or its coordinator, which has no limits, would be asked to bring the verdict.
+    drop((holder, control));
+    db.close().await;
+
+    let mut txn = rival.begin().await.unwrap();
+    assert_eq!(txn.lock([&seat]).wait(PATIENCE).await.unwrap(), [Some("ann".into())]);
+    assert_eq!(connect("client").await.snapshot().await.unwrap().get(&account).await.unwrap(), Some("ann".into()));
+}
