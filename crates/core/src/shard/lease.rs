@@ -15,7 +15,7 @@ use super::table::state::State;
 use super::table::sweep::Sweep;
 use super::table::{Lease, LockTable, Slot};
 use crate::machine::{Context, ReplyTo};
-use crate::timing::{FREED_WITHIN, GRACE, MS};
+use crate::timing::{FAILOVER, FREED_WITHIN, GRACE, MS};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::*;
 use std::collections::BTreeMap;
@@ -29,6 +29,8 @@ const OUTAGE_MS: u64 = FREED_WITHIN / MS;
 const OUTAGE_GRACE_MS: u64 = 1_500;
 /// A leader that has not ticked for this long was stalled.
 const STALL_MS: u64 = 150;
+/// One that was stalled for this long has been replaced, unless its shard lacked a majority.
+const REPLACED_MS: u64 = FAILOVER / MS;
 /// Renewals are logged once in each period of this length.
 const RENEWAL_ENTRY_MS: u64 = 100;
 /// Deadlines are swept no more often than this.
@@ -160,9 +162,13 @@ impl Leases {
     }
 
     pub fn tick(&mut self, now: LeaseTime) {
-        // A leader that keeps stalling gets one grace, not one after another.
-        if now > self.last_tick + STALL_MS && self.last_tick >= self.grace_until {
-            self.grace_until = end_of_grace(self.last_tick, now);
+        if now > self.last_tick + STALL_MS {
+            // A stall uses up little of a grace. Short ones earn no other, or a leader that keeps stalling would expire nothing.
+            let left = self.grace_until.saturating_sub(self.last_tick);
+            self.grace_until = now + left.saturating_sub(STALL_MS);
+            if left == 0 || now > self.last_tick + REPLACED_MS {
+                self.grace_until = self.grace_until.max(end_of_grace(self.last_tick, now));
+            }
         }
         self.last_tick = now;
         if !self.in_grace(now) && now > self.next_sweep.max(self.last_sweep + SWEEP_MS) && !self.sweep.is_running() {
@@ -194,6 +200,16 @@ impl Leases {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_leader_that_keeps_stalling_still_expires_leases() {
+        let mut leases = Leases::default();
+        let in_grace = [1, 2, 3].map(|stalls| {
+            leases.tick(stalls * 400);
+            leases.in_grace(stalls * 400)
+        });
+        assert_eq!(in_grace, [true, true, false]);
+    }
 
     #[test]
     fn only_a_lease_that_heartbeats_could_save_lengthens_the_grace() {
