@@ -45,6 +45,14 @@ pub(crate) fn micros(duration: Duration) -> Micros {
     duration.as_micros().try_into().unwrap_or(Micros::MAX)
 }
 
+/// For a loop that waits only for a [`Notify`]. While that is always ready, no socket would be read or written.
+async fn yield_now_and_then(last: &mut Instant) {
+    if micros(last.elapsed()) > SLICE {
+        tokio::task::yield_now().await;
+        *last = Instant::now();
+    }
+}
+
 pub(crate) struct Driver {
     state: Mutex<State>,
     inbox: Mutex<Inbox>,
@@ -75,6 +83,8 @@ pub(crate) struct State {
     /// The transactions that have reached the step at which a test stops them.
     pub stopped: FxHashMap<Handle, Step>,
     pub clock: Clock,
+    /// The runtime that leases depend on.
+    pub application: Option<tokio::runtime::Id>,
     /// What has left the inbox and has yet to be served, and how many have been.
     taken: VecDeque<Input>,
     served: u64,
@@ -124,6 +134,7 @@ impl Driver {
             callers: FxHashMap::default(),
             stopped: FxHashMap::default(),
             clock,
+            application: None,
             taken: VecDeque::new(),
             served: 0,
             closed: false,
@@ -152,17 +163,29 @@ impl Driver {
 
     /// Gives the coordinator input without waiting for it. Any later call on any thread comes after this one.
     pub fn post(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) + Send + 'static) {
-        let input = Box::new(input);
+        if self.enqueue(Box::new(input)) {
+            self.update(|_, _| {});
+        }
+    }
+
+    /// Likewise, for a task on the client's own runtime.
+    pub async fn post_in_turn(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) + Send + 'static) {
+        if self.enqueue(Box::new(input)) {
+            self.update_in_turns(|_, _| {}).await;
+        }
+    }
+
+    /// Returns whether the inbox is full.
+    fn enqueue(&self, input: Input) -> bool {
         let waiting = {
             let mut inbox = self.inbox.lock();
             inbox.ordinary.push_back(input);
             inbox.ordinary.len()
         };
-        match waiting {
-            1 => self.mail.notify_one(),
-            MAX_INBOX.. => self.update(|_, _| {}),
-            _ => {}
+        if waiting == 1 {
+            self.mail.notify_one();
         }
+        waiting >= MAX_INBOX
     }
 
     /// Like [`Driver::post`], for what a lease waits for. It passes the other input.
@@ -172,8 +195,10 @@ impl Driver {
     }
 
     async fn serve_inbox(self: Arc<Self>) {
+        let mut yielded = Instant::now();
         while self.update_in_turns(|state, _| !state.closed).await {
             self.mail.notified().await;
+            yield_now_and_then(&mut yielded).await;
         }
     }
 
@@ -215,6 +240,10 @@ impl Driver {
         drop(inbox);
         let now = state.clock.now();
         urgent.into_iter().for_each(|input| input(state, now));
+        // Its tasks may spend so long here that it gives no other sign.
+        if tokio::runtime::Handle::try_current().is_ok_and(|caller| Some(caller.id()) == state.application) {
+            state.coordinator.application_runs(now);
+        }
         self.carry_out(state, &mut wakeups);
         while state.served < place
             && let Some(earlier) = state.taken.pop_front()
@@ -299,7 +328,9 @@ impl Driver {
     }
 
     async fn keep_time(self: Arc<Self>) {
+        let mut yielded = Instant::now();
         loop {
+            yield_now_and_then(&mut yielded).await;
             let wait = self.update_in_turns(|state, now| {
                 state.coordinator.tick(now);
                 state.armed = state.coordinator.next_tick();
@@ -388,9 +419,45 @@ mod tests {
         }
     }
 
-    /// The client has one thread, and a minute of input in its inbox.
+    type Done = oneshot::Sender<bool>;
+
+    /// Takes 15 ms, until a heartbeat has echoed the answer to another.
+    fn work(seen: &Seen) {
+        seen.backlog.store(true, Relaxed);
+        if !seen.round_trip.load(Relaxed) {
+            std::thread::sleep(Duration::from_millis(15));
+        }
+    }
+
     #[tokio::test]
     async fn heartbeats_and_their_answers_pass_a_backlog() {
+        heartbeats_pass(|driver, seen, done| {
+            driver.update(|_, _| {
+                std::iter::repeat_n(seen.clone(), 4_000).for_each(|seen| driver.post(move |_, _| work(&seen)));
+                driver.post(move |_, _| _ = done.send(seen.round_trip.load(Relaxed)));
+            })
+        })
+        .await;
+    }
+
+    #[tokio::test]
+    async fn heartbeats_and_their_answers_pass_input_that_keeps_coming() {
+        fn chain(driver: &Arc<Driver>, seen: Arc<Seen>, done: Done, left: u32) {
+            let same = driver.clone();
+            driver.post(move |_, _| {
+                work(&seen);
+                if left == 0 {
+                    _ = done.send(seen.round_trip.load(Relaxed))
+                } else {
+                    chain(&same, seen, done, left - 1)
+                }
+            });
+        }
+        heartbeats_pass(|driver, seen, done| chain(driver, seen, done, 4_000)).await;
+    }
+
+    /// The client has one thread, and `load` gives it a minute of [`work`].
+    async fn heartbeats_pass(load: impl FnOnce(&Arc<Driver>, Arc<Seen>, Done)) {
         let (listener, seen) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Seen::default()));
         let nodes = vec![(listener.local_addr().unwrap().to_string(), String::new())];
         let node = seen.clone();
@@ -414,17 +481,7 @@ mod tests {
         seen.lock.notified().await;
 
         let (done, passed) = oneshot::channel();
-        driver.update(|_, _| {
-            for seen in std::iter::repeat_n(seen.clone(), 4_000) {
-                driver.post(move |_, _| {
-                    seen.backlog.store(true, Relaxed);
-                    if !seen.round_trip.load(Relaxed) {
-                        std::thread::sleep(Duration::from_millis(15));
-                    }
-                });
-            }
-            driver.post(move |_, _| _ = done.send(seen.round_trip.load(Relaxed)));
-        });
+        load(&driver, seen, done);
         let passed = passed.await.unwrap();
         runtime.shutdown_background();
         assert!(passed, "no heartbeat has echoed the answer to another");

@@ -145,7 +145,7 @@ async fn read(driver: &Arc<Driver>, id: LinkId, mut frames: Frames) -> io::Resul
         let receive = move |state: &mut State, now| {
             notices.into_iter().for_each(|notice| state.coordinator.receive(now, id.0, notice))
         };
-        if id.1 == Lane::Pulse { driver.post_urgent(receive) } else { driver.post(receive) }
+        if id.1 == Lane::Pulse { driver.post_urgent(receive) } else { driver.post_in_turn(receive).await }
     }
 }
 

@@ -44,6 +44,8 @@ impl Beacon {
             && let Ok(application) = Handle::try_current()
             && !self.is_lit.swap(true, Relaxed)
         {
+            let id = Some(application.id());
+            drivers.iter().for_each(|driver| driver.post_urgent(move |state, _| state.application = id));
             let (own, drivers) = (&drivers[0].runtime, Vec::from_iter(drivers.iter().map(Arc::downgrade)));
             let signal = move || drivers.iter().filter_map(Weak::upgrade).inspect(signal).count() > 0;
             shine(Lit(self.is_lit.clone()), &application, own, signal);
