@@ -18,4 +18,8 @@ In one of those five the benchmark, which shared that core, [lost 12,717 leases]
 
 **Left.** Seed 120011152 still fails on that code. One message waited 150 ms, from which the simulator counts, and the leader then served with round trips of about 0.1 s for another 0.3 s. It was replaced 0.46 s after its queue had filled for good. Of 4,000 new `sick` seeds one missed the 0.7 s, by 20 ms: its leader also lost large packets.
 
+**Read rounds put off an election.** Of the next 10,000 `sick` seeds one missed the 0.7 s: 101569, by 80 ms. Its leader lost large packets, and was already in doubt when a jammed connection was replaced. Two read rounds were small
+enough to get through, the first ended its doubt, and the second restarted the followers' timers. Read rounds now restart none, since heartbeats are padded to test the link and these are not.
+The test is `a_leader_that_gets_only_its_read_rounds_through_is_replaced`.
+
 **Cost.** A slow leader stays for up to a minute if its only quick follower has just been cut off or congested.

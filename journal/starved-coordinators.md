@@ -8,5 +8,20 @@ on one core, beside 40 busy loops and at 3,000 arrivals a second, two runs lost 
 | The client served its whole inbox before it sent a heartbeat, and the answer joined the end of the next. Heartbeats came up to 8 s apart, and echoed readings up to 23 s old | The inbox is served in slices of 5 ms, with heartbeats between them. Their answers and the signs of life pass it, and a tick serves at most 256 timers | `heartbeats_and_their_answers_pass_a_backlog` |
 | A reply from that backlog replaced a newer reading, once that was 0.2 s old | Only the answer to a later call can take a reading back | `a_reading_goes_back_only_for_a_call_that_was_made_after_it` |
 | The task that [shows the application to be alive](busy-runtime.md) waited up to 20 s in its run queue, so a busy application counted as hung | The runtime's own count of busy time is a sign of life too | `a_runtime_that_works_through_a_long_queue_gives_signs_of_life` |
+| The application's tasks spent up to 7 s stepping the coordinator themselves, with no sign of life | So is each such step on that runtime | None of its own |
+| The inbox's and the timer's loops waited only for a `Notify`. While that was always ready they never yielded, and no socket was read for up to 10 s | They yield every 5 ms | `heartbeats_and_their_answers_pass_input_that_keeps_coming` |
 
-**Cost.** An idle client wakes twenty times a second, not ten. A hung application's leases count from up to 0.4 s after its last task, not 0.3 s.
+**Measured.** Single runs on a busy machine, in which each coordinator's threads get about 1 to 4% of a core and fall tens of thousands of transactions behind.
+
+| Busy loops | Leases lost before | With the first three fixes | With all |
+|---|---|---|---|
+| 40 | 10,002 and 9,058 | 7,190 and 6,404 | 1,248 and 859 |
+| 30 | | | 0 |
+| 20 | 1,551 | | 1,262 and 828 |
+
+**Wrong guess.** I took the inbox for the whole cause. With only that fixed, 16,687 were lost.
+
+**Left.** A tick passes over all open calls several times for each shard whose way it checks, and nothing else can use the coordinator meanwhile. In the run that lost nothing, ticks were the only steps of over 0.5 s, and took up to 1 s.
+In one that lost leases, heartbeats and signs of life were both over 2 s late. I take such ticks for the cause, but have not shown it. An index of the calls by shard would shorten them.
+
+**Cost.** An idle client wakes twenty times a second, not ten. A hung application's leases count from up to 0.4 s after its last task, not 0.3 s. The client needs tokio 1.49.

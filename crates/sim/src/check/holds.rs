@@ -112,7 +112,8 @@ impl Hold<'_> {
             findings.tally.count("judged: holds that must commit");
             let after_commit = resumer.errors.iter().filter(|(_, when)| resumer.let_go.is_some_and(|it| it < *when));
             for (error, _) in after_commit {
-                if ["conflict", "locked", "lock_timeout", "deadlock", "insufficient"].contains(&error.kind()) {
+                if ["conflict", "locked", "lock_timeout", "deadlock", "insufficient", "too_old"].contains(&error.kind())
+                {
                     findings.broken(Promise::Kept, format!("{} was detached, and could not commit: {error}", self.id));
                 }
             }

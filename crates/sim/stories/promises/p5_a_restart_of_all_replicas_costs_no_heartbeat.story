@@ -1,14 +1,18 @@
 # Heartbeats to a dead node wait nowhere. Ann, Bob, Cat and Dan are at different points of their intervals when all three die.
+ann: begin lease:5500ms
 ann: lock seat/A1
 advance 250ms
+bob: begin lease:5500ms
 bob: lock seat/A2
 advance 250ms
+cat: begin lease:5500ms
 cat: lock seat/A3
 advance 250ms
+dan: begin lease:5500ms
 dan: lock seat/A4
 advance 2100ms
 kill seat
-advance 3800ms
+advance 4400ms
 restart seat
 advance 5s
 locks

@@ -67,6 +67,21 @@ fn work_that_comes_after_its_leader_has_resigned_puts_off_no_election() {
 }
 
 #[test]
+fn a_leader_that_gets_only_its_read_rounds_through_is_replaced() {
+    let mut cluster = Cluster::new(0);
+    cluster.pass(2_000);
+    let old = cluster.leader(SHARD).unwrap();
+    cluster.wait_for(700, |cluster| {
+        cluster.send(old, SHARD, Request::Activity);
+        cluster.in_flight.retain(|it| {
+            let text = format!("{it:?}");
+            it.from != old || text.contains("ReadIndex {") && !text.contains("Append {")
+        });
+        cluster.leader(SHARD).is_some_and(|leader| leader != old)
+    });
+}
+
+#[test]
 fn two_who_stand_at_once_for_a_congested_leader_do_not_wait_for_its_vote() {
     // The follower that is named has the first turn, so they tie only if it hears the leader that much later.
     for (named_lags_by, seed) in (90..=110).zip(0..) {

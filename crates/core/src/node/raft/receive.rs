@@ -34,6 +34,8 @@ impl Consensus {
             | Body::ReadIndex { .. }
             | Body::Chunk { .. }
             | Body::LogStart { .. } => {
+                // These are so small that they cross a link which loses the leader's entries and padded heartbeats.
+                let in_doubt = in_doubt || matches!(body, Body::ReadIndex { .. });
                 if term < self.term() {
                     self.send(from, Body::Stale);
                 } else if self.resigned != (term, from) && self.follow(io, from, term, in_doubt) {
