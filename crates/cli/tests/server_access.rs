@@ -2,7 +2,7 @@
 
 mod server_support;
 
-use leasehold::{Client, Error, Outcome, Range, Transaction};
+use leasehold::{Client, Error, Outcome, Range, Transaction, WatchOptions};
 use leasehold_gateway::api::gateway_client::GatewayClient;
 use leasehold_gateway::api::{self, Empty, request::Call as Grpc, response::Kind};
 use leasehold_local::{Cluster, Flow, Options, free_ports};
@@ -349,6 +349,12 @@ async fn a_resume_brings_a_limited_application_nothing_beyond_its_limits() {
     let mut txn = unlimited.resume(detached(&seats, "seat/1").await).await.unwrap();
     txn.put(ACCOUNT, "paid");
     let smuggled = txn.detach(ttl).await.unwrap();
+    let mut txn = unlimited.resume(detached(&seats, "seat/4").await).await.unwrap();
+    txn.put("account/bob", "paid");
+    let Err(Error::Forbidden(why)) = seats.resume(txn.detach(ttl).await.unwrap()).await else {
+        panic!("not forbidden")
+    };
+    assert!(!why.contains("account"), "{why}");
     let (ours, theirs) = (detached(&seats, "seat/2").await, detached(&unlimited, "seat/3").await);
 
     let forbidden = Some("forbidden");
@@ -361,6 +367,48 @@ async fn a_resume_brings_a_limited_application_nothing_beyond_its_limits() {
         let resume = api::Request { call: Some(Grpc::Resume(handle.to_string())), ..Default::default() };
         assert_eq!(transact(&mut shop.gateway(name).await, resume).await.0.as_deref(), error, "{name}: {handle}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_consumers_name_belongs_to_certificates_with_the_same_limits() {
+    let shop = Shop::open();
+    issue(&shop.certs, &["--role", "client", "--name", "renewed", "--read-only"]);
+    let (start, end) = (Key::from("seat/"), prefix_end(b"seat/"));
+    let watch = async |certificate, name| {
+        let options = WatchOptions::default().name(name).manual_ack();
+        shop.client(certificate).await.watch_with(Range::prefix("seat/"), options).await
+    };
+    let cursor = watch("client", "outbox").await.unwrap().cursor();
+    drop(watch("reader", "report").await.unwrap());
+    let mut checkout = shop.checkout().await;
+    checkout.put(SEAT, "ann");
+    checkout.commit().await.unwrap();
+
+    for (certificate, name, is_owner) in [
+        ("reader", "outbox", false),
+        ("seats", "outbox", false),
+        ("map", "report", false),
+        ("client", "report", false),
+        ("operator", "outbox", true),
+        ("renewed", "report", true),
+    ] {
+        match watch(certificate, name).await {
+            Ok(mut watch) => assert!(is_owner && watch.next().await.unwrap().writes[0].0 == SEAT, "{certificate}"),
+            Err(error) => assert!(!is_owner && error.to_string().contains("other limits"), "{certificate}: {error}"),
+        }
+        let (start, end, from) =
+            (start.clone(), end.clone(), Some(api::watch_request::From::Cursor(cursor.to_string())));
+        let watch = Some(api::WatchRequest { start, end, from, name: name.into(), ..Default::default() });
+        let request = api::AcknowledgeRequest { watch, ..Default::default() };
+        let acknowledged = shop.gateway(certificate).await.acknowledge(request).await.unwrap().into_inner();
+        assert_eq!(acknowledged.error.is_none(), is_owner, "{certificate}: {acknowledged:?}");
+    }
+
+    // A node does not ask a limited client whose it is.
+    let (name, keep_ms) = ("outbox".into(), DEFAULT_KEEP_MS);
+    let who = Subscriber { name, named: true, part: (0, 1), start, end, keep_ms, owner: 0 };
+    let open = Request::Subscribe(Box::new(who), Subscribe::Open(None));
+    assert!(matches!(shop.session("reader").call(META, open).unwrap(), Response::Invalid(_)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

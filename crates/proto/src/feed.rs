@@ -154,13 +154,15 @@ pub struct Subscriber {
     pub start: Key,
     pub end: Option<Key>,
     pub keep_ms: u64,
+    /// The [`crate::Permissions::owner`] of its certificate. A node takes only an unlimited caller's word, such as a gateway's.
+    pub owner: u64,
 }
 
 impl Subscriber {
-    /// Differs if it would be given other commits.
+    /// Differs if it would be given other commits, or has another owner.
     pub fn share(&self) -> u64 {
         let share = postcard::to_stdvec(&(self.part, &self.start, &self.end));
-        xxhash_rust::xxh3::xxh3_64(&share.expect("writing to memory cannot fail"))
+        xxhash_rust::xxh3::xxh3_64_with_seed(&share.expect("writing to memory cannot fail"), self.owner)
     }
 }
 

@@ -125,7 +125,7 @@ impl Permissions {
             | Request::ListWrites(ListWrites { ranges, txns: _, page: _, resume: _ }) => {
                 ranges.0.iter().try_for_each(|(start, end)| self.read_range(start, end.as_deref()))
             }
-            // A name belongs to one range, so nobody moves the bookmark of keys that are not theirs.
+            // A name belongs to one range and one owner, so nobody moves a bookmark that is not theirs.
             Request::Subscribe(subscriber, _) => self.read_range(&subscriber.start, subscriber.end.as_deref()),
             Request::Held { start, end, limit: _ } => self.read_range(start, end.as_deref()),
             Request::Locks { prefix, limit: _ } => self.read_range(prefix, prefix_end(prefix).as_deref()),
@@ -183,10 +183,17 @@ impl Permissions {
         }
     }
 
-    /// A pin replaces its coordinator's last one, so a limited holder's pins are kept apart.
+    /// The same for all certificates with these limits, and so after a renewal. Zero without limits.
+    pub fn owner(&self) -> u64 {
+        self.scope << 1 | u64::from(self.read_only)
+    }
+
+    /// A pin replaces its coordinator's last one, and a consumer moves its name's bookmark. So both say whose they are.
     pub fn confine(&self, request: &mut Request) {
-        if let Request::Pin(Pins { owner, .. }) = request {
-            *owner = self.scope << 1 | u64::from(self.read_only);
+        match request {
+            Request::Pin(Pins { owner, .. }) => *owner = self.owner(),
+            Request::Subscribe(subscriber, _) if self.is_limited() => subscriber.owner = self.owner(),
+            _ => {}
         }
     }
 

@@ -60,7 +60,7 @@ impl Default for WatchOptions {
 
 impl WatchOptions {
     /// The cluster remembers how far this consumer has come, and keeps its history while it is away. A name belongs to
-    /// one range. All parts of a feed can share it.
+    /// one range, and to certificates with the same limits. All parts of a feed can share it.
     pub fn name(self, name: impl Into<String>) -> Self {
         WatchOptions { name: Some(name.into()), ..self }
     }
@@ -106,7 +106,8 @@ impl WatchOptions {
         let narrow = |number: usize| number.try_into().unwrap_or(u32::MAX);
         let (name, named) = (self.name.clone().unwrap_or_else(unnamed), self.name.is_some());
         let (part, keep_ms) = ((narrow(self.part.0), narrow(self.part.1)), micros(self.keep) / 1000);
-        Subscriber { name, named, part, start, end, keep_ms }
+        let owner = client.permissions.as_ref().map_or(0, |permissions| permissions.owner());
+        Subscriber { name, named, part, start, end, keep_ms, owner }
     }
 }
 

@@ -100,8 +100,12 @@ impl Transaction {
         } = postcard::from_bytes(saved).map_err(unreadable)?;
         // Whoever detached it chose these bytes, and a gateway would act on them with its own certificate.
         let permissions = self.options.permissions();
-        permissions.write(writes.keys().chain(held.keys()).chain(counters.keys()).chain(reads.keys.keys()))?;
-        reads.ranges.iter().try_for_each(|range| permissions.read_range(&range.start, range.end.as_deref()))?;
+        let keys = writes.keys().chain(held.keys()).chain(counters.keys()).chain(reads.keys.keys());
+        let mut ranges = reads.ranges.iter().map(|range| permissions.read_range(&range.start, range.end.as_deref()));
+        if permissions.write(keys).is_err() || ranges.any(|check| check.is_err()) {
+            // The usual error names the key, which this caller may not see.
+            return Err(Error::Forbidden("the certificate does not cover all the keys of that hold".into()));
+        }
         (self.phase, self.start_ts, self.pinned, self.met_holder) = (Phase::Established, start_ts, pinned, met_holder);
         (self.reads, self.held, self.writes) = (reads.into_owned(), held, writes.into_owned());
         (self.write_bytes, self.unheld_writes, self.counters) = (write_bytes, unheld_writes, counters.into_owned());

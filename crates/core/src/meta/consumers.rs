@@ -125,7 +125,8 @@ impl Consumers {
         if is_split_otherwise || known.is_some_and(|known| known.share != share) {
             let name = who.name;
             return Response::Invalid(format!(
-                "the consumer {name:?} has another range or number of parts: choose another name, or drop it"
+                "the consumer {name:?} has another range or number of parts, or a certificate with other limits: \
+                 choose another name, or drop it"
             ));
         }
         let opened_at = match step {
@@ -298,7 +299,7 @@ mod tests {
 
     fn who(name: &str) -> Subscriber {
         let (start, keep_ms) = (Key::new(), DEFAULT_KEEP_MS);
-        Subscriber { name: name.into(), named: true, part: (0, 1), start, end: None, keep_ms }
+        Subscriber { name: name.into(), named: true, part: (0, 1), start, end: None, keep_ms, owner: 0 }
     }
 
     /// With a window of ten minutes, and these consumers at these times.

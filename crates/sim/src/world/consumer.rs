@@ -81,6 +81,7 @@ impl World {
             start: range.0.clone(),
             end: range.1.clone(),
             keep_ms: DEFAULT_KEEP_MS,
+            owner: 0,
         };
         let record = self.history.feeds.len();
         self.history.feeds.push(FeedRecord { range, part, after, through: after, commits: Vec::new() });

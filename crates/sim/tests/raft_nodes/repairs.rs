@@ -498,7 +498,7 @@ fn two_disks_that_were_given_up_are_no_majority_together() {
 /// Where the consumer goes on without a cursor, unless it is told that its history has gone.
 fn open(cluster: &mut Cluster, name: &str) -> Option<FeedPlace> {
     let (name, start) = (name.into(), Key::new());
-    let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: DEFAULT_KEEP_MS };
+    let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: DEFAULT_KEEP_MS, owner: 0 };
     let leader = cluster.leader(META).expect("a leader");
     match cluster.call(leader, META, Request::Subscribe(who.into(), Subscribe::Open(None))).expect("an answer") {
         Response::Bookmark(bookmark, _) => Some(bookmark.place),

@@ -1,0 +1,13 @@
+# A read-only certificate moved another program's consumer
+
+**Found by** an independent tester of the operator's tools. Somebody watched under the outbox's name while that was away, and the outbox then got none of ten orders, with no error.
+
+**Cause.** Only the range was checked against the certificate. A name belonged to whoever could read that.
+
+**Fix.** A name also belongs to the limits of the certificate that first used it. A node fills those in for a limited client, and a gateway for its applications. Other certificates are refused.
+
+**Not chosen.** A renewed certificate has another name, so that cannot be the owner. With separate names for each owner, a consumer whose limits change would begin at the present in silence.
+
+**Test.** `a_consumers_name_belongs_to_certificates_with_the_same_limits`.
+
+**Cost.** To move a consumer to other limits, an operator drops it, and it starts from its cursor. Certificates with the same limits can still move each other's consumers.
