@@ -49,6 +49,8 @@ pub struct Compactor {
     compactions: Vec<Compaction>,
     /// How many of the oldest runs it leaves alone, since one of them is damaged.
     spared: usize,
+    /// How many runs are older than the ones that it last read.
+    reading_above: usize,
     /// Values that have outlived their file go to files of their own, since they are likely to stay.
     tail: Tail,
 }
@@ -56,13 +58,22 @@ pub struct Compactor {
 impl Compactor {
     pub fn new(part: Part) -> Compactor {
         let flushed_width = rand::random_range(policy::FLUSHED_WIDTHS);
-        Compactor { part, earned: 0, flushed_width, compactions: Vec::new(), spared: 0, tail: Tail::default() }
+        Compactor {
+            part,
+            earned: 0,
+            flushed_width,
+            compactions: Vec::new(),
+            spared: 0,
+            reading_above: 0,
+            tail: Tail::default(),
+        }
     }
 
-    /// After work that met damage. From now on it merges only runs that come later.
-    pub fn spare_runs(&mut self, tree: &Tree) {
+    /// After work that met damage. It cannot tell in which input, so it tries again without the oldest.
+    pub fn spare_a_run(&mut self, tree: &Tree) {
         self.compactions.clear();
-        self.spared = tree.version().runs[self.part as usize].len();
+        self.spared = self.reading_above + 1;
+        tree.amend(|version| version.runs[self.part as usize].retain(|run| run.bytes() > 0));
     }
 
     /// Does one bounded piece of work, which `closed` cuts short. Returns whether there was any to do.
@@ -105,6 +116,7 @@ impl Compactor {
     }
 
     fn start(&mut self, tree: &Tree, inputs: &[Run], below: usize, victims: Victims) -> Result<()> {
+        self.reading_above = below;
         let bytes: u64 = inputs.iter().map(Run::bytes).sum();
         let residence =
             if bytes <= PINNED_TABLES * tree.site.table_bytes { Residence::Pinned } else { Residence::Cached };
@@ -126,6 +138,7 @@ impl Compactor {
         closed: &AtomicBool,
     ) -> Result<()> {
         let Compaction { below, inputs, ref mut merge, residence, ref victims } = compaction;
+        self.reading_above = below;
         // An expired entry may go only if no older run is left for it to uncover.
         let (settled, expiry) = match below {
             0 => (retention.safe_point, retention.expiry(self.part.space())),

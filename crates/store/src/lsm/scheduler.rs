@@ -191,7 +191,10 @@ impl Scheduler {
             compactor.earned += earned.swap(0, SeqCst);
             match self.unless_damaged(compactor.work(&self.tree, &retention, &self.closed))? {
                 Some(worked) => changed |= worked,
-                None => compactor.spare_runs(&self.tree),
+                None => {
+                    compactor.spare_a_run(&self.tree);
+                    changed = true;
+                }
             }
         }
         self.count_runs();

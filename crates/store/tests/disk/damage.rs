@@ -181,10 +181,13 @@ fn a_store_that_is_opened_again_after_damage_goes_on_merging_its_new_rows() {
     let (mut store, _) = node.open_store().unwrap();
     (2..=20).for_each(|index| _ = write(&mut *store, index));
     eventually("a compaction meets the damage", || store.checkpointed().is_err());
-    drop(store);
-    let (mut store, last) = node.open_store().unwrap();
-    // More flushes than a store may have runs.
-    assert!((last + 1..=200).all(|index| write(&mut *store, index)), "it has failed again");
+    // Reads of the damaged rows have it opened again and again, for more flushes than a store may have runs.
+    let mut last = 0;
+    while last < 200 {
+        drop(store);
+        (store, last) = node.open_store().unwrap();
+        assert!((last + 1..=last + 3).all(|index| write(&mut *store, index)), "it has failed again");
+    }
     eventually("the new runs are merged", || store.backlog() == 0);
     let read = |index| store.get(Space::Rows, &key(index), NEWEST);
     assert!((100..200).any(|index| read(index).is_err()));
