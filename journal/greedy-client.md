@@ -15,6 +15,9 @@ so other leaders' grants took a node past its limit.
 
 A first draft had only the reserve, with shares counted for each shard. That would have refused a newcomer's one large value, and left followers unbounded.
 
+The fix at first counted the asking transaction's own locks on other shards. An independent tester found a lone one refused at 260 MiB of keys, which had worked before. They are now left out
+(`a_transaction_is_not_refused_for_what_it_holds_itself_on_other_shards`).
+
 The two new bytes in each message changed the simulator's draws, and `a_bulk_load_on_narrow_links_deposes_nobody` failed. It drew the size of its burst, and got 18 MB, which its link
 cannot carry three times within the timeout. It now sends the 13 MB that was its mean, all at once.
 

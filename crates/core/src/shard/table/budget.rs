@@ -5,7 +5,7 @@
 //!
 //! This is the dynamic threshold of shared-buffer switches. One coordinator gets half of the memory at most, the next
 //! half of the rest, and so on. The asking transaction counts twice, which leaves room for the small ones beside a large
-//! one behind the same gateway.
+//! one behind the same gateway. What it holds on other shards is left out, or the largest would not fit even alone.
 //!
 //! A node can still fill up: a leader sees only its own node's shares, and an election doubles what a shard takes. Those who
 //! hold little then share a reserve, by the same rule.
@@ -27,14 +27,21 @@ const RESERVE_PART: usize = 8;
 /// Shards report their memory in these units, and no share below one, so that they seldom write to what they have in common.
 const UNIT: usize = 64 << 10;
 
-type ByCoordinator<T> = FxHashMap<u64, T>;
+/// A transaction is reported by itself too, if it has this much on a shard.
+const LARGE_TXN_BYTES: usize = 4 * UNIT;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Sharer {
+    Coordinator(u64),
+    Txn(TxnId),
+}
 
 /// What all the replicas of a node may take for locks, intents, carried values and waiters.
 #[derive(Clone, Debug)]
 pub struct LockBudget {
     limit: usize,
     used: Arc<AtomicUsize>,
-    shares: Arc<Mutex<ByCoordinator<NodeShare>>>,
+    shares: Arc<Mutex<FxHashMap<Sharer, NodeShare>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,7 +66,7 @@ impl LockBudget {
         self.limit.saturating_sub(self.used.load(Relaxed))
     }
 
-    fn shares(&self) -> MutexGuard<'_, ByCoordinator<NodeShare>> {
+    fn shares(&self) -> MutexGuard<'_, FxHashMap<Sharer, NodeShare>> {
         self.shares.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -70,7 +77,7 @@ pub struct Charge {
     is_leaders: bool,
     /// As last reported.
     bytes: usize,
-    shares: Vec<(u64, usize)>,
+    shares: Vec<(Sharer, usize)>,
 }
 
 impl Charge {
@@ -89,17 +96,17 @@ impl Charge {
         if bytes != self.bytes {
             self.budget.used.fetch_add(bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes)), Relaxed);
         }
-        let shares = parts.iter().flat_map(|part| &part.reported).map(|(&coordinator, &bytes)| (coordinator, bytes));
+        let shares = parts.iter().flat_map(|part| &part.reported).map(|(&sharer, &bytes)| (sharer, bytes));
         if !shares.clone().eq(self.shares.iter().copied()) {
             let old = std::mem::replace(&mut self.shares, shares.collect());
-            let removals = old.into_iter().map(|(coordinator, bytes)| (coordinator, bytes.wrapping_neg()));
+            let removals = old.into_iter().map(|(sharer, bytes)| (sharer, bytes.wrapping_neg()));
             let mut node = self.budget.shares();
-            for (coordinator, change) in self.shares.iter().copied().chain(removals) {
-                let share = node.entry(coordinator).or_default();
+            for (sharer, change) in self.shares.iter().copied().chain(removals) {
+                let share = node.entry(sharer).or_default();
                 share.all = share.all.wrapping_add(change);
                 share.applied = share.applied.wrapping_add(if self.is_leaders { 0 } else { change });
                 if share.all == 0 {
-                    node.remove(&coordinator);
+                    node.remove(&sharer);
                 }
             }
         }
@@ -113,12 +120,15 @@ impl Charge {
             return true;
         }
         let (node, here) = (self.budget.shares(), parts.iter().map(|part| part.of(txn)).sum());
-        let share = node.get(&txn.coordinator).copied().unwrap_or_default();
+        let [share, own] = [Sharer::Coordinator(txn.coordinator), Sharer::Txn(txn)]
+            .map(|it| node.get(&it).copied().unwrap_or_default());
         let reserve = || {
-            let large: usize = node.values().map(|share| share.all).filter(|&all| all > LITTLE_BYTES).sum();
+            let coordinators = node.iter().filter(|(sharer, _)| matches!(sharer, Sharer::Coordinator(_)));
+            let large: usize = coordinators.map(|(_, share)| share.all).filter(|&all| all > LITTLE_BYTES).sum();
             (self.budget.limit / RESERVE_PART).saturating_sub(used.saturating_sub(large))
         };
-        needs(share.applied.max(here)) <= free || needs(share.all.max(here)) <= LITTLE_BYTES.min(reserve())
+        needs(share.applied.saturating_sub(own.applied).max(here)) <= free
+            || needs(share.all.max(here)) <= LITTLE_BYTES.min(reserve())
     }
 }
 
@@ -136,9 +146,9 @@ fn total(parts: &[&Shares]) -> usize {
 #[derive(Clone, Default)]
 pub struct Shares {
     total: usize,
-    coordinators: ByCoordinator<usize>,
-    /// Those of a unit or more, rounded up.
-    reported: ByCoordinator<usize>,
+    coordinators: FxHashMap<u64, usize>,
+    /// The large ones, rounded up.
+    reported: FxHashMap<Sharer, usize>,
 }
 
 impl Shares {
@@ -156,14 +166,19 @@ impl Shares {
             let share = self.coordinators.entry(txn.coordinator).or_default();
             let (before, after) = (*share, *share + to - from);
             *share = after;
-            if after >= UNIT {
-                self.reported.insert(txn.coordinator, after.next_multiple_of(UNIT));
-            } else if before >= UNIT {
-                self.reported.remove(&txn.coordinator);
-            }
+            self.report(Sharer::Coordinator(txn.coordinator), before, after, UNIT);
+            self.report(Sharer::Txn(txn), from, to, LARGE_TXN_BYTES);
             if after == 0 {
                 self.coordinators.remove(&txn.coordinator);
             }
+        }
+    }
+
+    fn report(&mut self, sharer: Sharer, from: usize, to: usize, least: usize) {
+        if to >= least {
+            self.reported.insert(sharer, to.next_multiple_of(UNIT));
+        } else if from >= least {
+            self.reported.remove(&sharer);
         }
     }
 }

@@ -100,7 +100,7 @@ fn a_client_that_takes_all_the_lock_memory_it_can_leaves_room_for_others() {
 fn beside(holders: impl IntoIterator<Item = (u64, usize)>) -> (Rig, Charge) {
     let (mut rig, mut shares, tuning) = (Rig::new(), Shares::default(), TableTuning::default());
     let mut followed = Charge::new(tuning.budget.clone());
-    holders.into_iter().for_each(|(coordinator, mib)| shares.change(TxnId { coordinator, number: 1 }, 0, mib << 20));
+    holders.into_iter().for_each(|(coordinator, mib)| shares.change(TxnId { coordinator, number: 7 }, 0, mib << 20));
     followed.set(&[&shares]);
     rig.shard.charge = Charge::new(tuning.budget);
     rig.with(|shard, cx| shard.lead(cx));
@@ -137,4 +137,12 @@ fn a_clients_share_counts_on_all_the_shards_of_a_node_until_it_is_freed() {
     assert_eq!(lock(&mut rig, of(1), long_keys(1)), None);
     drop(followed);
     assert_eq!(lock(&mut rig, of(9), long_keys(9)), None);
+}
+
+#[test]
+fn a_transaction_is_not_refused_for_what_it_holds_itself_on_other_shards() {
+    let (mut rig, _followed) = beside([(9, 400)]);
+    let spread = Txn { id: TxnId { coordinator: 9, number: 7 }, ..of(9) };
+    assert_eq!(lock(&mut rig, spread, long_keys(9)), None);
+    assert_eq!(lock(&mut rig, of(9), [SEAT].into_iter()), Some(Response::LockMemoryFull));
 }
