@@ -1,0 +1,21 @@
+# A hot row after a burst, on a starved machine (open)
+
+**Found by** an independent tester's [burst](waiting-lines.md#a-burst-that-never-drained), run again on a busy machine. While a line stood, the row did 486 commits a second where the test wants 600.
+
+**That figure is the machine's.** A second cluster on the same cores at the same time, whose row had a steady line of 32, is the control. With a load average over 100, for the 42 s from 2 s after the burst:
+
+| Line | Commits a second |
+|---|---|
+| 5,300 to 5,900 | 282 |
+| 32 | 309 |
+
+**But a slower machine shows a real collapse.** With the control at 50 to 230 commits a second, which is less than the 300 that were asked for, three runs of four made about one commit every 3 s for half a minute or more.
+The same happened in four runs of eight at a lower priority, where three nodes' shard threads had a quarter of a core in all. In those runs waiters also lost their leases. Answers were not audited.
+
+**Cause,** not established. In the runs that stay down, leaders keep moving because their nodes look slow, and each move has tens of thousands of waiters ask again. Calls fail as `Overloaded` or
+`Unavailable`, and `run` repeats each up to ten times, so the burst stays in the system. Runs with few such moves recovered 10 to 20 s after the burst.
+
+**Tried.** A holder's commit waits in its coordinator behind newcomers' calls for the leader's window. Letting it go first left two runs of five collapsed. Letting all calls of admitted transactions go first
+left one of three. Neither can be told from no change, so neither is in. Not tried: keeping the lead while a long line stands.
+
+**Test.** None: it takes real starvation, and then happens in about half of the runs.
