@@ -518,7 +518,8 @@ async fn a_limited_certificate_commits_on_a_shard_that_cannot_ask_the_oracle() {
     let (certs, data) = (dir.path().join("certs"), dir.path().join("data"));
     issue(&certs, &[]);
     issue(&certs, &["--role", "client", "--name", "seats", "--prefix", "seat/"]);
-    let options = Options { certs: Some(certs.clone()), shards: 1, proxied: true, ..options(&data, 6) };
+    // With one replica the shard cannot change its leader, which would need the oracle.
+    let options = Options { certs: Some(certs.clone()), shards: 1, replicas: 1, proxied: true, ..options(&data, 2) };
     let cluster = Cluster::start(options).unwrap();
     let builder = Client::builder().tls(certs.join("seats")).lease(Duration::from_secs(120)).timeout(PATIENCE);
     let db = builder.connect(cluster.endpoints()).await.unwrap();
@@ -526,12 +527,9 @@ async fn a_limited_certificate_commits_on_a_shard_that_cannot_ask_the_oracle() {
     txn.lock([SEAT]).await.unwrap();
     txn.put(SEAT, "ann");
 
-    let map = db.map();
-    for (&shard, &meta) in map.replicas(0).iter().flat_map(|shard| map.meta.iter().map(move |meta| (shard, meta))) {
-        let (shard, meta) = (shard as usize - 1, meta as usize - 1);
-        cluster.cut(shard, meta, Flow::Hold);
-        cluster.cut(meta, shard, Flow::Hold);
-    }
+    assert_ne!(db.map().replicas(0), db.map().meta);
+    cluster.cut(0, 1, Flow::Hold);
+    cluster.cut(1, 0, Flow::Hold);
     let unheard_of = db.timestamp().await.unwrap();
     assert!(txn.commit().await.unwrap() > unheard_of);
 }
