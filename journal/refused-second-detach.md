@@ -14,4 +14,4 @@ A first fix prepared twice, the first time on trial. That cured refusals, but no
 
 **Test.** `a_resumer_that_dies_as_it_detaches_leaves_the_hold_as_it_was`, and the stories `p4_a_refused_detach_gives_the_hold_back_as_it_was` and `p5_a_second_detach_keeps_its_rows_whoever_brings_the_verdict`.
 
-**Cost.** After a failed detach, the resumer's rows on other shards are free 50 ms and a round trip later. All its locks on a shard move in one step, however many they are.
+**Cost.** After a failed detach, the resumer's rows on other shards are free 50 ms and a round trip later. All its locks on a shard move in one step, however many they are: for 100,000, the most there can be, that took a leader 0.15 s and applying it 0.08 s, in one run on a very busy machine.

@@ -42,10 +42,11 @@ async fn a_rival_with_other_prefixes_brings_the_verdict_and_values_that_it_may_n
     }
     let control = holder.control();
     control.stop_at(Step::BeforeResolve);
-    tokio::select! {
-        early = holder.commit_in_place() => panic!("{early:?}"),
-        _ = control.stopped() => control.abandon(),
-    }
+    let dies = async {
+        control.stopped().await;
+        control.abandon();
+    };
+    assert_eq!(tokio::join!(holder.commit_in_place(), dies).0.unwrap_err().kind(), "committed");
     // Or its coordinator, which has no limits, would be asked to bring the verdict.
     drop((holder, control));
     db.close().await;

@@ -185,3 +185,20 @@ fn a_silent_primary_costs_a_caller_a_bounded_number_of_errands_and_each_has_its_
     });
     assert_eq!(std::collections::BTreeSet::from_iter(txns).len(), 1_000);
 }
+
+#[test]
+fn a_primary_keeps_the_promise_that_it_gives_a_courier() {
+    let ann = txn(1, 0);
+    let mut rig = Rig::with_holder(ann);
+    let commit = rig.commit_request(ann, vec![write(SEAT, 1)], false);
+    rig.now += 10;
+    let at = rig.timestamp();
+    rig.send(9, Request::Question { txn: ann.id, shard: 1 });
+    rig.send(1, Request::Commit(commit));
+    let outputs = rig.flush().after_commit;
+    let [(9, Response::Answer(answer)), (1, Response::Decided(Verdict::Committed(committed)))] = replies(&outputs)[..]
+    else {
+        panic!("{outputs:?}")
+    };
+    assert!(answer.fate == Fate::CommitsAbove(at) && *committed > at);
+}
