@@ -23,3 +23,6 @@ enough to get through, the first ended its doubt, and the second restarted the f
 The test is `a_leader_that_gets_only_its_read_rounds_through_is_replaced`.
 
 **Cost.** A slow leader stays for up to a minute if its only quick follower has just been cut off or congested.
+
+**Still left.** The `sick` seed 200203 missed the 0.7 s by 70 ms. Its leader's queue grew to 0.15 s, from which the simulator counts, drained, and filled for good 0.25 s later. The leader was replaced 0.52 s after that.
+No story shows it, since a story's second congestion counts as a second failure.
