@@ -252,13 +252,15 @@ impl Consumers {
         now_ms.saturating_sub(self.heard_at.get(id).copied().unwrap_or(0).max(self.listening.0))
     }
 
-    /// A lost consumer is remembered, so that it is told when it returns, until its place is needed.
+    /// A lost consumer is remembered, so that it is told when it returns. Only one without a name may give up its place:
+    /// it brings its cursor, where a forgotten name would begin at the present.
     fn make_room(&mut self, named: bool, time: &Timeline) -> bool {
         let alike = || self.bookmarks.consumers.iter().filter(|(_, consumer)| consumer.named == named);
         if self.bookmarks.consumers.len() < MAX_NAMED || alike().count() < if named { MAX_NAMED } else { MAX_UNNAMED } {
             return true;
         }
-        let lost = alike().find(|(_, consumer)| self.kept_from(consumer, time).is_none()).map(|(id, _)| id.clone());
+        let lost =
+            alike().find(|(_, consumer)| !named && self.kept_from(consumer, time).is_none()).map(|(id, _)| id.clone());
         lost.map(|id| self.update(id, None)).is_some()
     }
 
@@ -327,6 +329,15 @@ mod tests {
         assert!(consumers.list(&time(26 * HOUR), 26 * HOUR)[0].lost);
         assert_eq!(open(&mut consumers, "outbox", None, 26 * HOUR), None);
         assert_eq!(open(&mut consumers, "outbox", Some(26 * HOUR), 26 * HOUR), Some(place(26 * HOUR)));
+    }
+
+    #[test]
+    fn a_lost_name_is_not_forgotten_to_make_room() {
+        let (mut consumers, now) = (with(&[("outbox", HOUR)]), 26 * HOUR);
+        (1..MAX_NAMED).for_each(|name| assert!(open(&mut consumers, &name.to_string(), None, now).is_some()));
+        let one_more = consumers.subscribe(who("new"), Subscribe::Open(None), &time(now), now);
+        assert!(matches!(one_more, Response::Invalid(why) if why.contains("drop some")));
+        assert_eq!(open(&mut consumers, "outbox", None, now), None);
     }
 
     #[test]
