@@ -16,7 +16,10 @@ Rebuilding every follower after a repair was weighed on paper. It would leave on
 
 **Cost.** A sender keeps replaced tables of verdicts, and value files, until the transfer ends.
 
-**Still open.** A leader that has restarted, and has yet to replay its log, has later rows in its store than at its checkpoint, and sends them. The receiver keeps them without their entries if the
-sender's disk and the third are lost before it has the log, and it is then repaired. It may show part of a transaction, or the rows of one that it rolls back. The sender cannot wait for its replay, since it may
-need that receiver for a majority. The cure would be to send the log's tail with the snapshot, which has not been tried.
-`a_copy_from_a_leader_that_has_yet_to_replay_has_no_rows_that_a_second_repair_gives_up` is expected to fail.
+**The same after a restart.** A leader that had yet to replay its log had later rows in its store than at its checkpoint, and sent them. It could not wait for its replay, since it
+did not know those entries to be committed, and might need that very receiver to commit them.
+
+A store has rows only of [entries that are committed and in its log](rows-ahead-of-the-log.md), so its manifest now names such an entry that covers them all. A restarted replica whose log has that entry, in that term, takes it as
+committed, and sends no snapshot until it has replayed so far. The term is needed because a log that has lost its end may have an older entry at that index. Sending the log's tail with the snapshot was the other idea, and was not built.
+
+The test is `a_copy_from_a_leader_that_has_yet_to_replay_has_no_rows_that_a_second_repair_gives_up`. A folder of an earlier release has no such entry until its first flush.

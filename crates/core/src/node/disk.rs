@@ -5,6 +5,7 @@
 //! No method may wait for a sync. The records and checkpoints are the node's own bytes, which carry
 //! their format's version. The disk checks that it returns what it was given.
 
+pub use super::record::LogEnd;
 use crate::machine::Checkpoint;
 use crate::retention::Retention;
 use crate::rows::{Put, Rows, StoreError};
@@ -95,6 +96,8 @@ pub struct Opened {
     pub store: Box<dyn Store>,
     /// The last durable checkpoint.
     pub checkpoint: Option<Bytes>,
+    /// An entry given to [`Store::set_logged`], after which it has no rows. An earlier release recorded none.
+    pub logged: Option<LogEnd>,
 }
 
 pub trait Disk: Send {
@@ -147,9 +150,9 @@ pub trait Store: Rows + Send {
     /// Queues the writes of the entries up to `index`. Of two puts of one version the later wins.
     fn write(&mut self, index: u64, puts: Vec<Put>);
 
-    /// The log is durable up to this entry. No write of a later one survives a crash, so a checkpoint or an export may wait for
+    /// The log is durable and committed up to this entry. No write of a later one survives a crash, so a checkpoint or an export may wait for
     /// the next call. Before the first, nothing waits.
-    fn set_logged(&mut self, index: u64);
+    fn set_logged(&mut self, end: LogEnd);
 
     /// Queues a batch of a snapshot, for a new store. Reads may miss it until a checkpoint has followed,
     /// which must come before any write. Rows that are not in the order of an export make the store fail.

@@ -27,7 +27,7 @@ pub(super) struct NodeRecord {
 
 /// An entry, or the log that ends with it. The greater of two logs is the newer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct LogEnd {
+pub struct LogEnd {
     pub term: u64,
     pub index: u64,
 }

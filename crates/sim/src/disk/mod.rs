@@ -240,7 +240,8 @@ impl Disk for MemoryDisk {
     fn open(&mut self, id: StoreId) -> Result<Opened, StoreError> {
         let Medium { folder, rng, .. } = &mut *self.medium();
         let checkpoint = folder.stores.entry(id).or_default().reopen(rng)?;
-        Ok(Opened { store: Box::new(MemoryStore { disk: self.clone(), id }), checkpoint })
+        let logged = folder.stores[&id].logged;
+        Ok(Opened { store: Box::new(MemoryStore { disk: self.clone(), id }), checkpoint, logged })
     }
 
     fn destroy(&mut self, id: StoreId) {

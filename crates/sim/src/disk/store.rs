@@ -4,7 +4,7 @@
 use super::{Medium, MemoryDisk};
 use crate::time::Micros;
 use leasehold_core::machine::Checkpoint;
-use leasehold_core::node::disk::{Export, Store, StoreId};
+use leasehold_core::node::disk::{Export, LogEnd, Store, StoreId};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{NEWEST, Put, Rows, Space, StoreError, expired};
 use leasehold_proto::{Bytes, Timestamp};
@@ -44,6 +44,8 @@ pub struct Files {
     checkpoint: Option<Bytes>,
     /// Visible, and not yet durable, each with its entry.
     fragile: Vec<(u64, Put)>,
+    /// No durable row is of a later entry.
+    pub(super) logged: Option<LogEnd>,
     pub(super) damaged: bool,
     open: Memory,
 }
@@ -54,14 +56,14 @@ struct Memory {
     rows: Spaces,
     visible: u64,
     checkpointed: u64,
-    logged: Option<u64>,
+    logged: Option<LogEnd>,
     safe_point: Timestamp,
     jobs: VecDeque<(Micros, u64, Job)>,
 }
 
 impl Memory {
     fn is_logged(&self, index: u64) -> bool {
-        self.logged.is_none_or(|logged| index <= logged)
+        self.logged.is_none_or(|end| index <= end.index)
     }
 }
 
@@ -79,6 +81,9 @@ impl Files {
     pub(super) fn reopen(&mut self, rng: &mut SmallRng) -> Result<Option<Bytes>, StoreError> {
         self.sound()?;
         let share = [0.0, 0.5, 1.0][rng.random_range(0..3)];
+        if share > 0.0 && !self.fragile.is_empty() {
+            self.logged = self.logged.max(self.open.logged);
+        }
         let logged = self.fragile.drain(..).filter(|(index, _)| self.open.is_logged(*index));
         self.durable.extend(logged.map(|(_, put)| put).filter(|_| rng.random_bool(share)));
         self.open = Memory { rows: self.durable.clone(), ..Memory::default() };
@@ -106,6 +111,7 @@ impl Files {
                 Job::Checkpoint(blob) => {
                     let logged = self.fragile.extract_if(.., |(index, _)| self.open.is_logged(*index));
                     self.durable.extend(logged.map(|(_, put)| put));
+                    self.logged = self.logged.max(self.open.logged);
                     (self.checkpoint, self.open.checkpointed) = (Some(blob), index);
                 }
             }
@@ -172,8 +178,8 @@ impl Store for MemoryStore {
         self.queue(index, Job::Write(puts), lag);
     }
 
-    fn set_logged(&mut self, index: u64) {
-        self.with(|files, _| files.open.logged = Some(index));
+    fn set_logged(&mut self, end: LogEnd) {
+        self.with(|files, _| files.open.logged = Some(end));
     }
 
     fn ingest(&mut self, puts: Vec<Put>) {

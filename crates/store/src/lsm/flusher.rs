@@ -12,6 +12,7 @@ use super::value_writer::Tail;
 use super::writer::RunWriter;
 use crate::error::Result;
 use bytes::Bytes;
+use leasehold_core::node::disk::LogEnd;
 use leasehold_core::rows::{NEWEST, Space, expired};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,6 +22,8 @@ pub struct Sealed {
     pub writes: [Arc<Writes>; 3],
     /// A follower's keys would only push others out of the hash index.
     pub is_read: bool,
+    /// None of the writes is of a later entry.
+    pub logged: Option<LogEnd>,
 }
 
 #[derive(Default)]
@@ -60,7 +63,7 @@ impl Flusher {
             runs.extend((run.bytes() > 0).then_some((part, run)));
         }
         tree.commit(checkpoint, |version| {
-            version.gaps = gaps;
+            (version.gaps, version.logged) = (gaps, version.logged.max(sealed.logged));
             extents.into_iter().for_each(|extent| version.add_values(extent));
             runs.into_iter().for_each(|(part, run)| version.runs[part as usize].insert(0, run));
         })

@@ -4,6 +4,7 @@ use super::hash_index::UNINDEXED;
 use super::run::Run;
 use super::table::{Summary, Table};
 use crate::error::Result;
+use leasehold_core::node::disk::LogEnd;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,10 +13,12 @@ use std::sync::Arc;
 pub type Runs = [Vec<Run>; 3];
 
 #[derive(Serialize, Deserialize)]
-pub struct Manifest<Listed = ListedRun> {
+pub struct Manifest<Listed = ListedRun, Logged = Option<LogEnd>> {
     pub last_number: u64,
     pub checkpoint: Option<u64>,
-    parts: [Vec<Listed>; 3],
+    pub parts: [Vec<Listed>; 3],
+    /// No row is of a later entry.
+    pub logged: Logged,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,11 +38,11 @@ impl Manifest {
         let list =
             |run: &Run| ListedRun { from: run.from.clone(), newest: lines(&run.newest), older: lines(&run.older) };
         let parts = runs.each_ref().map(|runs| runs.iter().filter(|run| run.bytes() > 0).map(list).collect());
-        Manifest { last_number, checkpoint, parts }
+        Manifest { last_number, checkpoint, parts, logged: None }
     }
 }
 
-impl<Listed: Into<ListedRun>> Manifest<Listed> {
+impl<Listed: Into<ListedRun>, Logged> Manifest<Listed, Logged> {
     pub fn runs(self, mut table: impl FnMut(Summary) -> Result<Table>) -> Result<Runs> {
         let mut tables =
             |lines: Vec<Summary>| -> Result<_> { lines.into_iter().map(|line| table(line).map(Arc::new)).collect() };

@@ -79,10 +79,10 @@ pub fn upgrade(site: &Site) -> Result<()> {
     let manifest = if exists(&current)? {
         return Ok(());
     } else if exists(&third)? {
-        let old: Manifest<RunOf<LineV3>> = file::read(&third)?;
+        let old: Manifest<RunOf<LineV3>, ()> = file::read(&third)?;
         Manifest::new(old.last_number, old.checkpoint, &old.runs(|line| Ok(Table::new(site, line)))?)
     } else if exists(&second)? {
-        let old: Manifest<RunOf<LineV2>> = file::read(&second)?;
+        let old: Manifest<RunOf<LineV2>, ()> = file::read(&second)?;
         Manifest::new(old.last_number, old.checkpoint, &old.runs(|line| open(site, line))?)
     } else if exists(&first)? {
         rewrite(site, file::read(&first)?)?
@@ -99,7 +99,7 @@ fn open(site: &Site, line: Summary) -> Result<Table> {
     Ok(table)
 }
 
-fn rewrite(site: &Site, old: Manifest<OldRun>) -> Result<Manifest> {
+fn rewrite(site: &Site, old: Manifest<OldRun, ()>) -> Result<Manifest> {
     let (folder, checkpoint) = (&site.folder, old.checkpoint);
     tracing::info!("rewriting {} in the current disk format", folder.display());
     // An attempt that was interrupted has left files with higher numbers.

@@ -125,6 +125,7 @@ impl Stores {
         let tree = Tree::new(site);
         let exists = tree.exists()?;
         let checkpoint = if exists { tree.load()? } else { None };
+        let logged = tree.version().logged;
         let queues = Queues { flushes: self.flushers.queue.clone(), compactions: self.compactors.queue.clone() };
         let met_damage = self.met_damage.entry(id).or_default().clone();
         let scheduler = Arc::new(Scheduler::new(tree, queues, self.reporter.clone(), met_damage));
@@ -138,6 +139,7 @@ impl Stores {
         Ok(Opened {
             store: Box::new(TableStore::new(scheduler, FlushPlan::new(self.gauges.clone()), self.pacer.clone())),
             checkpoint,
+            logged,
         })
     }
 

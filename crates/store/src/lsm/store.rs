@@ -16,7 +16,7 @@ use super::{disk_waits, export, ingest};
 use crate::error::Result;
 use bytes::Bytes;
 use leasehold_core::machine::Checkpoint;
-use leasehold_core::node::disk::{Export, Store};
+use leasehold_core::node::disk::{Export, LogEnd, Store};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{EXPIRES, NEWEST, Put, REPLACES, Rows, Space, header};
 use leasehold_proto::Timestamp;
@@ -47,8 +47,7 @@ pub struct TableStore {
     /// The flushes below this number go into the hash index.
     indexed_until: Cell<u64>,
     visible: u64,
-    /// How far the log is durable.
-    logged: u64,
+    logged: Option<LogEnd>,
     /// The flusher's tasks that wait for the log, each with the last entry that was written before it.
     held: VecDeque<(u64, Task)>,
     safe_point: Timestamp,
@@ -72,7 +71,7 @@ impl TableStore {
             flushes: 0,
             indexed_until: Cell::new(0),
             visible: 0,
-            logged: u64::MAX,
+            logged: None,
             held: VecDeque::new(),
             safe_point: Timestamp::NONE,
             first_garbage: NEWEST,
@@ -91,7 +90,7 @@ impl TableStore {
         let (bytes, filled_in) = self.plan.flushed(checkpoint.is_some());
         let pressures = self.pacer.flushing(bytes, filled_in);
         self.sealed_bytes.get_mut().push_back(bytes);
-        let sealed = Sealed { writes, is_read: self.flushes < self.indexed_until.get() };
+        let sealed = Sealed { writes, is_read: self.flushes < self.indexed_until.get(), logged: None };
         self.flushes += 1;
         self.submit(Task::Flush(sealed, checkpoint, pressures));
     }
@@ -99,7 +98,19 @@ impl TableStore {
     /// In order, and once the log has every write so far.
     fn submit(&mut self, task: Task) {
         self.held.push_back((self.visible, task));
-        self.set_logged(self.logged);
+        self.release();
+    }
+
+    fn release(&mut self) {
+        let logged = self.logged;
+        while let Some((_, mut task)) =
+            self.held.pop_front_if(|(written, _)| logged.is_none_or(|end| *written <= end.index))
+        {
+            if let Task::Flush(sealed, ..) = &mut task {
+                sealed.logged = logged;
+            }
+            self.scheduler.submit(task);
+        }
     }
 
     fn unfinished_flushes(&self) -> u64 {
@@ -250,11 +261,9 @@ impl Store for TableStore {
         }
     }
 
-    fn set_logged(&mut self, index: u64) {
-        self.logged = index;
-        while let Some((_, task)) = self.held.pop_front_if(|(written, _)| *written <= index) {
-            self.scheduler.submit(task);
-        }
+    fn set_logged(&mut self, end: LogEnd) {
+        self.logged = Some(end);
+        self.release();
     }
 
     fn ingest(&mut self, puts: Vec<Put>) {

@@ -70,6 +70,7 @@ impl Tree {
         let (mut files, mut version) = (self.files.lock().unwrap(), Version::clone(&self.version()));
         self.site.last_number.store(manifest.last_number, SeqCst);
         files.checkpoint = manifest.checkpoint;
+        version.logged = manifest.logged;
         version.runs = manifest.runs(|line| Ok(Table::new(&self.site, line)))?;
         for number in version.value_numbers() {
             let file = Arc::new(ValueFile::new(&self.site, number));
@@ -98,7 +99,7 @@ impl Tree {
         Arc::make_mut(&mut version.values).retain(|number, _| numbers.contains(number));
         let manifest =
             Manifest::new(self.site.last_number.load(SeqCst), checkpoint.or(files.checkpoint), &version.runs);
-        file::write(&manifest::path(&self.site.folder), &manifest)
+        file::write(&manifest::path(&self.site.folder), &Manifest { logged: version.logged, ..manifest })
             .inspect_err(|fault| files.fault = Some(fault.clone()))?;
         files.add(&version);
         self.publish(version);

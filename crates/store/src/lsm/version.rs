@@ -8,6 +8,7 @@ use super::table::{Caches, Entry, Table};
 use super::values::{self, Extent, ValueFiles};
 use crate::error::Result;
 use bytes::Bytes;
+use leasehold_core::node::disk::LogEnd;
 use leasehold_core::rows::{NEWEST, Space, expired};
 use leasehold_proto::Timestamp;
 use std::collections::BTreeSet;
@@ -26,6 +27,8 @@ pub struct Version {
     pub values: Arc<ValueFiles>,
     /// Of [`Space::Rows`].
     pub gaps: Arc<Gaps>,
+    /// No row is of a later entry.
+    pub logged: Option<LogEnd>,
     caches: Arc<Caches>,
     /// For each part's keys in the hash index.
     seeds: [u64; 3],
@@ -33,7 +36,14 @@ pub struct Version {
 
 impl Version {
     pub fn new(caches: Arc<Caches>) -> Version {
-        Version { runs: Runs::default(), values: Arc::default(), gaps: Arc::default(), caches, seeds: rand::random() }
+        Version {
+            runs: Runs::default(),
+            values: Arc::default(),
+            gaps: Arc::default(),
+            logged: None,
+            caches,
+            seeds: rand::random(),
+        }
     }
 
     pub fn seed(&self, part: Part) -> u64 {

@@ -32,7 +32,7 @@ fn open_shard(node: &mut Node) -> Option<Opened> {
 
 fn check(root: &Path) {
     let mut node = Node::open(root);
-    let Opened { store, checkpoint } = open_shard(&mut node).unwrap();
+    let Opened { store, checkpoint, .. } = open_shard(&mut node).unwrap();
     assert!(checkpoint.is_some());
     for key in ["plain", "{tagged}"] {
         let at = |at| store.get(Space::Rows, key.as_bytes(), at).unwrap();

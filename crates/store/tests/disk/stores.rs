@@ -1,6 +1,6 @@
 use crate::harness::*;
 use crate::model::*;
-use leasehold_core::node::disk::{Disk, Store, StoreId};
+use leasehold_core::node::disk::{Disk, LogEnd, Store, StoreId};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{NEWEST, Put, Space};
 use leasehold_proto::Timestamp;
@@ -9,10 +9,11 @@ use rand::prelude::*;
 
 #[test]
 fn no_write_reaches_the_disk_before_its_entry_is_logged() {
+    let end = |index| LogEnd { term: 2, index };
     let root = tempfile::tempdir().unwrap();
     let mut node = Node::open(root.path());
     let (mut store, _) = node.open_store().unwrap();
-    store.set_logged(100);
+    store.set_logged(end(100));
     (1..=100).for_each(|index| store.write(index, entry(3, index)));
     checkpoint(&mut *store, 100);
     // They fill many memtables.
@@ -25,11 +26,13 @@ fn no_write_reaches_the_disk_before_its_entry_is_logged() {
 
     let (mut store, _) = node.open_store().unwrap();
     assert!(StoreModel::after(3, 100).check_all(&*store));
-    store.set_logged(100);
+    store.set_logged(end(100));
     (101..=400).for_each(|index| store.write(index, entry(3, index)));
     store.checkpoint(400, 400u64.to_le_bytes().into());
-    store.set_logged(400);
+    store.set_logged(end(400));
     eventually("the checkpoint is durable", || store.checkpointed() == Ok(400));
+    drop(store);
+    assert_eq!(node.disk.open(STORE).unwrap().logged, Some(end(400)));
 }
 
 fn write_patiently(store: &mut dyn Store, index: u64, puts: Vec<Put>) {

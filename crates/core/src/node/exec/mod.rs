@@ -122,15 +122,19 @@ impl Executor {
     fn open_store(&mut self, io: &mut Io, raft: &mut Consensus) {
         self.postpone_reopening(io.now);
         let Some(id) = raft.store_id() else { return };
-        let opened = io.disk.open(id).and_then(|Opened { store, checkpoint }| {
-            let (state, at) = State::restore(io, id.group, store, checkpoint.as_deref())?;
+        let opened = io.disk.open(id).and_then(|Opened { store, checkpoint, logged }| {
+            let (mut state, at) = State::restore(io, id.group, store, checkpoint.as_deref())?;
             if raft.log().at(at.index) != Some(at) {
                 return Err(StoreError::Damaged(format!(
                     "its checkpoint, at entry {}, does not meet its log",
                     at.index
                 )));
             }
-            raft.commit_to(at.index);
+            // Those entries were committed, so it can replay them without a majority.
+            if let Some(end) = logged.filter(|&end| raft.log().at(end.index) == Some(end)) {
+                state.flushed = at.index.max(end.index);
+            }
+            raft.commit_to(state.flushed);
             Ok(state)
         });
         match opened {

@@ -47,6 +47,8 @@ pub struct State {
     pub machine: Box<dyn Replicated>,
     pub store: Box<dyn Store>,
     applied: u64,
+    /// The store was opened with rows of the entries up to this one.
+    pub flushed: u64,
     /// The last entry that wrote to the store.
     written: u64,
     /// The store's, at the last tick.
@@ -87,11 +89,12 @@ impl State {
             machine.restore(rest)?;
             at = header.at;
         }
-        store.set_logged(at.index);
+        store.set_logged(at);
         let mut state = State {
             machine,
             store,
             applied: at.index,
+            flushed: at.index,
             written: 0,
             backlog: 0,
             relieved_at: io.now,
@@ -127,7 +130,9 @@ impl State {
     /// Looks at the store's progress, and takes a checkpoint if one is due. The store gets that only once its entry is
     /// durable here.
     pub fn tick(&mut self, io: &mut Io, raft: &Consensus) -> Result<(), StoreError> {
-        self.store.set_logged(raft.persisted());
+        if let Some(end) = raft.log().at(raft.persisted().min(raft.committed())) {
+            self.store.set_logged(end);
+        }
         self.checkpointed = self.checkpointed.max(self.store.checkpointed()?);
         let visible = self.store.visible();
         let before = std::mem::replace(&mut self.backlog, self.store.backlog());
@@ -172,6 +177,11 @@ impl State {
             self.written = self.applied;
         }
         Ok(())
+    }
+
+    /// Whether the store has no rows of entries that are yet to be applied.
+    pub fn has_replayed(&self) -> bool {
+        self.applied >= self.flushed
     }
 
     pub fn shows_all_writes(&self) -> bool {

@@ -151,7 +151,7 @@ impl Sender {
     }
 
     pub fn send(&mut self, io: &mut Io, raft: &mut Consensus, state: Option<&mut State>) -> Result<(), StoreError> {
-        let Some(state) = state.filter(|_| !self.is_resting(io.now)) else { return Ok(()) };
+        let Some(state) = state.filter(|state| state.has_replayed() && !self.is_resting(io.now)) else { return Ok(()) };
         self.rebuilds.retain(|id, _| raft.followers().iter().any(|follower| follower.id == *id));
         for follower in raft.followers() {
             let (id, needed) = (follower.id, raft.needs_snapshot(follower));
