@@ -57,7 +57,9 @@ impl Run<'_> {
         let from = if is_noisy { began } else { from };
         let has_way = self.timeline.had_way(txn.app, primary, from, decided)
             || self.timeline.reached_one(txn.app, primary, began, decided);
-        let reached = has_way && !self.missed_two_fifths(txn, primary, from, decided);
+        // A resumer has no heartbeats before its answer, so that is its first round trip.
+        let heard_late = is_noisy && txn.resumed.is_some_and(|at| at > txn.began + lease(txn) / 5);
+        let reached = has_way && !heard_late && !self.missed_two_fifths(txn, primary, from, decided);
         // P6 demands this expiry, however long leaders that follow an outage have put it off.
         let owned = txn.resumed.unwrap_or(txn.began).max(txn.first_grant().unwrap_or(decided));
         let mut silences = self.timeline.spells(Trouble::Silent(txn.app)).iter();
