@@ -241,7 +241,7 @@ impl Driver {
         let now = state.clock.now();
         urgent.into_iter().for_each(|input| input(state, now));
         // Its tasks may spend so long here that it gives no other sign.
-        if tokio::runtime::Handle::try_current().is_ok_and(|caller| Some(caller.id()) == state.application) {
+        if state.application.is_some_and(crate::runtime::is_on_worker_of) {
             state.coordinator.application_runs(now);
         }
         self.carry_out(state, &mut wakeups);

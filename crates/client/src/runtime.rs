@@ -10,10 +10,11 @@
 use crate::driver::Driver;
 use crate::{Error, Result};
 use leasehold_coordinator::SIGN_OF_LIFE;
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Handle, Id, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) fn shared() -> Result<Handle> {
@@ -53,6 +54,16 @@ impl Beacon {
     }
 }
 
+thread_local! {
+    /// The runtime whose beacon has run on this thread.
+    static WORKS_FOR: Cell<Option<Id>> = const { Cell::new(None) };
+}
+
+/// Whether the caller is known to be one of its tasks. A blocking one does not count: it goes on while all others hang.
+pub(crate) fn is_on_worker_of(runtime: Id) -> bool {
+    WORKS_FOR.get() == Some(runtime) && Handle::try_current().is_ok_and(|current| current.id() == runtime)
+}
+
 fn signal(driver: &Arc<Driver>) {
     driver.post_urgent(|state, now| state.coordinator.application_runs(now));
 }
@@ -75,6 +86,7 @@ fn shine(lit: Lit, application: &Handle, own: &Handle, signal: impl Fn() -> bool
     application.spawn(async move {
         let _ends_with_it = (lit, lookout);
         while signal() {
+            WORKS_FOR.set(Some(Handle::current().id()));
             pause().await;
         }
     });
@@ -84,6 +96,15 @@ fn shine(lit: Lit, application: &Handle, own: &Handle, signal: impl Fn() -> bool
 mod tests {
     use super::*;
     use std::sync::atomic::AtomicUsize;
+
+    #[tokio::test]
+    async fn a_blocking_task_is_no_sign_of_life() {
+        let application = Handle::current();
+        shine(Lit(Arc::default()), &application, &shared().unwrap(), || true);
+        let id = application.id();
+        assert!(tokio::spawn(async move { is_on_worker_of(id) }).await.unwrap());
+        assert!(!tokio::task::spawn_blocking(move || is_on_worker_of(id)).await.unwrap());
+    }
 
     /// The beacon gets no turn before the last of the tasks, which take up to 40 s.
     #[test]

@@ -20,10 +20,8 @@ use std::sync::Arc;
 const EPOCH: Micros = 3_600_000 * MS;
 
 /// A timer this late means that the process was stalled or its clock jumped. The answer may be waiting
-/// to be read, so the operation gets this much longer.
+/// to be read, so the operation gets this much longer, once.
 const STALL: Micros = 500 * MS;
-/// A tick serves no more timers than this, so that heartbeats wait for none for long.
-const TIMERS_AT_ONCE: usize = 256;
 
 /// By then the first answer has told how old it is. Those that begin together share the message.
 const PIN_CHOSEN: Micros = 50 * MS;
@@ -34,6 +32,8 @@ struct Entry {
     /// An operation that was submitted while the transaction was frozen.
     deferred: Option<Op>,
     timer: Option<Micros>,
+    /// Where its timer was last moved for a [`STALL`].
+    put_off_to: Micros,
     /// Why a write was left out, which must keep the rest from committing.
     refused_write: Option<Box<Error>>,
     /// The handle has been given back, and the entry lives only to settle a commit.
@@ -129,7 +129,15 @@ impl Coordinator {
         let txn = Transaction::new(handle, options, self.world.now());
         self.entries.insert(
             handle,
-            Box::new(Entry { txn, running: None, deferred: None, timer: None, refused_write: None, ended: false }),
+            Box::new(Entry {
+                txn,
+                running: None,
+                deferred: None,
+                timer: None,
+                put_off_to: 0,
+                refused_write: None,
+                ended: false,
+            }),
         );
     }
 
@@ -455,9 +463,15 @@ impl Coordinator {
         self.renew(now);
         let now = self.world.now();
         self.world.router.tick();
-        let due = Vec::from_iter(self.timers.range(..=(now, Handle(u64::MAX))).take(TIMERS_AT_ONCE).copied());
+        let due = Vec::from_iter(self.timers.range(..=(now, Handle(u64::MAX))).copied());
         for (at, handle) in due {
-            if now - at > STALL { self.set_timer(handle, Some(now + STALL)) } else { self.advance(handle) }
+            match self.entries.get_mut(&handle).filter(|entry| now - at > STALL && entry.put_off_to != at) {
+                Some(entry) => {
+                    entry.put_off_to = now + STALL;
+                    self.set_timer(handle, Some(now + STALL));
+                }
+                None => self.advance(handle),
+            }
         }
         if self.pin_at.is_some_and(|at| at <= now) {
             self.pin_history();

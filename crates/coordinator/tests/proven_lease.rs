@@ -136,3 +136,16 @@ fn a_sign_of_life_counts_once_the_shard_has_answered_it() {
     rig.run_until(5 * SECOND, |_| {});
     assert_eq!(rig.lease(), Lease::InDoubt);
 }
+
+#[test]
+fn every_call_times_out_although_every_tick_is_late() {
+    let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 60_000).unwrap();
+    let mut coordinator = Coordinator::new(Config::new(1), Arc::new(map), 0);
+    for _ in 0..1_000 {
+        let handle = coordinator.begin(Options::default()).unwrap();
+        coordinator.submit(0, handle, Op::Get(vec!["seat".into()]));
+    }
+    (1..=7).for_each(|ticks| coordinator.tick(ticks * 2 * SECOND + SECOND));
+    let ended = std::iter::from_fn(|| coordinator.poll()).filter(|output| matches!(output, Output::Done { .. }));
+    assert_eq!(ended.count(), 1_000);
+}
