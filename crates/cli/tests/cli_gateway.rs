@@ -265,3 +265,52 @@ async fn writes_that_wait_their_turn_hold_up_no_echo() {
     assert!(waiters.join_all().await.iter().all(|answer| matches!(answer, Kind::Rows(_))));
     assert_eq!(site.ok(&["get", "seat"]), "still ann\n");
 }
+
+/// Passes what the node sends at half a megabit a second.
+async fn slow_link(relay: tokio::net::TcpListener, node: String) -> std::io::Result<()> {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    loop {
+        let (mut requests, mut near) = relay.accept().await?.0.into_split();
+        let (mut replies, mut far) = tokio::net::TcpStream::connect(&node).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut far).await });
+        tokio::spawn(async move {
+            let mut packet = [0; 4096];
+            while let Ok(length @ 1..) = replies.read(&mut packet).await
+                && near.write_all(&packet[..length]).await.is_ok()
+            {
+                tokio::time::sleep(Duration::from_micros(16 * length as u64)).await;
+            }
+        });
+    }
+}
+
+/// An open bug: journal/gateway-watch-on-a-slow-link.md. The row takes 17 s, and the gateway gives up after 5.
+#[tokio::test]
+#[should_panic(expected = "the gateway cannot reach the cluster")]
+async fn a_watch_with_default_settings_gets_a_row_that_is_slow_to_reach_the_gateway() {
+    let site = Site::start(1, 1);
+    let (node, relay) = (&site.cluster.node(0).address, tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let db = leasehold::Client::builder().timeout(server_support::PATIENCE).connect([node]).await.unwrap();
+    let before = db.timestamp().await.unwrap();
+    let mut txn = db.begin().await.unwrap();
+    txn.put("order", vec![b'x'; 1 << 20]);
+    txn.commit().await.unwrap();
+
+    let mut command = site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]);
+    command.env("LEASEHOLD_ROUTES", format!("{node}={}", relay.local_addr().unwrap()));
+    tokio::spawn(slow_link(relay, node.clone()));
+    let mut process = Talk::start(command);
+    let listening = tokio::task::spawn_blocking(move || (process.listening_on(), process));
+    let (address, _process) = listening.await.unwrap();
+    let mut gateway = GatewayClient::connect(format!("http://{address}")).await.unwrap();
+
+    let request = api::WatchRequest { from: Some(api::watch_request::From::After(before.0)), ..Default::default() };
+    let mut stream = gateway.watch(request).await.unwrap().into_inner();
+    loop {
+        let api::Commits { commits, ended, .. } = stream.message().await.unwrap().unwrap();
+        assert_eq!(ended, None);
+        if let Some(commit) = commits.first() {
+            return assert_eq!(commit.writes[0].key, "order");
+        }
+    }
+}

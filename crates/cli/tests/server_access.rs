@@ -369,6 +369,36 @@ async fn a_resume_brings_a_limited_application_nothing_beyond_its_limits() {
     }
 }
 
+/// An open bug: journal/resume-sends-keys-beyond-limits.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the node sent a key beyond the certificate's prefixes")]
+async fn a_node_sends_a_limited_resumer_no_key_beyond_its_limits() {
+    let shop = Shop::open();
+    let client = async |name| {
+        let builder = Client::builder().tls(shop.certs.join(name)).lease(Duration::from_secs(120)).timeout(PATIENCE);
+        builder.connect(shop.cluster.endpoints()).await.unwrap()
+    };
+    let (seats, unlimited, ttl) = (client("seats").await, client("client").await, Duration::from_secs(120));
+    let mut txn = seats.begin().await.unwrap();
+    txn.lock([SEAT]).await.unwrap();
+    let mut txn = unlimited.resume(txn.detach(ttl).await.unwrap()).await.unwrap();
+    txn.put(ACCOUNT, "paid");
+    let handle = txn.detach(ttl).await.unwrap();
+
+    // The library's request, with a reading that no delay makes stale.
+    let (hold, reading) = (handle.txn, LeaseTime::MAX);
+    let secret = u128::from_str_radix(handle.to_string().rsplit('-').next().unwrap(), 16).unwrap();
+    let txn = TxnId { number: hold.number + 1, ..hold };
+    let resume = Request::Resume(Resume { hold, secret, txn, nonce: None, reading, part: 0, address: None });
+    let saved = until(async || match shop.session("seats").call(handle.primary, resume.clone()).unwrap() {
+        Response::Resumed(Resumed { saved, .. }) => Some(saved),
+        Response::Invalid(why) if why.contains("certificate") => Some(Bytes::from(why)),
+        _ => None,
+    });
+    let sent = String::from_utf8_lossy(&saved.await).into_owned();
+    assert!(!sent.contains(ACCOUNT), "the node sent a key beyond the certificate's prefixes: {sent:?}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_consumers_name_belongs_to_certificates_with_the_same_limits() {
     let shop = Shop::open();
