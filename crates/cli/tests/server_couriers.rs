@@ -5,6 +5,7 @@ mod server_support;
 use leasehold::Client;
 use leasehold::testing::Step;
 use leasehold_local::{Cluster, Flow, Options};
+use leasehold_net::Tls;
 use leasehold_proto::GroupId;
 use server_support::*;
 use std::time::Duration;
@@ -54,4 +55,15 @@ async fn a_rival_with_other_prefixes_brings_the_verdict_and_values_that_it_may_n
     let mut txn = rival.begin().await.unwrap();
     assert_eq!(txn.lock([&seat]).wait(PATIENCE).await.unwrap(), [Some("ann".into())]);
     assert_eq!(connect("client").await.snapshot().await.unwrap().get(&account).await.unwrap(), Some("ann".into()));
+}
+
+#[test]
+#[should_panic(expected = "they have no key for envelopes in common")]
+fn nodes_open_each_others_envelopes_while_their_certificate_is_being_renewed() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = dir.path().join("certs");
+    issue(&certs, &[]);
+    issue(&certs, &["--role", "node", "--name", "renewed"]);
+    let [old, new] = ["node", "renewed"].map(|name| Tls::load(certs.join(name)).unwrap().envelope_key());
+    assert!(old == new, "they have no key for envelopes in common");
 }

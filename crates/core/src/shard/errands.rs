@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 const COURIERS_A_ROUND: usize = 8;
-const ERRANDS_EACH: usize = 64;
+pub const ERRANDS_EACH: usize = 64;
 
 #[derive(Default)]
 pub struct Errands {

@@ -13,17 +13,19 @@
 //! an answer is believed for longer than [`Guest::trust_ms`].
 //!
 //! Two shards can be cut apart while each keeps a majority. So if a question goes unanswered, the coordinators that
-//! the guest is in the way of are in turn told to ask too, and to bring the verdict. So are [other callers](super::errands).
+//! the guest is in the way of are in turn told to ask too, and to bring the verdict. So are the readers that wait for its
+//! promise, and [other callers](super::errands).
 //!
 //! A primary asks too: a commit that leaves it with [values](super::table::carried) for another shard sets a timer, and one
 //! question then covers all such commits. That shard is asked again only while values are left.
 
-use super::errands::Errands;
+use super::errands::{ERRANDS_EACH, Errands};
 use super::table::carried::Carried;
 use super::table::state::State;
 use super::table::sweep::Sweep;
 use super::table::{LOCK_BYTES, TxnState};
 use super::waits::graph::Graph;
+use super::waits::parked::Parked;
 use crate::machine::{Caller, Context, GroupMessage, Output, Route};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
@@ -95,6 +97,8 @@ struct Guest {
     /// The last coordinator that found it in its way.
     wanted_by: Option<Caller>,
     rivals_told: usize,
+    readers_told: usize,
+    tell_readers_at: LeaseTime,
     is_unanswered: bool,
     /// When to ask for the verdict, and how. The route is `None` before the first question, and `Leader` after an answer.
     ask_at: LeaseTime,
@@ -127,6 +131,8 @@ impl Guest {
             is_wanted: false,
             wanted_by: None,
             rivals_told: 0,
+            readers_told: 0,
+            tell_readers_at: 0,
             is_unanswered: false,
             ask_at: NEVER,
             route: None,
@@ -154,9 +160,19 @@ impl Guest {
         let waiters = keys.filter_map(|key| graph.queues.queue(key)).flat_map(|queue| queue.waiters());
         let callers = waiters.filter_map(|txn| Some(graph.queues.waiter(txn)?.reply.caller));
         let all = BTreeSet::from_iter(callers.chain(self.wanted_by));
-        let first = self.rivals_told % all.len().max(1);
-        self.rivals_told += most;
-        all.iter().cycle().skip(first).take(most.min(all.len())).copied().collect()
+        in_turn(all.iter().copied(), &mut self.rivals_told, most)
+    }
+
+    /// The next so many of the coordinators whose reads wait for it, if a round is due.
+    fn readers<'a>(&mut self, now: LeaseTime, parked: &'a Parked, most: usize) -> Vec<(Caller, &'a [Txn])> {
+        if now < self.tell_readers_at {
+            return Vec::new();
+        }
+        let all = BTreeMap::from_iter(parked.readers_of(self.txn.id));
+        if !all.is_empty() {
+            self.tell_readers_at = now + REPEAT_MS;
+        }
+        in_turn(all.iter().map(|(&caller, &writers)| (caller, writers)), &mut self.readers_told, most)
     }
 
     fn needs_courier(&self, now: LeaseTime) -> bool {
@@ -182,6 +198,13 @@ enum Timer {
 }
 
 type Asks = BTreeMap<(GroupId, Route), Vec<(TxnId, Need)>>;
+
+/// The next so many, after those that have been `told`.
+fn in_turn<T>(all: impl ExactSizeIterator<Item = T> + Clone, told: &mut usize, most: usize) -> Vec<T> {
+    let (first, count) = (*told % all.len().max(1), most.min(all.len()));
+    *told += most;
+    all.cycle().skip(first).take(count).collect()
+}
 
 /// Early enough for a second question, to every replica, before a lease ends then.
 fn ahead_of(end: LeaseTime) -> LeaseTime {
@@ -342,7 +365,7 @@ impl Questions {
     }
 
     /// One step's worth of the questions that are due.
-    pub fn ask(&mut self, now: LeaseTime, graph: Graph) -> impl Iterator<Item = Output> + use<> {
+    pub fn ask(&mut self, now: LeaseTime, graph: Graph, parked: &Parked) -> impl Iterator<Item = Output> + use<> {
         let mut inherited = Vec::new();
         self.inherited.step(graph.state.table.txns(), |it| {
             inherited.extend(it.state.awaits_verdict().then_some((it.state.txn, it.state.since, it.state.prepared)))
@@ -358,7 +381,7 @@ impl Questions {
             self.timers.pop();
             work += 1;
             match timer {
-                Timer::Guest(txn) => self.ask_about_guest(now, at, txn, graph, &mut asks),
+                Timer::Guest(txn) => self.ask_about_guest(now, at, txn, graph, parked, &mut asks),
                 Timer::Deliveries(to) if self.deliveries[to as usize] == at => {
                     self.deliveries[to as usize] = NEVER;
                     for txn in carried.txns(to).take(AT_ONCE) {
@@ -379,7 +402,15 @@ impl Questions {
         questions.chain(std::mem::take(&mut self.notices))
     }
 
-    fn ask_about_guest(&mut self, now: LeaseTime, timer: LeaseTime, id: TxnId, graph: Graph, asks: &mut Asks) {
+    fn ask_about_guest(
+        &mut self,
+        now: LeaseTime,
+        timer: LeaseTime,
+        id: TxnId,
+        graph: Graph,
+        parked: &Parked,
+        asks: &mut Asks,
+    ) {
         let Some(guest) = self.guests.get_mut(&id).filter(|guest| guest.timer == timer) else { return };
         let (txn, holder) = (guest.txn, graph.state.table.get(id).filter(|holder| holder.awaits_verdict()));
         if holder.is_none() && graph.queues.waiter(id).is_none() {
@@ -394,6 +425,7 @@ impl Questions {
                 self.notices.extend(rivals.into_iter().map(|to| Output::Notice(to, guest.unanswered(self.shard))));
             }
         }
+        let mut readers = Vec::new();
         if let Promise { ask_at, above, overdue } = guest.promise
             && ask_at <= now
         {
@@ -403,10 +435,15 @@ impl Questions {
             need.into_iter().for_each(|need| asks.entry((txn.primary, route)).or_default().push((id, need)));
             guest.promise.ask_at = need.map_or(NEVER, |_| now + REPEAT_PROMISE_MS);
             if guest.promise.is_lost(now) {
-                self.errands.add(id);
+                readers = guest.readers(now, parked, RIVALS_EACH.max(RIVALS_IN_ALL / self.errands.add(id)));
             }
         }
         guest.timer = NEVER;
+        for (to, writers) in readers {
+            let guests = writers.iter().rev().filter_map(|writer| self.guests.get(&writer.id));
+            let lost = guests.filter(|guest| guest.promise.is_lost(now)).take(ERRANDS_EACH);
+            self.notices.extend(lost.map(|guest| Output::Notice(to, guest.unanswered(self.shard))));
+        }
         self.edit(now, txn, |_| {});
     }
 }

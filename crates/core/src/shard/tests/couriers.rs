@@ -186,6 +186,64 @@ fn a_silent_primary_costs_a_caller_a_bounded_number_of_errands_and_each_has_its_
     assert_eq!(std::collections::BTreeSet::from_iter(txns).len(), 1_000);
 }
 
+/// Sends the request on a connection of its own.
+fn call(rig: &mut Rig, connection: u64, request: Request) {
+    let from = ReplyTo { caller: Caller { node: 1, connection }, id: connection };
+    rig.with(|shard, cx| shard.request(cx, from, request)).unwrap();
+}
+
+fn read(rig: &mut Rig, connection: u64, keys: Vec<Key>) {
+    call(rig, connection, Request::Get(Get { at: rig.timestamp(), keys }));
+}
+
+/// Each holds the row of its number, and its primary has been silent since.
+fn with_silent_holders(count: u64) -> Rig {
+    let mut rig = Rig::new();
+    for number in 1..=count {
+        let lock = rig.lock_request(txn(number, 1), vec![(number.to_string().into(), Expect::Any)], Wait::No);
+        rig.send(number, Request::Lock(lock));
+    }
+    rig.advance(8_000);
+    rig
+}
+
+fn errands_of(connection: u64, outputs: &[Output]) -> Vec<u64> {
+    let errands = outputs.iter().filter_map(|output| match output {
+        Output::Notice(to, Notice::Unanswered { txn, .. }) if to.connection == connection => Some(txn.number),
+        _ => None,
+    });
+    errands.collect()
+}
+
+#[test]
+fn a_reader_is_made_a_courier_however_many_others_keep_calling() {
+    // The others read another row, or wait for the same one.
+    for key in ["other", "1"] {
+        let (mut rig, bob, mut outputs) = (with_silent_holders(1), 99, Vec::new());
+        for step in 0..200 {
+            if step == 10 {
+                read(&mut rig, bob, vec!["1".into()]);
+            }
+            (10..22).for_each(|other| read(&mut rig, other, vec![key.into()]));
+            outputs.extend(rig.advance(10));
+        }
+        assert!((1..=4).contains(&errands_of(bob, &outputs).len()));
+    }
+}
+
+#[test]
+fn a_reader_is_told_of_its_own_rows_ahead_of_thousands_of_errands() {
+    let (mut rig, bob, seats) = (with_silent_holders(3_000), 99, (1..30).map(|number| number * 100));
+    read(&mut rig, bob, seats.clone().map(|number: u64| number.to_string().into()).collect());
+    let errands = errands_of(bob, &rig.advance(1_000));
+    assert!(seats.clone().all(|number| errands.contains(&number)));
+    for number in seats {
+        let answer = CarriedAnswer { shard: 0, txn: txn(number, 1).id, fate: Fate::Decided(rig.rollback(), vec![]) };
+        rig.send(0, Request::Answer(Box::new(answer)));
+    }
+    assert!(replies(&rig.advance(10)).iter().any(|it| matches!(*it, (id, Response::Values { .. }) if id == bob)));
+}
+
 #[test]
 fn a_primary_keeps_the_promise_that_it_gives_a_courier() {
     let ann = txn(1, 0);

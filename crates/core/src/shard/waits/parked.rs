@@ -7,7 +7,7 @@
 use super::{Call, Until};
 use crate::machine::Caller;
 use crate::timing::TICK;
-use leasehold_proto::{Lock, Request, Timestamp, TxnId};
+use leasehold_proto::{Lock, Request, Timestamp, Txn, TxnId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
@@ -126,6 +126,14 @@ impl Parked {
                 self.asleep.remove(&event);
             }
         }
+    }
+
+    /// Who waits for this transaction's promise, and all the writers that each waits for. It is the last of those.
+    pub fn readers_of(&self, txn: TxnId) -> impl Iterator<Item = (Caller, &[Txn])> {
+        self.asleep.get(&Event::News(txn)).into_iter().flatten().filter_map(|(call, _)| match &call.waited {
+            Some(Until::Resolved { writers, .. } | Until::WordOf(writers)) => Some((call.from.caller, &writers[..])),
+            _ => None,
+        })
     }
 
     pub fn has_woken(&self) -> bool {
