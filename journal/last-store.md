@@ -17,3 +17,6 @@ A replica with an old store keeps it, and so takes no log: if both others have o
 **Tests.** `last_store` in the simulator's `raft_nodes`, and `status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row`.
 
 **Cost.** None without damage.
+
+**A second tester** followed that cure on a damaged table of one shard in four. `--skip` then took only keys, and so left out 884 sound rows of other shards among 1,201. It now takes the shard too, as
+`a_backup_skips_rows_only_on_the_shard_that_is_named` shows. Also, a backup that meets the damage asks again for a minute, and each time stops the shard for 5 s. That is part of the open bug.

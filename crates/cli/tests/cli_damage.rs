@@ -54,10 +54,35 @@ fn status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row() {
     assert!(status.out.contains("backup --skip") && !status.out.contains("order/07"), "{status:?}");
     assert!(fs::read_to_string(&nodes[0].log).unwrap().contains("order/07"));
 
-    assert!(site.refused(&["backup", "rest", "--skip", "b", "a"]).contains("lower key first"));
-    site.ok(&["backup", "rest", "--skip", "order/07", "order/07", "--skip", "q", "zz", "--skip", "p", "r"]);
+    assert!(site.refused(&["backup", "rest", "--skip", "0", "b", "a"]).contains("lower key first"));
+    site.ok(&[
+        "backup", "rest", "--skip", "0", "order/07", "order/07", "--skip", "0", "q", "zz", "--skip", "0", "p", "r",
+    ]);
     let new = Site::start(1, 2);
     new.ok(&["restore", site.folder.path().join("rest").to_str().unwrap()]);
     let sound = (0..ROWS).filter(|&row| row != 7).map(|row| format!("order/{row:02}\t{}\n", value(row)));
     assert!(new.ok(&["scan"]) == String::from_iter(sound));
+}
+
+#[test]
+fn a_backup_skips_rows_only_on_the_shard_that_is_named() {
+    let site = Site::start(1, 4);
+    let keys = Vec::from_iter((0..ROWS).map(|row| format!("order/{row:02}")));
+    let mut holder = site.shell(&["--lease", "10m"]);
+    holder.ok(&["begin", &format!("lock {}", keys.join(" "))]);
+    let locks = site.report(&["locks"])["locks"].as_array().unwrap().clone();
+    keys.iter().for_each(|key| _ = holder.ok(&[&format!("put {key} paid")]));
+    holder.ok(&["commit"]);
+    let shard = &locks[0]["shard"];
+
+    for no_shard in ["4", "order/00"] {
+        assert!(site.refused(&["backup", "rest", "--skip", no_shard, "a", "z"]).contains("shard"));
+    }
+    site.ok(&["backup", "rest", "--skip", &shard.to_string(), "a", "z"]);
+    let new = Site::start(1, 2);
+    new.ok(&["restore", site.folder.path().join("rest").to_str().unwrap()]);
+    let others = locks.iter().filter(|lock| lock["shard"] != *shard);
+    let others = String::from_iter(others.map(|lock| format!("{}\tpaid\n", lock["key"].as_str().unwrap())));
+    assert!(!others.is_empty());
+    assert_eq!(new.ok(&["scan"]), others);
 }

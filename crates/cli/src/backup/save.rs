@@ -18,6 +18,7 @@ use leasehold_local::Interrupts;
 use leasehold_proto::{GroupId, Request, Response, Scan};
 use std::fs::File;
 use std::io::{BufWriter, IsTerminal, Write, stdout};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -41,16 +42,29 @@ pub struct Args {
     /// How long the cluster keeps history for a follower that is away, up to 30 days [default: 24h]
     #[arg(long, requires = "follow", value_name = "TIME", value_parser = leasehold_flags::duration)]
     keep: Option<Duration>,
-    /// Leave out the rows from FIRST to LAST, such as damaged ones that no replica can read. May be repeated
-    #[arg(long, num_args = 2, value_names = ["FIRST", "LAST"], value_parser = spelling::parse, conflicts_with = "follow")]
+    /// Leave out one shard's rows from FIRST to LAST, such as damaged ones that no replica can read. May be repeated
+    #[arg(long, num_args = 3, value_names = ["SHARD", "FIRST", "LAST"], value_parser = spelling::parse, conflicts_with = "follow")]
     skip: Vec<Key>,
     #[command(flatten)]
     common: Common,
 }
 
+/// Rows of one shard to leave out.
+pub struct Skipped {
+    shard: GroupId,
+    keys: RangeInclusive<Key>,
+}
+
+impl Skipped {
+    fn parse([shard, first, last]: &[Key; 3]) -> Result<Skipped> {
+        let shard = spell(shard).parse().ok().context("--skip takes a shard's number before the keys")?;
+        ensure!(first <= last, "--skip takes the lower key first");
+        Ok(Skipped { shard, keys: first.clone()..=last.clone() })
+    }
+}
+
 pub fn run(Args { file, follow, keep, skip, common }: Args) -> Result<ExitCode> {
-    let (skipped, _) = skip.as_chunks();
-    ensure!(skipped.iter().all(|[first, last]| first <= last), "--skip takes the lower key first");
+    let skipped = &skip.as_chunks().0.iter().map(Skipped::parse).collect::<Result<Vec<_>>>()?;
     match &file {
         FileArg::Standard if follow => bail!("--follow needs a folder"),
         FileArg::Path(path) if follow => {
@@ -61,6 +75,8 @@ pub fn run(Args { file, follow, keep, skip, common }: Args) -> Result<ExitCode> 
         FileArg::Standard => ensure!(!stdout().is_terminal(), "a backup is not text: send it to a pipe or a file"),
     }
     common.target.with_client(Client::builder(), async |db| {
+        let shards = db.map().shards.len() as GroupId;
+        ensure!(skipped.iter().all(|it| it.shard < shards), "--skip: the cluster's shards are 0 to {}", shards - 1);
         let mut interrupts = Interrupts::catch()?;
         let saving = async {
             match &file {
@@ -84,7 +100,7 @@ pub fn run(Args { file, follow, keep, skip, common }: Args) -> Result<ExitCode> 
     })
 }
 
-async fn save(db: &Client, skipped: &[[Key; 2]], path: &Path) -> Result<Summary> {
+async fn save(db: &Client, skipped: &[Skipped], path: &Path) -> Result<Summary> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let partial = tempfile::Builder::new().prefix("leasehold-partial-").tempfile_in(folder)?;
     let summary = write(db, db.snapshot().await?, skipped, WriteBehind::new(partial.as_file())).await?;
@@ -94,21 +110,23 @@ async fn save(db: &Client, skipped: &[[Key; 2]], path: &Path) -> Result<Summary>
     Ok(summary)
 }
 
-/// The first stretch of keys from `start` on that has none of the `skipped`.
-fn next_stretch(mut start: Key, skipped: &[[Key; 2]]) -> (Key, Option<Key>) {
-    while let Some([_, last]) = skipped.iter().find(|[first, last]| (first..=last).contains(&&start)) {
-        start = [&last[..], &[0]].concat().into();
+/// The first stretch of the shard's keys from `start` on that has none of the `skipped`.
+fn next_stretch(shard: GroupId, mut start: Key, skipped: &[Skipped]) -> (Key, Option<Key>) {
+    let ranges = || skipped.iter().filter(|it| it.shard == shard).map(|it| &it.keys);
+    while let Some(keys) = ranges().find(|keys| keys.contains(&start)) {
+        start = [&keys.end()[..], &[0]].concat().into();
     }
-    let end = skipped.iter().map(|[first, _]| first).filter(|&first| *first > start).min().cloned();
+    let end = ranges().map(RangeInclusive::start).filter(|&first| *first > start).min().cloned();
     (start, end)
 }
 
-/// `skipped` has the first and last key of each range to leave out.
-pub async fn write(db: &Client, snapshot: Snapshot, skipped: &[[Key; 2]], out: impl Write) -> Result<Summary> {
+pub async fn write(db: &Client, snapshot: Snapshot, skipped: &[Skipped], out: impl Write) -> Result<Summary> {
     let at = snapshot.timestamp();
     let pages_of = |shard| {
         Box::pin(stream::try_unfold(Some(Key::new()), move |start| async move {
-            let Some((start, end)) = start.map(|start| next_stretch(start, skipped)) else { return anyhow::Ok(None) };
+            let Some((start, end)) = start.map(|start| next_stretch(shard, start, skipped)) else {
+                return anyhow::Ok(None);
+            };
             let scan = Scan { at, start, end, limit: PAGE_ROWS };
             let place = || format!("shard {shard}, from the key \"{}\" on", spell(&scan.start));
             let (rows, resume) = page(db, shard, &scan).await.with_context(place)?;
