@@ -34,3 +34,18 @@ and 18, 26 and 5 s after. So the last pair is the fairest.
 | Checkouts a second through a gateway | 32,590, 31,449, 35,594 | 21,319, 17,874, 24,604 |
 
 That is 38% fewer by the medians, and 34% in the last pair.
+
+## The later fixes
+
+From 2667060 to eb03b07, which has the fixes for starved clients, lock memory, flushes that wait for the log, and shards that are cut apart. They were timed only together.
+The run through a gateway was started without a flag that it needs, so that path was not timed.
+
+| | Before | After |
+|---|---|---|
+| Checkouts a second | 33,740, 36,149, 36,672 | 35,048, 35,592, 36,964 |
+| p50, ms | 6.9, 6.5, 6.4 | 6.7, 6.6, 6.4 |
+| p99, ms | 14.7, 11.8, 11.5 | 12.1, 12.1, 11.9 |
+| Clients' processor time for each, µs | 198, 188, 185 | 193, 190, 185 |
+| Nodes' processor time for each, µs | 421, 400, 394 | 411, 406, 396 |
+
+The median is 1.5% lower, which is inside the earlier build's range.
