@@ -29,3 +29,5 @@ Nodes with different private keys, as during a renewal, [cannot open each other'
 
 **Open.** If no node reaches both shards and no coordinator is connected, nothing can bring the verdict. The first caller then does, but a listing does not wait for that, and shows the row once more
 (`the_first_listing_after_a_cut_that_nobody_bridged_shows_no_dead_holder`). Waiting would slow every seat map for as long as any primary is away.
+
+**Open.** An independent tester scanned the rows of 9,000 dead holders across a cut. The first scan failed after 10 s, and the next took 3 s. The likely cause is that a reader is told of 64 holders in each round. No fix was tried, and it has no test.

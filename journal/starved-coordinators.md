@@ -26,6 +26,9 @@ on one core, beside 40 busy loops and at 3,000 arrivals a second, two runs lost 
 - I had also limited a tick to 256 timers. A timer that is 0.5 s late is put off, so with 100,000 calls open each was late again at its turn, and none ever timed out. The limit is gone, and a timer is put off only once: `every_call_times_out_although_every_tick_is_late`.
 - A step counted as a sign of life from any thread with the runtime's handle, so a blocking task that read `stats` kept a hung application's locks: `a_blocking_task_is_no_sign_of_life`.
 
+**Open.** A third tester showed that the second of those is only half mended. The mark of a worker's thread stays when `block_in_place` turns it into a blocking one. No further fix was tried: counting a step only while
+the inbox is full may do. `a_worker_that_has_turned_to_blocking_is_no_sign_of_life` is expected to fail.
+
 **Starved nodes.** Beside 20 busy loops, one run each before and after these fixes lost no lease, and each had three handoffs over 2 s late. Two runs that also shared their core with a simulator had stalls of up to 3.6 s, and 600 and 800 elections.
 One lost 75 leases, and the other's audit found rows still locked. Hardly anything committed late in either, and I did not trace them further.
 

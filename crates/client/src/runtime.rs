@@ -106,6 +106,22 @@ mod tests {
         assert!(!tokio::task::spawn_blocking(move || is_on_worker_of(id)).await.unwrap());
     }
 
+    /// An open bug: journal/starved-coordinators.md.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    #[should_panic(expected = "it still counts as a worker")]
+    async fn a_worker_that_has_turned_to_blocking_is_no_sign_of_life() {
+        let application = Handle::current();
+        shine(Lit(Arc::default()), &application, &shared().unwrap(), || true);
+        let id = application.id();
+        let counts = tokio::spawn(async move {
+            while !is_on_worker_of(id) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            tokio::task::block_in_place(|| is_on_worker_of(id))
+        });
+        assert!(!counts.await.unwrap(), "it still counts as a worker");
+    }
+
     /// The beacon gets no turn before the last of the tasks, which take up to 40 s.
     #[test]
     fn a_runtime_that_works_through_a_long_queue_gives_signs_of_life() {

@@ -127,6 +127,16 @@ fn waiters_keep_their_order_through_an_election() {
     assert!(told.contains("bob: holds"), "{told}");
 }
 
+/// An open bug: journal/shard-cut-from-meta.md.
+#[test]
+#[should_panic(expected = "the read is refused")]
+fn a_shard_that_is_cut_off_from_the_meta_group_serves_a_client_that_reaches_both() {
+    let script = "own machines\ncut seat from meta order account\nadvance 2s\nann: get seat/A1\nadvance 12s\n---\n";
+    let told = leasehold_sim::story::tell(script, false).script;
+    assert!(!told.contains("ann: fails (unavailable)"), "the read is refused");
+    assert!(told.contains("ann: reads"), "{told}");
+}
+
 #[test]
 fn a_late_copy_of_a_refused_first_lock_takes_nothing() {
     let script = "overload seat\nadvance 100ms\ncopy ann's lock to seat\nann: lock seat/A1\nlet through\n\
