@@ -16,8 +16,8 @@
 stalling would still expire something. Now a stall uses up only 150 ms of a grace, and one of over 0.7 s gets a new one: a shard with a majority has replaced its leader by then. The test is
 `p5_a_leader_that_stalls_twice_waits_for_notes_twice`. On a leader that stalls again and again, an expiry can come one stall later than it did.
 
-**A false alarm.** Each new leader allows the long grace again, since it may not have had the notes. In the `counting` seed 2321 four leaders followed an outage within 3 s, so a lease that had
+**A false alarm.** Each new leader allowed the long grace again, since it may not have had the notes. In the `counting` seed 2321 four leaders followed an outage within 3 s, so a lease that had
 run out in a pause of 4 s was expired 4.4 s after the pause. The simulator looked only at the lease before the verdict, and reported P5. It now accepts an expiry after a silence longer than the lease, which P6 demands.
 
 The `small` seed 200152 and the `stormy` seed 200345 showed the same for leases that had ended in other ways. So where an outage is followed by a run of leaders, each replaced within its grace, the simulator
-looks at the lease before the second of them. The delay itself stays: a successor cannot know which notes its predecessor had, and a shorter grace could end a live lease.
+looks at the lease before the second of them. The delay itself had no bound, and [a later fix](starved-nodes.md) gave it one.

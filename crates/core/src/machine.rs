@@ -43,6 +43,9 @@ pub struct ReplyTo {
 pub struct Context<'a> {
     /// The group's lease clock. Never zero, and never goes back.
     pub now: LeaseTime,
+    /// Since this time on that clock the replica has been in touch with leaders, or a majority, for as long as noted
+    /// heartbeats may take to come after an outage. Zero if it has not yet.
+    pub collected: LeaseTime,
     /// The node's monotonic clock.
     pub micros: u64,
     /// The log index that the next batch's entry will have.

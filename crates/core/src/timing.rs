@@ -41,6 +41,9 @@ pub const FAILOVER: u64 = LINK_TIMEOUT + DOUBT + ELECTION_TIMEOUT + STAGGER + TI
 /// A leader that is new, or has stood still, collects forwarded lease heartbeats for this long before it expires anything.
 pub const GRACE: u64 = 4 * HEARTBEAT;
 
+/// The same after an outage. Shorter than any lease, so it delays the end of none that has been renewed since.
+pub const OUTAGE_GRACE: u64 = 1_500 * MS;
+
 /// What is left for the round trips and syncs of the rollback, the watch and the grant.
 const MESSAGES: u64 = 400 * MS;
 

@@ -6,7 +6,8 @@
 //! in the sockets of a leader that was stalled. So a new or stalled leader allows a short grace, during which overdue
 //! transactions are neither expired nor served. A heartbeat counts only if some replica received it before the deadline.
 //!
-//! After an outage the grace is longer. A follower may have many heartbeats to pass on, and must first reconnect.
+//! After an outage the grace is longer. A follower may have many heartbeats to pass on, and must first reconnect. It passes
+//! them to every replica, so what a leader has [collected](Context::collected) in earlier terms counts towards that.
 
 use super::outbox::Outbox;
 use super::status::Questions;
@@ -15,7 +16,7 @@ use super::table::state::State;
 use super::table::sweep::Sweep;
 use super::table::{Lease, LockTable, Slot};
 use crate::machine::{Context, ReplyTo};
-use crate::timing::{FAILOVER, FREED_WITHIN, GRACE, MS};
+use crate::timing::{FAILOVER, FREED_WITHIN, GRACE, MS, OUTAGE_GRACE};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::*;
 use std::collections::BTreeMap;
@@ -25,8 +26,7 @@ pub use leasehold_proto::limits::counts_from;
 const GRACE_MS: u64 = GRACE / MS;
 /// A leader that has stood still for this long, or finds a lease so far overdue, follows an outage. No handoff is promised then.
 const OUTAGE_MS: u64 = FREED_WITHIN / MS;
-/// Shorter than any lease, so it delays the end of none that has been renewed since.
-const OUTAGE_GRACE_MS: u64 = 1_500;
+const OUTAGE_GRACE_MS: u64 = OUTAGE_GRACE / MS;
 /// A leader that has not ticked for this long was stalled.
 const STALL_MS: u64 = 150;
 /// One that was stalled for this long has been replaced, unless its shard lacked a majority.
@@ -40,6 +40,9 @@ const SWEEP_MS: u64 = 20;
 pub struct Leases {
     last_tick: LeaseTime,
     grace_until: LeaseTime,
+    /// Until then the grace lasts for the leases that ran until `collected`.
+    outage_grace_until: LeaseTime,
+    collected: LeaseTime,
     /// No lease ends before this.
     next_sweep: LeaseTime,
     last_sweep: LeaseTime,
@@ -57,8 +60,8 @@ pub fn is_stale(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> bool {
 }
 
 /// For a leader that may have missed the heartbeats of the time `since`.
-fn end_of_grace(since: LeaseTime, now: LeaseTime) -> LeaseTime {
-    now + if now.saturating_sub(since) > OUTAGE_MS { OUTAGE_GRACE_MS } else { GRACE_MS }
+fn end_of_outage_grace(since: LeaseTime, now: LeaseTime) -> LeaseTime {
+    now + if now.saturating_sub(since) > OUTAGE_MS { OUTAGE_GRACE_MS } else { 0 }
 }
 
 impl Leases {
@@ -72,7 +75,8 @@ impl Leases {
     fn inherit(leases: impl Iterator<Item = Lease>, now: LeaseTime) -> Leases {
         // No heartbeat saves a revoked one, and a repair waits for its rollback.
         let first_end = leases.filter(|lease| !lease.is_revoked()).map(|lease| lease.deadline).min().unwrap_or(now);
-        Leases { last_tick: now, grace_until: end_of_grace(first_end, now), ..Leases::default() }
+        let outage_grace_until = end_of_outage_grace(first_end, now);
+        Leases { last_tick: now, grace_until: now + GRACE_MS, outage_grace_until, ..Leases::default() }
     }
 
     pub fn expect(&mut self, deadline: LeaseTime) {
@@ -80,17 +84,28 @@ impl Leases {
     }
 
     pub fn is_sweeping(&self, now: LeaseTime) -> bool {
-        (self.sweep.is_running() || !self.overdue.is_empty()) && !self.in_grace(now)
+        (self.sweep.is_running() || !self.overdue.is_empty()) && self.horizon(now) > 0
     }
 
     pub fn in_grace(&self, now: LeaseTime) -> bool {
-        now < self.grace_until || now > self.last_tick + STALL_MS
+        self.horizon(now) < now
+    }
+
+    /// No heartbeat is still to come for a lease that ended before this.
+    fn horizon(&self, now: LeaseTime) -> LeaseTime {
+        if now < self.grace_until || now > self.last_tick + STALL_MS {
+            0
+        } else if now < self.outage_grace_until {
+            self.collected
+        } else {
+            now
+        }
     }
 
     /// Whose expiry must be logged before anything is said of `txn`: its own, or that of its resumer.
     pub fn expired(&self, state: &State, txn: TxnId, now: LeaseTime) -> Option<(TxnId, AbortReason)> {
         let Slot { lease: Some(lease), state: holder } = state.table.slot(txn)? else { return None };
-        if now <= lease.deadline || self.in_grace(now) {
+        if self.horizon(now) <= lease.deadline {
             return None;
         }
         // A hold outlives its time only while it is resumed.
@@ -161,17 +176,16 @@ impl Leases {
         self.renewals.drain(..).for_each(|effect| out.entry().add(&effect));
     }
 
-    pub fn tick(&mut self, now: LeaseTime) {
+    pub fn tick(&mut self, now: LeaseTime, collected: LeaseTime) {
         if now > self.last_tick + STALL_MS {
             // A stall uses up little of a grace. Short ones earn no other, or a leader that keeps stalling would expire nothing.
-            let left = self.grace_until.saturating_sub(self.last_tick);
-            self.grace_until = now + left.saturating_sub(STALL_MS);
-            if left == 0 || now > self.last_tick + REPLACED_MS {
-                self.grace_until = self.grace_until.max(end_of_grace(self.last_tick, now));
-            }
+            let put_off = |until: LeaseTime| now + until.saturating_sub(self.last_tick + STALL_MS);
+            let earns_one = self.grace_until <= self.last_tick || now > self.last_tick + REPLACED_MS;
+            self.grace_until = if earns_one { now + GRACE_MS } else { put_off(self.grace_until) };
+            self.outage_grace_until = put_off(self.outage_grace_until).max(end_of_outage_grace(self.last_tick, now));
         }
-        self.last_tick = now;
-        if !self.in_grace(now) && now > self.next_sweep.max(self.last_sweep + SWEEP_MS) && !self.sweep.is_running() {
+        (self.last_tick, self.collected) = (now, collected);
+        if self.horizon(now) > self.next_sweep && now > self.last_sweep + SWEEP_MS && !self.sweep.is_running() {
             (self.last_sweep, self.next_sweep) = (now, LeaseTime::MAX);
             self.sweep.begin();
         }
@@ -182,9 +196,10 @@ impl Leases {
         if !self.is_sweeping(now) {
             return Vec::new();
         }
+        let horizon = self.horizon(now);
         if self.overdue.is_empty() {
             self.sweep.step(table.txns(), |slot| match slot.lease {
-                Some(lease) if now > lease.deadline => self.overdue.push(slot.state.txn.id),
+                Some(lease) if horizon > lease.deadline => self.overdue.push(slot.state.txn.id),
                 Some(lease) => self.next_sweep = lease.deadline.min(self.next_sweep),
                 None => {}
             });
@@ -192,7 +207,7 @@ impl Leases {
         let next = Vec::from_iter(self.overdue.drain(..most.min(self.overdue.len())));
         // A noted heartbeat may have saved one meanwhile.
         let deadlines = next.iter().filter_map(|&txn| Some(table.slot(txn)?.lease?.deadline));
-        deadlines.filter(|&deadline| now <= deadline).for_each(|deadline| self.expect(deadline));
+        deadlines.filter(|&deadline| horizon <= deadline).for_each(|deadline| self.expect(deadline));
         next
     }
 }
@@ -205,7 +220,7 @@ mod tests {
     fn a_leader_that_keeps_stalling_still_expires_leases() {
         let mut leases = Leases::default();
         let in_grace = [1, 2, 3].map(|stalls| {
-            leases.tick(stalls * 400);
+            leases.tick(stalls * 400, 0);
             leases.in_grace(stalls * 400)
         });
         assert_eq!(in_grace, [true, true, false]);
@@ -215,7 +230,18 @@ mod tests {
     fn only_a_lease_that_heartbeats_could_save_lengthens_the_grace() {
         let (now, live) = (100_000, Lease { deadline: 99_000, limit: LeaseTime::MAX, ms: 5_000 });
         let leases = [live, Lease { deadline: 90_000, ..live }, Lease { deadline: 0, limit: 0, ..live }];
-        let graces = leases.map(|lease| Leases::inherit([lease].into_iter(), now).grace_until - now);
-        assert_eq!(graces, [GRACE_MS, OUTAGE_GRACE_MS, GRACE_MS]);
+        let graces = leases.map(|lease| Leases::inherit([lease].into_iter(), now).outage_grace_until - now);
+        assert_eq!(graces, [0, OUTAGE_GRACE_MS, 0]);
+    }
+
+    #[test]
+    fn the_grace_after_an_outage_spares_only_leases_whose_heartbeats_may_be_on_their_way() {
+        let mut leases =
+            Leases::inherit([Lease { deadline: 90_000, limit: LeaseTime::MAX, ms: 5_000 }].into_iter(), 100_000);
+        let horizons = Vec::from_iter((100_100..=101_500).step_by(100).map(|now| {
+            leases.tick(now, 95_000);
+            leases.horizon(now)
+        }));
+        assert_eq!([0, 1, 13, 14].map(|tick| horizons[tick]), [0, 95_000, 95_000, 101_500]);
     }
 }

@@ -137,6 +137,7 @@ impl Rig {
             shed: Shed::NONE,
             page_bytes: self.page_bytes,
             followers_free: usize::MAX,
+            collected: 0,
             issued: self.timestamp(),
             term: 1,
             risked: 0,

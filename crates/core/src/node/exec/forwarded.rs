@@ -17,7 +17,7 @@ use crate::machine::{Caller, ReplyTo};
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
 use crate::node::transport::message::{Body, LeaseHeartbeat};
-use crate::timing::{FAILOVER, MS};
+use crate::timing::{FAILOVER, MS, OUTAGE_GRACE};
 use leasehold_proto::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
@@ -37,6 +37,10 @@ const MAX_BYTES: usize = 8 << 20;
 
 /// Heartbeats that were read this close together count as having come at once.
 const AT_ONCE: u64 = 10 * MS;
+
+/// Time in touch is counted in these. So a stall, or a gap between two leaders, counts for no more than one.
+const MOMENT: u64 = 100 * MS;
+const MOMENTS: usize = (OUTAGE_GRACE / MOMENT) as usize;
 
 struct Note {
     from: ReplyTo,
@@ -85,9 +89,24 @@ pub(super) struct Forwarded {
     back_at: Option<u64>,
     /// When the last applied entry was written, as it was last looked up, and when that was.
     logged: (u64, u64),
+    /// The last moments at which its group had a leader, the newest first.
+    in_touch: VecDeque<u64>,
 }
 
 impl Forwarded {
+    /// Its group has a leader, so the others' notes are reaching it.
+    pub fn collect(&mut self, micros: u64) {
+        if self.in_touch.front().is_none_or(|&last| micros >= last + MOMENT) {
+            self.in_touch.truncate(MOMENTS);
+            self.in_touch.push_front(micros);
+        }
+    }
+
+    /// See [`crate::machine::Context::collected`].
+    pub fn collected(&self, micros: u64, now: LeaseTime) -> LeaseTime {
+        self.in_touch.get(MOMENTS).map_or(0, |since| now.saturating_sub((micros - since).div_ceil(MS)))
+    }
+
     /// `age`: that of the message which the peer echoes.
     pub fn hear_peer(&mut self, now: u64, age: Option<u64>) {
         if now > std::mem::replace(&mut self.heard_at, now) + FAILOVER {
@@ -259,6 +278,19 @@ mod tests {
         notes.send_again();
         let needed = notes.notes.iter().filter(|note| !note.is_spare);
         assert_eq!(Vec::from_iter(needed.flat_map(|note| note.arrived)), [10, 20, 21], "the last was never sent");
+    }
+
+    #[test]
+    fn an_outage_is_no_time_for_collecting() {
+        let mut notes = Forwarded::default();
+        let mut collected = |times: std::ops::RangeInclusive<u64>| {
+            times.clone().for_each(|ms| notes.collect(ms * MS));
+            notes.collected(times.end() * MS, *times.end())
+        };
+        assert_eq!(
+            [1_000..=2_400, 2_401..=5_000, 20_000..=21_000, 30_000..=30_400].map(&mut collected),
+            [0, 3_500, 4_600, 20_000]
+        );
     }
 
     #[test]

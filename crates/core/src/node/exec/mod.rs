@@ -227,6 +227,9 @@ impl Executor {
     /// `receiving`: a snapshot is on its way.
     pub fn tick(&mut self, io: &mut Io, raft: &mut Consensus, receiving: bool) {
         self.expire_notes(io.now);
+        if raft.is_led(io) {
+            self.forwarded.collect(io.now);
+        }
         self.leader.iter_mut().for_each(Leader::tick);
         match &mut self.state {
             Ok(state) => match state.tick(io, raft) {

@@ -146,11 +146,12 @@ impl Executor {
     ) -> Option<T> {
         let (now, shed, next_index) = (self.clock.now(io.now), self.shed(io, raft), raft.log_end().index + 1);
         let (issued, term, risked) = (io.issued.timestamp(), raft.term(), raft.risked());
-        let followers_free = self.room.least(io.now);
+        let (followers_free, collected) = (self.room.least(io.now), self.forwarded.collected(io.now, now));
         let State { machine, store, .. } = self.serving()?;
         let (micros, page_bytes) = (io.now, io.reservations.page_bytes());
         let cx = Context {
             now,
+            collected,
             micros,
             next_index,
             rows: &**store,

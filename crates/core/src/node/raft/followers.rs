@@ -63,6 +63,11 @@ impl Consensus {
             && !self.has_majority(|follower| io.now < follower.heard_at + DOUBT)
     }
 
+    /// Whether it leads and hears a majority, or has just heard a leader.
+    pub fn is_led(&self, io: &Io) -> bool {
+        self.leader().is_some() && self.election.silence(io.now) < DOUBT && !self.is_in_doubt(io)
+    }
+
     /// How much log the member has acknowledged.
     pub fn matched(&self, id: NodeId) -> u64 {
         self.raft.prs().get(id).map_or(0, |progress| progress.matched)

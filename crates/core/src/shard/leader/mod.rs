@@ -500,7 +500,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, cx: &Context) {
-        self.leases.tick(cx.now);
+        self.leases.tick(cx.now, cx.collected);
         if !self.leases.in_grace(cx.now) {
             self.parked.wake(Event::GraceEnds);
         }
