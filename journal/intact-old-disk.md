@@ -1,13 +1,15 @@
-# `--intact` is believed for a disk that is known to be old (open)
+# `--intact` was believed for a disk that was known to be old
 
-**Found by** an independent tester of the operator's tools, by reading, and then shown in a unit test. The repair rolls back no hold and ends no consumer, although commits may have been lost. It takes an operator's false word.
+**Found by** an independent tester of the operator's tools, by reading, and then shown in a unit test. The repair rolled back no hold and ended no consumer, although commits were lost. It took an operator's false word.
 
-**Cause.** To count the good logs, a replica leaves out its peers' bad disks, but not its own.
+**Cause.** To count the good logs, a replica left out its peers' bad disks, but not its own. Reading showed a second way: a bad disk that had begun a repair called itself unproven and reported itself
+as proven, although it had yet to catch up. If a good disk then died, a second `--intact` counted the bad one.
 
-**Failed attempt.** Leaving out its own too was undone. A disk also counts as bad when its node has since been started on another copy, even one that never took part. An operator who then put the true folder back could not vouch for it,
-so the repair ended every hold and consumer. `chaos` does just that in `two-bad-disks`, and failed in all three runs that reached it. A fix must tell a disk that is behind its marker from one that is only superseded.
+**Fix.** No bad disk counts. It stays bad, and reports that, until it has caught up or a repair has given up what it lacks.
 
-**Test.** `an_operator_cannot_vouch_for_a_disk_that_is_known_to_be_old` is expected to fail.
+**Wrong guess.** The first such fix was undone, because a true folder also counts as bad once its node has started on another copy. I hoped to tell those from old ones, but nothing does. A true folder is behind
+the marker that the copy has written, and a peer that has recorded the copy's start cannot know whether the copy went on to commit with the third replica.
 
-**A race in that fault,** seen once in three times after the undoing. The node starts with its marker, so it waits only once a peer has told it of the other start. Its log had no acceptance, so `chaos` seems to have run `accept-risk` before that. It does not run it again,
-and reports that the cluster does not heal, while `status` advises that very command.
+**Tests.** `an_operator_cannot_vouch_for_a_disk_that_is_known_to_be_old`, `vouching_for_a_meta_disk_that_is_known_to_be_old_spares_no_name_and_turns_no_timestamp_back` and `an_old_disk_stays_old_after_a_repair_that_gave_nothing_up`.
+
+**Cost.** A repair from a true folder that was put back ends every hold and consumer, although it loses nothing. The fault `two-bad-disks` of `chaos` vouched for such a folder. It now puts the peers back too, so that none remembers the copy, and its checks are the same.

@@ -530,9 +530,8 @@ fn a_consumer_whose_name_was_only_on_the_lost_disks_is_told_so() {
     assert_eq!(["kept", "outbox"].map(|name| open(&mut cluster, name)), [Some(kept), None]);
 }
 
-#[test]
-fn vouching_for_the_meta_groups_disks_spares_new_names_and_still_turns_no_timestamp_back() {
-    // The meta group is on nodes 4 to 6. What the operator says of node 5 is wrong.
+/// The meta group is on nodes 4 to 6. What the operator says of node 5 is wrong. Returns a timestamp that only node 4 has.
+fn vouch_for_an_old_meta_disk(it_knows: bool) -> (Cluster, Timestamp) {
     let mut cluster = Cluster::with_nodes(16, 6, 1);
     cluster.pass(1_000);
     [6, 5].into_iter().for_each(|id| cluster.kill(id));
@@ -544,14 +543,54 @@ fn vouching_for_the_meta_groups_disks_spares_new_names_and_still_turns_no_timest
     cluster.kill(4);
     power_off(&mut cluster, 5);
     cluster.host(5).disk.medium().folder = old;
-    // Node 4's last messages would show node 5 that its disk is old.
-    cluster.in_flight.clear();
+    // Node 4's last messages show node 5 that its disk is old.
+    cluster.in_flight.retain(|_| it_knows);
     cluster.issued = Issued::default();
     [5, 6].into_iter().for_each(|id| cluster.start(id));
     cluster.pass(2_000);
+    assert_eq!(cluster.replica(5, META).unwrap().waiting.unwrap().contains("empty or old"), it_knows);
     assert_eq!(cluster.command(5, Command::AcceptRisk(Risk { intact: true, ..Risk::default() })), Some(Response::Done));
     cluster.pass(3_000);
+    (cluster, hour_later)
+}
+
+#[test]
+fn vouching_for_the_meta_groups_disks_spares_new_names_and_still_turns_no_timestamp_back() {
+    let (mut cluster, hour_later) = vouch_for_an_old_meta_disk(false);
     assert!(open(&mut cluster, "new").expect("a bookmark").at > hour_later);
+}
+
+#[test]
+fn vouching_for_a_meta_disk_that_is_known_to_be_old_spares_no_name_and_turns_no_timestamp_back() {
+    let (mut cluster, hour_later) = vouch_for_an_old_meta_disk(true);
+    assert_eq!(open(&mut cluster, "new"), None);
+    let answer = cluster.call(cluster.leader(META).unwrap(), META, Request::Timestamp);
+    assert!(matches!(answer, Some(Response::Timestamp(now)) if now > hour_later), "{answer:?}");
+}
+
+#[test]
+fn an_old_disk_stays_old_after_a_repair_that_gave_nothing_up() {
+    // Only node 4 and the true disk of node 5 have the name.
+    let mut cluster = Cluster::with_nodes(17, 6, 1);
+    cluster.pass(1_000);
+    power_off(&mut cluster, 6);
+    cluster.pass(1_000);
+    let old = cluster.host(5).disk.medium().folder.clone();
+    open(&mut cluster, "outbox").expect("a bookmark");
+    cluster.kill(5);
+    cluster.host(5).disk.medium().folder = old;
+    [5, 6].into_iter().for_each(|id| cluster.start(id));
+    cluster.pass(2_000);
+    let intact = Command::AcceptRisk(Risk { intact: true, ..Risk::default() });
+    assert_eq!(cluster.command(5, intact.clone()), Some(Response::Done));
+    let has_rejoined = |it: ReplicaStatus| it.waiting.is_some_and(|why| why.contains("catching up"));
+    cluster.wait_for(2_000, |cluster| cluster.replica(5, META).is_some_and(has_rejoined));
+    cluster.kill(4);
+    cluster.pass(11_000);
+    assert_eq!(cluster.command(6, intact.clone()), Some(Response::Done));
+    assert_eq!(cluster.command(5, intact), Some(Response::Done));
+    cluster.pass(3_000);
+    assert_eq!(open(&mut cluster, "outbox"), None);
 }
 
 /// Each round loses two disks, repairs, sells, and brings one of the two back.

@@ -13,7 +13,7 @@
 //! An operator can end a wait, which begins a *repair*: the group goes on from the best log that answers, a learner's too.
 //! It leaps past every term that the missing disks can have used. So if one comes back, its log loses every election, and
 //! none of its entries passes for one of the new history. The group's machine then makes up for what may be lost, unless
-//! a majority of the disks are there and the operator vouches for them.
+//! a majority of the disks are there, none of those is known to be bad, and the operator vouches for them.
 
 use super::incarnation::{Known, News};
 use super::members::Membership;
@@ -168,11 +168,12 @@ impl Recovery {
             voters.extend(own.listed);
         }
         // Any change that made it a voter would be in the log of one of a majority.
-        let sound = |id: &&NodeId| reports.get(id).is_some_and(|report| report.disk != RecoveryState::Bad);
+        let reported = |id| reports.get(&id).map(|it| if it.gave_up { RecoveryState::Proven } else { it.disk });
+        let sound = |id: &&NodeId| reported(**id).is_some_and(|disk| disk != RecoveryState::Bad);
         if !voters.contains(&own.id) && newest.voters.iter().filter(sound).count() >= newest.majority() {
             return Ok(false);
         }
-        let disk = |id: NodeId| if id == own.id { Some(self.state) } else { Some(reports.get(&id)?.disk) };
+        let disk = |id: NodeId| if id == own.id { Some(self.state) } else { reported(id) };
         let doubted: Vec<NodeId> =
             voters.iter().copied().filter(|&id| disk(id) > Some(RecoveryState::Proven)).collect();
         let one_is_bad = doubted.iter().any(|&id| disk(id) == Some(RecoveryState::Bad));
@@ -191,7 +192,7 @@ impl Recovery {
     fn has_most_disks(&self, own: &Own) -> bool {
         let has_log = |id: &&NodeId| match self.reports.get(id) {
             Some(report) => report.disk != RecoveryState::Bad && report.log != LogEnd::default(),
-            None => **id == own.id && own.log != LogEnd::default(),
+            None => **id == own.id && self.state != RecoveryState::Bad && own.log != LogEnd::default(),
         };
         let members = self.newest_members(own);
         members.voters.iter().filter(has_log).count() >= members.majority()
@@ -225,8 +226,11 @@ impl Recovery {
             // All at once, since its next report may let the others elect a leader, which must know.
             term = term.max(self.risked) + rng.random_range(LEAP..2 * LEAP);
             term = term.max(unix_micros.saturating_sub(EPOCH).min(LATEST));
-            self.risked = if is_intact { self.risked } else { term };
-            (self.state, self.gave_up) = (RecoveryState::Unproven, true);
+            self.gave_up = true;
+            // Otherwise nothing is given up, so a bad disk still lacks what it lacked.
+            if !is_intact {
+                (self.state, self.risked) = (RecoveryState::Unproven, term);
+            }
         }
         self.floor = Some(best);
         Some(term)
@@ -334,13 +338,14 @@ impl Consensus {
     /// Reports only what is durable, since the asker will wait for a log that new.
     pub(super) fn report(&mut self, io: &mut Io, to: NodeId, nonce: u64) {
         let (write, term) = (self.persist(io), self.term());
-        let (Membership { current: mut members, proposed, .. }, mut disk) = (self.members.clone(), self.recovery.state);
-        if self.recovery.gave_up {
-            // One operator's word is enough for the whole group. The asker must still hear all whom this replica knows of.
+        let Membership { current: mut members, proposed, .. } = self.members.clone();
+        let Recovery { state: disk, gave_up, .. } = self.recovery;
+        if gave_up {
+            // The asker must still hear all whom this replica knows of.
             let own = Own { id: io.id, term, log: self.log_end(), members: &self.members, listed: &[] };
-            (members, disk) = (self.recovery.newest_members(&own).clone(), RecoveryState::Proven);
+            members = self.recovery.newest_members(&own).clone();
         }
-        let report = Report { term, log: self.log_end(), disk, members, proposed };
+        let report = Report { term, log: self.log_end(), disk, gave_up, members, proposed };
         let body = Body::Report { nonce, report: Box::new(report) };
         self.outbox.extend(self.stable.hold(&io.wal, write, Outgoing { to, term, body }));
     }
@@ -413,6 +418,7 @@ mod tests {
             term: 1,
             log: LogEnd { term: 1, index },
             disk: RecoveryState::Proven,
+            gave_up: false,
             members,
             proposed: Vec::new(),
         };
@@ -432,9 +438,7 @@ mod tests {
         assert!(!recovery.allows(LogEnd { term: 1, index: 10 }));
     }
 
-    /// An open bug: journal/intact-old-disk.md.
     #[test]
-    #[should_panic(expected = "failed: Bad")]
     fn an_operator_cannot_vouch_for_a_disk_that_is_known_to_be_old() {
         let members = Members { index: 1, term: 1, voters: vec![1, 2, 3], ..Members::default() };
         let known = Membership { current: members.clone(), proposed: Vec::new(), recorded_in: 0 };
@@ -443,8 +447,14 @@ mod tests {
         for (disk, may_have_lost) in [(RecoveryState::Unproven, false), (RecoveryState::Bad, true)] {
             let rng = &mut SmallRng::seed_from_u64(1);
             let mut recovery = Recovery::new(disk, 0, rng);
-            let report =
-                Report { term: 1, log, disk: RecoveryState::Proven, members: members.clone(), proposed: vec![] };
+            let report = Report {
+                term: 1,
+                log,
+                disk: RecoveryState::Proven,
+                gave_up: false,
+                members: members.clone(),
+                proposed: vec![],
+            };
             recovery.hear(2, recovery.nonce, report);
             recovery.accept_risk(Risk { intact: true, ..Risk::default() });
             assert!([0, LAST_CALL].into_iter().any(|now| recovery.try_to_rejoin(now, &own, rng).is_some()));
@@ -463,7 +473,7 @@ mod tests {
         recovery.hear(
             3,
             recovery.nonce,
-            Report { term: 5, log, disk: RecoveryState::Proven, members, proposed: vec![] },
+            Report { term: 5, log, disk: RecoveryState::Proven, gave_up: false, members, proposed: vec![] },
         );
         assert!(matches!(recovery.weigh(&own), Err(Lack::Answers(nodes)) if nodes == [2]));
     }

@@ -324,6 +324,8 @@ pub(in crate::node) struct Report {
     pub term: u64,
     pub log: LogEnd,
     pub disk: RecoveryState,
+    /// An operator has ended its wait, and one word is enough for the whole group.
+    pub gave_up: bool,
     pub members: Members,
     pub proposed: Vec<Members>,
 }
