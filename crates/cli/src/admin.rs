@@ -150,7 +150,7 @@ fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, intact:
     let unix_micros = jiff::Timestamp::now().as_microsecond().max(0) as u64;
     let command = Command::AcceptRisk(Risk { group, intact, unix_micros });
     match session.call(group.unwrap_or(META), Request::Command(Box::new(command)))? {
-        Response::Done if await_leaders(dialler, address, &groups) => {
+        Response::Done if await_repair(dialler, address, group, &groups)? => {
             Ok(format!("{waiting} on {address} stopped waiting, and the repair has ended."))
         }
         Response::Done => {
@@ -163,19 +163,32 @@ fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, intact:
 
 /// A transaction that begins before a repair has ended fails, so whatever follows the command should not. Returns whether
 /// the groups serve. They may still need the command on another node.
-fn await_leaders(dialler: &Dialler, address: &str, groups: &[GroupId]) -> bool {
+///
+/// Fails if a replica that was `asked` for waits all the same. A restart ends the operator's consent, and so does news
+/// that its disk is old.
+fn await_repair(dialler: &Dialler, address: &str, asked: Option<GroupId>, groups: &[GroupId]) -> Result<bool> {
     let mut dialler = dialler.clone();
     dialler.endpoints = vec![address.into()];
-    let serve =
-        || Survey::take(&dialler).is_ok_and(|survey| groups.iter().all(|&group| survey.leader(group).is_some()));
+    let needs_consent = |why: &str| why.contains("waits to hear from") || why.contains("waits for an operator");
     let deadline = Instant::now() + PATIENCE;
-    while !serve() {
-        if Instant::now() >= deadline {
-            return false;
+    loop {
+        let survey = Survey::take(&dialler).ok();
+        let serves = |group| survey.as_ref().is_some_and(|survey| survey.leader(group).is_some());
+        let status = dialler.open(address, PATIENCE).and_then(|mut session| node_status(&mut session));
+        let unserved = status.iter().flat_map(|status| &status.replicas).filter(|replica| !serves(replica.group));
+        let of_asked = unserved.filter(|replica| asked.is_none_or(|group| group == replica.group));
+        if let Some(why) = of_asked.filter_map(|replica| replica.waiting.as_deref()).find(|why| needs_consent(why)) {
+            bail!(
+                "a replica on {address} has begun to wait since ({}): see `leasehold status`, and repeat this",
+                spell(why)
+            );
+        }
+        let ended = groups.iter().all(|&group| serves(group));
+        if ended || Instant::now() >= deadline {
+            return Ok(ended);
         }
         std::thread::sleep(POLL);
     }
-    true
 }
 
 fn find(dialler: &Dialler, address: &str) -> Result<NodeId> {

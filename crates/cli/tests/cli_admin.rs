@@ -3,6 +3,7 @@
 mod cli_support;
 
 use cli_support::{Site, Talk, eventually};
+use leasehold_check::chaos::machines::take_markers;
 
 #[test]
 fn a_machine_is_replaced_and_the_rows_stay() {
@@ -92,6 +93,25 @@ fn only_an_explicit_yes_accepts_the_risk_of_an_empty_disk() {
     assert!(site.ok(&["accept-risk", &wiped.address, "--yes"]).contains("the repair has ended"));
     assert_eq!(site.report(&["status"])["serving"], true);
     assert_eq!(site.ok(&["get", "seat"]), "ann\n");
+}
+
+#[test]
+fn accepting_a_risk_fails_if_the_node_then_waits_all_the_same() {
+    let mut site = Site::start(3, 1);
+    let node = site.cluster.node(1).clone();
+    let boot = |site: &mut Site| {
+        site.cluster.kill(1);
+        take_markers(&node.dir).unwrap();
+        site.cluster.restart(1).unwrap();
+    };
+    [0, 2].into_iter().for_each(|node| site.cluster.kill(node));
+    boot(&mut site);
+    let command = site.command(&["accept-risk", &node.address, "--yes"]);
+    let accepting = std::thread::spawn(move || cli_support::run(command, b""));
+    eventually(|| std::fs::read_to_string(&node.log).unwrap(), |log| log.contains("goes on without the missing disks"));
+    boot(&mut site);
+    let ran = accepting.join().unwrap();
+    assert!(ran.code == 1 && ran.out.is_empty(), "{ran:?}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use serde_json::Value;
 
 use super::disks;
 use super::node_faults::Nemesis;
@@ -30,7 +31,7 @@ impl Machine {
     }
 
     /// The node then starts on what it left.
-    pub fn come_back(self) -> Result<()> {
+    pub fn come_back(&self) -> Result<()> {
         disks::copy(&self.copy, &self.folder)?;
         self.markers.iter().try_for_each(|(path, bytes)| Ok(fs::write(path, bytes)?))
     }
@@ -46,6 +47,15 @@ pub fn take_markers(folder: &Path) -> Result<Vec<(PathBuf, Vec<u8>)>> {
     let markers: Vec<_> = read.filter(|(_, bytes)| bytes.windows(name.len()).any(|it| it == name)).collect();
     markers.iter().try_for_each(|(path, _)| fs::remove_file(path).context("cannot remove a marker"))?;
     Ok(markers)
+}
+
+/// Whether all the node's replicas do, and each has a peer with proof.
+fn asks_for_an_operator(status: &Value, address: &str) -> bool {
+    let asks =
+        |it: &Value| it["address"] == address && it["waiting"].as_str().is_some_and(|why| why.ends_with("operator"));
+    let is_ready = |it: &Value| it["state"] == "follower" || it["state"] == "candidate";
+    let mut groups = status["shards"].as_array().into_iter().flatten().chain([&status["meta"]]);
+    groups.all(|group| group["replicas"].as_array().is_some_and(|all| all.iter().any(asks) && all.iter().any(is_ready)))
 }
 
 impl Nemesis<'_> {
@@ -72,7 +82,8 @@ impl Nemesis<'_> {
     }
 
     /// Two nodes commit without the third. One comes back empty, and the other from an image of its machine. In the end the
-    /// operator finds the folder that the image replaced, and so can accept the risk without loss.
+    /// operator finds the folder that the image replaced, and so can accept the risk without loss. A peer that remembered
+    /// the image's start would take that folder for old, so the other two nodes are put back as they were before it.
     pub(super) fn two_bad_disks(&mut self, emptied: usize, imaged: usize, behind: usize) -> Result<()> {
         if self.change.is_some() || self.operator.wait_until_healthy(PATIENCE)?.is_some() {
             return Ok(());
@@ -85,17 +96,29 @@ impl Nemesis<'_> {
         let from = self.announce("restart with an empty folder, and from an old image", &[emptied, imaged]);
         [emptied, imaged].into_iter().for_each(|node| self.cluster.kill(node));
         disks::empty(&self.cluster.node(emptied).dir)?;
-        let current = Machine::leave(&folder, &found)?;
+        Machine::leave(&folder, &found)?;
         disks::copy(self.spare, &folder)?;
+        let unaware = Machine::leave(&self.cluster.node(behind).dir, &self.spare.with_extension("unaware"))?;
+        unaware.come_back()?;
         [emptied, imaged, behind].into_iter().try_for_each(|node| self.cluster.restart(node))?;
-        self.record(FaultKind::Kill, behind, behind_from, "")?;
         self.sleep(2_000..3_000);
 
-        self.announce("restart on its true folder, and accept the risk", &[imaged]);
-        self.cluster.kill(imaged);
-        current.come_back()?;
-        self.cluster.restart(imaged)?;
-        self.operator.run(&["accept-risk", &self.cluster.node(imaged).address, "--intact", "--yes"])?;
+        self.announce("boot on its true folder, and accept the risk", &[imaged]);
+        [emptied, imaged, behind].into_iter().for_each(|node| self.cluster.kill(node));
+        disks::empty(&self.cluster.node(emptied).dir)?;
+        unaware.come_back()?;
+        take_markers(&folder)?;
+        disks::copy(&found, &folder)?;
+        [emptied, behind, imaged].into_iter().try_for_each(|node| self.cluster.restart(node))?;
+        self.record(FaultKind::Kill, behind, behind_from, "")?;
+        // The word counts only for disks that have answered.
+        let address = self.cluster.node(imaged).address.clone();
+        if let Some(problems) = self.operator.wait_until(PATIENCE, |status| asks_for_an_operator(status, &address))? {
+            self.stage.incident(format!("a node does not ask for an operator: {problems}"));
+        }
+        if !self.operator.run(&["accept-risk", &address, "--intact", "--yes"])? {
+            self.stage.incident("`accept-risk` has failed".into());
+        }
         if let Some(problems) = self.operator.wait_until_healthy(PATIENCE)? {
             self.stage.incident(format!("the cluster does not heal after `accept-risk`: {problems}"));
         }

@@ -26,10 +26,15 @@ impl Operator {
 
     /// Waits until every replica has caught up. If that takes too long, returns what is still wrong.
     pub fn wait_until_healthy(&self, patience: Duration) -> Result<Option<String>> {
+        self.wait_until(patience, |status| status["healthy"] == true)
+    }
+
+    /// Likewise for any other status.
+    pub fn wait_until(&self, patience: Duration, holds: impl Fn(&Value) -> bool) -> Result<Option<String>> {
         let start = Instant::now();
         loop {
             let status = self.status()?;
-            if status["healthy"] == true {
+            if holds(&status) {
                 return Ok(None);
             } else if start.elapsed() > patience {
                 return Ok(Some(status["problems"].to_string()));
