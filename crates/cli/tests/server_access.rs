@@ -147,6 +147,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
             reading: 1,
             part: 0,
             address: None,
+            prefixes: Vec::new(),
         }),
         Request::Prepare(Prepare {
             txn,
@@ -369,9 +370,7 @@ async fn a_resume_brings_a_limited_application_nothing_beyond_its_limits() {
     }
 }
 
-/// An open bug: journal/resume-sends-keys-beyond-limits.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node sent a key beyond the certificate's prefixes")]
 async fn a_node_sends_a_limited_resumer_no_key_beyond_its_limits() {
     let shop = Shop::open();
     let client = async |name| {
@@ -389,14 +388,27 @@ async fn a_node_sends_a_limited_resumer_no_key_beyond_its_limits() {
     let (hold, reading) = (handle.txn, LeaseTime::MAX);
     let secret = u128::from_str_radix(handle.to_string().rsplit('-').next().unwrap(), 16).unwrap();
     let txn = TxnId { number: hold.number + 1, ..hold };
-    let resume = Request::Resume(Resume { hold, secret, txn, nonce: None, reading, part: 0, address: None });
+    // It names prefixes that its certificate lacks.
+    let prefixes = vec!["seat/".into(), "account/".into()];
+    let resume = Request::Resume(Resume { hold, secret, txn, nonce: None, reading, part: 0, address: None, prefixes });
     let saved = until(async || match shop.session("seats").call(handle.primary, resume.clone()).unwrap() {
         Response::Resumed(Resumed { saved, .. }) => Some(saved),
-        Response::Invalid(why) if why.contains("certificate") => Some(Bytes::from(why)),
+        Response::BeyondPrefixes => Some(Bytes::new()),
         _ => None,
     });
     let sent = String::from_utf8_lossy(&saved.await).into_owned();
     assert!(!sent.contains(ACCOUNT), "the node sent a key beyond the certificate's prefixes: {sent:?}");
+    unlimited.resume(handle).await.unwrap().commit().await.unwrap();
+
+    // One that has stayed within the prefixes comes back whole, in several parts.
+    let (mut txn, large) = (seats.begin().await.unwrap(), Value::from(vec![7; 700 << 10]));
+    txn.scan(Range::prefix("show/"), 9).await.unwrap();
+    txn.lock([SEAT]).await.unwrap();
+    let mut txn = unlimited.resume(txn.detach(ttl).await.unwrap()).await.unwrap();
+    [SEAT, "seat/A2"].into_iter().for_each(|seat| txn.put(seat, large.clone()));
+    let mut txn = seats.resume(txn.detach(ttl).await.unwrap()).await.unwrap();
+    assert_eq!(txn.get("seat/A2").await.unwrap(), Some(large));
+    txn.commit().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

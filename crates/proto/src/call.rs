@@ -384,6 +384,8 @@ pub enum Response {
     Status(Box<NodeStatus>),
     /// In place of [`Response::Answer`].
     Sealed(Envelope),
+    /// The hold has keys that its resumer's certificate does not cover. The request changed nothing.
+    BeyondPrefixes,
 }
 
 impl Response {

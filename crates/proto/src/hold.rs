@@ -3,7 +3,7 @@
 //! A detached transaction is a *hold*. It never acts again. Each *resumer* is a transaction of its own at the same primary,
 //! which may use the hold's locks, and whose commit is the hold's too.
 
-use crate::{Bytes, LeaseTime, Mutation, Timestamp, Txn, TxnId};
+use crate::{Bytes, Key, LeaseTime, Mutation, Timestamp, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
@@ -53,7 +53,7 @@ pub struct Detach {
     pub start_ts: Timestamp,
     /// Counted from zero.
     pub part: u32,
-    /// The shard does not look inside.
+    /// The shard looks only for [its keys](crate::Permissions::covers_saved), and only for a limited resumer.
     pub saved: Bytes,
     /// With the last part: what a resumer must know.
     pub secret: Option<u128>,
@@ -69,7 +69,8 @@ pub struct Nonce {
 }
 
 /// To the primary: opens a resumer, and fetches a part of the hold's state. [`crate::Response::Resumed`],
-/// [`crate::Response::NotDetached`], the hold's verdict, or [`crate::Response::LockLost`] if this resumer has ended.
+/// [`crate::Response::NotDetached`], [`crate::Response::BeyondPrefixes`], the hold's verdict, or
+/// [`crate::Response::LockLost`] if this resumer has ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Resume {
     pub hold: TxnId,
@@ -80,6 +81,8 @@ pub struct Resume {
     pub part: u32,
     /// As in [`crate::Open::address`].
     pub address: Option<SocketAddr>,
+    /// Those of the caller's certificate, which the server fills in.
+    pub prefixes: Vec<Key>,
 }
 
 /// Sent once the resumer's record is durable.

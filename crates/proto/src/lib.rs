@@ -17,6 +17,7 @@ mod map;
 mod permissions;
 mod pins;
 mod route;
+mod saved;
 pub mod shed;
 mod txn;
 pub mod wire;

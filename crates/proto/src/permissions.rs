@@ -171,9 +171,16 @@ impl Permissions {
                 saved: _,
                 secret: _,
             }) => self.act(txn.id, []),
-            Request::Resume(Resume { hold, txn, secret: _, nonce: _, reading: _, part: _, address: _ }) => {
-                self.act(*hold, []).and_then(|()| self.observe(*txn))
-            }
+            Request::Resume(Resume {
+                hold,
+                txn,
+                secret: _,
+                nonce: _,
+                reading: _,
+                part: _,
+                address: _,
+                prefixes: _,
+            }) => self.act(*hold, []).and_then(|()| self.observe(*txn)),
             Request::EndHold(Turn { hold, number: _, floor: _ }) => self.act(*hold, []),
             Request::Sealed(_) => Err(Forbidden("has brought an envelope that this node cannot open".to_owned())),
             Request::Outcome { txn, unopened: _ } => self.observe(*txn),
@@ -189,9 +196,11 @@ impl Permissions {
     }
 
     /// A pin replaces its coordinator's last one, and a consumer moves its name's bookmark. So both say whose they are.
+    /// A resumer says what it may see, since one without limits may have added any key to its hold.
     pub fn confine(&self, request: &mut Request) {
         match request {
             Request::Pin(Pins { owner, .. }) => *owner = self.owner(),
+            Request::Resume(resume) => resume.prefixes.clone_from(&self.prefixes),
             Request::Subscribe(subscriber, _) if self.is_limited() => subscriber.owner = self.owner(),
             _ => {}
         }
@@ -230,6 +239,7 @@ impl Permissions {
             | Response::Queued { .. }
             | Response::Resumed(_)
             | Response::NotDetached
+            | Response::BeyondPrefixes
             | Response::Held { .. }
             | Response::Unexpected { .. }
             | Response::Insufficient { .. }

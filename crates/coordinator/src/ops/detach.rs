@@ -213,7 +213,8 @@ impl Resuming {
             let (reading, address) = (world.router.reading(primary), txn.options.address);
             self.sent = Some((world.now(), reading));
             let (id, nonce, part) = (self.id, txn.options.nonce, self.parts);
-            let resume = Resume { hold, secret, txn: id, nonce, reading: reading.clock, part, address };
+            let resume =
+                Resume { hold, secret, txn: id, nonce, reading: reading.clock, part, address, prefixes: Vec::new() };
             txn.call(world, Target::Leader(primary), Request::Resume(resume));
         }
         Ok(progress)

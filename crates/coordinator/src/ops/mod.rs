@@ -64,6 +64,7 @@ pub(crate) fn refusal(response: Response) -> Error {
         Response::TooOld => Error::TooOld,
         Response::Blocked { key, holder } => Error::Locked { key, holder: Some(holder) },
         Response::NotDetached => Error::AlreadyResumed,
+        Response::BeyondPrefixes => crate::txn::beyond_prefixes(),
         Response::Unexpected { key } => Error::Unexpected { key },
         Response::Insufficient { key } => Error::Insufficient { key },
         Response::Conflict { key } => Error::Conflict { keys: vec![key] },

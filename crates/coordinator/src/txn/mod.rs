@@ -17,6 +17,7 @@ use leasehold_proto::limits::*;
 use leasehold_proto::*;
 use read_set::ReadSet;
 use rustc_hash::FxHashMap;
+pub(crate) use saved::beyond_prefixes;
 use std::collections::BTreeMap;
 use unheard::Unheard;
 

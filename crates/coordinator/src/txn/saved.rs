@@ -3,6 +3,7 @@
 //! Invariant: a transaction that is saved and restored goes on as it would have.
 //!
 //! The resumer may be of a later build, so the layout may change only at its end. [`Transaction::save`] names every field, so that a new one does not compile until it is saved or left out.
+//! A field with keys or values must also be judged by [`Permissions::covers_saved`].
 
 use super::counters::Counter;
 use super::read_set::ReadSet;
@@ -28,6 +29,11 @@ struct Saved<'a> {
     counters: Cow<'a, BTreeMap<Key, Counter>>,
     met_holder: bool,
     secondaries: Vec<GroupId>,
+}
+
+/// The usual error names the key, which this caller may not see.
+pub(crate) fn beyond_prefixes() -> Error {
+    Error::Forbidden("the certificate does not cover all the keys of that hold".into())
 }
 
 impl Transaction {
@@ -103,8 +109,7 @@ impl Transaction {
         let keys = writes.keys().chain(held.keys()).chain(counters.keys()).chain(reads.keys.keys());
         let mut ranges = reads.ranges.iter().map(|range| permissions.read_range(&range.start, range.end.as_deref()));
         if permissions.write(keys).is_err() || ranges.any(|check| check.is_err()) {
-            // The usual error names the key, which this caller may not see.
-            return Err(Error::Forbidden("the certificate does not cover all the keys of that hold".into()));
+            return Err(beyond_prefixes());
         }
         (self.phase, self.start_ts, self.pinned, self.met_holder) = (Phase::Established, start_ts, pinned, met_holder);
         (self.reads, self.held, self.writes) = (reads.into_owned(), held, writes.into_owned());
@@ -113,5 +118,44 @@ impl Transaction {
         self.set_locked_bytes(world, locked_bytes);
         world.config.memory.read_sets.add(self.reads.bytes);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Has a key in each of five places, and the one of this number is outside `seat/`.
+    fn saved(outside: usize) -> Vec<u8> {
+        let key = |place| Key::from(if place == outside { "show/1" } else { "seat/1" });
+        let row = |place| [(key(place), Some(Value::from(vec![255; 300]))), ("seat/2".into(), None)];
+        let range = (key(1), prefix_end(&key(1)), vec![key(1)], 1usize, vec![255u8; 300]);
+        let ranges = postcard::from_bytes(&postcard::to_stdvec(&[range][..]).unwrap()).unwrap();
+        let saved = Saved {
+            start_ts: Timestamp(u64::MAX),
+            pinned: true,
+            reads: Cow::Owned(ReadSet { keys: row(0).into_iter().collect(), ranges, bytes: 1 << 20 }),
+            held: row(2).into_iter().collect(),
+            locked_bytes: 300,
+            writes: Cow::Owned(row(3).into()),
+            write_bytes: 300,
+            unheld_writes: 200,
+            counters: Cow::Owned(
+                [key(4), "seat/0".into()].map(|it| (it, Counter { delta: Some(-999), reserved: Some(999) })).into(),
+            ),
+            met_holder: true,
+            secondaries: vec![1],
+        };
+        postcard::to_stdvec(&saved).unwrap()
+    }
+
+    #[test]
+    fn a_node_finds_every_saved_key_wherever_the_parts_end() {
+        let seats = Permissions::new(false, vec!["seat/".into()]);
+        for (outside, part_bytes) in (0..=5).flat_map(|outside| [1, 7, 100, 9_999].map(|bytes| (outside, bytes))) {
+            assert_eq!(seats.covers_saved(saved(outside).chunks(part_bytes)), outside == 5, "{outside}, {part_bytes}");
+        }
+        let whole = saved(5);
+        assert!((0..whole.len() - 3).all(|end| !seats.covers_saved([&whole[..end]])));
     }
 }

@@ -88,7 +88,7 @@ pub fn detach<'a>(s: &Snapshot, detach: &'a Detach, fx: &mut Effects<'a>) -> Act
 }
 
 pub fn resume(s: &Snapshot, resume: &Resume, fx: &mut Effects) -> Act {
-    let &Resume { hold, secret, txn, nonce, reading, part, address } = resume;
+    let &Resume { hold, secret, txn, nonce, reading, part, address, ref prefixes } = resume;
     let (state, resumer) = (s.state.holds.get(hold), s.state.holds.resumer_of(hold));
     if let Some(TxnStatus::Overdue) = resumer.map(|resumer| verdict::status(s, resumer)).transpose()? {
         return Err(Until::GraceEnds.into());
@@ -103,6 +103,10 @@ pub fn resume(s: &Snapshot, resume: &Resume, fx: &mut Effects) -> Act {
             wrong
         });
     };
+    let parts = detached.saved.iter().map(|part| &**part);
+    if !prefixes.is_empty() && !Permissions::new(false, prefixes.clone()).covers_saved(parts) {
+        return Err(Response::BeyondPrefixes.into());
+    }
     let saved = detached.saved.get(part as usize).ok_or_else(|| invalid("there is no such part"))?;
     let (lease_ms, is_last) = (holder.txn.lease_ms, part as usize + 1 == detached.saved.len());
     let mut number = s.state.holds.turn(hold);
