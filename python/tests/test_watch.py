@@ -105,6 +105,26 @@ def test_a_watch_leaves_a_gateway_that_is_cut_off_or_says_why(
         assert next(commits).writes == [(key.encode(), b"sold")]
 
 
+def test_a_watch_keeps_moving_while_all_its_gateways_are_cut_off(
+    cluster: Cluster, spawn: Spawn, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with contextlib.ExitStack() as stack:
+        gateways, links = list[str](), list[Proxy]()
+        for _ in range(2):
+            proxies = {node: stack.enter_context(Proxy(node)) for node in cluster.endpoints.split(",")}
+            monkeypatch.setenv("LEASEHOLD_ROUTES", ",".join(f"{node}={via.address}" for node, via in proxies.items()))
+            gateways.append(Gateway(spawn, cluster.endpoints).address)
+            links += proxies.values()
+        app = stack.enter_context(leasehold.Client(gateways, timeout=2))
+        commits = app.watch(prefix=key)
+        for proxy in links:
+            proxy.replies.clear()
+        for _ in range(2):
+            with pytest.raises(leasehold.Unavailable):
+                next(commits)
+            assert commits._inner._open is None, "it has stayed at one"
+
+
 def test_a_name_goes_on_after_what_was_acknowledged_and_not_after_what_was_sent(db: leasehold.Client, key: str) -> None:
     with db.watch(prefix=key, name=key, manual_ack=True) as commits:
         for value in "abc":

@@ -284,9 +284,8 @@ async fn slow_link(relay: tokio::net::TcpListener, node: String) -> std::io::Res
     }
 }
 
-/// An open bug: journal/gateway-watch-on-a-slow-link.md. The row takes 17 s, and the gateway gives up after 5.
+/// The row takes 17 s, and the gateway is not ready meanwhile.
 #[tokio::test]
-#[should_panic(expected = "the gateway cannot reach the cluster")]
 async fn a_watch_with_default_settings_gets_a_row_that_is_slow_to_reach_the_gateway() {
     let site = Site::start(1, 1);
     let (node, relay) = (&site.cluster.node(0).address, tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
@@ -313,4 +312,25 @@ async fn a_watch_with_default_settings_gets_a_row_that_is_slow_to_reach_the_gate
             return assert_eq!(commit.writes[0].key, "order");
         }
     }
+}
+
+/// The node that is left answers the gateway's searches all the while.
+#[tokio::test]
+async fn a_watch_ends_as_unavailable_once_the_cluster_has_no_majority() {
+    let mut site = Site::start(3, 1);
+    let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));
+    let mut gateway = GatewayClient::connect(format!("http://{}", process.listening_on())).await.unwrap();
+    let mut stream = gateway.watch(api::WatchRequest::default()).await.unwrap().into_inner();
+    assert_eq!(stream.message().await.unwrap().unwrap().ended, None);
+
+    (0..2).for_each(|node| site.cluster.kill(node));
+    let end = async {
+        loop {
+            if let Some(error) = stream.message().await.unwrap().unwrap().ended {
+                return error;
+            }
+        }
+    };
+    let error = timeout(server_support::PATIENCE, end).await.unwrap();
+    assert!(error.kind == "unavailable" && error.message.contains("no answer from shard 0"), "{error:?}");
 }

@@ -31,6 +31,8 @@ const HEAD_START: Duration = Duration::from_millis(100);
 /// How long an attempt runs on. A node waits no longer for a hello.
 const SLOW_ATTEMPT: Duration = Duration::from_secs(10);
 const READ_BYTES: usize = 16 << 10;
+/// A frame of this size has data. Nodes that cannot serve send only smaller ones, but for a rare map.
+const DATA_BYTES: usize = 1 << 10;
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -44,6 +46,8 @@ pub(crate) struct Dialer {
     purpose: Purpose,
     last_answered: Mutex<FxHashMap<String, SocketAddr>>,
     slow: Arc<Mutex<Vec<Attempt>>>,
+    /// When any connection last brought data, if only a part of a frame.
+    pub data_at: Mutex<Instant>,
 }
 
 struct Attempt {
@@ -63,7 +67,8 @@ impl Dialer {
             .map(Tls::load)
             .transpose()
             .map_err(|error| Error::Invalid(error.to_string()))?;
-        Ok(Dialer { routes, tls, purpose: settings.purpose, last_answered: Mutex::default(), slow: Arc::default() })
+        let (last_answered, slow) = Default::default();
+        Ok(Dialer { routes, tls, purpose: settings.purpose, last_answered, slow, data_at: Mutex::new(Instant::now()) })
     }
 
     /// Those of its certificate, if they are limited.
@@ -134,7 +139,7 @@ impl Dialer {
             let (mut frames, mut writer) = self.dial(address, Hello::new(0, None, Lane::Work)).await?;
             send(&mut writer, &Call::new(1, group, request)).await?;
             loop {
-                for notice in frames.notices().await? {
+                for notice in frames.notices(self).await? {
                     if let Notice::Reply(reply) = notice {
                         return io::Result::Ok(reply.response);
                     }
@@ -223,12 +228,15 @@ impl Frames {
     }
 
     /// All that has arrived, and at least one.
-    pub async fn notices(&mut self) -> io::Result<Vec<Notice>> {
-        let (mut notices, mut used) = (Vec::new(), 0);
+    pub async fn notices(&mut self, dialer: &Dialer) -> io::Result<Vec<Notice>> {
+        let (mut notices, mut used, mut longest) = (Vec::new(), 0, 0);
         loop {
             while let Some((notice, length)) = wire::decode(&self.buffer[used..]).map_err(io::Error::other)? {
                 notices.push(notice);
-                used += length;
+                (used, longest) = (used + length, longest.max(length));
+            }
+            if longest.max(self.buffer.len() - used) >= DATA_BYTES {
+                *dialer.data_at.lock() = Instant::now();
             }
             if used > 0 {
                 self.buffer.drain(..used);

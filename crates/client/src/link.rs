@@ -141,7 +141,7 @@ fn note(state: &mut State, now: Micros, change: impl FnOnce(&mut Causes)) {
 
 async fn read(driver: &Arc<Driver>, id: LinkId, mut frames: Frames) -> io::Result<()> {
     loop {
-        let notices = frames.notices().await?;
+        let notices = frames.notices(&driver.dialer).await?;
         let receive = move |state: &mut State, now| {
             notices.into_iter().for_each(|notice| state.coordinator.receive(now, id.0, notice))
         };

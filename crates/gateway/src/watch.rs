@@ -29,7 +29,8 @@ const PATIENCE: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs
 
 type Outbox = mpsc::Sender<Result<Commits, Status>>;
 
-/// A gateway that is not ready ends a stream that has been stalled for this long.
+/// A gateway that is not ready ends a stream for which the nodes have been silent this long. Readiness alone would not
+/// do: the timestamp that proves it waits behind a large answer.
 const GIVE_UP: Duration = Duration::from_secs(5);
 
 pub async fn watch(service: &Service, request: WatchRequest, outbox: Outbox) {
@@ -104,10 +105,16 @@ async fn pass_on(
         };
         let Ok(slot) = slot else { return Ok(()) };
         let stall = watch.stall();
-        if let Some(stall) = stall.as_ref().filter(|it| it.waited >= give_up && !service.metrics.ready.load(Relaxed)) {
+        if let Some(stall) = stall.as_ref().filter(|it| it.silent >= give_up && !it.shards.is_empty())
+            && !service.metrics.ready.load(Relaxed)
+        {
             return Err(Error::Unavailable(format!("the gateway cannot reach the cluster: {stall}")));
         }
-        let stall = stall.map(|it| Stall { waited_ms: it.waited.as_millis() as u64, why: it.to_string() });
+        let stall = stall.map(|it| Stall {
+            waited_ms: it.waited.as_millis() as u64,
+            silent_ms: it.silent.as_millis() as u64,
+            why: it.to_string(),
+        });
         let commits = unsent.next_message(watch.cursor());
         slot.send(Ok(Commits { commits, cursor: unsent.cursor.to_string(), ended: None, stall }));
 

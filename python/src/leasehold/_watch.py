@@ -61,13 +61,15 @@ class Watch:
         self._closed = False
         self._stalls = 0
         """How many gateways have reported no progress, or been of no use, since there last was some."""
+        self._silences = 0
+        """How many streams have fallen silent since then."""
+        self._met_slow_link = False
+        """One of those gateways was still getting data from the nodes."""
         self._stalled_for = 0
         """How many timeouts the stream's stall has lasted."""
         self._stay = 0
-        """How many of those to wait out before it moves. This grows while no gateway does better: a slow link looks the
-        same, and there each move begins anew."""
-        self._silences = 0
-        """How many streams have fallen silent since then."""
+        """How many of those to wait out on a slow link before it moves. This grows while no gateway does better, since
+        each move begins anew."""
         self._last_commit = ""
         """Nothing has been returned between this and `cursor`."""
         self._manual_ack = manual_ack
@@ -173,10 +175,12 @@ class Watch:
                     raise errors.Invalid("the watch is closed")
                 channel = self._open[0] if self._open else self._gateways.current()
                 try:
-                    stall = self._take(channel, await self._receive(channel))
-                    if stall is None or self._stalled_for <= self._stay or len(self._gateways) == 1:
+                    stall = self._take(channel, message := await self._receive(channel))
+                    is_slow = message.stall.silent_ms / 1000 < self._gateways.timeout
+                    if stall is None or (is_slow and self._stalled_for <= self._stay) or len(self._gateways) == 1:
                         break
                     self._stalls += 1
+                    self._met_slow_link |= is_slow
                     raise stall
                 except errors.Error as error:
                     self._drop()
@@ -188,8 +192,8 @@ class Watch:
                     self._gateways.failed(channel)
                     deadline = deadline or now() + self._gateways.timeout
                     if now() >= deadline or max(self._stalls, self._silences - 1) >= len(self._gateways):
-                        self._stay = 2 * self._stay + 1 if self._stalls else self._stay
-                        self._stalls = self._silences = 0
+                        self._stay = 2 * self._stay + 1 if self._met_slow_link else self._stay
+                        self._stalls, self._silences, self._met_slow_link = 0, 0, False
                         raise
                 await asyncio.sleep(0.05)
             if stall is not None:
@@ -201,7 +205,7 @@ class Watch:
             await channel.check(patience)
             if self._closed:
                 raise errors.Invalid("the watch is closed")
-            self._request.patient, self._stalled_for = self._stay > 0 or len(self._gateways) == 1, 0
+            self._request.patient, self._stalled_for = len(self._gateways) == 1, 0
             self._open = (channel, channel.watch(self._request))
         if self._reading is None:
             self._reading = asyncio.create_task(_read(*self._open, patience, 0 if self._request.cursor else 1))
@@ -220,7 +224,7 @@ class Watch:
             raise errors._from_message(message.ended)
         before, self._stalled_for = self._stalled_for, int(message.stall.waited_ms / 1000 / self._gateways.timeout)
         if message.cursor != self._request.cursor:
-            self._stalls = self._silences = 0
+            self._stalls, self._silences, self._met_slow_link = 0, 0, False
             self._stay = min(self._stay, 2 * before)
         if self._id is not None and self._keeper is None:
             self._keeper = asyncio.create_task(_keep_history(weakref.ref(self)))

@@ -43,6 +43,8 @@ pub struct Watch {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stall {
     pub waited: Duration,
+    /// How long no node has sent this client any data, up to `waited`. It stays short while a slow link is delivering.
+    pub silent: Duration,
     /// Those that have not answered. None if it waits for memory.
     pub shards: Vec<GroupId>,
 }

@@ -84,7 +84,8 @@ impl Reader {
     pub fn stall(&self) -> Option<Stall> {
         let waited = self.asked_at?.elapsed();
         let shards = || self.feed.calls().into_iter().filter(|_| self.wanted_share.is_empty()).map(|call| call.0);
-        (waited >= STALL).then(|| Stall { waited, shards: shards().collect() })
+        let silent = waited.min(self.client.pool().drivers[0].dialer.data_at.lock().elapsed());
+        (waited >= STALL).then(|| Stall { waited, silent, shards: shards().collect() })
     }
 
     /// It may be empty.
@@ -150,7 +151,7 @@ impl Reader {
             self.wanted_share.spawn(self.share.exchange(2 * needed));
         }
         if let Some(share) = self.wanted_share.join_next().await {
-            self.share = share.map_err(shut_down)?;
+            (self.share, self.asked_at) = (share.map_err(shut_down)?, Some(Instant::now()));
         }
         Ok(())
     }

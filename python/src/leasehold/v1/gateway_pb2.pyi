@@ -364,12 +364,14 @@ class Commits(_message.Message):
     def __init__(self, commits: _Optional[_Iterable[_Union[Commit, _Mapping]]] = ..., cursor: _Optional[str] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., stall: _Optional[_Union[Stall, _Mapping]] = ...) -> None: ...
 
 class Stall(_message.Message):
-    __slots__ = ("waited_ms", "why")
+    __slots__ = ("waited_ms", "why", "silent_ms")
     WAITED_MS_FIELD_NUMBER: _ClassVar[int]
     WHY_FIELD_NUMBER: _ClassVar[int]
+    SILENT_MS_FIELD_NUMBER: _ClassVar[int]
     waited_ms: int
     why: str
-    def __init__(self, waited_ms: _Optional[int] = ..., why: _Optional[str] = ...) -> None: ...
+    silent_ms: int
+    def __init__(self, waited_ms: _Optional[int] = ..., why: _Optional[str] = ..., silent_ms: _Optional[int] = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ("commit_ts", "cursor", "writes", "more", "more_of_value")
