@@ -85,8 +85,8 @@ timeout of ten minutes to make up for that. Plain sockets showed that this is no
 | 75 s | 600 s | | 600 s | 602 s |
 
 In the last two columns TCP sends probes, and counts them against `tcp_retries2` whatever the user timeout. A fixed cap would
-have cost a 60 s lease at a cut of 16 s. So the cap is an eighth of the connection's longest lease, which gives the last three
-rows for leases of 20, 60 and 600 s.
+have cost a 60 s lease at a cut of 16 s. So the cap was an eighth of the connection's longest lease, which gives the last three
+rows for leases of 20, 60 and 600 s. It is now that [only while probes go unanswered](python-call-in-a-cut.md).
 
 How many holders could still commit, with the cut starting at three points between two pings:
 

@@ -8,29 +8,46 @@ from proxy import Proxy
 
 import leasehold
 
-TIMEOUT = 5
+TIMEOUT = 3
 
 
-@pytest.mark.parametrize("resends", [True, False])
-def test_a_call_waits_for_tcp_to_resend_after_a_cut_but_not_for_ever(cluster: Cluster, key: str, resends: bool) -> None:
+async def wait(seconds: float) -> None:
+    """In slices, as a call counts silence. So a busy machine delays both alike."""
+    for _ in range(round(4 * seconds)):
+        await asyncio.sleep(0.25)
+
+
+def test_a_call_on_a_connection_that_a_cut_has_killed_fails_at_its_timeout(cluster: Cluster, key: str) -> None:
     async def main(proxy: Proxy) -> None:
-        async with leasehold.aio.Client(proxy.address, lease=600, timeout=TIMEOUT) as app, asyncio.timeout(90):
+        async with leasehold.aio.Client(proxy.address, lease=600, timeout=TIMEOUT) as app:
             txn = app.transaction()
             await txn.lock([key])
             proxy.stick()
             proxy.requests.clear()
-            await asyncio.sleep(2 * TIMEOUT)
+            await wait(2 * TIMEOUT)
             read = asyncio.create_task(txn.get(key + "price"))
             proxy.requests.set()
-            if resends:
-                await asyncio.sleep(TIMEOUT + 1)
-                proxy.heal()
-                assert await read is None
-                txn.put(key, "ann")
-                assert await txn.commit()
-            else:
-                with pytest.raises(leasehold.Unavailable, match="silent"):
-                    await read
+            await wait(1.5 * TIMEOUT)
+            assert read.done()
+            with pytest.raises(leasehold.Unavailable, match="silent"):
+                await read
+
+    with Proxy(cluster.gateway) as proxy:
+        asyncio.run(main(proxy))
+
+
+def test_a_call_waits_for_tcp_to_resend_it_while_the_gateways_pings_arrive(cluster: Cluster, key: str) -> None:
+    async def main(proxy: Proxy) -> None:
+        async with leasehold.aio.Client(proxy.address, lease=600, timeout=TIMEOUT + 2) as app:
+            txn = app.transaction()
+            await txn.lock([key])
+            proxy.stick(only_requests=True)
+            read = asyncio.create_task(txn.get(key + "price"))
+            await wait(TIMEOUT + 3)
+            proxy.heal()
+            assert await read is None
+            txn.put(key, "ann")
+            assert await txn.commit()
 
     with Proxy(cluster.gateway) as proxy:
         asyncio.run(main(proxy))

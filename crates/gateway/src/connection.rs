@@ -1,12 +1,6 @@
-//! An application's connection, tuned to recover soon after a cut that loses packets.
-//!
-//! Invariant: TCP gives up no connection sooner than the longest lease that it has carried.
-//!
-//! TCP doubles its wait after each lost retransmission, so a ping could wait as long again as the cut lasted, and a
-//! lease would survive only half its length. Linux can cap that wait since 6.15. But it gives up after 15 tries, which
-//! then come sooner. A user timeout lifts that limit for retransmissions, and not for the probes that it sends while
-//! the peer's window is closed or the route is gone. So the cap grows with the lease.
+//! An application's connection.
 
+use crate::backoff::Backoff;
 use crate::group::{Groups, Members};
 use leasehold_net::{Access, Credential};
 use std::io::{self, IoSlice};
@@ -45,7 +39,7 @@ impl Caller {
 pub struct LongestLease(Arc<AtomicU32>);
 
 impl LongestLease {
-    /// Takes effect when the connection next writes.
+    /// Takes effect when the connection next reads or writes.
     pub fn raise_to(&self, lease_ms: u32) {
         self.0.fetch_max(lease_ms, Relaxed);
     }
@@ -55,7 +49,7 @@ impl LongestLease {
 pub struct Connection<T> {
     socket: T,
     caller: Caller,
-    tuned_for: u32,
+    backoff: Backoff,
     _place: OwnedSemaphorePermit,
 }
 
@@ -72,44 +66,15 @@ impl<T: AsRawFd + Unpin> Connection<T> {
         Connection {
             socket,
             caller: Caller { address, longest: LongestLease::default(), groups, credential },
-            tuned_for: 0,
+            backoff: Backoff::default(),
             _place: place,
         }
     }
 
-    fn tuned(&mut self) -> Pin<&mut T> {
-        let lease_ms = self.caller.longest.0.load(Relaxed);
-        if lease_ms != self.tuned_for {
-            self.tuned_for = lease_ms;
-            // Without it the connection works, and only recovers later.
-            _ = cap_backoff(&self.socket, lease_ms);
-        }
+    fn tuned(&mut self, cx: &mut Context<'_>) -> Pin<&mut T> {
+        self.backoff.tune(cx, self.socket.as_raw_fd(), self.caller.longest.0.load(Relaxed));
         Pin::new(&mut self.socket)
     }
-}
-
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-fn cap_backoff(socket: &impl AsRawFd, lease_ms: u32) -> io::Result<()> {
-    const TCP_RTO_MAX_MS: libc::c_int = 44;
-    let set = |option, value: u32| {
-        let size = size_of_val(&value) as libc::socklen_t;
-        // SAFETY: the socket is open, and the pointer and the size are those of `value`.
-        match unsafe {
-            libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), size)
-        } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
-    };
-    set(libc::TCP_USER_TIMEOUT, leasehold::limits::MAX_LEASE_MS)?;
-    // Fifteen probes then outlast the lease, though the first ones come sooner. Linux takes no cap below a second.
-    set(TCP_RTO_MAX_MS, (lease_ms / 8).max(1_000))
-}
-
-#[cfg(not(target_os = "linux"))]
-fn cap_backoff(_: &impl AsRawFd, _: u32) -> io::Result<()> {
-    Ok(())
 }
 
 impl<T> Connected for Connection<T> {
@@ -120,18 +85,18 @@ impl<T> Connected for Connection<T> {
     }
 }
 
-impl<T: AsyncRead + Unpin> AsyncRead for Connection<T> {
+impl<T: AsyncRead + AsRawFd + Unpin> AsyncRead for Connection<T> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         if self.caller.credential.as_ref().is_some_and(|credential| credential.is_withdrawn()) {
             return Poll::Ready(Err(io::ErrorKind::PermissionDenied.into()));
         }
-        Pin::new(&mut self.socket).poll_read(cx, buf)
+        self.tuned(cx).poll_read(cx, buf)
     }
 }
 
 impl<T: AsyncWrite + AsRawFd + Unpin> AsyncWrite for Connection<T> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
-        self.tuned().poll_write(cx, buf)
+        self.tuned(cx).poll_write(cx, buf)
     }
 
     fn poll_write_vectored(
@@ -139,7 +104,7 @@ impl<T: AsyncWrite + AsRawFd + Unpin> AsyncWrite for Connection<T> {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.tuned().poll_write_vectored(cx, bufs)
+        self.tuned(cx).poll_write_vectored(cx, bufs)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -147,7 +112,7 @@ impl<T: AsyncWrite + AsRawFd + Unpin> AsyncWrite for Connection<T> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
+        self.tuned(cx).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -3,6 +3,7 @@
 //! The API is documented in `proto/leasehold/v1/gateway.proto`.
 
 mod backlog;
+mod backoff;
 mod calls;
 pub mod command;
 mod connection;

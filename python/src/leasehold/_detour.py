@@ -4,8 +4,8 @@ After a cut, TCP may wait as long again before it resends, and gRPC does not let
 
 Invariant: an echo here names only streams that are still open, so it keeps nothing that the application has given up.
 
-It does not count as word from a stream's own connection, which the commit will need. So `lease_lost` still turns true,
-and a call waits longer only until TCP should have resent.
+It does not count as word from a stream's own connection, which the commit will need. So calls still time out, and
+`lease_lost` still turns true.
 """
 
 import asyncio
@@ -83,7 +83,7 @@ class Detours:
                 stuck = self._stuck()
                 outbox.send(pb.GroupEcho(pong=ping.number, elsewhere=stuck))
                 for number in stuck.keys() & ping.leases.keys():
-                    stuck[number].note_detour()
+                    stuck[number].detoured_at = now()
         finally:
             call.cancel()
             outbox.close()

@@ -97,8 +97,6 @@ class Stream:
         self._reached_at = now()
         """When the latest message left that is known to have reached the gateway on this connection."""
         self.detoured_at = -math.inf
-        self._resent_by = -math.inf
-        """When TCP will have resent what the latest cut lost."""
 
     @property
     def interval(self) -> float:
@@ -119,13 +117,6 @@ class Stream:
     def hear(self) -> None:
         self._heard_at, self._channel.asked_at = now(), None
 
-    def note_detour(self) -> None:
-        """The first ping after a gap marks the end of a cut. TCP may then wait as long again."""
-        at = now()
-        if at > self.detoured_at + 2.5 * self.interval:
-            self._resent_by = at + (at - self._reached_at) + _SLICE_SECONDS
-        self.detoured_at = at
-
     def note_lease(self, lease: pb.Lease, counts_from: float) -> None:
         self._reached_at = max(self._reached_at, counts_from)
         if lease.serial > self._serial:
@@ -138,22 +129,16 @@ class Stream:
         """The next message that is not a ping.
 
         Raises if the stream breaks, or is silent for `patience`, or if the gateway has not taken it within `to_accept`.
-        While the gateway answers on a detour and TCP has yet to resend, it waits up to twice `patience`.
         """
         # Silence is counted in slices, so that a pause of this process is not blamed on the gateway.
-        silence, allowed = 0.0, patience
-        while (left := (allowed if self._accepted else to_accept) - silence) > 0:
+        silence = 0.0
+        while (left := (patience if self._accepted else to_accept) - silence) > 0:
             heard_at, seconds = self._heard_at, min(left, patience / 4, _SLICE_SECONDS)
             try:
                 async with asyncio.timeout(seconds):
                     received = await self._inbox.get()
             except TimeoutError:
-                if self._heard_at == heard_at:
-                    silence += seconds
-                    backoff = min(self._resent_by, self.detoured_at + patience) - now()
-                    allowed = min(max(allowed, silence + backoff), 2 * patience)
-                else:
-                    silence, allowed = min(now() - self._heard_at, seconds), patience
+                silence = silence + seconds if self._heard_at == heard_at else min(now() - self._heard_at, seconds)
                 continue
             if isinstance(received, errors.Error):
                 raise received
