@@ -1,11 +1,14 @@
 """A client that is set up wrongly says what is wrong, and its environment has no say."""
 
 import contextlib
+import concurrent.futures
 import datetime
 import shutil
+import signal
 import socket
 import subprocess
 from collections.abc import Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -76,8 +79,13 @@ class Theft:
         shutil.copy(self._certs / "revoked.pem", self.client)
         node = spawn(BINARY, "node", "--dir", f"{folder}/node", "--listen", "127.0.0.1:0", "--tls", f"{stolen}/node")
         self._node = read_line(node).removeprefix("Listening on ").removesuffix(".")
+        self.stolen, self._node_process = stolen, node
         subprocess.check_call([BINARY, "init", "--nodes", self._node, "--replicas", "1", "--tls", stolen / "operator"])
         self.revoked = Gateway(spawn, self._node, "--tls", f"{stolen}/gateway").address
+
+    def tell_node(self) -> None:
+        shutil.copy(self._certs / "revoked.pem", self.stolen / "node")
+        self._node_process.send_signal(signal.SIGHUP)
 
     def honest(self, name: str) -> Gateway:
         hosts = ["--host", "127.0.0.1", "--host", "localhost"]
@@ -109,6 +117,50 @@ def test_a_gateway_whose_certificate_is_revoked_is_refused(theft: Theft, monkeyp
         (theft.client / "revoked.pem").write_text(damaged)
         with pytest.raises(leasehold.Invalid, match=r"revoked\.pem"):
             leasehold.Client(both, tls=theft.client)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_revoked_gateway_does_not_make_an_outage_of_the_others_look_lasting(
+    theft: Theft, order: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("leasehold._gateways._shuffle", lambda _: None)
+    honest = theft.honest("new").address
+    with leasehold.Client(honest, tls=theft.client) as db, db.transaction() as txn:
+        token = txn.token()
+    with Proxy(honest) as way, leasehold.Client([way.address, theft.revoked][::order], tls=theft.client) as db:
+        way.refuses = True
+        for call in lambda: db.get("seat"), db.watch:
+            with pytest.raises(leasehold.Unavailable) as outage:
+                call()
+            assert outage.value.transient, outage.value
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            dials, outcome = way.accepted, pool.submit(db.outcome, token)
+            eventually(lambda: outcome.done() or way.accepted > dials + 1)
+            way.refuses = False
+            assert outcome.result() is leasehold.Outcome.COMMITTED
+
+
+def test_it_leaves_a_gateway_that_the_nodes_refuse(theft: Theft, monkeypatch: pytest.MonkeyPatch) -> None:
+    def is_refused(call: Callable[[], object]) -> bool:
+        try:
+            call()
+        except leasehold.Error as error:
+            return isinstance(error, leasehold.Forbidden)
+        return False
+
+    monkeypatch.setattr("leasehold._gateways._shuffle", lambda _: None)
+    both, tls = [theft.revoked, theft.honest("new").address], theft.stolen / "client"
+    with leasehold.Client(both, tls=tls, timeout=60) as db, db.transaction() as txn:
+        token = txn.token()
+    theft.tell_node()
+    with leasehold.Client(theft.revoked, tls=tls) as db:
+        eventually(lambda: is_refused(lambda: db.get("seat")))
+    with leasehold.Client(both, tls=tls) as db:
+        assert [is_refused(lambda: db.get("seat")) for _ in range(2)] == [True, False]
+    with leasehold.Client(both, tls=tls) as db:
+        assert [is_refused(db.watch) for _ in range(2)] == [True, False]
+    with leasehold.Client(both, tls=tls) as db:
+        assert db.outcome(token) is leasehold.Outcome.COMMITTED
 
 
 def test_a_revoked_gateway_is_refused_though_an_honest_one_was_checked(

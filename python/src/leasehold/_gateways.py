@@ -22,6 +22,8 @@ _shuffle = random.SystemRandom().shuffle
 
 ROLLBACK_SECONDS = 1.0
 """How long a rollback waits for its own gateway, and then for the others."""
+MAY_BE_THE_GATEWAYS = (errors.Unavailable, errors.Overloaded, errors.Forbidden, errors.Incompatible)
+"""Errors that another gateway may not give. `Forbidden` is one, since the nodes may refuse a gateway's certificate."""
 _LONGEST_TIMEOUT = 1e8
 """Three years. gRPC takes a deadline that it cannot represent for one that has passed."""
 
@@ -42,6 +44,8 @@ class Gateways:
         folder = tls or os.environ.get("LEASEHOLD_TLS")
         secure = Tls(folder) if folder else None
         self._endpoints = [Endpoint(address, secure) for address in listed]
+        self._set_up_wrongly: set[Endpoint] = set()
+        """By their latest failures."""
         self.timeout = min(timeout, _LONGEST_TIMEOUT)
         self._loop: asyncio.AbstractEventLoop | None = None
         self._channels: list[Channel] = []
@@ -76,7 +80,14 @@ class Gateways:
             self.failed(channel)
         return self._channels[0]
 
-    def failed(self, channel: Channel) -> None:
+    def failed(self, channel: Channel, error: errors.Error | None = None) -> None:
+        """Moves on. An error of this gateway's setup is made transient, unless all the others have one too."""
+        if isinstance(error, errors.Unavailable) and not error.transient:
+            self._set_up_wrongly.add(channel.endpoint)
+            if len(self._set_up_wrongly) < len(self._endpoints):
+                error.transient, error.args = True, (f"{error} (another gateway may work, or come back)",)
+        else:
+            self._set_up_wrongly.discard(channel.endpoint)
         if channel is self._channels[0]:
             self._channels.append(self._channels.pop(0))
         if channel.silent and channel in self._channels and not self._closed:
@@ -109,8 +120,8 @@ class Gateways:
         channel = self.current()
         try:
             return await channel.acknowledge(request, min(seconds, self.timeout))
-        except errors.Unavailable:
-            self.failed(channel)
+        except MAY_BE_THE_GATEWAYS as error:
+            self.failed(channel, error)
             raise
 
     def roll_back(self, token: str) -> asyncio.Task[None]:
@@ -128,7 +139,7 @@ class Gateways:
 
     async def _ask_each(self, request: pb.GetOutcomeRequest, deadline: float) -> pb.Outcome:
         for _ in self._endpoints[1:]:
-            with contextlib.suppress(errors.Unavailable, errors.Overloaded):
+            with contextlib.suppress(*MAY_BE_THE_GATEWAYS):
                 return await self._ask(request, (deadline - now()) / 2)
         return await self._ask(request, deadline - now())
 
@@ -136,8 +147,8 @@ class Gateways:
         channel = self.current()
         try:
             return await channel.get_outcome(request, seconds)
-        except (errors.Unavailable, errors.Overloaded):
-            self.failed(channel)
+        except MAY_BE_THE_GATEWAYS as error:
+            self.failed(channel, error)
             raise
 
     async def close(self) -> None:

@@ -460,8 +460,8 @@ class Transaction:
         return answers
 
     def _accept(self, answer: pb.Response) -> pb.Response:
-        if self._channel and {answer.error.kind, answer.ended.kind} & {"unavailable", "incompatible"}:
-            # It may be the gateway that is cut off.
+        if self._channel and {answer.error.kind, answer.ended.kind} & {"unavailable", "incompatible", "forbidden"}:
+            # It may be the gateway that is cut off, or refused by the nodes.
             self._gateways.failed(self._channel)
         if answer.HasField("ended"):
             self._decided, self._failure = True, errors._from_message(answer.ended)
@@ -514,7 +514,7 @@ class Transaction:
             self._stream = None
             if isinstance(error, errors.Unavailable):
                 self._check_not_ended_meanwhile()
-                self._gateways.failed(self._channel)
+                self._gateways.failed(self._channel, error)
             raise
         self._answered = True
         return answers
@@ -524,8 +524,8 @@ class Transaction:
         began = now()
         try:
             await channel.check(seconds)
-        except errors.Unavailable:
-            self._gateways.failed(channel)
+        except errors.Unavailable as error:
+            self._gateways.failed(channel, error)
             self._check_not_ended_meanwhile()
             raise
         self._check_not_ended_meanwhile()

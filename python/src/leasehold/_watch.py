@@ -18,7 +18,7 @@ import grpc
 
 from leasehold import _process, errors
 from leasehold._channel import Channel, WatchCall
-from leasehold._gateways import Gateways
+from leasehold._gateways import MAY_BE_THE_GATEWAYS, Gateways
 from leasehold._stream import now
 from leasehold._values import Row
 from leasehold.v1 import gateway_pb2 as pb
@@ -184,12 +184,14 @@ class Watch:
                     raise stall
                 except errors.Error as error:
                     self._drop()
-                    if not error.transient and not isinstance(error, errors.Unavailable):
+                    is_lasting = not error.transient
+                    if isinstance(error, MAY_BE_THE_GATEWAYS) or not is_lasting:
+                        self._gateways.failed(channel, error)
+                    if is_lasting and not isinstance(error, errors.Unavailable):
                         raise
-                    # A gateway that is set up wrongly says nothing of the others.
-                    self._stalls += not error.transient
+                    # A gateway that is set up wrongly is no reason to stop waiting for another that restarts.
+                    self._stalls += is_lasting and (self._stalls > 0 or not error.transient)
                     self._silences += channel.silent
-                    self._gateways.failed(channel)
                     deadline = deadline or now() + self._gateways.timeout
                     if now() >= deadline or max(self._stalls, self._silences - 1) >= len(self._gateways):
                         self._stay = 2 * self._stay + 1 if self._met_slow_link else self._stay
