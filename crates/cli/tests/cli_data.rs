@@ -141,6 +141,19 @@ fn the_writes_after_a_mistyped_begin_do_not_commit_one_by_one() {
 }
 
 #[test]
+fn a_begin_that_shares_its_line_or_is_missing_lets_no_write_commit_alone() {
+    let site = Site::start(1, 1);
+    let shared = ["put a 1; begin", "put a 1;begin", "put a 1 begin", "add a 1; tx", "get a;BEGIN;", "scan a; begin"];
+    for line in shared.into_iter().chain(["rollback; resume x", "lock a; begin", "lock a"]) {
+        let ran = site.script(format!("{line}\nput a 1\nadd b 1\ncommit\n"));
+        assert!(ran.lines().iter().all(|answer| answer["ok"] == false), "{line}: {ran:?}");
+    }
+    let mut program = site.shell(&["--commit-despite-errors"]);
+    assert_eq!(["put a 1; begin", "put b 2"].map(|line| program.ask(line)["ok"] == false), [true; 2]);
+    assert_eq!(site.ok(&["scan"]), "");
+}
+
+#[test]
 fn begin_fixes_what_the_transaction_reads() {
     let site = Site::start(1, 4);
     site.ok(&["put", "k", "old"]);

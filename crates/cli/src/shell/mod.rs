@@ -96,6 +96,10 @@ async fn converse(session: &mut Session, json: bool, despite_errors: bool) -> Re
         };
         if !terminal && let Err(error) = &answer {
             failed = true;
+            // A script that locks takes itself to be in a transaction.
+            if !despite_errors && matches!(statement, Some(Statement::Lock(_))) {
+                session.fail_begin();
+            }
             match (error.downcast_ref(), statement) {
                 (None | Some(leasehold::Error::Invalid(_)), _) => session.mark_incomplete(),
                 _ if despite_errors => {}

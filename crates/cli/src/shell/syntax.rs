@@ -53,19 +53,28 @@ impl Statement {
     }
 }
 
-/// Whether a line that [`parse`] refused was probably meant to open a transaction, as `BEGIN;` or `start transaction`.
+/// Whether a line that [`parse`] refused was probably meant to open a transaction, as `BEGIN;`, `start transaction` or
+/// `put a 1; begin`.
 pub fn resembles_begin(line: &str) -> bool {
-    let word = line.split(|character: char| !character.is_alphabetic()).find(|word| !word.is_empty());
-    word.is_some_and(|word| {
-        ["begin", "start", "resume"].iter().any(|verb| strsim::osa_distance(&word.to_lowercase(), verb) <= 1)
-    })
+    line.split(';').filter_map(|part| letter_words(part).next()).any(is_like_begin)
 }
 
-/// Whether a line that [`parse`] refused is sure to have been meant as another statement than those.
+fn letter_words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty())
+}
+
+fn is_like_begin(word: &str) -> bool {
+    let is_like = |verb| strsim::osa_distance(&word.to_lowercase(), verb) <= 1;
+    word.chars().nth(8).is_none() && ["begin", "start", "resume"].into_iter().any(is_like)
+}
+
+/// Whether a line that [`parse`] refused is sure to have been meant as one statement, and none of those.
 pub fn is_other_than_begin(line: &str) -> bool {
     let verb = line.split_ascii_whitespace().next().unwrap_or_default().to_ascii_lowercase();
     ["lock", "get", "put", "delete", "add", "take", "scan", "held", "detach", "commit", "rollback", "help"]
         .contains(&verb.as_str())
+        && !line.contains(';')
+        && !letter_words(line).any(is_like_begin)
 }
 
 /// `None` for a blank line or a comment.
@@ -80,6 +89,8 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         return Ok(None);
     }
     let words = split(line)?;
+    // Otherwise `get a;begin` would read a key, and the lines after it would commit one by one.
+    ensure!(!ends_with_begin(line), "begin needs a line of its own (quote a last word that ends like this)");
     let Some((verb, arguments)) = words.split_first() else { return Ok(None) };
     let verb = spell(verb.to_ascii_lowercase());
     let rest = || arguments.iter().map(spell).collect::<Vec<_>>().join(" ");
@@ -118,6 +129,11 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
     }))
 }
 
+fn ends_with_begin(text: &str) -> bool {
+    let last_part = text.trim_end_matches(';').rsplit_once(';').map(|(_, part)| part.trim_ascii());
+    last_part.is_some_and(|part| ["begin", "begin pinned"].iter().any(|it| it.eq_ignore_ascii_case(part)))
+}
+
 fn number<T: std::str::FromStr>(word: &[u8], what: &str) -> Result<T> {
     let text = spell(word);
     text.parse().ok().with_context(|| format!("\"{text:.40}\" is not {what}"))
@@ -150,7 +166,7 @@ fn split(mut line: &str) -> Result<Vec<Bytes>> {
 /// The bytes as a word that [`parse`] reads back, and that cannot be taken for a remark in brackets.
 pub fn word(bytes: &[u8]) -> String {
     let text = spell(bytes);
-    if text.is_empty() || text.contains(' ') || text.starts_with(['"', '\'', '(']) {
+    if text.is_empty() || text.contains(' ') || ends_with_begin(&text) || text.starts_with(['"', '\'', '(']) {
         format!("\"{}\"", text.replace('"', "\\\""))
     } else {
         text
@@ -196,13 +212,16 @@ mod tests {
         for line in ["# load\u{2028}put k v", "# load\u{85}put k v", "help\u{c}put k v", "lock seat # the best"] {
             assert!(parse(line).is_err(), "{line}");
         }
+        assert_eq!(parse("put k 'a;begin'").unwrap(), put(b"k", b"a;begin"));
         assert_eq!(parse("put colour #fff").unwrap(), put(b"colour", b"#fff"));
     }
 
     #[test]
     fn a_printed_word_reads_back() {
-        for bytes in [&b""[..], b"a b", b"\"a\"", b"'", b"(absent)", b"\\ \"", b"\xff\n", "é\u{a0}".as_bytes()] {
-            assert_eq!(split(&word(bytes)).unwrap(), [bytes]);
+        for bytes in
+            [&b""[..], b"a b", b"\"a\"", b"'", b"(absent)", b"a;begin", b"\\ \"", b"\xff\n", "é\u{a0}".as_bytes()]
+        {
+            assert_eq!(parse(&format!("put k {}", word(bytes))).unwrap(), put(b"k", bytes));
         }
     }
 }
