@@ -1,14 +1,13 @@
 """A client that is set up wrongly says what is wrong, and its environment has no say."""
 
-import contextlib
 import concurrent.futures
+import contextlib
 import datetime
 import shutil
 import signal
 import socket
 import subprocess
-from collections.abc import Iterator
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
