@@ -123,6 +123,23 @@ fn a_renamed_folder_keeps_its_consumer_and_a_copy_gets_its_own() {
 }
 
 #[test]
+fn a_linked_copy_changes_no_other_folders_consumer_and_is_not_followed_beside_it() {
+    let site = Site::start(1, 2);
+    let (mut follower, first) = follow(&site, "first");
+    follower.process.kill();
+    let name = fs::read(first.join("consumer")).unwrap();
+    assert!(Command::new("cp").arg("-al").args([&first, &first.with_file_name("copy")]).status().unwrap().success());
+    let (mut follower, copy) = follow(&site, "copy");
+    assert_eq!(fs::read(first.join("consumer")).unwrap(), name);
+    assert!(site.refused(&["backup", "--follow", "first"]).contains("hard link"));
+    kept(&site, &copy, &["put", "seat", "ann"]);
+    follower.process.kill();
+    let _first = follow(&site, "first");
+    kept(&site, &first, &["put", "order", "7"]);
+    assert_eq!(restored(&first, &[]), "order\t7\nseat\tann\n");
+}
+
+#[test]
 fn an_unknown_local_zone_is_an_error() {
     for zone in ["Europe/Frankfurt", "CET-1CEST"] {
         let mut command = Command::new(BINARY);

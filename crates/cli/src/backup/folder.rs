@@ -112,6 +112,17 @@ pub struct Folder {
     pub path: PathBuf,
     /// Locked.
     handle: File,
+    /// Locked too, since a copy of the folder may have a hard link to it.
+    _changes: Option<File>,
+}
+
+fn lock_changes(folder: &Path) -> Result<Option<File>> {
+    let file = match File::options().write(true).open(folder.join(CHANGES)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        file => file.context(CHANGES)?,
+    };
+    file.try_lock().context("another backup is writing to its changes, through a hard link")?;
+    Ok(Some(file))
 }
 
 impl Folder {
@@ -120,11 +131,11 @@ impl Folder {
         fs::create_dir_all(path)?;
         let handle = File::open(path)?;
         handle.try_lock().context("another backup is writing to it")?;
-        Ok(Folder { path: path.to_owned(), handle })
+        Ok(Folder { path: path.to_owned(), handle, _changes: lock_changes(path)? })
     }
 
     /// Starts anew, in a folder that is empty or whose base was never whole.
-    pub fn start(self, cursor: Cursor) -> Result<Appender> {
+    pub fn start(mut self, cursor: Cursor) -> Result<Appender> {
         let is_ours = self.path.join(MANIFEST).exists();
         for entry in self.path.read_dir()? {
             let name = entry?.file_name();
@@ -136,6 +147,7 @@ impl Folder {
         let manifest = Manifest { base: None, cursor, end: Position::default() };
         self.publish(&manifest)?;
         let mut changes = Blocks::create(self.create(CHANGES)?, CHANGES_MAGIC)?;
+        self._changes = lock_changes(&self.path)?;
         changes.write(&vec![Record::Synced(cursor)])?;
         Ok(Appender { folder: self, manifest, changes, block: Vec::new(), block_bytes: 0, base_bytes: None })
     }
@@ -172,9 +184,13 @@ impl Folder {
         Ok(name)
     }
 
-    /// Readable only by its owner.
+    /// Readable only by its owner. It is a new file, since a copy of the folder may have a hard link to the old one.
     pub fn create(&self, name: &str) -> Result<File> {
-        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(self.path.join(name));
+        let path = self.path.join(name);
+        let file = match fs::remove_file(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => File::options().write(true).create_new(true).mode(0o600).open(path),
+        };
         file.with_context(|| name.to_owned())
     }
 
