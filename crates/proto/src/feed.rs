@@ -187,6 +187,8 @@ pub struct ConsumerInfo {
     pub silent_ms: u64,
     /// Its history has been given up.
     pub lost: bool,
+    /// It has been refused, since a repair may have lost its bookmark and it has not said where it begins.
+    pub needs_place: bool,
 }
 
 #[cfg(test)]

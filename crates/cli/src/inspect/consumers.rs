@@ -19,6 +19,8 @@ pub struct Consumer {
     silent_ms: u64,
     /// Its history has been given up.
     lost: bool,
+    #[serde(skip)]
+    needs_place: bool,
 }
 
 fn time(ms: u64) -> String {
@@ -26,14 +28,16 @@ fn time(ms: u64) -> String {
 }
 
 pub fn list(survey: &Survey) -> Vec<Consumer> {
-    let consumer = |&ConsumerInfo { ref name, part: (index, parts), lag_ms, keep_ms, silent_ms, lost }| Consumer {
-        name: spell(name),
-        part: format!("{}/{parts}", index + 1),
-        lag_ms,
-        keep_ms,
-        silent_ms,
-        lost,
-    };
+    let consumer =
+        |&ConsumerInfo { ref name, part: (index, parts), lag_ms, keep_ms, silent_ms, lost, needs_place }| Consumer {
+            name: spell(name),
+            part: format!("{}/{parts}", index + 1),
+            lag_ms,
+            keep_ms,
+            silent_ms,
+            lost,
+            needs_place,
+        };
     survey.leader(META).into_iter().flat_map(|(_, meta)| &meta.activity.consumers).map(consumer).collect()
 }
 
@@ -41,6 +45,10 @@ impl Consumer {
     pub fn problem(&self) -> Option<Problem> {
         let (name, lag, keep) = (&self.name, time(self.lag_ms), time(self.keep_ms));
         let (what, advice) = match self.lost {
+            _ if self.needs_place => (
+                "has been refused, since a repair of the meta group may have lost its place".into(),
+                "Start it once from a cursor or a snapshot",
+            ),
             true => (format!("is {lag} behind, and its history has been given up"), "Start it from a new snapshot"),
             false if self.lag_ms > self.keep_ms / 2 => {
                 (format!("is {lag} behind, and loses its history at {keep}"), "See that it runs and keeps up")
@@ -62,4 +70,17 @@ pub fn print(consumers: &[Consumer]) -> io::Result<()> {
         [it.name.clone(), it.part.clone(), time(it.lag_ms), kept, time(it.silent_ms)]
     };
     output::table(["CONSUMER", "PART", "BEHIND", "KEPT FOR", "SILENT"], consumers.iter().map(row))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_that_a_repair_may_have_forgotten_is_not_said_to_be_behind() {
+        let (name, part) = ("new".into(), "1/1".into());
+        let new = Consumer { name, part, lag_ms: 7_000, keep_ms: 60_000, silent_ms: 0, lost: true, needs_place: true };
+        let Problem { what, advice } = new.problem().unwrap();
+        assert!(what.contains("repair") && !what.contains("behind") && advice.contains("cursor"), "{what}");
+    }
 }

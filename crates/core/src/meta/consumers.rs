@@ -7,7 +7,8 @@
 //! current, and lets each go on from a cursor that it saved a little before its bookmark.
 //!
 //! Once a repair may have lost names, a new one cannot be told from one of those. Unless it says where it begins, it counts as lost.
-//! A name that survives may have come further than its bookmark says, so all history that is left is kept for it.
+//! A name that survives may have come further than its bookmark says, so all history that is left is kept for it. It may also
+//! have stepped back, so it too must say where it is.
 
 use super::timeline::Timeline;
 use leasehold_proto::*;
@@ -36,7 +37,7 @@ pub struct Consumer {
     opened_at: Timestamp,
     /// A repair may have lost its bookmark.
     forgotten: bool,
-    /// The end of a repair that may have lost a later bookmark, or none.
+    /// The end of a repair that may have lost a later bookmark, until the consumer has said where it is. Or none.
     doubted_at: Timestamp,
 }
 
@@ -135,6 +136,19 @@ impl Consumers {
         };
         let may_be_forgotten = self.bookmarks.vacant.as_ref().is_some_and(|vacant| !vacant.contains(&who.name));
         let forgotten = step == Subscribe::Open(None) && known.map_or(may_be_forgotten, |known| known.forgotten);
+        let doubted = known.filter(|known| known.doubted_at != Timestamp::NONE);
+        let is_doubted = doubted.is_some();
+        match (step, doubted) {
+            (Subscribe::Open(None), Some(known)) => {
+                self.update(id, Some(Consumer { forgotten: true, ..known.clone() }));
+                return Response::TooOld;
+            }
+            // An earlier run knows nothing of where the name is.
+            (Subscribe::Advance(_, heard), Some(known)) if heard < opened_at => {
+                return Response::Bookmark(Box::new(known.bookmark), heard);
+            }
+            _ => {}
+        }
         let (is_kept, known) =
             (known.is_some_and(|known| !self.is_lost(known, time)), known.map(|known| known.bookmark));
         let bookmark = match (step, known) {
@@ -147,6 +161,7 @@ impl Consumers {
             (Subscribe::Advance(..), None) if self.dropped_until.get(&who.name).is_some_and(|&end| now_ms < end) => {
                 return Response::TooOld;
             }
+            (Subscribe::Advance(new, _), Some(known)) if is_doubted && new.place < known.quiet_since => new,
             (Subscribe::Advance(new, heard), Some(known)) if new.place <= known.place || heard < opened_at => known,
             (Subscribe::Advance(new, _), Some(known)) if new.quiet_since <= known.place => {
                 Bookmark { quiet_since: new.quiet_since.min(known.quiet_since), ..new }
@@ -222,9 +237,9 @@ impl Consumers {
             let lag_ms = time.age_ms(consumer.bookmark.place.complete_through());
             let (lost, silent_ms, keep_ms) =
                 (self.kept_from(consumer, time).is_none(), self.silent_ms(id, now_ms), consumer.keep_ms);
-            let part = (*index, consumer.parts);
+            let (part, needs_place) = ((*index, consumer.parts), consumer.forgotten);
             let is_shown = consumer.named || (!lost && lag_ms > self.window_ms);
-            is_shown.then(|| ConsumerInfo { name: name.clone(), part, lag_ms, keep_ms, silent_ms, lost })
+            is_shown.then(|| ConsumerInfo { name: name.clone(), part, lag_ms, keep_ms, silent_ms, lost, needs_place })
         };
         self.bookmarks.consumers.iter().filter_map(info).take(2 * MAX_NAMED).collect()
     }
@@ -321,6 +336,30 @@ mod tests {
         }
     }
 
+    /// From a run that last heard the meta group at `heard`.
+    fn advance(consumers: &mut Consumers, name: &str, to: u64, heard: u64) {
+        let step = Subscribe::Advance(Bookmark::at(place(to)), at(heard));
+        consumers.subscribe(who(name), step, &time(heard.max(to)), heard);
+    }
+
+    #[test]
+    fn a_repair_that_may_have_lost_a_step_back_lets_no_name_go_on_from_its_old_bookmark() {
+        let mut consumers = with(&[("runs", 3 * HOUR), ("stopped", 3 * HOUR)]);
+        // In the lost entries both have stepped back by two hours.
+        consumers.repaired(at(4 * HOUR));
+        advance(&mut consumers, "runs", HOUR, 4 * HOUR);
+        assert_eq!(open(&mut consumers, "runs", None, 5 * HOUR), Some(place(HOUR)));
+
+        advance(&mut consumers, "stopped", 2 * HOUR, 2 * HOUR);
+        for _ in 0..2 {
+            assert_eq!(open(&mut consumers, "stopped", None, 5 * HOUR), None);
+        }
+        let listed = consumers.list(&time(5 * HOUR), 5 * HOUR).into_iter().map(|it| (it.lost, it.needs_place));
+        assert_eq!(Vec::from_iter(listed), [(false, false), (false, true)]);
+        assert_eq!(open(&mut consumers, "stopped", Some(HOUR), 5 * HOUR), Some(place(HOUR)));
+        assert_eq!(open(&mut consumers, "stopped", None, 5 * HOUR), Some(place(HOUR)));
+    }
+
     #[test]
     fn a_name_is_kept_for_a_day_and_then_told_that_it_is_lost() {
         let mut consumers = with(&[("outbox", HOUR)]);
@@ -387,6 +426,7 @@ mod tests {
     fn after_a_repair_an_unknown_name_is_lost_until_it_says_where_it_begins_or_is_dropped() {
         let mut old = with(&[("kept", HOUR)]);
         old.repaired(at(HOUR));
+        advance(&mut old, "kept", HOUR, HOUR);
         let mut logged = Bookmarks::default();
         old.take_updates().into_iter().for_each(|update| logged.apply(update));
         let mut consumers = Consumers::new(logged, 600_000, 0);

@@ -497,10 +497,14 @@ fn two_disks_that_were_given_up_are_no_majority_together() {
 
 /// Where the consumer goes on without a cursor, unless it is told that its history has gone.
 fn open(cluster: &mut Cluster, name: &str) -> Option<FeedPlace> {
+    open_at(cluster, name, None)
+}
+
+fn open_at(cluster: &mut Cluster, name: &str, from: Option<FeedPlace>) -> Option<FeedPlace> {
     let (name, start) = (name.into(), Key::new());
     let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: DEFAULT_KEEP_MS, owner: 0 };
     let leader = cluster.leader(META).expect("a leader");
-    match cluster.call(leader, META, Request::Subscribe(who.into(), Subscribe::Open(None))).expect("an answer") {
+    match cluster.call(leader, META, Request::Subscribe(who.into(), Subscribe::Open(from))).expect("an answer") {
         Response::Bookmark(bookmark, _) => Some(bookmark.place),
         Response::TooOld => None,
         other => panic!("{other:?}"),
@@ -527,6 +531,8 @@ fn a_consumer_whose_name_was_only_on_the_lost_disks_is_told_so() {
     let leader = cluster.leader(META).unwrap();
     cluster.kill(leader);
     cluster.pass(2_000);
+    assert_eq!(["kept", "outbox"].map(|name| open(&mut cluster, name)), [None, None], "it may have stepped back");
+    assert_eq!(open_at(&mut cluster, "kept", Some(kept)), Some(kept));
     assert_eq!(["kept", "outbox"].map(|name| open(&mut cluster, name)), [Some(kept), None]);
 }
 
