@@ -6,4 +6,9 @@
 
 **Fix.** It takes the last record of the node that comes before the damage in any segment. If there is none, the node knows no peer, and is like one with an empty folder.
 
-**Test.** `a_folder_with_a_damaged_log_is_not_upgraded_early_either`. The fix costs nothing.
+**A second tester** found that this fix kept an old folder without `log/` from ever starting, since it took the missing folder for an error.
+
+**Failed attempt.** That tester also damaged the first record of a young WAL. Reading on past the damage changed nothing, as no later record had the addresses. Such a folder is upgraded. Either build would
+rebuild it from its peers, so the way back is to empty it.
+
+**Tests.** `a_folder_with_a_damaged_log_is_not_upgraded_early_either` and `an_old_folder_that_has_lost_its_log_knows_no_peer_and_opens`. The fix costs nothing.

@@ -162,6 +162,21 @@ fn a_folder_with_a_damaged_log_is_not_upgraded_early_either() {
     refuses_to_upgrade(dir);
 }
 
+#[test]
+fn an_old_folder_that_has_lost_its_log_knows_no_peer_and_opens() {
+    let dir = unpack("format-3.tar.gz");
+    let folder = dir.path().join("a");
+    fs::remove_dir_all(folder.join("log")).unwrap();
+    let mut command = Command::new(BINARY);
+    command.arg("node").arg("--dir").arg(&folder).args(["--listen", "127.0.0.1:0"]);
+    command.stdout(Stdio::null()).stderr(Stdio::null());
+    let mut node = Process::spawn(command).unwrap();
+    eventually("it is upgraded", || {
+        assert_eq!(node.exit_status(), None);
+        folder.join("leasehold-format-4").exists()
+    });
+}
+
 fn refuses_to_upgrade(dir: TempDir) {
     let old_peer = TcpListener::bind("127.0.0.1:0").unwrap();
     let (folder, log) = (dir.path().join("a"), dir.path().join("a.log"));

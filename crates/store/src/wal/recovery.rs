@@ -77,8 +77,8 @@ pub fn node_record(folder: &Path) -> Result<Option<Bytes>> {
 /// Of those that come before the damage in their segments.
 fn last_sound_node_record(folder: &Path) -> Result<Option<Bytes>> {
     let mut last = None;
-    for number in segment::list(folder)? {
-        let read = Contents::read(folder, number).and_then(|contents| {
+    for number in unless_damaged(segment::list(folder))?.unwrap_or_default() {
+        unless_damaged(Contents::read(folder, number).and_then(|contents| {
             contents.records(|record, _| {
                 for (item, _) in &record.items {
                     if let Item::Node(node) = item {
@@ -87,10 +87,7 @@ fn last_sound_node_record(folder: &Path) -> Result<Option<Bytes>> {
                 }
                 Ok(())
             })
-        });
-        if let Err(fault @ StoreError::Fatal(_)) = read {
-            return Err(fault);
-        }
+        }))?;
     }
     Ok(last)
 }
@@ -136,9 +133,13 @@ fn read(folder: &Path) -> Result<Option<Log>> {
 }
 
 fn read_start_if_sound(folder: &Path, number: u64) -> Result<Option<Contents>> {
-    match Contents::read_start(folder, number) {
+    unless_damaged(Contents::read_start(folder, number))
+}
+
+fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
         Err(StoreError::Damaged(_)) => Ok(None),
-        contents => contents.map(Some),
+        read => read.map(Some),
     }
 }
 
