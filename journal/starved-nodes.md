@@ -4,7 +4,9 @@
 
 **Traced** with `--hogs 70` on one core of a busy machine. Nodes stalled for up to 5.5 s, and leaders served for 0.1 to 1.5 s each. Three runs had handoffs 20, 66 and 129 s late.
 One audit had 60 violations. It lists five locked rows for each of the 12 shards, and the 20 that it printed were all such rows. Their holders had given up, and their leases had run out.
-One shard logged its first expiry for a minute once a leader had lasted 3.4 s, and no lock was left when the busy loops ended. The other two audits began on a quieter cluster, and had no violation.
+One shard logged its first expiry for a minute once a leader had lasted 3.4 s, and no lock was left when the busy loops ended. A later audit that printed all its 60 violations had only such rows, and no wrong value or balance.
+
+## The grace began again with each leader
 
 **Cause.** A leader that finds a lease overdue by 2 s takes it for [an outage](grace-after-outage.md), and expires nothing for 1.5 s. No leader lasted that long, so the lease was overdue for the next one too.
 
@@ -14,3 +16,28 @@ The long grace spares only the leases that still ran 1.5 s of such time ago. The
 **Test.** `p4_leaders_that_keep_failing_after_an_outage_expire_a_lease`, in which a live holder's heartbeats lie with one follower throughout.
 
 **Rejected.** Counting the grace from the first leader after the outage: a second outage would use it up. Having each follower say when it has sent all its notes: a dead one never would.
+
+## No leader lasted
+
+With that fix alone handoffs were still 85 and 139 s late. Many leaders were deposed before even the short grace was over.
+
+**Cause.** A node that stands still for 0.3 s takes that for its peers' silence, or for a stalled disk or a congested link. Only candidates allowed for the node's usual hold-up.
+
+**Fix.** All those timeouts are longer by six times that hold-up, less 0.3 s, and by 4.7 s at most. So nothing changes up to 50 ms.
+
+The story then showed a second way to expire nothing: each stall of over 0.7 s earned a new grace, since such a leader used to be replaced. That grace now spares only the leases that the long one would.
+
+**Test.** `p4_starved_nodes_keep_their_leader_and_hand_a_row_on`, which fails without either change.
+
+**Measured.** Single runs of a minute on a busy machine, with the nodes on one core beside 70 busy loops, and the clients on other cores. One node was wiped every 13 s. No run lost a lease or had a violation.
+
+| Build | Leaders | Handoffs | Latest, s after the lease |
+|---|---|---|---|
+| Before both fixes | 494 | 14 | 51 |
+| Longer timeouts for peers | 259 | 36 | 8.4 |
+| And for disks and transfers | 111 | 45 | 16.8, and then 5.6 |
+
+**Cost.** Followers that are usually held up for 0.1 s take 0.3 s longer to replace a leader that is paused or cut off. One that is killed is replaced as soon as before.
+
+**Left.** Handoffs on such nodes are still seconds late. Each message waits for a stall to end, a rollback and a grant take several, and a leader that has just stood still must first wait for notes.
+With the clients on that core too, one run had handoffs of up to 55 s, which I did not trace, and one lost 22 leases. A client's round trips then take more than a fifth of its lease, which P5 does not cover.

@@ -29,7 +29,7 @@ const OUTAGE_MS: u64 = FREED_WITHIN / MS;
 const OUTAGE_GRACE_MS: u64 = OUTAGE_GRACE / MS;
 /// A leader that has not ticked for this long was stalled.
 const STALL_MS: u64 = 150;
-/// One that was stalled for this long has been replaced, unless its shard lacked a majority.
+/// One that was stalled for this long has been replaced, unless its shard lacked a majority or is starved.
 const REPLACED_MS: u64 = FAILOVER / MS;
 /// Renewals are logged once in each period of this length.
 const RENEWAL_ENTRY_MS: u64 = 100;
@@ -178,11 +178,13 @@ impl Leases {
 
     pub fn tick(&mut self, now: LeaseTime, collected: LeaseTime) {
         if now > self.last_tick + STALL_MS {
-            // A stall uses up little of a grace. Short ones earn no other, or a leader that keeps stalling would expire nothing.
+            // A stall uses up little of a grace. It earns no other for old leases, or a leader that keeps stalling would expire nothing.
             let put_off = |until: LeaseTime| now + until.saturating_sub(self.last_tick + STALL_MS);
-            let earns_one = self.grace_until <= self.last_tick || now > self.last_tick + REPLACED_MS;
-            self.grace_until = if earns_one { now + GRACE_MS } else { put_off(self.grace_until) };
-            self.outage_grace_until = put_off(self.outage_grace_until).max(end_of_outage_grace(self.last_tick, now));
+            self.grace_until =
+                if self.grace_until <= self.last_tick { now + GRACE_MS } else { put_off(self.grace_until) };
+            let again = if now > self.last_tick + REPLACED_MS { now + GRACE_MS } else { now };
+            self.outage_grace_until =
+                put_off(self.outage_grace_until).max(again).max(end_of_outage_grace(self.last_tick, now));
         }
         (self.last_tick, self.collected) = (now, collected);
         if self.horizon(now) > self.next_sweep && now > self.last_sweep + SWEEP_MS && !self.sweep.is_running() {

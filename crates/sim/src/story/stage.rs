@@ -14,6 +14,7 @@
 //! | `reimage WHO` | Like `restore`, and its machine boots |
 //! | `cut WHO [from WHO..]`, `deafen ..`, `mute ..`, `heal WHO` | Both ways, inward, or outward |
 //! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, `sending` for one of 50 kB/s, or `leaders` for the processor while it leads |
+//! | `starve WHO` | Until `heal`, it runs only every 0.3 to 0.7 s |
 //! | `reset WHO` | Its peers see its connections close |
 //! | `jump ann 1h` | Moves her clock |
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
@@ -82,6 +83,7 @@ impl Story {
             ["overload", who] => self.strike(who, |host| Fault::Overload(node(host))),
             ["stall", who] => self.strike(who, |host| Fault::StallLog(node(host))),
             ["stall", "stores", "of", who] => self.strike(who, |host| Fault::StallStores(node(host))),
+            ["starve", who] => self.strike(who, |host| Fault::Sick(node(host), Sickness::Starved)),
             ["slow", part, "of", who] => {
                 let sickness = match part {
                     "processor" => Sickness::SlowProcessor,

@@ -16,6 +16,11 @@ const DELAY: Micros = 30 * MS;
 /// A node with a slow processor runs for this long, and then stands still for as long.
 const SLICE: Micros = 50 * MS;
 
+/// A starved node gets one round in about this time. Each has its own pace, so that they drift against each other.
+fn starvation(node: NodeId) -> Micros {
+    [310, 730, 530][node as usize % 3] * MS
+}
+
 /// A connection delivers nothing behind a packet that is lost for good. After this long its sender replaces it.
 const JAM: Micros = SECOND;
 
@@ -31,6 +36,8 @@ pub enum Sickness {
     SlowProcessor,
     /// Likewise, but only while it leads a group.
     SlowWhenBusy,
+    /// It stands still for longer than an election timeout between any two rounds.
+    Starved,
     SlowDisk,
     SlowNetwork,
     /// What it sends waits for a link of so many bytes a second, on which others' traffic builds a queue of its own.
@@ -68,15 +75,26 @@ impl Sick {
         self.nodes.contains(&(node, Sickness::SlowProcessor)) || self.busy.contains(&node)
     }
 
+    fn is_starved(&self, node: NodeId) -> bool {
+        self.nodes.contains(&(node, Sickness::Starved))
+    }
+
     /// The first moment from `at` on at which the host runs.
     pub fn next_runnable(&self, host: Host, at: Micros) -> Micros {
-        let slow = matches!(host, Host::Node(node) if self.is_slow(node));
-        if slow && at / SLICE % 2 == 1 { (at / SLICE + 1) * SLICE } else { at }
+        match host {
+            Host::Node(node) if self.is_starved(node) => at.next_multiple_of(starvation(node)),
+            Host::Node(node) if self.is_slow(node) && at / SLICE % 2 == 1 => (at / SLICE + 1) * SLICE,
+            _ => at,
+        }
     }
 
     /// What the node's driver measures.
     pub fn hold_up(&self, node: NodeId) -> Micros {
-        if self.is_slow(node) { SLICE } else { 0 }
+        match node {
+            _ if self.is_starved(node) => starvation(node),
+            _ if self.is_slow(node) => SLICE,
+            _ => 0,
+        }
     }
 
     pub fn sync_delay(&self, node: NodeId) -> Micros {
@@ -108,7 +126,7 @@ impl World {
                 *since = drained.min(until).max(*since);
             }
             Sickness::SlowWhenBusy => _ = self.sick.busy.remove(&node),
-            Sickness::SlowProcessor | Sickness::SlowDisk => {}
+            Sickness::SlowProcessor | Sickness::Starved | Sickness::SlowDisk => {}
         }
     }
 

@@ -8,6 +8,7 @@
 //! Nothing more has to cross the congested link.
 
 use super::Consensus;
+use super::election::slack;
 use super::followers::Follower;
 use crate::node::io::Io;
 use crate::node::reactors::{Order, Place};
@@ -120,7 +121,7 @@ impl Consensus {
         let lag = self.lag(io);
         // Links that carry nothing are cut, and then there is a way round them or an election.
         let is_cut = || !self.voting_followers().any(|follower| io.transport.delay_of(io.now, follower.id).is_finite());
-        if lag < LINK_TIMEOUT || io.now < io.waking_until.max(self.complaints.stays_until) || is_cut() {
+        if lag < LINK_TIMEOUT + slack(io) || io.now < io.waking_until.max(self.complaints.stays_until) || is_cut() {
             return None;
         }
         let fit = self.voting_followers().filter(|it| self.could_win(it) && !self.members.is_being_removed(it.id));

@@ -5,6 +5,7 @@
 //! Followers wait an [`ELECTION_TIMEOUT`], and then stand in turn. A candidate first asks for pre-votes, which change no
 //! term. Whoever has just heard a leader ignores those, so a replica that is cut off deposes nobody.
 
+use crate::node::io::Io;
 use crate::node::record::LogEnd;
 use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, MS, STAGGER};
 use leasehold_proto::NodeId;
@@ -32,10 +33,18 @@ const INVITED_DOUBLINGS: u32 = 2;
 /// A replica is unfit to lead for this long after a stall.
 const CONVALESCENCE: u64 = 2_000 * MS;
 
+const MAX_LOST: u64 = 5_000 * MS;
+
 /// What an election takes longer among nodes that are usually held up for so long. It has several rounds on each, and one
 /// that is given up too soon must begin again.
 pub(super) fn lost_to(hold_up: u64) -> u64 {
-    (6 * hold_up).min(2 * ELECTION_TIMEOUT)
+    (6 * hold_up).min(MAX_LOST)
+}
+
+/// How much longer than usual such a node lets a peer be silent. Its own stalls look like silence, and where all have them, an
+/// election timeout would depose each leader before it had done anything. None for hold-ups that fit into that timeout.
+pub(super) fn slack(io: &Io) -> u64 {
+    lost_to(io.transport.health.hold_up()).saturating_sub(ELECTION_TIMEOUT)
 }
 
 /// A request for a vote.

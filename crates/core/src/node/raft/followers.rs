@@ -3,6 +3,7 @@
 use super::Consensus;
 use super::catch_up::CatchUp;
 use super::congestion::suspect_link;
+use super::election::slack;
 use super::transfer::Probation;
 use crate::node::io::Io;
 use crate::node::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
@@ -60,12 +61,12 @@ impl Consensus {
     pub fn is_in_doubt(&self, io: &Io) -> bool {
         self.is_leader()
             && io.now >= io.waking_until
-            && !self.has_majority(|follower| io.now < follower.heard_at + DOUBT)
+            && !self.has_majority(|follower| io.now < follower.heard_at + DOUBT + slack(io))
     }
 
     /// Whether it leads and hears a majority, or has just heard a leader.
     pub fn is_led(&self, io: &Io) -> bool {
-        self.leader().is_some() && self.election.silence(io.now) < DOUBT && !self.is_in_doubt(io)
+        self.leader().is_some() && self.election.silence(io.now) < DOUBT + slack(io) && !self.is_in_doubt(io)
     }
 
     /// How much log the member has acknowledged.
@@ -156,7 +157,9 @@ impl Consensus {
     }
 
     pub(super) fn tick_leader(&mut self, io: &mut Io, heartbeat: bool) {
-        if io.now >= io.waking_until && !self.has_majority(|follower| follower.is_live(io.now)) {
+        if io.now >= io.waking_until
+            && !self.has_majority(|follower| follower.is_live(io.now.saturating_sub(slack(io))))
+        {
             suspect_link(io);
             return self.resign(io, "it hears no majority");
         }

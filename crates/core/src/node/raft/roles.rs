@@ -1,7 +1,7 @@
 //! Changes of role. [`Election`](super::Election) and [`Transfer`](super::Transfer) say when, and this carries them out.
 
 use super::congestion::suspect_link;
-use super::election::{Ballot, Turn, Voter, lost_to};
+use super::election::{Ballot, Turn, Voter, lost_to, slack};
 use super::followers::Follower;
 use super::read_index::ReadIndex;
 use super::transfer::Reason;
@@ -48,8 +48,9 @@ impl Consensus {
     }
 
     pub fn campaign_if_due(&mut self, io: &mut Io) {
-        let waking = io.now < io.waking_until && self.leader().is_some() && !self.election.is_invited();
-        if !self.election.is_due(io.now) || waking || self.is_leader() {
+        let is_following = self.leader().is_some() && !self.election.is_invited();
+        let may_have_missed_it = io.now < io.waking_until || !self.election.is_due(io.now.saturating_sub(slack(io)));
+        if !self.election.is_due(io.now) || is_following && may_have_missed_it || self.is_leader() {
             return;
         }
         if self.may_lead(io) && self.persisted() == self.log_end().index && io.wal.is_synced(self.stable.last_write()) {
@@ -129,7 +130,7 @@ impl Consensus {
     }
 
     pub(super) fn tick_transfer(&mut self, io: &mut Io) {
-        if self.transfer.tick(io.now, self.log_end().index, self.committed()) {
+        if self.transfer.tick(io.now, self.log_end().index, self.committed(), slack(io)) {
             self.resign(io, "its transferee did not take over");
         } else if let Some((to, why)) = self.wanted_transfer(io) {
             io.next_transfer_at = io.now + TRANSFER_GAP;
@@ -262,7 +263,7 @@ impl Consensus {
     fn is_stalled(&self, io: &Io) -> bool {
         // A leader that has yet to serve has nothing to lose, so it gets no more patience than a candidate.
         let store_limit = if self.execution.starting { STALL / 2 } else { STALL };
-        self.store_delay(io) > store_limit || io.wal.delay(io.now) > STALL
+        self.store_delay(io) > store_limit + slack(io) || io.wal.delay(io.now) > STALL + slack(io)
     }
 
     /// Whether it could serve at once, and well.

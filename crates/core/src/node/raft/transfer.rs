@@ -117,9 +117,10 @@ pub(super) struct Transfer {
 
 impl Transfer {
     /// For a leader whose log ends at `last`. Returns whether a transfer under way has run out of time.
-    pub fn tick(&mut self, now: u64, last: u64, committed: u64) -> bool {
+    pub fn tick(&mut self, now: u64, last: u64, committed: u64, slack: u64) -> bool {
         self.time_commits(now, last, committed);
-        let Some(under_way) = self.under_way.as_ref().filter(|it| now >= it.since + self.allowance(TIMEOUT)) else {
+        let Some(under_way) = self.under_way.as_ref().filter(|it| now >= it.since + self.allowance(TIMEOUT) + slack)
+        else {
             return false;
         };
         if under_way.why == Reason::Uneven {
