@@ -39,11 +39,15 @@ impl Failures {
             let are_causes = held.iter().all(|it| it.is_transient() && self.errors.contains(it));
             return held.into_iter().next().filter(|_| are_causes);
         }
-        // The type has dropped the value. What is left is its whole message, or what `?` makes of it.
+        // The type has dropped the value. What is left is its whole message, its `Debug` text in a string, or what `?` makes of it.
         let (message, converted) = (latest.to_string(), E::from(latest.clone()));
         let is_quoted = text.contains(&message) || text.contains(&message.escape_debug().to_string());
+        let strings = || text.lines().filter_map(|line| Some(line.split_once('"')?.1));
+        let printed = [format!("{latest:?}"), format!("{latest:#?}")].map(|it| format!("{it:?}"));
+        let is_printed = printed.iter().any(|it| strings().any(|string| string.contains(&it[1..it.len() - 1])));
         let is_converted = discriminant(error) == discriminant(&converted) && text == format!("{converted:#?}");
-        (self.is_unhandled && latest.is_transient() && (is_quoted || is_converted)).then(|| latest.clone())
+        (self.is_unhandled && latest.is_transient() && (is_quoted || is_printed || is_converted))
+            .then(|| latest.clone())
     }
 }
 
@@ -70,6 +74,7 @@ mod tests {
         Seat { source: Error },
         Both(Error, Error),
         Payment(Provider),
+        Text(String),
     }
 
     impl From<Error> for Checkout {
@@ -92,6 +97,15 @@ mod tests {
         let mut failures = after(&[Error::Deadlock, Error::Overloaded]);
         failures.carry_on();
         assert_eq!(failures.cause_of(&Checkout::Store(Error::Deadlock)), Some(Error::Deadlock));
+    }
+
+    #[test]
+    fn a_string_with_the_debug_text_stands_for_it() {
+        for cause in [Error::Deadlock, Error::Conflict { keys: vec!["ann's seat".into()] }] {
+            for text in [format!("no seat: {cause:?}"), format!("{cause:#?}")] {
+                assert_eq!(after(std::slice::from_ref(&cause)).cause_of(&Checkout::Text(text)), Some(cause.clone()));
+            }
+        }
     }
 
     #[test]
