@@ -68,7 +68,8 @@ impl ReadSet {
     /// Whether the key is known to have been read. Only the latest ranges are looked at.
     pub fn covers(&self, key: &Key) -> bool {
         let within = |range: &RangeRead| range.start <= key && range.end.as_ref().is_none_or(|end| key < end);
-        self.keys.contains_key(key) || self.ranges.iter().rev().take(8).any(within)
+        let saw = |range: &RangeRead| within(range) && range.written.binary_search(key).is_err();
+        self.keys.contains_key(key) || self.ranges.iter().rev().take(8).any(saw)
     }
 }
 
