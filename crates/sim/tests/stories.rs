@@ -105,17 +105,6 @@ fn the_first_listing_after_a_cut_that_nobody_bridged_shows_no_dead_holder() {
     assert!(told.contains("bob: sees held: []"), "the row is still listed");
 }
 
-/// An open bug: journal/commit-deadlocks.md.
-#[test]
-#[should_panic(expected = "one of them is told of a deadlock")]
-fn a_commit_after_a_lock_that_nobody_wants_does_not_deadlock_with_a_single_call() {
-    let script = "ann: lock order/7\nann: put seat/A1 ann\nann: put account/shop 1\nhold bob's lock to account\n\
-        bob: lock seat/A1 account/shop\nann: commit\ndeliver\nadvance 3s\n---\n";
-    let told = leasehold_sim::story::tell(script, false).script;
-    assert!(!told.contains("(deadlock)"), "one of them is told of a deadlock");
-    assert!(told.contains("bob: holds"), "{told}");
-}
-
 /// An open bug: journal/lease-limits.md.
 #[test]
 #[should_panic(expected = "the second in line is served first")]

@@ -10,7 +10,8 @@
 //!
 //! Written keys that are not held are locked as they are written. If one has a holder, a transaction
 //! that has shown no identity starts again and locks all its keys in order. Any other keeps what it
-//! has, and waits for the keys that it lacks.
+//! has, and waits for the keys that it lacks. A prewrite cannot be given back, so if those keys are in several requests, it
+//! locks them in order beforehand: it could otherwise deadlock with a single lock call.
 
 use super::acquire::Acquire;
 use super::prewrite::{self, Prewrites};
@@ -40,14 +41,16 @@ pub(crate) struct Committing {
     stage: Stage,
     prewrites: Prewrites,
     reading: Reading,
-    wait_until: Micros,
+    /// `None` if it does not wait.
+    wait_until: Option<Micros>,
     one_shot: bool,
     /// It may go on under a new identity, once.
     may_restart: bool,
     /// It has read nothing, so any start timestamp will do.
     blind: bool,
-    /// It is blind, but a conflict would end an identity that its token names. So it locks what it writes beforehand.
+    /// It locks what it writes beforehand. So does one that is blind, if a conflict would end an identity that its token names.
     locks_first: bool,
+    has_locked: bool,
     is_dated: bool,
     /// Until then the primary's word that the record is open will do.
     checked_until: Micros,
@@ -59,11 +62,12 @@ impl Committing {
             stage: Stage::Starting,
             prewrites: Prewrites::default(),
             reading: Reading::new(world, Timestamp::NONE),
-            wait_until: world.now().saturating_add(wait),
+            wait_until: (wait > 0).then(|| world.now().saturating_add(wait)),
             one_shot: false,
             may_restart: txn.phase == Phase::Fresh,
             blind: (txn.start_ts == Timestamp::NONE || txn.has_only_a_token) && !txn.pinned,
             locks_first: txn.has_only_a_token && !txn.pinned && txn.identity.is_some() && !txn.writes.is_empty(),
+            has_locked: false,
             is_dated: txn.start_ts == Timestamp::NONE || txn.written().next().is_none(),
             checked_until: 0,
         };
@@ -184,7 +188,8 @@ impl Committing {
     }
 
     fn lock(&mut self, txn: &Transaction, world: &World, keys: Vec<Key>) {
-        let wait = self.wait_until.saturating_sub(world.now());
+        // A wait that has run out still ends as a timeout.
+        let wait = self.wait_until.map_or(0, |end| end.saturating_sub(world.now()).max(1));
         let pinned = !self.blind || txn.identity.is_some() && !self.locks_first;
         self.stage = Stage::Locking(Box::new(Acquire::for_commit(txn, world, keys, wait, pinned)));
     }
@@ -215,6 +220,7 @@ impl Committing {
                 let Progress::Until(at) = acquire.advance(txn, world)? else {
                     self.reading.give_up_at = world.give_up_at();
                     let is_unplanned = std::mem::take(&mut self.locks_first) || acquire.is_first();
+                    self.has_locked = true;
                     self.stage = if is_unplanned { Stage::Starting } else { Stage::Prewriting };
                     return Ok(None);
                 };
@@ -269,6 +275,10 @@ impl Committing {
             } else {
                 return false;
             }
+        } else if !self.has_locked && lacks_keys_in_several_requests(txn, &shards) {
+            self.locks_first = true;
+            self.lock(txn, world, shards.iter().flat_map(|(_, writes)| unheld(txn, writes)).collect());
+            return true;
         }
         (self.prewrites, self.stage) = (Prewrites::new(txn, shards), Stage::Prewriting);
         true
@@ -305,6 +315,11 @@ impl Committing {
 fn may_have_lapsed(txn: &mut Transaction, world: &World) -> bool {
     let can_ask = world.config.check_lease && txn.identity().opened && !txn.commit_sent() && !txn.has_calls();
     can_ask && txn.lease(world, world.now()) == Lease::InDoubt
+}
+
+fn lacks_keys_in_several_requests(txn: &Transaction, shards: &[(GroupId, Vec<Mutation>)]) -> bool {
+    let requests = shards.iter().flat_map(|(_, writes)| chunk::all(writes));
+    requests.filter(|writes| writes.iter().any(|write| !prewrite::is_held(txn, write))).nth(1).is_some()
 }
 
 /// The keys of `writes` that have not been granted, in order.
