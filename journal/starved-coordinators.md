@@ -8,7 +8,7 @@ on one core, beside 40 busy loops and at 3,000 arrivals a second, two runs lost 
 | The client served its whole inbox before it sent a heartbeat, and the answer joined the end of the next. Heartbeats came up to 8 s apart, and echoed readings up to 23 s old | The inbox is served in slices of 5 ms, with heartbeats between them. Their answers and the signs of life pass it | `heartbeats_and_their_answers_pass_a_backlog` |
 | A reply from that backlog replaced a newer reading, once that was 0.2 s old | Only the answer to a later call can take a reading back | `a_reading_goes_back_only_for_a_call_that_was_made_after_it` |
 | The task that [shows the application to be alive](busy-runtime.md) waited up to 20 s in its run queue, so a busy application counted as hung | The runtime's own count of busy time is a sign of life too | `a_runtime_that_works_through_a_long_queue_gives_signs_of_life` |
-| The application's tasks spent up to 7 s stepping the coordinator themselves, with no sign of life | So is each such step on a thread that has run that task | None of its own |
+| The application's tasks spent up to 7 s stepping the coordinator themselves, with no sign of life | A worker that the client holds up is a sign of life too | See below |
 | The inbox's and the timer's loops waited only for a `Notify`. While that was always ready they never yielded, and no socket was read for up to 10 s | They yield every 5 ms | `heartbeats_and_their_answers_pass_input_that_keeps_coming` |
 
 **Measured.** Single runs on a busy machine, in which each coordinator's threads get about 1 to 4% of a core and fall tens of thousands of transactions behind.
@@ -26,13 +26,32 @@ on one core, beside 40 busy loops and at 3,000 arrivals a second, two runs lost 
 - I had also limited a tick to 256 timers. A timer that is 0.5 s late is put off, so with 100,000 calls open each was late again at its turn, and none ever timed out. The limit is gone, and a timer is put off only once: `every_call_times_out_although_every_tick_is_late`.
 - A step counted as a sign of life from any thread with the runtime's handle, so a blocking task that read `stats` kept a hung application's locks: `a_blocking_task_is_no_sign_of_life`.
 
-**Open.** A third tester showed that the second of those is only half mended. The mark of a worker's thread stays when `block_in_place` turns it into a blocking one. No further fix was tried: counting a step only while
-the inbox is full may do. `a_worker_that_has_turned_to_blocking_is_no_sign_of_life` is expected to fail.
+A third tester showed that the second was [only half mended](hung-application-signs.md).
 
-**Starved nodes.** Beside 20 busy loops, one run each before and after these fixes lost no lease, and each had three handoffs over 2 s late. Two runs that also shared their core with a simulator had stalls of up to 3.6 s, and 600 and 800 elections.
-One lost 75 leases, and the other's audit found rows still locked. Hardly anything committed late in either, and I did not trace them further.
+## What still lost leases
 
-**Left.** A tick passes over all open calls several times for each shard whose way it checks, and nothing else can use the coordinator meanwhile. In the run that lost nothing, ticks were the only steps of over 0.5 s, and took up to 1 s.
-In one that lost leases, heartbeats and signs of life were both over 2 s late. I take such ticks for the cause, but have not shown it. An index of the calls by shard would shorten them.
+I had taken ticks, which pass over all open calls, for the cause. A trace of each heartbeat and each slow step, beside 40 busy loops, did not bear that out: no tick took over 0.8 s, and most slow steps were others.
+A thread there runs for about 4 ms and then waits for up to 0.4 s, often while it has the coordinator.
 
-**Cost.** An idle client wakes twenty times a second, not ten. A hung application's leases count from up to 0.4 s after its last task, not 0.3 s. The client needs tokio 1.49.
+| Cause | Fix | Test |
+|---|---|---|
+| While the application's thread worked through the backlog, the client's own waited up to 4 s for the coordinator. It was also the one that wrote heartbeats and read their answers | The heartbeats' connections are on a thread that never waits for a coordinator. Whoever has that sends what is due, after every slice | `heartbeats_go_on_in_full_while_a_worker_of_the_application_is_held_up_by_a_backlog` |
+| A worker gave its sign of life only once it had the coordinator, so it was silent while it waited for that | It is noted as held up for all of the wait | The same |
+| A round of heartbeats took over 0.3 s, which was a silence, whose end brought another round at once, to every replica. Those rounds used up the processor time | Only a silence of one and a half intervals brings the next round forward | `a_short_silence_of_the_application_brings_no_more_heartbeats` |
+
+**Measured** with the tracing on, in runs of 50 s on a busy machine. Those beside 60 and 80 loops ran at the same time, each on a core of its own.
+
+| Busy loops | Leases lost before | After |
+|---|---|---|
+| 40 | 5,405, 0 and 17,374 | 0 and 0 |
+| 60 | 15,531 | 0 and 0 |
+| 80 | 51,568 | 15,088 and 11,662 |
+
+The build of the last column still missed a worker's first wait for the coordinator, which one of its losses showed.
+
+**Left.** Beside 80 loops a thread waits about a second for each turn, so the process cannot make a round trip in each fifth of a 5 s lease, which P5 asks of it.
+And the benchmark's task that starts arrivals does not yield while it is late, once for 5.9 s. Its runtime then runs no other task, and rightly counts as hung.
+
+[starved-nodes.md](starved-nodes.md) has the nodes' side.
+
+**Cost.** One more thread in each process that has a client. An idle client wakes twenty times a second, not ten. The client needs tokio 1.49.

@@ -82,3 +82,25 @@ fn a_runtime_that_runs_no_task_does_not_get_back_in_line_until_it_does() {
     drop(holder);
     hung.block_on(buyer).unwrap();
 }
+
+#[test]
+fn a_hung_runtime_loses_its_locks_although_a_former_worker_keeps_the_client_busy() {
+    let (rival, hung) =
+        (Runtime::new().unwrap(), tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build());
+    let (store, hung) = (rival.block_on(Store::small()), hung.unwrap());
+    let db = hung.block_on(store.connect(Client::builder()));
+    let (_txn, mut other) = hung.block_on(async { (hold(&db, LEASE).await, db.begin().await.unwrap()) });
+    let (release, stuck) = std::sync::mpsc::channel::<()>();
+    hung.spawn(async move {
+        let worker = tokio::spawn(async move { stuck.recv() });
+        tokio::task::block_in_place(|| {
+            while !worker.is_finished() {
+                (0..10_000).for_each(|_| other.put("log", "line"));
+                db.stats();
+                std::thread::sleep(Duration::from_millis(50));
+            }
+        })
+    });
+    drop(rival.block_on(hold(&store.db, LEASE)));
+    drop(release);
+}

@@ -6,22 +6,24 @@
 //! never queue for the coordinator, and its state stays in one core's cache. One timer serves all calls.
 //!
 //! On a machine that is starved of processor time that can take seconds. So it goes in slices, with heartbeats between them,
-//! and what those need passes the rest.
+//! and what those need passes the rest. Their connections are on a thread that never steps the coordinator.
 
 use crate::Result;
 use crate::causes::Causes;
 use crate::dial::Dialer;
 use crate::link::{Link, LinkId};
+use crate::runtime::{Runtimes, worked_for};
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
 use leasehold_proto::wire::STALL;
 use leasehold_proto::{ClusterMap, META, Request, Response};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
+use tokio::runtime::Id;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -62,6 +64,7 @@ pub(crate) struct Driver {
     /// Those that the application gave.
     endpoints: Vec<String>,
     pub runtime: tokio::runtime::Handle,
+    pub pulse: tokio::runtime::Handle,
     /// [`State::stopped`] has grown.
     pub stops: Notify,
     rearm: Notify,
@@ -72,6 +75,25 @@ pub(crate) struct Driver {
 struct Inbox {
     ordinary: VecDeque<Input>,
     urgent: Vec<Input>,
+    /// For each worker that is [`HeldUp`]: its runtime, and since when.
+    held_up: Vec<(Id, std::time::Instant)>,
+}
+
+/// A worker that waits in [`Driver::update`]. It can give no sign of life meanwhile, so after a slice that is taken for one.
+struct HeldUp<'a>(&'a Driver, (Id, std::time::Instant));
+
+impl HeldUp<'_> {
+    fn note(driver: &Driver, since: std::time::Instant) -> Option<HeldUp<'_>> {
+        let entry = (worked_for()?, since);
+        driver.inbox.lock().held_up.push(entry);
+        Some(HeldUp(driver, entry))
+    }
+}
+
+impl Drop for HeldUp<'_> {
+    fn drop(&mut self) {
+        self.0.inbox.lock().held_up.extract_if(.., |entry| *entry == self.1).next();
+    }
 }
 
 pub(crate) struct State {
@@ -84,7 +106,7 @@ pub(crate) struct State {
     pub stopped: FxHashMap<Handle, Step>,
     pub clock: Clock,
     /// The runtime that leases depend on.
-    pub application: Option<tokio::runtime::Id>,
+    pub application: Option<Id>,
     /// What has left the inbox and has yet to be served, and how many have been.
     taken: VecDeque<Input>,
     served: u64,
@@ -123,7 +145,7 @@ impl Driver {
         map: Arc<ClusterMap>,
         dialer: Arc<Dialer>,
         endpoints: Vec<String>,
-        runtime: tokio::runtime::Handle,
+        Runtimes { work: runtime, pulse }: Runtimes,
         feed_news: watch::Sender<()>,
     ) -> Arc<Driver> {
         let clock = Clock { origin: BootInstant::now(), shift: 0, frozen: None };
@@ -148,6 +170,7 @@ impl Driver {
             dialer,
             endpoints,
             runtime,
+            pulse,
             stops: Notify::new(),
             rearm: Notify::new(),
             feed_news,
@@ -159,6 +182,14 @@ impl Driver {
 
     pub fn status(self: &Arc<Self>, handle: Handle) -> Option<Status> {
         self.update(|state, now| state.coordinator.status(now, handle))
+    }
+
+    /// The sign of life ages while it waits behind the inbox.
+    pub fn vouch(self: &Arc<Self>, handle: Handle, ago: Duration) {
+        let called = BootInstant::now();
+        self.update(|state, _| {
+            state.coordinator.vouch(state.clock.now(), handle, micros(ago.saturating_add(called.elapsed())))
+        })
     }
 
     /// Gives the coordinator input without waiting for it. Any later call on any thread comes after this one.
@@ -204,9 +235,14 @@ impl Driver {
 
     /// Steps the coordinator here and now, after the inbox. For what is rare, or needs an answer at once.
     pub fn update<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
-        let (mut place, mut input) = (None, Some(input));
+        let (mut place, mut input, since) = (None, Some(input), std::time::Instant::now());
+        let mut value = self.state.try_lock().and_then(|state| self.slice(state, &mut place, &mut input));
+        if let Some(value) = value.take_if(|_| micros(since.elapsed()) <= SLICE) {
+            return value;
+        }
+        let _held_up = HeldUp::note(self, since);
         loop {
-            if let Some(value) = self.slice(&mut place, &mut input) {
+            if let Some(value) = self.slice(self.state.lock(), &mut place, &mut input).or(value.take()) {
                 return value;
             }
         }
@@ -216,7 +252,7 @@ impl Driver {
     pub async fn update_in_turns<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
         let (mut place, mut input) = (None, Some(input));
         loop {
-            if let Some(value) = self.slice(&mut place, &mut input) {
+            if let Some(value) = self.slice(self.state.lock(), &mut place, &mut input) {
                 return value;
             }
             tokio::task::yield_now().await;
@@ -226,10 +262,10 @@ impl Driver {
     /// Works for one [`SLICE`] at most. The first gives `input` its `place` behind the inbox, and the last runs it.
     fn slice<T>(
         self: &Arc<Self>,
+        mut guard: MutexGuard<State>,
         place: &mut Option<u64>,
         input: &mut Option<impl FnOnce(&mut State, Micros) -> T>,
     ) -> Option<T> {
-        let mut guard = self.state.lock();
         let (state, mut wakeups) = (&mut *guard, Wakeups::default());
         let mut inbox = self.inbox.lock();
         let urgent = std::mem::take(&mut inbox.urgent);
@@ -240,10 +276,6 @@ impl Driver {
         drop(inbox);
         let now = state.clock.now();
         urgent.into_iter().for_each(|input| input(state, now));
-        // Its tasks may spend so long here that it gives no other sign.
-        if state.application.is_some_and(crate::runtime::is_on_worker_of) {
-            state.coordinator.application_runs(now);
-        }
         self.carry_out(state, &mut wakeups);
         while state.served < place
             && let Some(earlier) = state.taken.pop_front()
@@ -253,11 +285,11 @@ impl Driver {
             // Or a result could go to whoever runs the handle's next operation.
             self.carry_out(state, &mut wakeups);
             if state.served < place && state.clock.now() > now + SLICE {
-                state.coordinator.renew(state.clock.now());
                 break;
             }
         }
         let value = input.take_if(|_| state.served >= place).map(|input| input(state, now));
+        self.renew(state);
         self.carry_out(state, &mut wakeups);
         let due = state.coordinator.next_tick();
         let sooner = due.is_some_and(|due| state.armed.is_none_or(|armed| due < armed));
@@ -271,6 +303,18 @@ impl Driver {
             self.rearm.notify_one();
         }
         value
+    }
+
+    /// Ends every slice, since the timer's task may wait long for its turn.
+    fn renew(&self, state: &mut State) {
+        let now = state.clock.now();
+        let counts = |&(runtime, since): &(Id, std::time::Instant)| {
+            Some(runtime) == state.application && micros(since.elapsed()) > SLICE
+        };
+        if self.inbox.lock().held_up.iter().any(counts) {
+            state.coordinator.application_runs(now, 0);
+        }
+        state.coordinator.renew(now);
     }
 
     fn carry_out(self: &Arc<Self>, state: &mut State, wakeups: &mut Wakeups) {
@@ -373,6 +417,7 @@ mod tests {
     use leasehold_proto::wire::{self, Hello, Lane};
     use leasehold_proto::{Call, Expect, Issued, LeaseTime, Notice, Reply, Ways};
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::sync::mpsc;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpStream};
     use tokio::runtime::Builder;
@@ -400,7 +445,7 @@ mod tests {
                 let (clock, ways, response) = match request {
                     Request::Probe => (1, None, Response::Leader { leader: Some(1), epoch: 1 }),
                     Request::Heartbeat(beat) if seen.backlog.load(Relaxed) => {
-                        seen.round_trip.fetch_or(beat.reading == RENEWED_AT, Relaxed);
+                        seen.round_trip.fetch_or(beat.reading == RENEWED_AT && beat.capped.is_empty(), Relaxed);
                         (RENEWED_AT, Some(Ways::straight_to(1)), Response::Renewed { ended: Vec::new() })
                     }
                     Request::Lock(_) => {
@@ -421,7 +466,7 @@ mod tests {
 
     type Done = oneshot::Sender<bool>;
 
-    /// Takes 15 ms, until a heartbeat has echoed the answer to another.
+    /// Takes 15 ms, until a heartbeat that renews in full has echoed the answer to another.
     fn work(seen: &Seen) {
         seen.backlog.store(true, Relaxed);
         if !seen.round_trip.load(Relaxed) {
@@ -456,6 +501,50 @@ mod tests {
         heartbeats_pass(|driver, seen, done| chain(driver, seen, done, 4_000)).await;
     }
 
+    /// The client's own worker is stuck, as when it waits for the coordinator, and the application's serves the backlog.
+    #[tokio::test]
+    async fn heartbeats_go_on_in_full_while_a_worker_of_the_application_is_held_up_by_a_backlog() {
+        heartbeats_pass(|driver, seen, done| {
+            let ((stuck, is_stuck), (_release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+            let (driver, application) = (driver.clone(), Builder::new_current_thread().build().unwrap());
+            driver.runtime.spawn(async move { (stuck.send(()), released.recv()) });
+            is_stuck.recv().unwrap();
+            std::thread::spawn(move || {
+                let (_release, id) = (_release, application.handle().id());
+                driver.post(move |state, now| {
+                    state.application = Some(id);
+                    state.coordinator.application_runs(now, 0);
+                });
+                std::iter::repeat_n(seen.clone(), 4_000).for_each(|seen| driver.post(move |_, _| work(&seen)));
+                application.block_on(async { driver.update(|_, _| {}) });
+                _ = done.send(seen.round_trip.load(Relaxed));
+            });
+        })
+        .await;
+    }
+
+    /// Its inbox is served only by those who call it, since `idle` runs no task.
+    fn unserved(idle: &tokio::runtime::Runtime) -> Arc<Driver> {
+        let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 600_000).unwrap().into();
+        let dialer = Dialer::new(&crate::Client::builder()).unwrap().into();
+        let runtimes = Runtimes { work: idle.handle().clone(), pulse: idle.handle().clone() };
+        Driver::start(Config::new(1), map, dialer, Vec::new(), runtimes, Default::default())
+    }
+
+    #[test]
+    fn a_sign_of_life_is_no_newer_for_having_waited_behind_a_backlog() {
+        let idle = Builder::new_current_thread().build().unwrap();
+        let (driver, options) = (unserved(&idle), Options { lease_ms: 2_000, ..Options::default() });
+        let handle = driver.update(|state, _| state.coordinator.begin(options).unwrap());
+        driver.post(|_, _| std::thread::sleep(Duration::from_millis(700)));
+        driver.vouch(handle, Duration::ZERO);
+        let messages = driver.update(|state, now| {
+            state.coordinator.submit(now, handle, Op::Lock { keys: vec![("seat".into(), Expect::Any)], wait: 0 });
+            state.coordinator.stats().messages
+        });
+        assert_eq!(messages, 0, "it begins a lease for an owner that has been silent");
+    }
+
     /// The client has one thread, and `load` gives it a minute of [`work`].
     async fn heartbeats_pass(load: impl FnOnce(&Arc<Driver>, Arc<Seen>, Done)) {
         let (listener, seen) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Seen::default()));
@@ -468,8 +557,9 @@ mod tests {
         });
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let (map, dialer) = (ClusterMap::new(1, nodes, 1, 1, 600_000).unwrap(), Dialer::new(&crate::Client::builder()));
-        let (config, handle) = (Config { timeout: 600_000_000, ..Config::new(1) }, runtime.handle().clone());
-        let driver = Driver::start(config, map.into(), dialer.unwrap().into(), Vec::new(), handle, Default::default());
+        let config = Config { timeout: 600_000_000, ..Config::new(1) };
+        let own = Runtimes { work: runtime.handle().clone(), ..crate::runtime::shared().unwrap() };
+        let driver = Driver::start(config, map.into(), dialer.unwrap().into(), Vec::new(), own, Default::default());
         driver.post(|state, now| {
             let handle = state.coordinator.begin(Options::default()).unwrap();
             state.coordinator.submit(

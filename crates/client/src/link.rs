@@ -1,4 +1,4 @@
-//! One connection to one node, served by one task.
+//! One connection to one node, served by one task. Another deals with its end.
 //!
 //! Invariant: calls leave in the order in which the coordinator sent them, or the coordinator hears
 //! that the connection broke. All that was queued since the last write goes out in the next one.
@@ -18,6 +18,7 @@ use std::time::Duration;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 /// Calls beyond this backlog are dropped, which the coordinator treats like any lost message.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
@@ -47,10 +48,13 @@ struct Outbox {
 impl Link {
     pub fn open(driver: &Arc<Driver>, id: LinkId, address: String, cluster: u64) -> Link {
         let outbox = Arc::new(Mutex::default());
+        let runtime = if id.1 == Lane::Pulse { &driver.pulse } else { &driver.runtime };
+        let serving =
+            AbortOnDropHandle::new(runtime.spawn(serve(driver.clone(), id, address.clone(), cluster, outbox.clone())));
         let task = driver.runtime.spawn({
             let (driver, outbox) = (driver.clone(), outbox.clone());
             async move {
-                let served = serve(&driver, id, &address, cluster, &outbox).await;
+                let Ok(served) = serving.await else { return };
                 let full = served.as_ref().is_err_and(|error| Refusal::of(error) == Some(&Refusal::Full));
                 if full && driver.update(|state, _| share_another(state, id)) {
                     tokio::time::sleep(SHARING).await;
@@ -112,22 +116,21 @@ fn share_another(state: &mut State, id: LinkId) -> bool {
 
 /// Fails if no connection is made. Otherwise returns when that breaks.
 async fn serve(
-    driver: &Arc<Driver>,
+    driver: Arc<Driver>,
     id: LinkId,
-    address: &str,
+    address: String,
     cluster: u64,
-    outbox: &Mutex<Outbox>,
+    outbox: Arc<Mutex<Outbox>>,
 ) -> io::Result<()> {
-    let hello =
-        Hello { callee: Some((id.0, address.to_owned())), reactor: id.2 as u8, ..Hello::new(cluster, None, id.1) };
-    let (frames, writer) = driver.dialer.dial(address, hello).await?;
+    let hello = Hello { callee: Some((id.0, address.clone())), reactor: id.2 as u8, ..Hello::new(cluster, None, id.1) };
+    let (frames, writer) = driver.dialer.dial(&address, hello).await?;
     outbox.lock().connected = true;
     let reactors = frames.reactors;
     driver.post_urgent(move |state, now| {
         state.coordinator.set_reactors(id.0, reactors);
         note(state, now, |causes| causes.connected(id.0));
     });
-    if let Err(error) = tokio::try_join!(biased; read(driver, id, frames), write(outbox, writer)) {
+    if let Err(error) = tokio::try_join!(biased; read(&driver, id, frames), write(&outbox, writer)) {
         tracing::debug!(address, %error, "lost a connection to a node");
     }
     Ok(())

@@ -45,7 +45,7 @@ fn last_commit(cluster: u64) -> Arc<LastCommit> {
 
 impl Pool {
     pub fn start(config: Config, map: ClusterMap, dialer: Arc<Dialer>, endpoints: Vec<String>) -> Result<Pool> {
-        let runtime = runtime::shared()?;
+        let runtimes = runtime::shared()?;
         let (map, threads) = (Arc::new(map), tokio::runtime::Handle::current().metrics().num_workers());
         let config = Config { last_commit: last_commit(map.cluster), ..config };
         let feed_news = tokio::sync::watch::Sender::new(());
@@ -55,7 +55,7 @@ impl Pool {
                 map.clone(),
                 dialer.clone(),
                 endpoints.clone(),
-                runtime.clone(),
+                runtimes.clone(),
                 feed_news.clone(),
             )
         };

@@ -3,25 +3,36 @@
 //! Invariant: a renewal waits behind none of the application's tasks, and a lease counts from no later than a moment
 //! after the application's runtime last ran one.
 //!
-//! All the clients of a process share a runtime of their own. Each leaves one task on the application's, its *beacon*.
+//! All the clients of a process share two runtimes of their own. Each leaves one task on the application's, its *beacon*.
 //! That may wait in a run queue for longer than a lease. So a *lookout* reads the time that the runtime's workers have been
 //! busy, which they publish every few dozen tasks, and not while they hang in one.
 
-use crate::driver::Driver;
+use crate::driver::{Driver, State};
 use crate::{Error, Result};
-use leasehold_coordinator::SIGN_OF_LIFE;
-use std::cell::Cell;
+use leasehold_coordinator::{Micros, SIGN_OF_LIFE};
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
+use std::task::{Context, Wake};
 use std::time::Duration;
 use tokio::runtime::{Builder, Handle, Id, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
-pub(crate) fn shared() -> Result<Handle> {
-    static RUNTIME: LazyLock<std::io::Result<Runtime>> =
-        LazyLock::new(|| Builder::new_multi_thread().thread_name("leasehold").enable_all().build());
-    let runtime = RUNTIME.as_ref().map_err(|error| Error::Unavailable(format!("cannot start its threads: {error}")))?;
-    Ok(runtime.handle().clone())
+#[derive(Clone)]
+pub(crate) struct Runtimes {
+    pub work: Handle,
+    /// For the heartbeats' connections and the lookouts. None of its tasks may step a coordinator, or wait for one.
+    pub pulse: Handle,
+}
+
+pub(crate) fn shared() -> Result<Runtimes> {
+    static RUNTIMES: LazyLock<std::io::Result<[Runtime; 2]>> = LazyLock::new(|| {
+        let work = Builder::new_multi_thread().thread_name("leasehold").enable_all().build()?;
+        Ok([work, Builder::new_multi_thread().worker_threads(1).thread_name("leasehold-pulse").enable_all().build()?])
+    });
+    let both = RUNTIMES.as_ref().map_err(|error| Error::Unavailable(format!("cannot start its threads: {error}")))?;
+    let [work, pulse] = both.each_ref().map(|runtime| runtime.handle().clone());
+    Ok(Runtimes { work, pulse })
 }
 
 #[derive(Default)]
@@ -47,29 +58,34 @@ impl Beacon {
         {
             let id = Some(application.id());
             drivers.iter().for_each(|driver| driver.post_urgent(move |state, _| state.application = id));
-            let (own, drivers) = (&drivers[0].runtime, Vec::from_iter(drivers.iter().map(Arc::downgrade)));
-            let signal = move || drivers.iter().filter_map(Weak::upgrade).inspect(signal).count() > 0;
+            let (own, drivers) = (&drivers[0].pulse, Vec::from_iter(drivers.iter().map(Arc::downgrade)));
+            let signal = move |ago| {
+                let sign = move |state: &mut State, now| state.coordinator.application_runs(now, ago);
+                drivers.iter().filter_map(Weak::upgrade).inspect(|driver| driver.post_urgent(sign)).count() > 0
+            };
             shine(Lit(self.is_lit.clone()), &application, own, signal);
         }
     }
 }
 
-thread_local! {
-    /// The runtime whose beacon has run on this thread.
-    static WORKS_FOR: Cell<Option<Id>> = const { Cell::new(None) };
+/// The runtime whose worker the caller is. A blocking task has none: it goes on while all the others hang.
+///
+/// Only a worker puts off the wake-up of a task that yields. `worker_index` would not do: it names one within
+/// `block_in_place` too, once that calls `block_on`.
+pub(crate) fn worked_for() -> Option<Id> {
+    struct Woken(AtomicBool);
+    impl Wake for Woken {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, Relaxed);
+        }
+    }
+    let (runtime, woken) = (Handle::try_current().ok()?, Arc::new(Woken(false.into())));
+    _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(&woken.clone().into()));
+    (!woken.0.load(Relaxed)).then(|| runtime.id())
 }
 
-/// Whether the caller is known to be one of its tasks. A blocking one does not count: it goes on while all others hang.
-pub(crate) fn is_on_worker_of(runtime: Id) -> bool {
-    WORKS_FOR.get() == Some(runtime) && Handle::try_current().is_ok_and(|current| current.id() == runtime)
-}
-
-fn signal(driver: &Arc<Driver>) {
-    driver.post_urgent(|state, now| state.coordinator.application_runs(now));
-}
-
-/// Calls `signal` while the application runs, until that returns false.
-fn shine(lit: Lit, application: &Handle, own: &Handle, signal: impl Fn() -> bool + Clone + Send + 'static) {
+/// Calls `signal` with the age of each sign that the application runs, until that returns false.
+fn shine(lit: Lit, application: &Handle, own: &Handle, signal: impl Fn(Micros) -> bool + Clone + Send + 'static) {
     let pause = || tokio::time::sleep(Duration::from_micros(SIGN_OF_LIFE));
     let (metrics, on_progress) = (application.metrics(), signal.clone());
     let busy = move || (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum::<Duration>();
@@ -78,15 +94,14 @@ fn shine(lit: Lit, application: &Handle, own: &Handle, signal: impl Fn() -> bool
         loop {
             pause().await;
             if std::mem::replace(&mut seen, busy()) != seen {
-                on_progress();
+                on_progress(SIGN_OF_LIFE);
             }
         }
     }));
-    signal();
+    signal(0);
     application.spawn(async move {
         let _ends_with_it = (lit, lookout);
-        while signal() {
-            WORKS_FOR.set(Some(Handle::current().id()));
+        while signal(0) {
             pause().await;
         }
     });
@@ -99,27 +114,15 @@ mod tests {
 
     #[tokio::test]
     async fn a_blocking_task_is_no_sign_of_life() {
-        let application = Handle::current();
-        shine(Lit(Arc::default()), &application, &shared().unwrap(), || true);
-        let id = application.id();
-        assert!(tokio::spawn(async move { is_on_worker_of(id) }).await.unwrap());
-        assert!(!tokio::task::spawn_blocking(move || is_on_worker_of(id)).await.unwrap());
+        assert_eq!(tokio::spawn(async { worked_for() }).await.unwrap(), Some(Handle::current().id()));
+        assert_eq!(tokio::task::spawn_blocking(worked_for).await.unwrap(), None);
     }
 
-    /// An open bug: journal/starved-coordinators.md.
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-    #[should_panic(expected = "it still counts as a worker")]
     async fn a_worker_that_has_turned_to_blocking_is_no_sign_of_life() {
-        let application = Handle::current();
-        shine(Lit(Arc::default()), &application, &shared().unwrap(), || true);
-        let id = application.id();
-        let counts = tokio::spawn(async move {
-            while !is_on_worker_of(id) {
-                tokio::time::sleep(Duration::from_millis(1)).await;
-            }
-            tokio::task::block_in_place(|| is_on_worker_of(id))
-        });
-        assert!(!counts.await.unwrap(), "it still counts as a worker");
+        let blocking = || [worked_for(), Handle::current().block_on(async { worked_for() })];
+        let task = tokio::spawn(async move { (worked_for(), tokio::task::block_in_place(blocking)) });
+        assert_eq!(task.await.unwrap(), (Some(Handle::current().id()), [None; 2]));
     }
 
     /// The beacon gets no turn before the last of the tasks, which take up to 40 s.
@@ -130,7 +133,7 @@ mod tests {
         {
             let signs = Arc::new(AtomicUsize::new(0));
             let counted = signs.clone();
-            let signal = move || counted.fetch_add(1, Relaxed) < usize::MAX;
+            let signal = move |_| counted.fetch_add(1, Relaxed) < usize::MAX;
             let tasks = (0..4_000).map(|_| {
                 let signs = signs.clone();
                 async move {
@@ -140,7 +143,7 @@ mod tests {
                 }
             });
             let tasks: Vec<_> = tasks.map(|task| application.spawn(task)).collect();
-            shine(Lit(Arc::default()), application.handle(), &shared().unwrap(), signal);
+            shine(Lit(Arc::default()), application.handle(), &shared().unwrap().pulse, signal);
             assert!(application.block_on(tasks.into_iter().nth(3_500).unwrap()).unwrap());
         }
     }

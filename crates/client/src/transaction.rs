@@ -342,8 +342,7 @@ impl Transaction {
     /// the age of each such sign, at least five times a lease. This call is the first.
     pub fn on_behalf(&self) -> impl Fn(Duration) + Send + Sync + use<> {
         let (client, handle) = (self.session.client.clone(), self.session.handle);
-        let vouch =
-            move |ago| client.driver(handle).update(|state, now| state.coordinator.vouch(now, handle, micros(ago)));
+        let vouch = move |ago| client.driver(handle).vouch(handle, ago);
         vouch(Duration::ZERO);
         vouch
     }

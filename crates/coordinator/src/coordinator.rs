@@ -199,11 +199,11 @@ impl Coordinator {
         }
     }
 
-    /// Says that the application runs. From the first time on, that must be said every [`crate::SIGN_OF_LIFE`], or leases
-    /// are renewed only up to the last time.
-    pub fn application_runs(&mut self, now: Micros) {
+    /// Says that the application ran this long ago. From the first time on, that must be said every
+    /// [`crate::SIGN_OF_LIFE`], or leases are renewed only up to the last time.
+    pub fn application_runs(&mut self, now: Micros, ago: Micros) {
         self.set_time(now);
-        self.world.heartbeats.application_runs(self.world.now());
+        self.world.heartbeats.application_runs(self.world.now(), ago);
     }
 
     /// Starts an operation, which ends with one [`Output::Done`] unless it is cancelled. One that is

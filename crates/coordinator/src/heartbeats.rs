@@ -300,14 +300,15 @@ impl Heartbeats {
         }
     }
 
-    /// After a silence, the leases that were not renewed in full cannot wait for their turn.
-    pub fn application_runs(&mut self, now: Micros) {
+    /// After a long silence, the leases that were not renewed in full cannot wait for their turn. After a short one they
+    /// must: on a starved machine, a round of heartbeats takes long enough to be the next silence.
+    pub fn application_runs(&mut self, now: Micros, ago: Micros) {
         let silent_since = self.silent_since(now);
-        self.alive_at = Some(now);
+        self.alive_at = self.alive_at.max(Some(now - ago));
         let Some(since) = silent_since else { return };
         for group in 0..self.shards.len() {
             let shard = &self.shards[group];
-            if shard.due.is_some() && shard.listed_at > since + SILENCE {
+            if shard.due.is_some() && shard.listed_at > since + SILENCE && now > since + shard.interval * 3 / 2 {
                 self.beat_by(group as GroupId, now);
             }
         }

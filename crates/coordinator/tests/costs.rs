@@ -253,3 +253,22 @@ fn heartbeats_ride_on_calls_until_those_are_stuck() {
     assert_eq!(std::mem::take(&mut rig.lanes), [Pulse; 3]);
     assert_eq!(rig.coordinator.status(rig.now, holder).unwrap().lease, Lease::Held);
 }
+
+#[test]
+fn a_short_silence_of_the_application_brings_no_more_heartbeats() {
+    let heartbeats = |silence: Micros| {
+        let mut rig = Rig::new();
+        let handle = rig.coordinator.begin(Options::default()).unwrap();
+        rig.lock(handle, 0..1).unwrap();
+        for step in 0..1_000 {
+            if (step * 10_000u64).is_multiple_of(silence) {
+                rig.coordinator.application_runs(rig.now, 0);
+            }
+            rig.wait(10_000);
+            rig.answer();
+        }
+        rig.lanes.len()
+    };
+    assert_eq!(heartbeats(700_000), heartbeats(SIGN_OF_LIFE));
+    assert!(heartbeats(2_500_000) > heartbeats(SIGN_OF_LIFE), "a long one must");
+}

@@ -1,0 +1,20 @@
+# A hung Rust application kept its locks
+
+**Found by** an independent tester of the [fixes for starved coordinators](starved-coordinators.md). All of a runtime's workers were deadlocked, while a loop in `block_in_place` read `stats` once a second. A rival still waited after 25 s.
+
+**Cause.** Any step of the coordinator counted as a sign of life, on a thread that had once been a worker. `block_in_place` hands the worker's role to another thread, and the mark stayed.
+
+**Fix.** No thread is marked. A call counts only once the client has held it up for 5 ms, and only if its thread is a worker at that moment. Tokio shows that by whether it puts off the wake-up of a task that yields.
+Its docs do not promise this, so two tests hold it to it.
+
+**Rejected.** Counting any step behind a full inbox, since a blocking loop can fill it. `worker_index`, which by its source names a worker within `block_in_place` once that calls `block_on`.
+
+**Two signs were dated too late,** both found by reading.
+
+- The runtime's busy time is read every 0.1 s, and a change counted from that reading. So leases counted from up to 0.4 s after the last task. It now counts from 0.1 s earlier, which makes that 0.3 s again.
+- A sign of life given to `on_behalf` counted from when it had passed the client's backlog, so a dead application's lease was longer by that wait.
+
+**Tests.** `a_worker_that_has_turned_to_blocking_is_no_sign_of_life`, `a_blocking_task_is_no_sign_of_life`, `a_hung_runtime_loses_its_locks_although_a_former_worker_keeps_the_client_busy` and
+`a_sign_of_life_is_no_newer_for_having_waited_behind_a_backlog`.
+
+**Cost.** None that is known.
