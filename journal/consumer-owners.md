@@ -10,4 +10,4 @@
 
 **Test.** `a_consumers_name_belongs_to_certificates_with_the_same_limits`.
 
-**Cost.** To move a consumer to other limits, an operator drops it, and it starts from its cursor. Certificates with the same limits can still move each other's consumers.
+**Cost.** A consumer that moves to other limits takes a new name, and starts from its latest cursor. The manual first said to drop the name and use the last commit's cursor, which another tester found too old on a quiet prefix. Certificates with the same limits can still move each other's consumers.

@@ -66,7 +66,13 @@ impl Subscription {
         Ok(Request::Subscribe(Box::new(who.clone()), Subscribe::Open(from)))
     }
 
-    /// Takes the reply to [`Subscription::open`].
+    /// In its place, if commits before `from` are still to be handled.
+    pub fn reopen(map: &ClusterMap, who: &Subscriber, from: Cursor) -> Result<Request, Error> {
+        check(map, who)?;
+        Ok(Request::Subscribe(Box::new(who.clone()), Subscribe::Reopen(from.place_in(map.cluster)?)))
+    }
+
+    /// Takes the reply to either.
     pub fn opened(
         map: &ClusterMap,
         who: Subscriber,

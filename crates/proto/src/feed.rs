@@ -159,17 +159,20 @@ pub struct Subscriber {
 }
 
 impl Subscriber {
-    /// Differs if it would be given other commits, or has another owner.
+    /// Differs with the range, the number of parts or the owner. All parts of a name have the same.
     pub fn share(&self) -> u64 {
-        let share = postcard::to_stdvec(&(self.part, &self.start, &self.end));
+        let share = postcard::to_stdvec(&(self.part.1, &self.start, &self.end));
         xxhash_rust::xxh3::xxh3_64_with_seed(&share.expect("writing to memory cannot fail"), self.owner)
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Subscribe {
-    /// Begins at this place, and moves the bookmark back to it if need be. Without one it goes on from the bookmark, or else begins now.
+    /// Begins at this place, and moves the bookmark back to it if need be. Without one it goes on from the bookmark, or else begins
+    /// where the name's first part did, which for that part is now.
     Open(Option<FeedPlace>),
+    /// The same for one that has been given commits before this place which it has yet to handle. So a lost name stays lost.
+    Reopen(FeedPlace),
     /// Never moves the bookmark back. It has the timestamp of the sender's last answer, and is ignored if the name has been
     /// opened since: a late copy must not undo a step back.
     Advance(Bookmark, Timestamp),

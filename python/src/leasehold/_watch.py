@@ -208,6 +208,7 @@ class Watch:
             if self._closed:
                 raise errors.Invalid("the watch is closed")
             self._request.patient, self._stalled_for = len(self._gateways) == 1, 0
+            self._request.unacknowledged = self._owes_ack and bool(self._last_commit)
             self._open = (channel, channel.watch(self._request))
         if self._reading is None:
             self._reading = asyncio.create_task(_read(*self._open, patience, 0 if self._request.cursor else 1))

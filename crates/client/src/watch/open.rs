@@ -39,6 +39,7 @@ pub struct WatchOptions {
     part: (usize, usize),
     keep: Duration,
     manual_ack: bool,
+    unacknowledged: bool,
     page: usize,
     memory: Option<WatchMemory>,
 }
@@ -52,6 +53,7 @@ impl Default for WatchOptions {
             part: (0, 1),
             keep,
             manual_ack: false,
+            unacknowledged: false,
             page: limits::CHUNK_BYTES,
             memory: None,
         }
@@ -83,6 +85,12 @@ impl WatchOptions {
     /// Only [`Consumer::acknowledge`] moves the name past a commit. By default, asking for more acknowledges all that came before.
     pub fn manual_ack(self) -> Self {
         WatchOptions { manual_ack: true, ..self }
+    }
+
+    /// Commits before `since` are still to be acknowledged, so a name that has been lost stays lost.
+    #[doc(hidden)]
+    pub fn unacknowledged(self, unacknowledged: bool) -> Self {
+        WatchOptions { unacknowledged, ..self }
     }
 
     /// Asks the shards for replies of about this many bytes.
@@ -139,7 +147,11 @@ impl Client {
         let subscription = match from.filter(|_| !who.named) {
             Some(cursor) => Subscription::new(&map, who, cursor, 0)?,
             None => {
-                let reply = self.call_leader(META, Subscription::open(&map, &who, from)?).await?;
+                let request = match from.filter(|_| options.unacknowledged) {
+                    Some(from) => Subscription::reopen(&map, &who, from)?,
+                    None => Subscription::open(&map, &who, from)?,
+                };
+                let reply = self.call_leader(META, request).await?;
                 Subscription::opened(&map, who, from, reply.response, 0)?
             }
         };

@@ -34,6 +34,8 @@ pub struct Consumer {
     share: u64,
     keep_ms: u64,
     bookmark: Bookmark,
+    /// Where the first part of its name began.
+    began: FeedPlace,
     opened_at: Timestamp,
     /// A repair may have lost its bookmark.
     forgotten: bool,
@@ -122,16 +124,17 @@ impl Consumers {
             return Response::Invalid(format!("history is kept for at most {} days", MAX_KEEP_MS / DEFAULT_KEEP_MS));
         }
         let known = self.bookmarks.consumers.get(&id);
-        let is_split_otherwise = self.parts_of(&who.name).any(|(_, other)| other.parts != who.part.1);
-        if is_split_otherwise || known.is_some_and(|known| known.share != share) {
+        let any_part = self.parts_of(&who.name).next().map(|(_, part)| part);
+        if any_part.is_some_and(|part| part.share != share) {
             let name = who.name;
             return Response::Invalid(format!(
                 "the consumer {name:?} has another range or number of parts, or a certificate with other limits: \
                  choose another name, or drop it"
             ));
         }
+        let (began, is_kept) = (any_part.map(|part| part.began), known.is_some_and(|known| !self.is_lost(known, time)));
         let opened_at = match step {
-            Subscribe::Open(_) => latest,
+            Subscribe::Open(_) | Subscribe::Reopen(_) => latest,
             Subscribe::Advance(..) => known.map_or(Timestamp::NONE, |known| known.opened_at),
         };
         let may_be_forgotten = self.bookmarks.vacant.as_ref().is_some_and(|vacant| !vacant.contains(&who.name));
@@ -149,15 +152,17 @@ impl Consumers {
             }
             _ => {}
         }
-        let (is_kept, known) =
-            (known.is_some_and(|known| !self.is_lost(known, time)), known.map(|known| known.bookmark));
+        let known = known.map(|known| known.bookmark);
         let bookmark = match (step, known) {
             _ if forgotten => Bookmark::at(FeedPlace::after(Timestamp::NONE)),
-            (Subscribe::Open(None), known) => known.unwrap_or(Bookmark::at(FeedPlace::after(latest))),
-            (Subscribe::Open(Some(from)), Some(known)) if (known.quiet_since..=known.place).contains(&from) => known,
-            // It may have been given commits that it has yet to handle.
-            (Subscribe::Open(Some(from)), Some(known)) if is_kept && from > known.place => known,
-            (Subscribe::Open(Some(from)), _) => Bookmark::at(from),
+            (Subscribe::Open(None), known) => known.unwrap_or(Bookmark::at(began.unwrap_or(FeedPlace::after(latest)))),
+            (Subscribe::Reopen(_), _) if !is_kept => return Response::TooOld,
+            (Subscribe::Open(Some(from)) | Subscribe::Reopen(from), known) => match known {
+                Some(known) if (known.quiet_since..=known.place).contains(&from) => known,
+                // It may have been given commits that it has yet to handle.
+                Some(known) if is_kept && from > known.place => known,
+                _ => Bookmark::at(from),
+            },
             (Subscribe::Advance(..), None) if self.dropped_until.get(&who.name).is_some_and(|&end| now_ms < end) => {
                 return Response::TooOld;
             }
@@ -169,9 +174,9 @@ impl Consumers {
             (Subscribe::Advance(new, _), _) => new,
         };
         let (named, keep_ms) = (who.named, who.keep_ms.max(self.window_ms));
-        let doubted_at = Timestamp::NONE;
+        let (began, doubted_at) = (began.unwrap_or(bookmark.place), Timestamp::NONE);
         let consumer =
-            Consumer { named, parts: who.part.1, share, keep_ms, bookmark, opened_at, forgotten, doubted_at };
+            Consumer { named, parts: who.part.1, share, keep_ms, bookmark, began, opened_at, forgotten, doubted_at };
         if bookmark.place.complete_through() > latest.last_step() {
             return Response::Invalid("this cluster never issued that timestamp".into());
         } else if self.is_lost(&consumer, time) {
@@ -371,6 +376,16 @@ mod tests {
     }
 
     #[test]
+    fn a_stream_that_reopens_does_not_move_a_lost_name_past_what_it_never_acknowledged() {
+        let mut consumers = with(&[("outbox", HOUR)]);
+        let mut reopen = |name, ms| consumers.subscribe(who(name), Subscribe::Reopen(place(ms)), &time(ms), ms);
+        assert!(matches!(reopen("outbox", 2 * HOUR), Response::Bookmark(kept, _) if kept.place == place(HOUR)));
+        assert_eq!(reopen("outbox", 26 * HOUR), Response::TooOld);
+        assert_eq!(reopen("forgotten", 26 * HOUR), Response::TooOld);
+        assert_eq!(open(&mut consumers, "outbox", None, 26 * HOUR), None);
+    }
+
+    #[test]
     fn a_lost_name_is_not_forgotten_to_make_room() {
         let (mut consumers, now) = (with(&[("outbox", HOUR)]), 26 * HOUR);
         (1..MAX_NAMED).for_each(|name| assert!(open(&mut consumers, &name.to_string(), None, now).is_some()));
@@ -458,6 +473,38 @@ mod tests {
         assert_eq!(consumers.window_end(&time(27 * HOUR), 27 * HOUR), at(2 * HOUR));
         assert_eq!(open(&mut consumers, "back", Some(5 * HOUR), 27 * HOUR), Some(place(5 * HOUR)));
         assert_eq!(consumers.window_end(&time(28 * HOUR), 28 * HOUR), at(5 * HOUR));
+    }
+
+    #[test]
+    fn a_part_that_starts_late_begins_where_its_name_did_or_is_told_that_it_cannot() {
+        let mut consumers = with(&[]);
+        let open = |consumers: &mut Consumers, index, from: Option<u64>, ms| {
+            let (who, step) = (Subscriber { part: (index, 3), ..who("outbox") }, Subscribe::Open(from.map(place)));
+            match consumers.subscribe(who, step, &time(ms), ms) {
+                Response::Bookmark(bookmark, _) => Some(bookmark.place),
+                Response::TooOld => None,
+                other => panic!("{other:?}"),
+            }
+        };
+        assert_eq!(open(&mut consumers, 1, None, HOUR), Some(place(HOUR)));
+        let (part, handled) = (Subscriber { part: (1, 3), ..who("outbox") }, Bookmark::at(place(2 * HOUR)));
+        consumers.subscribe(part, Subscribe::Advance(handled, at(HOUR)), &time(2 * HOUR), 2 * HOUR);
+        assert_eq!(open(&mut consumers, 0, None, 2 * HOUR), Some(place(HOUR)));
+        consumers.collected_below(at(2 * HOUR));
+        assert_eq!(open(&mut consumers, 2, None, 3 * HOUR), None);
+        assert_eq!(open(&mut consumers, 2, Some(3 * HOUR), 3 * HOUR), Some(place(3 * HOUR)));
+    }
+
+    #[test]
+    fn a_part_that_has_not_started_belongs_to_the_range_and_the_owner_of_its_name() {
+        let mut consumers = with(&[]);
+        let mut open = |who| consumers.subscribe(who, Subscribe::Open(None), &time(HOUR), HOUR);
+        let part = |index| Subscriber { part: (index, 2), ..who("outbox") };
+        assert!(matches!(open(part(0)), Response::Bookmark(..)));
+        for other in [Subscriber { start: "b".into(), ..part(1) }, Subscriber { owner: 7, ..part(1) }] {
+            assert!(matches!(open(other), Response::Invalid(_)));
+        }
+        assert!(matches!(open(part(1)), Response::Bookmark(..)));
     }
 
     #[test]

@@ -1,0 +1,14 @@
+# A part of a named consumer that started late missed commits
+
+**Found by** an independent tester of the clients. Part 1 of 2 had run, twenty orders committed, and then part 2 started for the first time. The two got eleven, and no error.
+A certificate with other limits could also take a part that had not yet started.
+
+**Cause.** Each part was a consumer of its own. Only the number of parts was compared with the others of its name.
+
+**Fix.** A name remembers where its first part began. A new part begins there too, or fails as too old if that history has gone. The range and the owner are the name's.
+
+**Not chosen.** The first part could make bookmarks for all. But a program that gives each part a name of its own would then leave bookmarks that nobody moves, and a day's history on every disk.
+
+**Tests.** `a_part_that_starts_late_begins_where_its_name_did_or_is_told_that_it_cannot` and `a_part_that_has_not_started_belongs_to_the_range_and_the_owner_of_its_name`.
+
+**Cost.** A part that first starts more than a history window after the others needs `since`.

@@ -1,0 +1,14 @@
+# A reconnect moved a lost name past a commit that nobody had acknowledged
+
+**Found by** an independent tester of the clients. A Python consumer with `manual_ack` was given an order, and left it unacknowledged until its name was lost. Its gateway restarted.
+When the consumer itself restarted, it got neither the order nor `TooOld`.
+
+**Cause.** A broken stream is opened again from what it has received. The meta group took that for a lost name's new beginning.
+
+**Fix.** A stream that reopens says whether it owes an acknowledgement. If so, a name that is lost, dropped or forgotten fails as too old.
+
+**Not chosen.** To ask first whether the name is lost leaves a race. To reopen without the name would show the consumer as stopped.
+
+**Tests.** `a_stream_that_reopens_does_not_move_a_lost_name_past_what_it_never_acknowledged` and `test_a_reconnect_does_not_start_a_name_anew_past_an_unacknowledged_commit`.
+
+**Cost.** One field in `WatchRequest`, which a gRPC client of one's own has to set.
