@@ -9,6 +9,6 @@ window old, or 10 s, so a current watch still has no bookmark.
 
 Acknowledging to the stream's own gateway was dropped on paper: an application that is busy with one commit does not see that gateway die.
 
-**Test.** `test_a_slow_watch_without_a_name_keeps_the_history_after_its_cursor`. It now kills the gateway, and has a window of 4 s.
+**Test.** `test_a_slow_watch_without_a_name_keeps_the_history_after_its_cursor`. It now kills the gateway.
 
 **Cost.** One call and one timestamp for each such watch every 10 s. A client in another language must make that call itself.

@@ -184,7 +184,7 @@ def own_cluster(folder: Path, *arguments: str) -> Iterator[Cluster]:
 
 @pytest.fixture
 def forgetful(tmp_path: Path) -> Iterator[Cluster]:
-    with own_cluster(tmp_path, "--shards", "1", "--history", "4s") as cluster:
+    with own_cluster(tmp_path, "--shards", "1", "--history", "1s") as cluster:
         yield cluster
 
 

@@ -62,14 +62,15 @@ fn a_leader_that_stands_still_for_a_moment_keeps_its_coordinators_and_gets_no_re
 
 #[test]
 fn a_bulk_load_on_narrow_links_deposes_nobody() {
-    for bytes in [128_000, 1_000_000] {
+    for (count, bytes) in [(107, 128_000), (14, 1_000_000)] {
         let mut crowd = warm();
         crowd.limit(Capacity { bytes: 5_000_000, ..AMPLE });
-        crowd.burst(13_000_000_usize.div_ceil(bytes), bytes);
-        let rest = crowd.run(12_000, 0, 0);
-        assert_eq!(rest.elections + rest.failed + rest.repeats, 0, "{rest:?}");
+        crowd.burst(count, bytes);
+        let (begun, rest) = (crowd.run(10, 0, 0), crowd.run(12_000, 0, 0));
+        assert_eq!([begun, rest].map(|it| it.elections + it.failed + it.repeats), [0; 2], "{rest:?}");
+        assert!(rest.committed >= count as u64, "{rest:?}");
         // Each call crosses the leader's link three times, which it keeps four fifths busy.
-        let carried = 3 * rest.committed * bytes as u64;
+        let carried = 3 * (count * bytes) as u64;
         assert!(carried > 30_000_000 && carried > 4_000 * rest.slowest_ms, "{rest:?}");
     }
 }
