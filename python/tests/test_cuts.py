@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from conftest import Cluster
+from conftest import Cluster, eventually
 from proxy import Proxy
 
 import leasehold
@@ -51,3 +51,19 @@ def test_a_call_waits_for_tcp_to_resend_it_while_the_gateways_pings_arrive(clust
 
     with Proxy(cluster.gateway) as proxy:
         asyncio.run(main(proxy))
+
+
+def test_a_first_call_that_is_stuck_begins_again_once_a_new_connection_works(cluster: Cluster, key: str) -> None:
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, timeout=20) as app:
+        app.put(key, "ann")
+        proxy.stick()
+        assert app.get(key) == b"ann"
+
+
+def test_a_stream_whose_own_pings_are_held_up_gets_shared_ones(cluster: Cluster, key: str) -> None:
+    """They pass the large messages that its own wait behind."""
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=60) as app, app.transaction() as txn:
+        txn.lock([key])
+        proxy.stick()
+        eventually(lambda: app._inner._gateways._channels[0]._sharing)
+        proxy.heal()

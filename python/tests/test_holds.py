@@ -265,9 +265,47 @@ def test_a_resumer_cannot_end_a_hold_that_another_has_resumed_since(
         eventually(lambda: stale.lease_lost)
         with pytest.raises(leasehold.Unavailable):
             stale.get(key)
-        stale.rollback()
-    db.resume(handle).commit()
+        with pytest.raises(leasehold.AlreadyResumed):
+            stale.rollback()
+        db.resume(handle).commit()
+        with pytest.raises(leasehold.AlreadyCommitted):
+            stale.rollback()
     assert db.get(key) == b"ann"
+
+
+@pytest.mark.parametrize("timeout", [1, 60])
+def test_a_resumers_rollback_returns_only_once_the_hold_has_ended(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, timeout: int
+) -> None:
+    handle, doomed = paid_hold(db, key), Gateway(spawn, cluster.endpoints)
+    with (
+        Proxy(doomed.address) as way,
+        leasehold.Client(way.address, timeout=60) as webhook,
+        concurrent.futures.ThreadPoolExecutor(1) as pool,
+    ):
+        txn = webhook.resume(handle)
+        way.targets, way.refuses, dials = [cluster.gateway], True, way.accepted
+        doomed.process.kill()
+        doomed.process.wait()
+        webhook._inner._gateways.timeout = timeout
+        rollback = pool.submit(txn.rollback)
+        if timeout == 1:
+            assert isinstance(rollback.exception(), leasehold.Unavailable)
+            assert db.held(prefix=key) == [key.encode()]
+            webhook._inner._gateways.timeout = 60
+            rollback = pool.submit(txn.rollback)
+        eventually(lambda: rollback.done() or way.accepted > dials + 4)
+        way.refuses = False
+        rollback.result()
+    with pytest.raises(leasehold.RolledBack):
+        db.resume(handle)
+
+
+def test_a_resumers_rollback_raises_once_its_client_is_closed(cluster: Cluster, db: leasehold.Client, key: str) -> None:
+    with leasehold.Client(cluster.gateway) as webhook:
+        txn = webhook.resume(paid_hold(db, key))
+    with pytest.raises(leasehold.Invalid, match="closed"):
+        txn.rollback()
 
 
 def test_run_does_not_repeat_what_was_aborted_after_a_conflict(

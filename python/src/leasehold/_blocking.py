@@ -186,11 +186,11 @@ class Transaction:
         return _finish(self._inner.detach(ttl), self._inner, detaches=True)
 
     def rollback(self) -> None:
-        """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit.
+        """Frees the locks, through another gateway if need be. It does not undo a commit.
 
-        It also ends a hold that it has resumed, unless another has resumed that since.
+        It also ends a hold that it has resumed. Only that can fail, and then the hold may still commit.
         """
-        _clean_up(self._inner.rollback())
+        (_finish if self._inner._handle else _clean_up)(self._inner.rollback())
 
     def give_back(self) -> None:
         """Leaves a hold that it has resumed as it was detached. Any other transaction is rolled back."""

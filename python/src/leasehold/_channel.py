@@ -51,6 +51,7 @@ class Channel:
         """A call has timed out on it. After a cut, TCP may wait as long again before it resends."""
         self.asked_at: float | None = None
         """When the first stream was opened since the gateway was last heard."""
+        self.heard_at = 0.0
         self._channel: grpc.aio.Channel | None = None
         self.group = secrets.randbits(64)
         self.streams: dict[int, Stream] = {}
@@ -120,9 +121,10 @@ class Channel:
         self.share_pings()
         return stream
 
-    def share_pings(self) -> None:
+    def share_pings(self, least: int = _SHARE_PINGS_FROM) -> None:
+        """Shared pings also pass the large messages that a stream's own wait behind."""
         is_due = self._sharing is None or (self._sharing.done() and now() > self._shared_at + 1)
-        if is_due and len(self.streams) >= _SHARE_PINGS_FROM and self._channel is not None:
+        if is_due and len(self.streams) >= least and self._channel is not None:
             self._sharing, self._shared_at = asyncio.create_task(keep_alive(self)), now()
 
     def group_pings(

@@ -6,11 +6,13 @@ Invariant: an echo here names only streams that are still open, so it keeps noth
 
 It does not count as word from a stream's own connection, which the commit will need. So calls still time out, and
 `lease_lost` still turns true.
+
+A stream that the gateway has yet to take has no lease. It begins again on a new connection, once one is seen to work.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING
 
 import grpc
@@ -51,22 +53,40 @@ class Detours:
         at = now()
         return {number: stream for number, stream in self._streams.items() if stream.is_stuck(at)}
 
+    def _unheard(self) -> list[Stream]:
+        at = now()
+        return [stream for stream in self._streams.values() if stream.is_unheard(at)]
+
     def _look(self) -> None:
         self._timer = None
         self.watch()
-        if self._timer and any(now() > stream.detoured_at + 1.5 * stream.interval for stream in self._stuck().values()):
-            self._open.add(task := asyncio.create_task(self._dial()))
+        stuck = list(self._stuck().values())
+        if self._timer and stuck:
+            # Its connection may only be slow, and for longer than a detour lasts.
+            stuck[0].share_pings()
+        is_due = any(now() > stream.detoured_at + 1.5 * stream.interval for stream in stuck)
+        if self._timer and (is_due or self._unheard()):
+            self._open.add(task := asyncio.create_task(self._dial(self._echo if is_due else self._probe)))
             task.add_done_callback(self._open.discard)
 
-    async def _dial(self) -> None:
+    async def _dial(self, use: Callable[["Channel"], Awaitable[None]]) -> None:
         channel = self._new_channel()
         try:
-            with contextlib.suppress(errors.Unavailable, grpc.aio.AioRpcError, TimeoutError):
+            with contextlib.suppress(errors.Error, grpc.aio.AioRpcError, TimeoutError):
                 await channel.check(_PATIENCE)
-                await self._echo(channel)
+                await use(channel)
         finally:
             if not _process.is_forked():
                 await channel.close()
+
+    async def _probe(self, channel: "Channel") -> None:
+        try:
+            await channel.get_outcome(pb.GetOutcomeRequest(), _PATIENCE)
+        except errors.Invalid:
+            # A gateway that has only stood still answers on both connections.
+            await asyncio.sleep(2 * _BETWEEN_DIALS)
+            for stream in self._unheard():
+                stream.begin_again()
 
     async def _echo(self, channel: "Channel") -> None:
         if not (stuck := self._stuck()):

@@ -26,10 +26,15 @@ if TYPE_CHECKING:
 _Message = TypeVar("_Message", pb.Request, pb.GroupEcho)
 
 _SLICE_SECONDS = 0.25
+_UNHEARD_SECONDS = 2.0
 DIAGNOSIS_SECONDS = 1.0
 
 now = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME) if hasattr(time, "CLOCK_BOOTTIME") else time.monotonic
 """Counts the time for which the machine was suspended, as leases do."""
+
+
+class Stuck(errors.Unavailable):
+    """A stream has not been taken, although its gateway answers on a new connection."""
 
 
 class _Outbox(Generic[_Message]):
@@ -111,11 +116,23 @@ class Stream:
         late = self._reached_at + 2.5 * self.interval + _SLICE_SECONDS
         return self._accepted and late < at < min(late + 2 * self._lease, max(late, self.detoured_at) + self._lease)
 
+    def is_unheard(self, at: float) -> bool:
+        """The gateway has not taken it, and has said nothing on its connection either."""
+        return not self._accepted and at > max(self._heard_at, self._channel.heard_at) + _UNHEARD_SECONDS
+
+    def share_pings(self) -> None:
+        self._channel.share_pings(least=1)
+
+    def begin_again(self) -> None:
+        self._channel.silent = True
+        self._inbox.put_nowait(Stuck(f"the connection to gateway {self._channel.endpoint.address} has fallen silent"))
+
     def send(self, request: pb.Request) -> None:
         self._outbox.send(request)
 
     def hear(self) -> None:
-        self._heard_at, self._channel.asked_at = now(), None
+        self._heard_at = self._channel.heard_at = now()
+        self._channel.asked_at = None
 
     def note_lease(self, lease: pb.Lease, counts_from: float) -> None:
         self._reached_at = max(self._reached_at, counts_from)

@@ -22,7 +22,7 @@ from leasehold import _order, errors
 from leasehold._channel import Channel
 from leasehold._gateways import ROLLBACK_SECONDS, Gateways
 from leasehold._scan import PagedScan
-from leasehold._stream import Stream, now
+from leasehold._stream import Stream, Stuck, now
 from leasehold._values import (
     Data,
     Expect,
@@ -269,20 +269,16 @@ class Transaction:
             self._finish()
 
     async def rollback(self) -> None:
-        """Frees the locks, through another gateway if need be. It never fails, and does not undo a commit.
+        """Frees the locks, through another gateway if need be. It does not undo a commit.
 
-        It also ends a hold that it has resumed, unless another has resumed that since.
+        It also ends a hold that it has resumed. Only that can fail, and then the hold may still commit.
         """
         self._given_up = True
         if self._may_have_committed or self._detached or self._hold_ended:
             return
         await self._end(pb.Request(rollback=pb.Empty()))
         if self._handle and not self._hold_ended:
-            # This stream could not end the hold, so another takes its place.
-            with contextlib.suppress(errors.Error):
-                again = await self._resume_again(self._handle)
-                await (again._end(pb.Request(rollback=pb.Empty())) if again._turn == self._turn else again.give_back())
-            self._hold_ended = True
+            await self._end_hold()
 
     async def give_back(self) -> None:
         """Leaves a hold that it has resumed as it was detached, so that its handle works again.
@@ -291,6 +287,28 @@ class Transaction:
         """
         self._given_up = True
         await self._give_back()
+
+    async def _end_hold(self) -> None:
+        """This stream could not, so others take its place until the timeout."""
+        cause = "no gateway has answered"
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._gateways.timeout):
+                while not self._hold_ended:
+                    try:
+                        again = await self._resume_again(self._handle)
+                    except errors.RolledBack:
+                        self._hold_ended = True
+                    except (errors.Unavailable, errors.Overloaded) as error:
+                        cause = str(error)
+                        await asyncio.sleep(0.05)
+                    else:
+                        if again._turn != self._turn:
+                            await again.give_back()
+                            raise errors.AlreadyResumed("the hold has not ended: another may have resumed it since")
+                        await again._end(pb.Request(rollback=pb.Empty()))
+                        self._hold_ended = again._hold_ended
+        if not self._hold_ended:
+            raise errors.Unavailable(f"the hold may not have ended, so call rollback again: {cause}")
 
     async def _give_back(self) -> None:
         await self._end(pb.Request(give_back=pb.Empty()) if self._handle else pb.Request(rollback=pb.Empty()))
@@ -345,7 +363,10 @@ class Transaction:
         """On another stream, which takes this one's place."""
         again = Transaction(self._gateways, "", 0, self._lock_wait, False, None)
         again._options.CopyFrom(self._options)
-        await again._resume(handle)
+        try:
+            await again._resume(handle)
+        finally:
+            self._options.resume_attempt = again._options.resume_attempt
         self._turn += again._turn == self._turn + 1
         return again
 
@@ -478,13 +499,15 @@ class Transaction:
         try:
             # Until a gateway has answered, the application has seen nothing, so another can start afresh.
             # They share the timeout: each has half of what is left to take the stream.
-            left = self._gateways.timeout
-            for _ in range(0 if self._answered else len(self._gateways) - 1):
-                began = now()
-                with contextlib.suppress(errors.Unavailable):
-                    return await self._attempt(requests, left / 2)
-                left -= min(now() - began, left / 2)
-            return await self._attempt(requests, left)
+            left, others = self._gateways.timeout, 0 if self._answered else len(self._gateways) - 1
+            while True:
+                began, share = now(), left / 2 if others > 0 else left
+                try:
+                    return await self._attempt(requests, share)
+                except errors.Unavailable as error:
+                    if others <= 0 and not isinstance(error, Stuck):
+                        raise
+                left, others = left - min(now() - began, share), others - 1
         except BaseException as error:
             self._failure = self._as_failure(error)
             raise
