@@ -24,7 +24,11 @@ def test_best_available(cluster: Cluster) -> None:
 
 
 def test_unknown_commit(cluster: Cluster) -> None:
-    assert run(cluster, "unknown_commit.py") == ["ann: send the tickets", "bob: refund the card"]
+    assert run(cluster, "unknown_commit.py") == [
+        "ann: send the tickets",
+        "bob: refund the card",
+        "cat: send the tickets",
+    ]
 
 
 def test_webhook_checkout(cluster: Cluster) -> None:
