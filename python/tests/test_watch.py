@@ -234,6 +234,18 @@ def test_a_name_that_acknowledges_by_hand_passes_a_quiet_time_but_no_commit(
             assert next(commits).writes[0][1] == b"b"
 
 
+def test_a_reconnect_does_not_start_a_name_anew_past_an_unacknowledged_commit(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    with db.watch(prefix=key, name=key, manual_ack=True) as commits:
+        db.put(key, "a")
+        next(commits)
+        subprocess.check_call([BINARY, "drop-consumer", key, "--endpoints", cluster.endpoints])
+        commits._inner._loop.call_soon_threadsafe(commits._inner._drop)
+        with pytest.raises(leasehold.TooOld):
+            commits.next_batch()
+
+
 def test_a_consumer_whose_acknowledgements_are_refused_is_told(
     cluster: Cluster, db: leasehold.Client, key: str
 ) -> None:
