@@ -18,6 +18,7 @@ The first version asked the same three rivals each time, and only for a wanted r
 | A read of the row failed | For an open transaction the courier brings a promise to commit later | `p3_a_reader_carries_the_promise_between_shards_that_are_cut_apart` |
 | The reader was one caller among many | [It is told directly](readers-as-couriers.md) | Those of that fix |
 | A `take` was refused before its caller had been asked | It waits up to 0.25 s for such a reservation | `p4_the_first_take_gets_what_a_dead_holder_reserved_across_a_cut` |
+| A scan met thousands of dead holders, or a listing came first | [Answers earn more errands](many-holders-cut-apart.md), and [a listing waits](listing-after-a-cut.md) | Those of these fixes |
 | Answers came seconds late, so no courier was asked | One counts only if the lease that it speaks of has not passed | `answers_that_come_too_late_to_say_anything_do_not_keep_couriers_away` |
 | The rival's certificate had other prefixes, so it could have made the answer up | Nodes give it both in envelopes that only they can open | `a_rival_with_other_prefixes_brings_the_verdict_and_values_that_it_may_not_read` |
 | A limited rival could not vouch for the verdict's timestamp | [Sealed timestamps](limited-commit-in-outage.md) | Those of that fix |
@@ -26,8 +27,3 @@ The first version asked the same three rivals each time, and only for a wanted r
 
 **Cost.** While a primary does not answer, a shard asks in each 0.5 s up to 8 callers about 64 transactions each, and about 256 rivals in all, or three for each wanted holder. Such an errand can keep a closing client for a second.
 Nodes with different private keys, as during a renewal, [cannot open each other's envelopes](envelopes-during-renewal.md).
-
-**Open.** If no node reaches both shards and no coordinator is connected, nothing can bring the verdict. The first caller then does, but a listing does not wait for that, and shows the row once more
-(`the_first_listing_after_a_cut_that_nobody_bridged_shows_no_dead_holder`). Waiting would slow every seat map for as long as any primary is away.
-
-**Open.** An independent tester scanned the rows of 9,000 dead holders across a cut. The first scan failed after 10 s, and the next took 3 s. The likely cause is that a reader is told of 64 holders in each round. No fix was tried, and it has no test.

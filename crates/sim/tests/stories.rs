@@ -94,17 +94,6 @@ fn a_row_that_nobody_wanted_is_free_although_its_shard_is_cut_off_from_the_prima
     assert!(!told.contains("seat/A1: held"), "the row is still locked");
 }
 
-/// An open bug: journal/shards-cut-apart.md.
-#[test]
-#[should_panic(expected = "the row is still listed")]
-fn the_first_listing_after_a_cut_that_nobody_bridged_shows_no_dead_holder() {
-    let script = "ann: lock order/7\nann: lock seat/A1\ncut seat from order account\nkill ann\nadvance 8s\n\
-        bob: held seat\nadvance 300ms\ncat: held seat\n---\n";
-    let told = leasehold_sim::story::tell(script, false).script;
-    assert!(told.contains("cat: sees held: []"), "{told}");
-    assert!(told.contains("bob: sees held: []"), "the row is still listed");
-}
-
 /// An open bug: journal/lease-limits.md.
 #[test]
 #[should_panic(expected = "the second in line is served first")]
@@ -114,16 +103,6 @@ fn waiters_keep_their_order_through_an_election() {
     let told = leasehold_sim::story::tell(script, false).script;
     assert!(!told.contains("cat: holds"), "the second in line is served first");
     assert!(told.contains("bob: holds"), "{told}");
-}
-
-/// An open bug: journal/shard-cut-from-meta.md.
-#[test]
-#[should_panic(expected = "the read is refused")]
-fn a_shard_that_is_cut_off_from_the_meta_group_serves_a_client_that_reaches_both() {
-    let script = "own machines\ncut seat from meta order account\nadvance 2s\nann: get seat/A1\nadvance 12s\n---\n";
-    let told = leasehold_sim::story::tell(script, false).script;
-    assert!(!told.contains("ann: fails (unavailable)"), "the read is refused");
-    assert!(told.contains("ann: reads"), "{told}");
 }
 
 #[test]

@@ -53,6 +53,9 @@ const CARRIED_BYTES: usize = 16 << 20;
 const RIVALS_EACH: usize = 3;
 const RIVALS_IN_ALL: usize = 256;
 
+/// A courier's word that a guest is open spares it another errand for this long. A listing takes it for one round more.
+const BROUGHT_MS: u64 = 1_000;
+
 const NEVER: LeaseTime = LeaseTime::MAX;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +103,8 @@ struct Guest {
     readers_told: usize,
     tell_readers_at: LeaseTime,
     is_unanswered: bool,
+    /// When a courier last brought an answer about it.
+    brought_at: Option<LeaseTime>,
     /// When to ask for the verdict, and how. The route is `None` before the first question, and `Leader` after an answer.
     ask_at: LeaseTime,
     route: Option<Route>,
@@ -134,6 +139,7 @@ impl Guest {
             readers_told: 0,
             tell_readers_at: 0,
             is_unanswered: false,
+            brought_at: None,
             ask_at: NEVER,
             route: None,
             promise,
@@ -177,6 +183,10 @@ impl Guest {
 
     fn needs_courier(&self, now: LeaseTime) -> bool {
         self.is_unanswered && self.ask_at <= now + REPEAT_MS || self.promise.is_lost(now)
+    }
+
+    fn was_brought_after(&self, then: LeaseTime) -> bool {
+        self.brought_at.is_some_and(|at| at > then)
     }
 
     fn unanswered(&self, group: GroupId) -> Notice {
@@ -321,6 +331,27 @@ impl Questions {
         self.guests.get(&txn).is_some_and(|guest| guest.needs_courier(now))
     }
 
+    /// The guest, if it may have ended unheard before a listing that came `then`.
+    pub fn may_have_ended(&self, now: LeaseTime, then: LeaseTime, txn: TxnId) -> Option<Txn> {
+        let guest = self.guests.get(&txn).filter(|it| it.needs_courier(now) && self.errands.has(it.txn))?;
+        (!guest.was_brought_after(then.saturating_sub(BROUGHT_MS + REPEAT_MS))).then_some(guest.txn)
+    }
+
+    pub fn send_courier(&mut self, courier: Caller, txn: TxnId) {
+        self.notices.extend(self.guests.get(&txn).map(|guest| Output::Notice(courier, guest.unanswered(self.shard))));
+    }
+
+    /// The courier has brought an answer about this guest.
+    pub fn brought(&mut self, now: LeaseTime, courier: Caller, txn: TxnId) {
+        let Some(guest) = self.guests.get_mut(&txn) else { return };
+        guest.brought_at = Some(now);
+        let (primary, lately) = (guest.txn.primary, now.saturating_sub(BROUGHT_MS));
+        let is_due = |it: &&Guest| it.promise.is_lost(now) || it.needs_courier(now) && !it.was_brought_after(lately);
+        let notice = |id| self.guests.get(&id).filter(|_| id != txn).filter(is_due).map(|it| it.unanswered(self.shard));
+        let earned = self.errands.earned(now, primary, notice);
+        self.notices.extend(earned.into_iter().map(|notice| Output::Notice(courier, notice)));
+    }
+
     /// Its verdict has come.
     pub fn forget(&mut self, txn: TxnId) {
         self.guests.remove(&txn);
@@ -420,7 +451,7 @@ impl Questions {
             asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, Need::Verdict));
             (guest.ask_at, guest.route) = (now + REPEAT_MS, Some(Route::AllReplicas));
             if std::mem::replace(&mut guest.is_unanswered, true) {
-                let most = RIVALS_EACH.max(RIVALS_IN_ALL / self.errands.add(id));
+                let most = RIVALS_EACH.max(RIVALS_IN_ALL / self.errands.add(txn));
                 let rivals = if guest.is_wanted { guest.rivals(graph, most) } else { Vec::new() };
                 self.notices.extend(rivals.into_iter().map(|to| Output::Notice(to, guest.unanswered(self.shard))));
             }
@@ -435,7 +466,7 @@ impl Questions {
             need.into_iter().for_each(|need| asks.entry((txn.primary, route)).or_default().push((id, need)));
             guest.promise.ask_at = need.map_or(NEVER, |_| now + REPEAT_PROMISE_MS);
             if guest.promise.is_lost(now) {
-                readers = guest.readers(now, parked, RIVALS_EACH.max(RIVALS_IN_ALL / self.errands.add(id)));
+                readers = guest.readers(now, parked, RIVALS_EACH.max(RIVALS_IN_ALL / self.errands.add(txn)));
             }
         }
         guest.timer = NEVER;

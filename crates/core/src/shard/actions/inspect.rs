@@ -6,7 +6,8 @@ use crate::shard::mvcc::overlay::bounds;
 use crate::shard::oldest::OldestHolders;
 use crate::shard::table::{Blob, Cursor, Held, Keys, START, Slot, TxnState};
 use crate::shard::waits::graph::Graph;
-use crate::shard::waits::{Call, Until};
+use crate::shard::waits::{Call, PATIENCE, Until};
+use crate::timing::MS;
 use leasehold_proto::frames::Size;
 use leasehold_proto::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
 use leasehold_proto::shed::Priority;
@@ -21,6 +22,8 @@ const HELD_KEYS: usize = 4_096;
 const ROWS_SHOWN: usize = 10;
 /// More than a listed lock takes beside its key.
 const LISTING_BYTES: usize = 160;
+/// A listing waits no longer for couriers, however many answers they bring.
+const LONGEST_WAIT: u64 = 2_000 * MS;
 
 #[derive(Default)]
 pub struct Handoffs(VecDeque<(LeaseTime, Handoff)>);
@@ -32,7 +35,8 @@ pub struct Listing {
     keys: BTreeSet<Blob>,
 }
 
-pub(super) fn locks(s: &Snapshot, prefix: &[u8], limit: u32, waited: Option<Until>) -> Act {
+pub(super) fn locks(s: &Snapshot, call: &Call, prefix: &[u8], limit: u32, waited: Option<Until>) -> Act {
+    let is_first = !matches!(waited, Some(Until::Courier { .. }));
     let Listing { next, mut keys } = match Unfinished::of(waited) {
         Ok(Unfinished::Locks(listing)) => listing,
         _ if s.parked.listings() >= MAX_LISTINGS => return Err(OVERLOADED),
@@ -62,11 +66,19 @@ pub(super) fn locks(s: &Snapshot, prefix: &[u8], limit: u32, waited: Option<Unti
         reply = Size { bytes: reply.bytes + bytes, structure: reply.structure + bytes - lock.key.len() };
         reply.is_within(Size::NOTICE)
     };
-    let locks = locks.into_iter().take(limit).take_while(fits).collect();
+    let locks = Vec::from_iter(locks.into_iter().take(limit).take_while(fits));
+    await_couriers(s, call, locks.iter().map(|lock| lock.holder), is_first)?;
     Ok(Response::Locks(locks).into())
 }
 
-pub(super) fn held(s: &Snapshot, call: &Call, start: &[u8], end: Option<&[u8]>, limit: u32) -> Act {
+pub(super) fn held(
+    s: &Snapshot,
+    call: &Call,
+    start: &[u8],
+    end: Option<&[u8]>,
+    limit: u32,
+    waited: Option<Until>,
+) -> Act {
     if s.out.is_full() || s.cx.shed.refuses(Priority::of_read(call.from.id)) {
         return Err(OVERLOADED);
     } else if !s.state.table.is_in_order(Keys::All) {
@@ -83,7 +95,26 @@ pub(super) fn held(s: &Snapshot, call: &Call, start: &[u8], end: Option<&[u8]>, 
     }
     let resume = held.next().map(Key::copy_from_slice);
     s.rows.add_work(keys.len());
+    let holders = keys.iter().filter_map(|key| Some(s.state.table.find(key)?.holder.txn.id));
+    await_couriers(s, call, holders, !matches!(waited, Some(Until::Courier { .. })))?;
     Ok(Response::Held { keys, resume }.into())
+}
+
+/// Before it lists holders whose primaries do not answer. They may be long dead, and its caller the first that can ask.
+/// It waits for a moment, and then for as long as couriers bring answers from those primaries.
+fn await_couriers(s: &Snapshot, call: &Call, holders: impl Iterator<Item = TxnId>, is_first: bool) -> Act<()> {
+    let (now, micros, errands) = (s.cx.now, s.cx.micros, &s.questions.errands);
+    if errands.is_empty() || s.parked.is_crowded(true) {
+        return Ok(());
+    }
+    let came_at = now.saturating_sub((micros - call.arrived) / MS);
+    let waits = holders.filter_map(|txn| s.questions.may_have_ended(now, came_at, txn)).map(|holder| {
+        let patience = PATIENCE + errands.answered_at(holder.primary).saturating_sub(came_at) * MS;
+        (call.arrived + patience.min(LONGEST_WAIT), holder.id)
+    });
+    // A pass comes to the highest last.
+    let wait = waits.max().filter(|&(until, _)| micros < until);
+    wait.map_or(Ok(()), |(until, holder)| Err(Until::Courier { holder, until, is_first }.into()))
 }
 
 fn lock_info(graph: Graph, key: &[u8]) -> Option<LockInfo> {

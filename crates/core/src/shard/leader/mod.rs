@@ -167,6 +167,7 @@ impl Leader {
     fn serve(&mut self, cx: &Context, mut call: Call) -> Result<usize> {
         match call.request {
             Request::Commit(_) => self.oracle.expect_commits(cx.micros),
+            Request::Answer(ref answer) => self.questions.brought(cx.now, call.from.caller, answer.txn),
             Request::Resume(Resume { hold, .. }) => {
                 self.state.holds.resumer_of(hold).into_iter().for_each(|it| self.expire(cx, it))
             }
@@ -252,6 +253,12 @@ impl Leader {
                 Some(fresh) => self.ask_for_promises(cx, holders, fresh),
                 None => Some(Event::Ticket(self.oracle.ask())),
             },
+            &mut Until::Courier { holder, is_first, .. } => {
+                if is_first {
+                    self.questions.send_courier(call.from.caller, holder);
+                }
+                Some(Event::News(holder))
+            }
             &mut Until::Verdict(txn) => Some(Event::News(txn)),
             Until::GraceEnds => Some(Event::GraceEnds),
             Until::Indexed | Until::Cleared => Some(Event::TableReady),

@@ -260,3 +260,69 @@ fn a_primary_keeps_the_promise_that_it_gives_a_courier() {
     };
     assert!(answer.fate == Fate::CommitsAbove(at) && *committed > at);
 }
+
+/// The caller on this connection reaches the primary, with round trips of 20 ms. Returns its reply, and how long that took.
+fn carry_until_answered(rig: &mut Rig, connection: u64, fate: impl Fn(&Rig, u64) -> Fate) -> (Response, u64) {
+    let began = rig.now;
+    loop {
+        let outputs = rig.advance(20);
+        if let Some((_, response)) = replies(&outputs).into_iter().find(|&(id, _)| id == connection) {
+            return (response.clone(), rig.now - began);
+        }
+        let errands = errands_of(connection, &outputs);
+        assert!(errands.len() <= 512 && rig.now < began + 60_000, "{} errands at once", errands.len());
+        for number in errands {
+            let answer = CarriedAnswer { shard: 0, txn: txn(number, 1).id, fate: fate(rig, number) };
+            let from = ReplyTo { caller: Caller { node: 1, connection }, id: 0 };
+            rig.with(|shard, cx| shard.request(cx, from, Request::Answer(Box::new(answer)))).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_scan_gets_past_thousands_of_dead_holders_whose_primary_is_cut_off() {
+    let (mut rig, bob) = (with_silent_holders(9_000), 99);
+    let scan = Scan { at: rig.timestamp(), start: Key::new(), end: None, limit: 100 };
+    call(&mut rig, bob, Request::Scan(scan));
+    let (response, took) = carry_until_answered(&mut rig, bob, |rig, _| Fate::Decided(rig.rollback(), vec![]));
+    assert!(matches!(response, Response::Rows { resume: None, .. }) && took < 2_000, "after {took} ms: {response:?}");
+    assert_eq!(rig.locks(), 0);
+}
+
+fn listings() -> [Request; 2] {
+    [Request::Held { start: Key::new(), end: None, limit: 2_000 }, Request::Locks { prefix: Key::new(), limit: 2_000 }]
+}
+
+fn listed(response: Response) -> usize {
+    match response {
+        Response::Held { keys, .. } => keys.len(),
+        Response::Locks(locks) => locks.len(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_listing_shows_the_live_holders_of_a_cut_off_primary_and_no_dead_one() {
+    for listing in listings() {
+        let (mut rig, bob) = (with_silent_holders(2_000), 99);
+        // These take the round's places, and reach nothing else.
+        (10..22).for_each(|other| read(&mut rig, other, vec!["other".into()]));
+        call(&mut rig, bob, listing);
+        let fate = |rig: &Rig, number| match number % 10 {
+            0 => Fate::CommitsAbove(rig.timestamp()),
+            _ => Fate::Decided(rig.rollback(), vec![]),
+        };
+        assert_eq!(listed(carry_until_answered(&mut rig, bob, fate).0), 200);
+    }
+}
+
+#[test]
+fn a_primary_that_nobody_reaches_delays_a_listing_only_for_a_moment() {
+    for listing in listings() {
+        let (mut rig, bob) = (with_silent_holders(100), 99);
+        call(&mut rig, bob, listing);
+        let outputs = rig.advance(300);
+        assert_eq!(Vec::from_iter(replies(&outputs).into_iter().map(|(_, it)| listed(it.clone()))), [100]);
+        assert!(errands_of(bob, &outputs).len() <= 2 * 64 + 1);
+    }
+}

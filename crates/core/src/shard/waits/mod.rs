@@ -34,7 +34,7 @@ use leasehold_proto::{Granted, Request, Timestamp, Txn, TxnId};
 const ITEM_BYTES: usize = 128;
 
 /// How long a request waits for [`Until::WordOf`]. It is enough for a question and its repeat.
-const PATIENCE: u64 = 250 * MS;
+pub const PATIENCE: u64 = 250 * MS;
 
 /// What a request waits for.
 pub enum Until {
@@ -54,6 +54,9 @@ pub enum Until {
     /// The primaries of these holders have said whether they are still open, or [time is up](Call::patient_until). A lock
     /// request that may not stand in line waits for that, and first for a timestamp to ask with.
     WordOf(Vec<Txn>),
+    /// A courier has asked about this holder, whose primary does not answer, or it is this time on the node's clock. A
+    /// listing of its rows waits for that. Its caller is told to ask, the first time.
+    Courier { holder: TxnId, until: u64, is_first: bool },
     /// This resumer has its verdict here. It was about to detach, so a later one cannot tell what the hold has.
     Verdict(TxnId),
     /// A new or stalled leader has [collected heartbeats](super::lease), and knows whether an overdue lease has ended.

@@ -121,7 +121,9 @@ impl Parked {
     pub fn tick(&mut self, micros: u64) {
         for (_, event) in self.alarms.extract_if(.., |&(at, _)| at <= micros) {
             let Some(calls) = self.asleep.get_mut(&event) else { continue };
-            self.woken[0].extend(calls.extract_if(.., |(call, _)| alarm(call).is_some_and(|at| at <= micros)));
+            for item in calls.extract_if(.., |(call, _)| alarm(call).is_some_and(|at| at <= micros)) {
+                self.woken[usize::from(item.0.is_read())].push_back(item);
+            }
             if calls.is_empty() {
                 self.asleep.remove(&event);
             }
@@ -176,5 +178,9 @@ impl Parked {
 
 /// Those of one tick share an alarm.
 fn alarm(call: &Call) -> Option<u64> {
-    matches!(call.waited, Some(Until::WordOf(_))).then(|| call.patient_until().next_multiple_of(TICK))
+    match call.waited {
+        Some(Until::WordOf(_)) => Some(call.patient_until().next_multiple_of(TICK)),
+        Some(Until::Courier { until, .. }) => Some(until.next_multiple_of(TICK)),
+        _ => None,
+    }
 }
