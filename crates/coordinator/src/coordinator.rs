@@ -300,6 +300,7 @@ impl Coordinator {
         self.set_time(now);
         let world = &mut self.world;
         world.router.heard(from);
+        let errand = notice.errand();
         match notice {
             Notice::Reply(reply) => self.reply(from, reply),
             Notice::Leader { group, term, leader } if world.router.has_group(group) => {
@@ -320,12 +321,11 @@ impl Coordinator {
                     None => world.router.hurry(group),
                 }
             }
-            Notice::Unanswered { group, txn, primary } => {
-                world.router.carry(primary, Request::Question { txn, shard: group });
-            }
-            Notice::Sealed(Envelope { to, bytes }) => world.router.carry(to, Request::Sealed(bytes)),
+            Notice::Unanswered { .. } | Notice::Unstamped(_) | Notice::Sealed(_) => {}
             Notice::Leader { .. } | Notice::Awaited { .. } => {}
         }
+        // After the reply that has it, whose word of what is issued goes along.
+        errand.into_iter().for_each(|(to, request)| self.world.router.carry(to, request));
     }
 
     fn reply(&mut self, from: NodeId, reply: Reply) {
@@ -343,10 +343,6 @@ impl Coordinator {
                 running.reply(&mut entry.txn, world, reply);
             }
             self.advance(handle);
-        } else if let Response::Answer(answer) = reply.response {
-            world.router.carry(answer.shard, Request::Answer(answer));
-        } else if let Response::Sealed(Envelope { to, bytes }) = reply.response {
-            world.router.carry(to, Request::Sealed(bytes));
         } else if let Response::Noted | Response::Renewed { .. } = reply.response {
             let sent_at = world.heartbeats.sent_at(&reply);
             world.heartbeats.reply(&mut world.router, &reply);

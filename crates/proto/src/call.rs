@@ -136,6 +136,10 @@ pub enum Request {
     OracleClock,
     /// The bytes of an [`Envelope`]. The server puts the request that is inside in its place.
     Sealed(Bytes),
+    /// To [`META`], on behalf of a shard that has sent [`Notice::Unstamped`]. [`Response::Stamped`].
+    Stamp(Ticket),
+    /// To that shard: [`Response::Done`].
+    Stamped(Ticket, Timestamp),
 }
 
 pub fn longer_bound(start: &Key, end: &Option<Key>) -> usize {
@@ -204,8 +208,19 @@ pub enum Notice {
         txn: TxnId,
         primary: GroupId,
     },
-    /// In place of that.
+    /// In place of that, or of the next.
     Sealed(Envelope),
+    /// A call waits for a timestamp, and its shard gets no answer from the oracle. Advice to send a [`Request::Stamp`].
+    Unstamped(Ticket),
+}
+
+/// One of a shard's questions to the oracle.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub shard: GroupId,
+    /// The term of the leader that asks, and when it began to serve. Each counts its tickets from one.
+    pub leader: (u64, u64),
+    pub number: u64,
 }
 
 /// A question or an answer that the receiver's certificate does not cover. It is to pass it on, and can neither read nor change it.
@@ -382,10 +397,30 @@ pub enum Response {
     Leases(Vec<LeaseInfo>),
     Activity(Box<Activity>),
     Status(Box<NodeStatus>),
-    /// In place of [`Response::Answer`].
+    /// In place of [`Response::Answer`] or [`Response::Stamped`].
     Sealed(Envelope),
     /// The hold has keys that its resumer's certificate does not cover. The request changed nothing.
     BeyondPrefixes,
+    /// With a timestamp that was issued after the ticket had arrived.
+    Stamped(Ticket, Timestamp),
+}
+
+impl Notice {
+    /// What its receiver is to take to which group, for a shard that cannot reach that. It may be a question or the answer.
+    pub fn errand(&self) -> Option<(GroupId, Request)> {
+        Some(match self {
+            &Notice::Unanswered { group, txn, primary } => (primary, Request::Question { txn, shard: group }),
+            &Notice::Unstamped(ticket) => (META, Request::Stamp(ticket)),
+            Notice::Reply(Reply { response: Response::Answer(it), .. }) => (it.shard, Request::Answer(it.clone())),
+            &Notice::Reply(Reply { response: Response::Stamped(ticket, at), .. }) => {
+                (ticket.shard, Request::Stamped(ticket, at))
+            }
+            Notice::Sealed(envelope) | Notice::Reply(Reply { response: Response::Sealed(envelope), .. }) => {
+                (envelope.to, Request::Sealed(envelope.bytes.clone()))
+            }
+            _ => return None,
+        })
+    }
 }
 
 impl Response {

@@ -183,6 +183,10 @@ impl Permissions {
             }) => self.act(*hold, []).and_then(|()| self.observe(*txn)),
             Request::EndHold(Turn { hold, number: _, floor: _ }) => self.act(*hold, []),
             Request::Sealed(_) => Err(Forbidden("has brought an envelope that this node cannot open".to_owned())),
+            // An old timestamp would do for a new one, and others' reads would miss commits.
+            Request::Stamp(_) | Request::Stamped(..) => {
+                Err(Forbidden("may carry a shard's timestamp only in an envelope".to_owned()))
+            }
             Request::Outcome { txn, unopened: _ } => self.observe(*txn),
             Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_) => {
                 Err(Forbidden("may not change the whole cluster".to_owned()))
@@ -253,6 +257,7 @@ impl Permissions {
             | Response::Decided(_)
             | Response::Undecided
             | Response::Answer(_)
+            | Response::Stamped(..)
             | Response::Sealed(_)
             | Response::Noted
             | Response::Renewed { .. }

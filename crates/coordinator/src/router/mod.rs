@@ -203,9 +203,9 @@ impl Router {
         self.send_through(way, Call::new(0, group, Request::Unreserve { call }));
     }
 
-    /// A question or an answer, between two shards that cannot reach each other. The one that asks does so again.
+    /// A question or an answer, between two groups that cannot reach each other. The one that asks does so again.
     pub fn carry(&mut self, to: GroupId, request: Request) {
-        if (to as usize) < self.map.shards.len() {
+        if self.has_group(to) {
             self.open(Owner::Until(self.now + LONG), Target::Leader(to), request);
         }
     }

@@ -250,6 +250,10 @@ impl Machine for Meta {
                 Some(at) => Response::Timestamp(at),
                 None => return Ok(()),
             },
+            Request::Stamp(ticket) => match leader.timestamp(cx) {
+                Some(at) => Response::Stamped(ticket, at),
+                None => return Ok(()),
+            },
             Request::OracleClock => match leader.timestamp(cx) {
                 Some(at) => Response::OracleClock { at, steady_after: leader.oracle.steady_after() },
                 None => return Ok(()),

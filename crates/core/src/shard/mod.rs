@@ -194,7 +194,7 @@ impl Machine for Shard {
     }
 
     fn oracle_answered(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result {
-        self.step_surely(cx, |leader| leader.oracle_answered(cx, ticket, at))
+        self.step_surely(cx, |leader| leader.oracle_answered(cx, ticket, at, None))
     }
 
     fn tick(&mut self, cx: &Context) -> Result {

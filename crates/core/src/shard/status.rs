@@ -50,7 +50,7 @@ const CARRIED_BYTES: usize = 16 << 20;
 
 /// The rivals that are told to ask in one round: about each guest, or in all if that is more. Most may be dead, cut off
 /// too, or limited to other prefixes.
-const RIVALS_EACH: usize = 3;
+pub const RIVALS_EACH: usize = 3;
 const RIVALS_IN_ALL: usize = 256;
 
 /// A courier's word that a guest is open spares it another errand for this long. A listing takes it for one round more.
@@ -210,7 +210,7 @@ enum Timer {
 type Asks = BTreeMap<(GroupId, Route), Vec<(TxnId, Need)>>;
 
 /// The next so many, after those that have been `told`.
-fn in_turn<T>(all: impl ExactSizeIterator<Item = T> + Clone, told: &mut usize, most: usize) -> Vec<T> {
+pub fn in_turn<T>(all: impl ExactSizeIterator<Item = T> + Clone, told: &mut usize, most: usize) -> Vec<T> {
     let (first, count) = (*told % all.len().max(1), most.min(all.len()));
     *told += most;
     all.cycle().skip(first).take(count).collect()

@@ -1,6 +1,6 @@
-//! Lets a limited certificate carry questions and answers about others' transactions, between shards that are cut apart.
+//! Lets a limited certificate carry questions and answers about others' transactions or the time, between groups that are cut apart.
 //!
-//! Invariant: it can pass on only what a shard has said, unread, unchanged and to the shard that it is for.
+//! Invariant: it can pass on only what a group has said, unread, unchanged and to the group that it is for.
 //!
 //! It can repeat or delay them, as any coordinator can. Shards take that into account.
 
@@ -10,21 +10,13 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundK
 
 /// Seals a notice that asks for a request which these permissions do not cover.
 pub fn seal(tls: &Tls, permissions: &Permissions, notice: &mut Notice) {
-    let wrap = |to, request| permissions.check(&request).is_err().then(|| envelope(&tls.envelope_key(), to, &request));
+    let Some((to, request)) = notice.errand().filter(|(_, request)| permissions.check(request).is_err()) else {
+        return;
+    };
+    let envelope = envelope(&tls.envelope_key(), to, &request);
     match notice {
-        &mut Notice::Unanswered { group, txn, primary } => {
-            if let Some(envelope) = wrap(primary, Request::Question { txn, shard: group }) {
-                *notice = Notice::Sealed(envelope);
-            }
-        }
-        Notice::Reply(Reply { response, .. }) => {
-            if let Response::Answer(answer) = response
-                && let Some(envelope) = wrap(answer.shard, Request::Answer(answer.clone()))
-            {
-                *response = Response::Sealed(envelope);
-            }
-        }
-        _ => {}
+        Notice::Reply(Reply { response, .. }) => *response = Response::Sealed(envelope),
+        _ => *notice = Notice::Sealed(envelope),
     }
 }
 

@@ -367,7 +367,13 @@ impl Executor {
         let sender = Leadership { group, term: raft.term(), leader: io.id };
         for output in outputs {
             match output {
-                Output::Reply(to, response) => self.front.reply(io, to, (group, term_and_clock), response),
+                Output::Reply(to, response) => {
+                    // The shard takes it only on a node's word.
+                    if let Response::Stamped(_, at) = response {
+                        io.issued.raise(io.map.cluster, at);
+                    }
+                    self.front.reply(io, to, (group, term_and_clock), response)
+                }
                 Output::Dropped(call) => self.front.turned_away(call),
                 Output::Notice(caller, notice) => io.notify(group, caller, notice),
                 Output::Group(to, Route::Leader, message) => {

@@ -77,6 +77,8 @@ pub struct Effects<'a> {
     pub holds_reads_back: bool,
     /// Its primary has promised to commit it above this.
     pub promised: Option<(TxnId, Timestamp)>,
+    /// The oracle has answered this ticket.
+    pub stamped: Option<(u64, Timestamp)>,
 }
 
 /// A transaction that has been given rows or shares.
@@ -169,6 +171,10 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         Request::Commit(commit) => commit::commit(s, call, commit, waited, slot, fx),
         Request::Resolve { txn, verdict, carried } => resolve::request(s, *txn, *verdict, carried.as_deref(), fx),
         Request::Answer(answer) => resolve::answer(s, answer, fx),
+        &Request::Stamped(ticket, at) => {
+            fx.stamped = s.oracle.awaits(ticket).then_some((ticket.number, at));
+            Ok(Outcome::Advice(Response::Done))
+        }
         &Request::Question { txn, shard } => verdict::question(s, txn, shard, fx),
         &Request::Rollback { txn, start_ts } => verdict::rollback(s, txn, start_ts, fx),
         &Request::Outcome { txn, unopened } => verdict::outcome(s, txn, unopened),
@@ -219,7 +225,11 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
     }
     let needs_no_index = matches!(
         request,
-        Request::Rollback { .. } | Request::Resolve { .. } | Request::Question { .. } | Request::Answer(_)
+        Request::Rollback { .. }
+            | Request::Resolve { .. }
+            | Request::Question { .. }
+            | Request::Answer(_)
+            | Request::Stamped(..)
     );
     if !table.is_indexed() && !needs_no_index {
         return Err(Until::Indexed.into());

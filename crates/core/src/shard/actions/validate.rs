@@ -88,6 +88,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
             require(answer.shard == shard, "the answer is for another shard")?;
             if let Fate::Decided(verdict, values) = &answer.fate { brought(*verdict, values) } else { Ok(()) }
         }
+        Request::Stamped(ticket, _) => require(ticket.shard == shard, "the timestamp is for another shard"),
         Request::Prepare(prepare) => {
             at_most("writes", prepare.writes as usize, MAX_LOCKS + MAX_COUNTERS)?;
             at_most("bytes written", prepare.write_bytes as usize, MAX_WRITE_BYTES + MAX_COUNTERS * MAX_KEY_BYTES)?;
@@ -159,6 +160,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         | Request::Prewrite(Prewrite { start_ts: at, .. })
         | Request::Rollback { start_ts: at, .. }
         | Request::Detach(Detach { start_ts: at, .. })
+        | Request::Stamped(_, at)
         | Request::Get(Get { at, .. })
         | Request::ListCommits(ListCommits { after: at, .. })
         | Request::Scan(Scan { at, .. }) => *at,
@@ -178,7 +180,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
             Timestamp::NONE
         }
         Request::Pin(_) | Request::Subscribe(..) | Request::Command(_) => Timestamp::NONE,
-        Request::SkipPast(_) | Request::OracleClock | Request::Sealed(_) => Timestamp::NONE,
+        Request::SkipPast(_) | Request::OracleClock | Request::Stamp(_) | Request::Sealed(_) => Timestamp::NONE,
     })
 }
 

@@ -26,6 +26,9 @@ impl Leader {
             self.confirm_before_reading();
         }
         effects.promised.into_iter().for_each(|(txn, at)| self.take_promise(cx, txn, at, false));
+        if let Some((ticket, at)) = effects.stamped {
+            self.oracle_answered(cx, ticket, at, caller);
+        }
         effects.leaves.and_then(|txn| self.queues.leave(txn));
         // A hold and its resumer share one verdict.
         let ended = effects.changes.iter().find_map(|(txn, change)| match *change {

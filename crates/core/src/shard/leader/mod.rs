@@ -87,7 +87,7 @@ impl Leader {
             puts: Puts::default(),
             charge,
             out: Outbox::default(),
-            oracle: Oracle::default(),
+            oracle: Oracle::new(cx),
             queues: WaitQueues::default(),
             parked: Parked::default(),
             withdrawn,
@@ -469,12 +469,13 @@ impl Leader {
         Ok(())
     }
 
-    pub fn oracle_answered(&mut self, cx: &Context, ticket: u64, at: Timestamp) {
+    /// `courier` has brought the answer, unless the node has got it itself.
+    pub fn oracle_answered(&mut self, cx: &Context, ticket: u64, at: Timestamp, courier: Option<Caller>) {
         if !self.timestamps.pass(cx, at) {
             self.advance_oracle();
         }
         self.repair.iter_mut().for_each(|repair| repair.oracle_answered(ticket, at));
-        self.parked.wake_all(Event::Ticket(0)..=Event::Ticket(self.oracle.answer(ticket)), Some(at));
+        self.parked.wake_all(Event::Ticket(0)..=Event::Ticket(self.oracle.answer(ticket, courier)), Some(at));
         self.parked.wake_all(Event::AnswerOrTick(0)..=Event::AnswerOrTick(u64::MAX), None);
     }
 
@@ -504,6 +505,7 @@ impl Leader {
         self.parked.forget(caller);
         self.listeners.forget(caller);
         self.questions.errands.disconnected(caller);
+        self.oracle.disconnected(caller);
     }
 
     pub fn tick(&mut self, cx: &Context) {
@@ -610,9 +612,11 @@ impl Leader {
         self.deadlocks.flush(&mut self.out);
         self.out.send_now(self.questions.ask(cx.now, Graph { state: &self.state, queues: &self.queues }, &self.parked));
         self.out.send_now(self.listeners.tell(self.state.header.change_log.high));
+        let oracle_ticket = self.oracle.take_ticket(cx.micros);
+        self.out.send_now(self.oracle.errands(cx, self.id, &self.parked));
         Batch {
             immediate: self.out.take_immediate(),
-            oracle_ticket: self.oracle.take_ticket(cx.micros),
+            oracle_ticket,
             more: self.out.wants_flush() || self.parked.has_woken() || self.has_background_work(cx.now),
             more_now: self.parked.has_woken() && !self.out.is_full() || self.has_lease_work(cx.now),
             ..Batch::default()

@@ -326,3 +326,74 @@ fn a_primary_that_nobody_reaches_delays_a_listing_only_for_a_moment() {
         assert!(errands_of(bob, &outputs).len() <= 2 * 64 + 1);
     }
 }
+
+/// Lets time pass while the oracle answers nothing. Returns what was sent.
+fn without_oracle(rig: &mut Rig, ms: u64) -> Vec<Output> {
+    let steps = (0..ms / TICK_MS).flat_map(|_| {
+        rig.now += TICK_MS;
+        rig.with(|shard, cx| shard.tick(cx)).unwrap();
+        let batch = rig.flush();
+        batch.immediate.into_iter().chain(batch.after_commit)
+    });
+    steps.collect()
+}
+
+fn tickets(outputs: &[Output]) -> Vec<(u64, Ticket)> {
+    let tickets = outputs.iter().filter_map(|output| match *output {
+        Output::Notice(to, Notice::Unstamped(ticket)) => Some((to.connection, ticket)),
+        _ => None,
+    });
+    tickets.collect()
+}
+
+fn read_now(rig: &mut Rig, connection: u64) {
+    call(rig, connection, Request::Get(Get { at: Timestamp::NONE, keys: vec![SEAT] }));
+}
+
+fn reads_at(outputs: &[Output]) -> Vec<(u64, Timestamp)> {
+    let at = |(id, response): (u64, &Response)| {
+        if let Response::Values { at, .. } = *response { Some((id, at)) } else { None }
+    };
+    replies(outputs).into_iter().filter_map(at).collect()
+}
+
+#[test]
+fn a_carried_timestamp_serves_only_the_calls_that_came_before_its_ticket() {
+    let (mut rig, ann, bob) = (Rig::new(), 7, 8);
+    read_now(&mut rig, ann);
+    assert_eq!(tickets(&without_oracle(&mut rig, 900)), []);
+    let [(7, ticket)] = tickets(&without_oracle(&mut rig, 200))[..] else { panic!("she is not sent") };
+    let at = rig.timestamp();
+    read_now(&mut rig, bob);
+    without_oracle(&mut rig, 50);
+
+    let (term, began) = ticket.leader;
+    let others = [(term + 1, began), (term, began + 1)].map(|leader| Ticket { leader, ..ticket });
+    for wrong in
+        others.into_iter().chain([Ticket { number: ticket.number + 99, ..ticket }, Ticket { shard: 1, ..ticket }])
+    {
+        call(&mut rig, ann, Request::Stamped(wrong, at));
+    }
+    call(&mut rig, ann, Request::Stamped(ticket, Timestamp::from_tick(at.tick() + 60_000_000)));
+    assert_eq!(reads_at(&without_oracle(&mut rig, 50)), []);
+
+    call(&mut rig, ann, Request::Stamped(ticket, at));
+    let outputs = without_oracle(&mut rig, 50);
+    assert_eq!(reads_at(&outputs), [(ann, at)]);
+    let [(7, next)] = tickets(&outputs)[..] else { panic!("she is not sent again at once") };
+    call(&mut rig, ann, Request::Stamped(ticket, at));
+    assert_eq!(reads_at(&without_oracle(&mut rig, 50)), []);
+    let later = rig.timestamp();
+    call(&mut rig, ann, Request::Stamped(next, later));
+    assert_eq!(reads_at(&without_oracle(&mut rig, 50)), [(bob, later)]);
+}
+
+#[test]
+fn those_who_wait_for_a_silent_oracle_take_turns_to_ask_it() {
+    let mut rig = Rig::new();
+    assert_eq!(tickets(&without_oracle(&mut rig, 9_000)), []);
+    (0..3_000).for_each(|connection| read_now(&mut rig, connection));
+    let told = tickets(&without_oracle(&mut rig, 1_500));
+    assert!(told.len() <= 3 * 1_024);
+    assert_eq!(std::collections::BTreeSet::from_iter(told.iter().map(|it| it.0)).len(), 3_000);
+}

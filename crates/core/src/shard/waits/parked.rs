@@ -138,6 +138,12 @@ impl Parked {
         })
     }
 
+    /// Who waits for the oracle, once for each request.
+    pub fn in_need_of_timestamp(&self) -> impl Iterator<Item = Caller> {
+        let calls = self.asleep.range(Event::Ticket(0)..=Event::AnswerOrTick(u64::MAX)).flat_map(|(_, calls)| calls);
+        calls.map(|(call, _)| call.from.caller)
+    }
+
     pub fn has_woken(&self) -> bool {
         self.woken.iter().chain([&self.newcomers, &self.unfinished]).any(|calls| !calls.is_empty())
     }
