@@ -20,10 +20,9 @@ The first version asked the same three rivals each time, and only for a wanted r
 | A `take` was refused before its caller had been asked | It waits up to 0.25 s for such a reservation | `p4_the_first_take_gets_what_a_dead_holder_reserved_across_a_cut` |
 | A scan met thousands of dead holders, or a listing came first | [Answers earn more errands](many-holders-cut-apart.md), and [a listing waits](listing-after-a-cut.md) | Those of these fixes |
 | Answers came seconds late, so no courier was asked | One counts only if the lease that it speaks of has not passed | `answers_that_come_too_late_to_say_anything_do_not_keep_couriers_away` |
-| The rival's certificate had other prefixes, so it could have made the answer up | Nodes give it both in envelopes that only they can open | `a_rival_with_other_prefixes_brings_the_verdict_and_values_that_it_may_not_read` |
+| The rival's certificate had other prefixes, so it could have made the answer up | Nodes give it both in [envelopes](envelopes-during-renewal.md) | `a_rival_with_other_prefixes_brings_the_verdict_and_values_that_it_may_not_read` |
 | A limited rival could not vouch for the verdict's timestamp | [Sealed timestamps](limited-commit-in-outage.md) | Those of that fix |
 
 **Test.** Those, and `p4_a_waiter_carries_the_verdict_between_shards_that_are_cut_apart`.
 
 **Cost.** While a primary does not answer, a shard asks in each 0.5 s up to 8 callers about 64 transactions each, and about 256 rivals in all, or three for each wanted holder. Such an errand can keep a closing client for a second.
-Nodes with different private keys, as during a renewal, [cannot open each other's envelopes](envelopes-during-renewal.md).

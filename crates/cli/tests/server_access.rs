@@ -180,7 +180,13 @@ async fn a_node_refuses_every_call_beyond_a_certificates_limits() {
     let beyond_seats = |end: Option<&'static str>| {
         Request::Scan(Scan { at: Timestamp::NONE, start: SEAT.into(), end: end.map(Key::from), limit: 1 })
     };
-    let unlimited = vec![Request::SkipPast(Timestamp(1)), Request::Command(Command::Drain { node: 1 }.into())];
+    let ticket = Ticket { shard: 0, leader: (1, 1), number: 1 };
+    let unlimited = vec![
+        Request::SkipPast(Timestamp(1)),
+        Request::Command(Command::Drain { node: 1 }.into()),
+        Request::Stamp(ticket),
+        Request::Stamped(ticket, Timestamp(1)),
+    ];
     let outside = [
         reads(ACCOUNT),
         reads("seat"),
@@ -560,9 +566,34 @@ async fn a_limited_certificate_commits_on_a_shard_that_cannot_ask_the_oracle() {
     let (certs, data) = (dir.path().join("certs"), dir.path().join("data"));
     issue(&certs, &[]);
     issue(&certs, &["--role", "client", "--name", "seats", "--prefix", "seat/"]);
+    let options = Options { certs: Some(certs.clone()), shards: 1, proxied: true, ..options(&data, 6) };
+    let cluster = Cluster::start(options).unwrap();
+    let builder = Client::builder().tls(certs.join("seats")).lease(Duration::from_secs(120)).timeout(PATIENCE);
+    let db = builder.connect(cluster.endpoints()).await.unwrap();
+    let mut txn = db.begin().await.unwrap();
+    txn.lock([SEAT]).await.unwrap();
+    txn.put(SEAT, "ann");
+
+    let map = db.map();
+    for (&shard, &meta) in map.replicas(0).iter().flat_map(|shard| map.meta.iter().map(move |meta| (shard, meta))) {
+        let (shard, meta) = (shard as usize - 1, meta as usize - 1);
+        cluster.cut(shard, meta, Flow::Hold);
+        cluster.cut(meta, shard, Flow::Hold);
+    }
+    let unheard_of = db.timestamp().await.unwrap();
+    assert!(txn.commit().await.unwrap() > unheard_of);
+}
+
+/// No courier can ask the oracle either, so the seal alone must do.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limited_certificate_commits_above_a_timestamp_that_only_it_has_heard_of() {
+    let dir = tempfile::tempdir().unwrap();
+    let (certs, data) = (dir.path().join("certs"), dir.path().join("data"));
+    issue(&certs, &[]);
+    issue(&certs, &["--role", "client", "--name", "seats", "--prefix", "seat/"]);
     // With one replica the shard cannot change its leader, which would need the oracle.
     let options = Options { certs: Some(certs.clone()), shards: 1, replicas: 1, proxied: true, ..options(&data, 2) };
-    let cluster = Cluster::start(options).unwrap();
+    let mut cluster = Cluster::start(options).unwrap();
     let builder = Client::builder().tls(certs.join("seats")).lease(Duration::from_secs(120)).timeout(PATIENCE);
     let db = builder.connect(cluster.endpoints()).await.unwrap();
     let mut txn = db.begin().await.unwrap();
@@ -573,6 +604,7 @@ async fn a_limited_certificate_commits_on_a_shard_that_cannot_ask_the_oracle() {
     cluster.cut(0, 1, Flow::Hold);
     cluster.cut(1, 0, Flow::Hold);
     let unheard_of = db.timestamp().await.unwrap();
+    cluster.kill(db.map().meta[0] as usize - 1);
     assert!(txn.commit().await.unwrap() > unheard_of);
 }
 
