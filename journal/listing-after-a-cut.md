@@ -4,7 +4,9 @@
 
 **Cause.** Listings did not wait for couriers.
 
-**Fix.** `held` and `locks` wait if they would show a holder whose primary does not answer, unless a courier has lately said that it is open. The caller is sent to ask.
+**Fix.** `held` waits if it would show a holder whose primary does not answer, unless a courier has lately said that it is open. The caller is sent to ask.
+
+The operator's `locks` waited too at first. But it is there to show what a shard has at this moment, above all during a fault, so it answers at once as before.
 
 **Test.** The story `p4_the_first_listing_after_a_cut_that_nobody_bridged_shows_no_dead_holder`, `a_listing_shows_the_live_holders_of_a_cut_off_primary_and_no_dead_one`
 and `a_primary_that_nobody_reaches_delays_a_listing_only_for_a_moment`.

@@ -35,8 +35,7 @@ pub struct Listing {
     keys: BTreeSet<Blob>,
 }
 
-pub(super) fn locks(s: &Snapshot, call: &Call, prefix: &[u8], limit: u32, waited: Option<Until>) -> Act {
-    let is_first = !matches!(waited, Some(Until::Courier { .. }));
+pub(super) fn locks(s: &Snapshot, prefix: &[u8], limit: u32, waited: Option<Until>) -> Act {
     let Listing { next, mut keys } = match Unfinished::of(waited) {
         Ok(Unfinished::Locks(listing)) => listing,
         _ if s.parked.listings() >= MAX_LISTINGS => return Err(OVERLOADED),
@@ -66,8 +65,7 @@ pub(super) fn locks(s: &Snapshot, call: &Call, prefix: &[u8], limit: u32, waited
         reply = Size { bytes: reply.bytes + bytes, structure: reply.structure + bytes - lock.key.len() };
         reply.is_within(Size::NOTICE)
     };
-    let locks = Vec::from_iter(locks.into_iter().take(limit).take_while(fits));
-    await_couriers(s, call, locks.iter().map(|lock| lock.holder), is_first)?;
+    let locks = locks.into_iter().take(limit).take_while(fits).collect();
     Ok(Response::Locks(locks).into())
 }
 

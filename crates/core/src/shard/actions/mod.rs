@@ -188,7 +188,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         Request::ListCommits(list) => feed::list_commits(s, call, list, waited, fx),
         Request::ListWrites(list) => feed::list_writes(s, list, waited, fx),
         Request::Held { start, end, limit } => inspect::held(s, call, start, end.as_deref(), *limit, waited),
-        Request::Locks { prefix, limit } => inspect::locks(s, call, prefix, *limit, waited),
+        Request::Locks { prefix, limit } => inspect::locks(s, prefix, *limit, waited),
         Request::Leases { txns } => Ok(Response::Leases(inspect::leases(s, txns)).into()),
         _ => Ok(invalid("a shard does not take this request")),
     }

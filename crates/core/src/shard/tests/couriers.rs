@@ -289,42 +289,33 @@ fn a_scan_gets_past_thousands_of_dead_holders_whose_primary_is_cut_off() {
     assert_eq!(rig.locks(), 0);
 }
 
-fn listings() -> [Request; 2] {
-    [Request::Held { start: Key::new(), end: None, limit: 2_000 }, Request::Locks { prefix: Key::new(), limit: 2_000 }]
-}
+const LISTING: Request = Request::Held { start: Key::new(), end: None, limit: 2_000 };
 
 fn listed(response: Response) -> usize {
-    match response {
-        Response::Held { keys, .. } => keys.len(),
-        Response::Locks(locks) => locks.len(),
-        other => panic!("{other:?}"),
-    }
+    let Response::Held { keys, .. } = response else { panic!("{response:?}") };
+    keys.len()
 }
 
 #[test]
 fn a_listing_shows_the_live_holders_of_a_cut_off_primary_and_no_dead_one() {
-    for listing in listings() {
-        let (mut rig, bob) = (with_silent_holders(2_000), 99);
-        // These take the round's places, and reach nothing else.
-        (10..22).for_each(|other| read(&mut rig, other, vec!["other".into()]));
-        call(&mut rig, bob, listing);
-        let fate = |rig: &Rig, number| match number % 10 {
-            0 => Fate::CommitsAbove(rig.timestamp()),
-            _ => Fate::Decided(rig.rollback(), vec![]),
-        };
-        assert_eq!(listed(carry_until_answered(&mut rig, bob, fate).0), 200);
-    }
+    let (mut rig, bob) = (with_silent_holders(2_000), 99);
+    // These take the round's places, and reach nothing else.
+    (10..22).for_each(|other| read(&mut rig, other, vec!["other".into()]));
+    call(&mut rig, bob, LISTING);
+    let fate = |rig: &Rig, number| match number % 10 {
+        0 => Fate::CommitsAbove(rig.timestamp()),
+        _ => Fate::Decided(rig.rollback(), vec![]),
+    };
+    assert_eq!(listed(carry_until_answered(&mut rig, bob, fate).0), 200);
 }
 
 #[test]
 fn a_primary_that_nobody_reaches_delays_a_listing_only_for_a_moment() {
-    for listing in listings() {
-        let (mut rig, bob) = (with_silent_holders(100), 99);
-        call(&mut rig, bob, listing);
-        let outputs = rig.advance(300);
-        assert_eq!(Vec::from_iter(replies(&outputs).into_iter().map(|(_, it)| listed(it.clone()))), [100]);
-        assert!(errands_of(bob, &outputs).len() <= 2 * 64 + 1);
-    }
+    let (mut rig, bob) = (with_silent_holders(100), 99);
+    call(&mut rig, bob, LISTING);
+    let outputs = rig.advance(300);
+    assert_eq!(Vec::from_iter(replies(&outputs).into_iter().map(|(_, it)| listed(it.clone()))), [100]);
+    assert!(errands_of(bob, &outputs).len() <= 2 * 64 + 1);
 }
 
 /// Lets time pass while the oracle answers nothing. Returns what was sent.
