@@ -10,13 +10,12 @@ the row, and `backup --skip` saves all the others.
 
 **Wrong guess.** I meant to advise overwriting the damaged row. But a write reads the row's last version too.
 
-**Left.** The rows stay on one disk until they are restored elsewhere, and each call that reaches the damage stops the shard for 5 s. To copy such a store, a snapshot would have to mark what is unreadable, or the
-receiver would answer that those rows do not exist. No store has such a mark. `the_sound_rows_of_a_damaged_last_store_are_copied_to_the_other_replicas` is expected to fail.
-A replica with an old store keeps it, and so takes no log: if both others have one, one of them must be emptied.
+**Left.** At first the rows [stayed on one disk](damaged-store-copies.md). A replica with an old store keeps it, and so takes no log: if both others have one, one of them must be emptied. `status` advised a backup of that shard, which
+does not serve, and now says what to do, as `a_damaged_store_beside_two_old_ones_needs_an_empty_folder` shows.
 
 **Tests.** `last_store` in the simulator's `raft_nodes`, and `status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row`.
 
 **Cost.** None without damage.
 
 **A second tester** followed that cure on a damaged table of one shard in four. `--skip` then took only keys, and so left out 884 sound rows of other shards among 1,201. It now takes the shard too, as
-`a_backup_skips_rows_only_on_the_shard_that_is_named` shows. Also, a backup that meets the damage asks again for a minute, and each time stops the shard for 5 s. That is part of the open bug.
+`a_backup_skips_rows_only_on_the_shard_that_is_named` shows.

@@ -3,7 +3,7 @@
 mod cli_support;
 
 use cli_support::{BINARY, Site, eventually};
-use leasehold_local::{Cluster, Options};
+use leasehold_local::{Cluster, NodeEntry, Options};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -50,9 +50,16 @@ fn status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row() {
         site.run(&["accept-risk", &nodes[1].address, "--yes"]);
         site.run(&["status"])
     };
-    let status = eventually(repair, |ran| ran.code == 0 && ran.out.contains("has the only current copy"));
-    assert!(status.out.contains("backup --skip") && !status.out.contains("order/07"), "{status:?}");
+    eventually(repair, |ran| ran.code == 0);
     assert!(fs::read_to_string(&nodes[0].log).unwrap().contains("order/07"));
+    // The others have its files, so the rest does without it.
+    let has_copy = |node: &NodeEntry| fs::read_to_string(&node.log).unwrap().contains("shard 0: installed a snapshot");
+    eventually(|| nodes[1..].iter().all(has_copy), |&both| both);
+    eventually(
+        || site.report(&["status"]),
+        |status| status["shards"][0]["replicas"].as_array().unwrap().iter().all(|it| it["waiting"].is_null()),
+    );
+    site.cluster.kill(0);
 
     assert!(site.refused(&["backup", "rest", "--skip", "0", "b", "a"]).contains("lower key first"));
     site.ok(&[

@@ -2,7 +2,7 @@
 //! tables, and without. It does so for rows that were written in key order, as past orders are, and at random, as accounts are.
 
 use clap::Parser;
-use leasehold_core::node::disk::{Disk, Store, StoreId};
+use leasehold_core::node::disk::{Disk, Form, Store, StoreId};
 use leasehold_core::rows::{HEADER_BYTES, NEWEST, Put, ROWS_PER_STEP, Space};
 use leasehold_store::{DataFolder, Options};
 use rand::prelude::*;
@@ -86,7 +86,7 @@ impl Rows<'_> {
 
     /// As for a replica that is rebuilt.
     fn export(&self, store: &mut dyn Store) -> u64 {
-        let (mut export, mut row) = (store.export(256 << 10), 0);
+        let (mut export, mut row) = (store.export(Form::Rows, 256 << 10), 0);
         loop {
             match export.next_batch().map(Result::unwrap) {
                 Poll::Pending => std::thread::sleep(PAUSE),

@@ -74,6 +74,8 @@ pub struct Replica {
     pub waiting: Option<String>,
     /// What keeps it from rebuilding the others.
     pub damage: Option<String>,
+    #[serde(skip)]
+    pub has_store: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -185,7 +187,8 @@ fn group(survey: &Survey, id: GroupId) -> Group {
         };
         let waiting = status.and_then(|status| status.waiting.as_ref()).map(spell);
         let damage = status.and_then(|status| status.damage.as_ref()).map(spell);
-        Replica { address: spell(survey.address(node)), state, waiting, damage }
+        let has_store = status.is_some_and(|status| status.applied > 0);
+        Replica { address: spell(survey.address(node)), state, waiting, damage, has_store }
     };
     let activity = leader.map(|(_, status)| &status.activity);
     Group {
@@ -214,7 +217,29 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
         format!("{} is recovering ({})", replica.address, replica.waiting.as_deref().unwrap_or("it is being rebuilt"))
     };
     let damaged = group.replicas.iter().find_map(|replica| Some((&replica.address, replica.damage.as_ref()?)));
+    let others_recover =
+        |address| group.replicas.iter().all(|it| it.address == address || it.state == State::Recovering);
+    let has_no_store = group.replicas.iter().all(|it| it.state == State::Recovering && !it.has_store);
+    let unopened =
+        group.replicas.iter().find(|it| it.waiting.as_ref().is_some_and(|why| why.contains("store is damaged")));
     Some(match (&group.leader, recovering) {
+        (None, _) if let Some(replica) = unopened.filter(|_| has_no_store) => (
+            format!("not serving, because no replica has a store that opens: {}.", why(replica)),
+            "If this lasts, start a node on a folder that has one. Otherwise restore a backup to a new cluster.".into(),
+        ),
+        (None, Some(_))
+            if let Some((address, damage)) = damaged
+                && repair.is_none()
+                && others_recover(address.as_str()) =>
+        {
+            (
+                format!(
+                    "not serving, because {address} cannot rebuild another replica ({damage}), and the others keep their old stores."
+                ),
+                "If this lasts, set the folder of one of those others aside, and start its node on an empty one."
+                    .into(),
+            )
+        }
         (leader, _) if let Some((address, damage)) = damaged => (
             format!(
                 "{} {address} {}cannot rebuild another replica ({damage}).",
@@ -319,5 +344,38 @@ fn names(groups: &[&Group]) -> String {
         0 => "The meta group".into(),
         1 => format!("Shard {}{meta}", shards[0]),
         _ => format!("Shards {}{meta}", runs.collect::<Vec<_>>().join(", ")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For a shard without a leader, whose first replica is as given, and whose others wait for a snapshot.
+    fn advice(first: Replica, others_have_stores: bool) -> String {
+        let other =
+            |address| Replica { has_store: others_have_stores, ..recovering(address, "it waits for a snapshot") };
+        let replicas = vec![first, other("b"), other("c")];
+        group_problem(&Group { id: Some(0), leader: None, term: 0, replicas, open: 0, locks: 0, waiters: 0 }).unwrap().1
+    }
+
+    fn recovering(address: &str, why: &str) -> Replica {
+        let (address, waiting) = (address.into(), Some(why.into()));
+        Replica { address, state: State::Recovering, waiting, damage: None, has_store: false }
+    }
+
+    #[test]
+    fn a_damaged_store_beside_two_old_ones_needs_an_empty_folder() {
+        let damage = Some("a block fails its checksum".into());
+        let first = Replica { state: State::Candidate, waiting: None, damage, has_store: true, ..recovering("a", "") };
+        assert!(advice(first, true).contains("an empty one"));
+    }
+
+    #[test]
+    fn a_last_store_that_does_not_open_needs_a_backup() {
+        let first =
+            || recovering("a", "its store is damaged: its manifest fails its checksum; it waits for a snapshot");
+        assert!(advice(first(), false).contains("restore a backup"));
+        assert!(advice(first(), true).contains("accept-risk"));
     }
 }

@@ -144,6 +144,15 @@ pub trait Disk: Send {
     fn stop(&mut self, why: &str);
 }
 
+/// What the batches of a snapshot hold.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Form {
+    /// All versions by space and key, newest first. Each has passed its checks.
+    Rows,
+    /// Pieces of the store's files, which only a store can read. They are not checked, so the copy has the same damage.
+    Files,
+}
+
 /// One replica's rows and checkpoint. Writes and checkpoints take effect in the order given. The node
 /// polls for their progress. Dropping it closes it, and may lose all since the last checkpoint.
 pub trait Store: Rows + Send {
@@ -156,11 +165,11 @@ pub trait Store: Rows + Send {
 
     /// Queues a batch of a snapshot, for a new store. Reads may miss it until a checkpoint has followed,
     /// which must come before any write. Rows that are not in the order of an export make the store fail.
-    fn ingest(&mut self, puts: Vec<Put>);
+    fn ingest(&mut self, form: Form, puts: Vec<Put>);
 
-    /// Begins to read out all versions by space and key, newest first, in batches of about `batch_bytes`. They hold every
+    /// Begins to read out the store, in batches of about `batch_bytes`. They hold every
     /// write queued so far, and no later one.
-    fn export(&mut self, batch_bytes: usize) -> Box<dyn Export>;
+    fn export(&mut self, form: Form, batch_bytes: usize) -> Box<dyn Export>;
 
     /// Queues a checkpoint: make all earlier writes durable, then replace the stored blob atomically.
     /// `index` is above zero, and the node asks for one checkpoint at a time.

@@ -137,7 +137,7 @@ impl Replica {
             StoreError::Damaged(why) if !self.raft.has_follower_with_store(io.now) => {
                 let error = format!("{why}; no other replica can rebuild it. {CURE_FOR_DAMAGE}");
                 io.outputs.events.push(Event::Damaged { group: self.raft.group, error });
-                self.sender.rest(io.now);
+                self.sender.rest(io.now, self.raft.has_last_store(io.now));
                 self.damage = Some(why);
             }
             error => self.exec.fail(io, &mut self.raft, error),

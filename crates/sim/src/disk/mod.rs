@@ -33,7 +33,7 @@ pub struct Medium {
     pub stores_stalled: bool,
     /// What each store has yet to flush, besides the writes that it does not show yet.
     pub unflushed_bytes: usize,
-    /// Its stores are damaged where only a snapshot reads.
+    /// Its stores are damaged where only a snapshot reads, be it of rows or of files.
     pub fails_exports: bool,
     pub is_nearly_full: bool,
     /// What [`Disk::stop`] was given, until the process has gone.
@@ -137,6 +137,17 @@ impl Medium {
     pub fn damage_a_store(&mut self) {
         let chosen = self.rng.random_range(0..self.folder.stores.len().max(1));
         self.folder.stores.values_mut().skip(chosen).take(1).for_each(|files| files.damaged = true);
+    }
+
+    /// The same for those of a group.
+    pub fn damage_store(&mut self, group: GroupId) {
+        self.folder.stores.iter_mut().filter(|(id, _)| id.group == group).for_each(|(_, files)| files.damaged = true);
+    }
+
+    /// From now on the group's stores fail the reads of this row, and a snapshot of their rows.
+    pub fn damage_row(&mut self, group: GroupId, key: &str) {
+        let stores = self.folder.stores.iter_mut().filter(|(id, _)| id.group == group);
+        stores.for_each(|(_, files)| files.damaged_row = Some(key.to_owned().into()));
     }
 
     /// The entries of a group's stores that never expire.

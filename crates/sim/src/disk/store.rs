@@ -4,7 +4,7 @@
 use super::{Medium, MemoryDisk};
 use crate::time::Micros;
 use leasehold_core::machine::Checkpoint;
-use leasehold_core::node::disk::{Export, LogEnd, Store, StoreId};
+use leasehold_core::node::disk::{Export, Form, LogEnd, Store, StoreId};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{NEWEST, Put, Rows, Space, StoreError, expired};
 use leasehold_proto::{Bytes, Timestamp};
@@ -47,6 +47,7 @@ pub struct Files {
     /// No durable row is of a later entry.
     pub(super) logged: Option<LogEnd>,
     pub(super) damaged: bool,
+    pub(super) damaged_row: Option<Bytes>,
     open: Memory,
 }
 
@@ -76,6 +77,11 @@ enum Job {
 impl Files {
     fn sound(&self) -> Result<(), StoreError> {
         if self.damaged { Err(StoreError::Damaged("a checksum does not match".into())) } else { Ok(()) }
+    }
+
+    fn sound_at(&self, space: Space, key: &[u8]) -> Result<(), StoreError> {
+        let is_hit = space == Space::Rows && self.damaged_row.as_deref() == Some(key);
+        if is_hit { Err(StoreError::Damaged("a row fails its checksum".into())) } else { self.sound() }
     }
 
     pub(super) fn reopen(&mut self, rng: &mut SmallRng) -> Result<Option<Bytes>, StoreError> {
@@ -139,7 +145,9 @@ impl MemoryStore {
 
 impl Rows for MemoryStore {
     fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>, StoreError> {
-        self.with(|files, _| files.sound().map(|()| value_at(files.open.rows.0[space as usize].get(key)?, at)))
+        self.with(|files, _| {
+            files.sound_at(space, key).map(|()| value_at(files.open.rows.0[space as usize].get(key)?, at))
+        })
     }
 
     fn scan(
@@ -159,10 +167,14 @@ impl Rows for MemoryStore {
                     .sound()
                     .map(|()| rest.find_map(|(key, versions)| Some((key.clone(), value_at(versions, NEWEST)?))))
             })?;
-            match next {
-                Some((key, value)) if end.is_none_or(|end| &key[..] < end) && visit(&key, &value) => last = Some(key),
-                _ => return Ok(()),
+            let Some((key, value)) = next.filter(|(key, _)| end.is_none_or(|end| &key[..] < end)) else {
+                return Ok(());
+            };
+            self.with(|files, _| files.sound_at(space, &key))?;
+            if !visit(&key, &value) {
+                return Ok(());
             }
+            last = Some(key);
         }
     }
 
@@ -182,12 +194,16 @@ impl Store for MemoryStore {
         self.with(|files, _| files.open.logged = Some(end));
     }
 
-    fn ingest(&mut self, puts: Vec<Put>) {
+    fn ingest(&mut self, form: Form, mut puts: Vec<Put>) {
+        if let Some(damaged) = puts.pop_if(|put| form == Form::Files && put.value.is_empty()) {
+            self.with(|files, _| files.damaged_row = Some(damaged.key));
+        }
         let lag = self.disk.medium().store_lag;
         self.queue(0, Job::Write(puts), lag);
     }
 
-    fn export(&mut self, batch_bytes: usize) -> Box<dyn Export> {
+    /// Its files are its rows, and last the damaged key with no value.
+    fn export(&mut self, form: Form, batch_bytes: usize) -> Box<dyn Export> {
         let written = |(_, index, job): &(Micros, u64, Job)| matches!(job, Job::Write(_)).then_some(*index);
         let written = self.with(|files, _| files.open.jobs.iter().filter_map(written).max()).unwrap_or(0);
         let mut rows = self.with(|files, _| files.open.rows.clone());
@@ -202,8 +218,10 @@ impl Store for MemoryStore {
                 left.extend(versions.into_values().rev().map(|value| Put { space, key: key.clone(), value }));
             }
         }
+        let damaged_row = self.with(|files, _| files.damaged_row.clone()).filter(|_| form == Form::Files);
+        left.extend(damaged_row.map(|key| Put { space: Space::Rows, key, value: Bytes::new() }));
         let store = MemoryStore { disk: self.disk.clone(), id: self.id };
-        Box::new(MemoryExport { store, written, batch_bytes, left })
+        Box::new(MemoryExport { store, form, written, batch_bytes, left })
     }
 
     fn checkpoint(&mut self, index: u64, blob: Checkpoint) {
@@ -248,6 +266,7 @@ impl Store for MemoryStore {
 
 struct MemoryExport {
     store: MemoryStore,
+    form: Form,
     /// The store must show this entry's writes before the first batch.
     written: u64,
     batch_bytes: usize,
@@ -270,6 +289,10 @@ impl Export for MemoryExport {
             before < self.batch_bytes
         };
         let count = self.left.iter().take_while(has_room).count();
+        if self.form == Form::Rows {
+            self.store
+                .with(|files, _| self.left.range(..count).try_for_each(|put| files.sound_at(put.space, &put.key)))?;
+        }
         Poll::Ready(Ok((count > 0).then(|| self.left.drain(..count).collect())))
     }
 }

@@ -1,19 +1,25 @@
-//! One good disk is left, and its store is too damaged to be copied.
+//! One good disk is left, and its store is too damaged to give its rows.
 
 use crate::cluster::{Cluster, SHARD};
 use crate::repairs::sell;
 use leasehold_proto::*;
+use leasehold_sim::disk::Medium;
 
 fn key(row: usize) -> String {
     format!("{row:0100}")
 }
 
-/// Node 1 has the store, with 100 rows, and the repair has ended.
+/// Not even its files can be copied, so the others keep only the log.
 fn repaired(seed: u64) -> Cluster {
+    repaired_with(seed, |disk| disk.fails_exports = true)
+}
+
+/// Node 1 has the store, with 100 rows, and the repair has ended.
+fn repaired_with(seed: u64, damage: impl FnOnce(&mut Medium)) -> Cluster {
     let mut cluster = Cluster::new(seed);
     (0..100).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.pass(100);
-    cluster.host(1).disk.medium().fails_exports = true;
+    damage(&mut cluster.host(1).disk.medium());
     [2, 3].into_iter().for_each(|id| cluster.wipe(id));
     cluster.pass(2_000);
     assert_eq!(cluster.command(2, Command::AcceptRisk(Risk::default())), Some(Response::Done));
@@ -91,9 +97,60 @@ fn a_sound_store_that_is_away_is_waited_for() {
 }
 
 #[test]
-#[should_panic(expected = "the rows are on one disk only")]
 fn the_sound_rows_of_a_damaged_last_store_are_copied_to_the_other_replicas() {
-    let mut cluster = repaired(5);
-    cluster.pass(70_000);
-    assert!(cluster.replica(2, SHARD).unwrap().applied > 0, "the rows are on one disk only");
+    let mut cluster = repaired_with(5, |disk| disk.damage_row(SHARD, &key(7)));
+    await_copies(&mut cluster);
+    sell(&mut cluster, "seat");
+    cluster.kill(1);
+    assert!(cluster.has(2, "seat") && (0..100).all(|row| row == 7 || cluster.has(2, &key(row))));
+    assert!(!reads(&mut cluster, 7), "the damaged row has been answered for");
+}
+
+#[test]
+fn a_replica_takes_no_damaged_files_in_place_of_its_own_store() {
+    let mut cluster = Cluster::new(7);
+    sell(&mut cluster, &key(7));
+    cluster.pass(100);
+    cluster.kill(2);
+    (100..500).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    cluster.host(1).disk.medium().damage_row(SHARD, &key(7));
+    let stores = |cluster: &mut Cluster| Vec::from_iter(cluster.host(2).disk.medium().folder.stores.keys().copied());
+    let own = stores(&mut cluster).into_iter().find(|store| store.group == SHARD).unwrap();
+    cluster.wipe(3);
+    cluster.start(2);
+    cluster.wait_for(10_000, |cluster| cluster.replica(3, SHARD).is_some_and(|it| it.applied > 0));
+    cluster.pass(2_000);
+    assert!(cluster.said("shard 0: sending node 2 its damaged files") > 0 && stores(&mut cluster).contains(&own));
+    sell(&mut cluster, "seat");
+}
+
+/// An open bug: journal/last-store-does-not-open.md.
+#[test]
+#[should_panic(expected = "the sound shard is down")]
+fn sound_shards_serve_though_the_last_store_of_another_does_not_open() {
+    let mut cluster = Cluster::with_shards(11, 2);
+    cluster.pass(1_000);
+    cluster.kill(1);
+    cluster.host(1).disk.medium().damage_store(1);
+    [2, 3].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.start(1);
+    cluster.pass(2_000);
+    assert_eq!(cluster.command(2, Command::AcceptRisk(Risk::default())), Some(Response::Done));
+    cluster.pass(15_000);
+    assert!(cluster.leader(SHARD).is_some(), "the sound shard is down");
+}
+
+/// Asks for a row every 100 ms for 12 s. Returns whether there was any answer about it.
+fn reads(cluster: &mut Cluster, row: usize) -> bool {
+    let get = Request::Get(Get { at: Timestamp::NONE, keys: vec![key(row).into()] });
+    (0..120).any(|_| {
+        let call = cluster.leader(SHARD).map(|leader| cluster.send(leader, SHARD, get.clone()));
+        cluster.pass(100);
+        matches!(call.and_then(|call| cluster.replies.remove(&call)), Some(Response::Values { .. }))
+    })
+}
+
+fn await_copies(cluster: &mut Cluster) {
+    cluster.wait_for(10_000, |cluster| [2, 3].iter().all(|&id| cluster.replica(id, SHARD).unwrap().applied > 0));
 }

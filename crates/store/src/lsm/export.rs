@@ -6,6 +6,7 @@
 //! rows that transactions use, and it keeps a few batches ahead of the event loop. Tables that are compacted meanwhile
 //! stay on the disk until it has passed them, and value files until it ends.
 
+use super::file_copy;
 use super::run::Merge;
 use super::scheduler::Scheduler;
 use super::values::ValueReader;
@@ -13,7 +14,7 @@ use super::version::Version;
 use crate::error::Result;
 use crate::os;
 use bytes::BytesMut;
-use leasehold_core::node::disk::Export;
+use leasehold_core::node::disk::{Export, Form};
 use leasehold_core::rows::{Put, Space, StoreError};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
@@ -27,14 +28,15 @@ type Batch = std::result::Result<Option<Vec<Put>>, StoreError>;
 pub struct Reader {
     batches: SyncSender<Batch>,
     batch_bytes: usize,
+    form: Form,
 }
 
 /// Dropping it ends the thread.
 pub struct Batches(Receiver<Batch>);
 
-pub fn pair(batch_bytes: usize) -> (Reader, Batches) {
+pub fn pair(form: Form, batch_bytes: usize) -> (Reader, Batches) {
     let (batches, receiver) = sync_channel(BATCHES_AHEAD);
-    (Reader { batches, batch_bytes }, Batches(receiver))
+    (Reader { batches, batch_bytes, form }, Batches(receiver))
 }
 
 impl Reader {
@@ -42,7 +44,11 @@ impl Reader {
     pub fn start(self, scheduler: Arc<Scheduler>) -> Result<()> {
         let version = scheduler.tree.version();
         let run = move || {
-            let end = scheduler.reporter.check(scheduler.holding_files(|| self.read(version)));
+            let send = |piece| self.batches.send(Ok(Some(vec![piece]))).is_ok();
+            let end = scheduler.reporter.check(scheduler.holding_files(|| match self.form {
+                Form::Rows => self.read(version),
+                Form::Files => file_copy::read(&scheduler.tree.site, &version, self.batch_bytes, send),
+            }));
             let _ = self.batches.send(end.map(|()| None));
         };
         os::spawn_in_background("export", run).map(drop)

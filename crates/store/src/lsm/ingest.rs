@@ -5,6 +5,7 @@
 //! Nothing waits in a memtable and nothing is compacted. The disk writes each byte once, as evenly as it arrives. No
 //! manifest names the tables before the next flush, which waits for the thread.
 
+use super::file_copy;
 use super::manifest::Runs;
 use super::part::Part;
 use super::run::Run;
@@ -15,6 +16,7 @@ use super::values::ValueFiles;
 use super::writer::{RunWriter, Site};
 use crate::error::Result;
 use crate::os;
+use leasehold_core::node::disk::Form;
 use leasehold_core::rows::{Put, Space, StoreError};
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -34,13 +36,18 @@ pub fn bytes(puts: &[Put]) -> usize {
     puts.iter().map(|put| put.key.len() + put.value.len()).sum()
 }
 
-pub fn start(scheduler: Arc<Scheduler>, batches: Receiver<Vec<Put>>) -> Result<Ingesting> {
+pub fn start(scheduler: Arc<Scheduler>, form: Form, batches: Receiver<Vec<Put>>) -> Result<Ingesting> {
     os::spawn_in_background("ingest", move || {
         let wanted = batches.iter().take_while(|_| !scheduler.closed.load(SeqCst));
         let mut puts = wanted.inspect(|puts| _ = scheduler.ingesting.fetch_sub(bytes(puts), SeqCst)).flatten();
-        let mut filling = Filling::new(&scheduler.tree.site);
-        let added = puts.try_for_each(|put| filling.add(put.space, &put.key, &put.value));
-        let runs = added.and_then(|()| filling.finish()).inspect_err(|fault| scheduler.fail(fault.clone()))?;
+        let filled = match form {
+            Form::Rows => {
+                let mut filling = Filling::new(&scheduler.tree.site);
+                puts.try_for_each(|put| filling.add(put.space, &put.key, &put.value)).and_then(|()| filling.finish())
+            }
+            Form::Files => file_copy::write(&scheduler.tree.site, puts),
+        };
+        let runs = filled.inspect_err(|fault| scheduler.fail(fault.clone()))?;
         if scheduler.closed.load(SeqCst) {
             Err(StoreError::Damaged("it was closed before its end".into()))
         } else {

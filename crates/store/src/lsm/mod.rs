@@ -4,6 +4,7 @@ mod compactor;
 mod deletions;
 mod disk_waits;
 mod export;
+mod file_copy;
 mod flush_plan;
 mod flusher;
 mod gaps;

@@ -16,6 +16,7 @@ use crate::error::Result;
 use crate::report::Reporter;
 use bytes::Bytes;
 use leasehold_core::machine::Checkpoint;
+use leasehold_core::node::disk::Form;
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{Put, StoreError};
 use std::collections::VecDeque;
@@ -29,7 +30,7 @@ pub enum Task {
     Create,
     /// With the checkpoint's log index and contents, if there is one.
     Flush(Sealed, Option<(u64, Checkpoint)>, Pressures),
-    Ingest(Receiver<Vec<Put>>),
+    Ingest(Form, Receiver<Vec<Put>>),
     /// Follows a flush, and looks from each of these keys.
     FindGaps(Vec<Bytes>),
     /// Follows a flush, so the tables hold every write that came before it.
@@ -166,7 +167,11 @@ impl Scheduler {
                 self.flushed.fetch_add(1, SeqCst);
                 self.checkpointed.fetch_max(index.unwrap_or(0), SeqCst);
             }
-            Task::Ingest(batches) => flusher.ingesting = Some(ingest::start(self.clone(), batches)?),
+            Task::Ingest(form, batches) => {
+                // No peer had a better store.
+                self.met_damage.fetch_or(form == Form::Files, SeqCst);
+                flusher.ingesting = Some(ingest::start(self.clone(), form, batches)?);
+            }
             Task::FindGaps(starts) => self.holding_files(|| flusher.find_gaps(&self.tree, starts))?,
             Task::Export(reader) => reader.start(self.clone())?,
             Task::Free(_) => {}

@@ -16,7 +16,7 @@ use super::{disk_waits, export, ingest};
 use crate::error::Result;
 use bytes::Bytes;
 use leasehold_core::machine::Checkpoint;
-use leasehold_core::node::disk::{Export, LogEnd, Store};
+use leasehold_core::node::disk::{Export, Form, LogEnd, Store};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{EXPIRES, NEWEST, Put, REPLACES, Rows, Space, header};
 use leasehold_proto::Timestamp;
@@ -266,10 +266,10 @@ impl Store for TableStore {
         self.release();
     }
 
-    fn ingest(&mut self, puts: Vec<Put>) {
+    fn ingest(&mut self, form: Form, puts: Vec<Put>) {
         let batches = self.ingest.get_or_insert_with(|| {
             let (batches, receiver) = channel();
-            self.scheduler.submit(Task::Ingest(receiver));
+            self.scheduler.submit(Task::Ingest(form, receiver));
             batches
         });
         self.scheduler.ingesting.fetch_add(ingest::bytes(&puts), SeqCst);
@@ -277,8 +277,8 @@ impl Store for TableStore {
         let _ = batches.send(puts);
     }
 
-    fn export(&mut self, batch_bytes: usize) -> Box<dyn Export> {
-        let (reader, batches) = export::pair(batch_bytes);
+    fn export(&mut self, form: Form, batch_bytes: usize) -> Box<dyn Export> {
+        let (reader, batches) = export::pair(form, batch_bytes);
         self.flush(None);
         self.submit(Task::Export(reader));
         Box::new(batches)

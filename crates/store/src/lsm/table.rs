@@ -186,7 +186,7 @@ impl Probe {
     }
 }
 
-fn path(folder: &Path, number: u64) -> PathBuf {
+pub fn path(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("{number}.table"))
 }
 

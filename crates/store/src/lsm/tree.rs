@@ -6,7 +6,7 @@
 use super::manifest::{self, Manifest};
 use super::migrate;
 use super::table::Table;
-use super::values::{Extent, ValueFile};
+use super::values::ValueFile;
 use super::version::Version;
 use super::writer::Site;
 use crate::error::{At, Result};
@@ -72,10 +72,7 @@ impl Tree {
         files.checkpoint = manifest.checkpoint;
         version.logged = manifest.logged;
         version.runs = manifest.runs(|line| Ok(Table::new(&self.site, line)))?;
-        for number in version.value_numbers() {
-            let file = Arc::new(ValueFile::new(&self.site, number));
-            version.add_values(Extent { bytes: file.path.metadata().reading(&file.path)?.len(), file });
-        }
+        version.find_values(&self.site)?;
         files.add(&version);
         self.publish(version);
         // The last process may have died before the manifest's name was durable, and the WAL is trimmed by it.

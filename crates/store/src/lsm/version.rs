@@ -5,8 +5,9 @@ use super::manifest::Runs;
 use super::part::Part;
 use super::run::{self, Merge, Run};
 use super::table::{Caches, Entry, Table};
-use super::values::{self, Extent, ValueFiles};
-use crate::error::Result;
+use super::values::{self, Extent, ValueFile, ValueFiles};
+use super::writer::Site;
+use crate::error::{At, Result};
 use bytes::Bytes;
 use leasehold_core::node::disk::LogEnd;
 use leasehold_core::rows::{NEWEST, Space, expired};
@@ -57,6 +58,15 @@ impl Version {
     /// Of the value files that its tables point to.
     pub fn value_numbers(&self) -> BTreeSet<u64> {
         self.tables().flat_map(|table| table.summary.values.keys().copied()).collect()
+    }
+
+    /// Adds those, whole, as they are in the store's folder.
+    pub fn find_values(&mut self, site: &Site) -> Result<()> {
+        for number in self.value_numbers() {
+            let file = Arc::new(ValueFile::new(site, number));
+            self.add_values(Extent { bytes: file.path.metadata().reading(&file.path)?.len(), file });
+        }
+        Ok(())
     }
 
     pub fn add_values(&mut self, extent: Extent) {

@@ -2,6 +2,7 @@
 
 use crate::harness::*;
 use crate::sales::*;
+use leasehold_core::node::disk::Form;
 use leasehold_core::rows::{NEWEST, Put, Space};
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -64,7 +65,7 @@ fn an_export_keeps_the_values_that_are_collected_meanwhile() {
     let mut node = Node::open(root.path());
     let (mut store, _) = node.open_store().unwrap();
     (1..=300).for_each(|index| sell(&mut *store, index));
-    let mut export = store.export(1);
+    let mut export = store.export(Form::Rows, 1);
     let mut exported = next_batch(&mut *export).unwrap().unwrap();
     let held = files_of(root.path(), "values");
     (301..=1_500).for_each(|index| sell(&mut *store, index));

@@ -1,10 +1,10 @@
-//! Keeps a group serving when only its leader has a store, and that is too damaged to be copied.
+//! Keeps a group serving when only its leader has a store, and that is too damaged to give a snapshot of its rows.
 //!
 //! Invariant: such a follower's log begins at an entry that is committed, and durable at the leader.
 //!
 //! A replica needs no store to vote and to acknowledge entries, but it needs a log that meets the leader's. Usually a snapshot
 //! gives it one. Here the leader just tells it where to begin, and later how far to trim. It answers no call until a
-//! snapshot has arrived after all. If it wins an election, it passes on its log and transfers the group.
+//! copy of the leader's files has arrived. If it wins an election, it passes on its log and transfers the group.
 
 use super::{Consensus, Outgoing};
 use crate::node::io::Io;
@@ -14,10 +14,13 @@ use leasehold_proto::NodeId;
 
 impl Consensus {
     /// Only while every voter answers. One that is away may have a sound store, which would fall behind the log for good.
+    pub fn has_last_store(&self, now: u64) -> bool {
+        self.voting_followers().all(|it| it.is_live(now) && self.needs_snapshot(it))
+    }
+
     pub fn send_log_start(&mut self, io: &Io) {
         let index = self.log().base().index.max(self.members().index);
-        let is_last = self.voting_followers().all(|it| it.is_live(io.now) && self.needs_snapshot(it));
-        if let Some(at) = self.log().at(index).filter(|_| is_last && index <= self.persisted()) {
+        if let Some(at) = self.log().at(index).filter(|_| self.has_last_store(io.now) && index <= self.persisted()) {
             for to in Vec::from_iter(self.voting_followers().map(|follower| follower.id)) {
                 self.send(to, Body::LogStart { at, members: self.members().clone() });
             }

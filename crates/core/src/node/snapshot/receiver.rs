@@ -2,7 +2,7 @@
 //!
 //! Invariant: a snapshot is installed, and its last chunk answered, only once the new store's checkpoint is durable.
 
-use crate::node::disk::{Store, StoreId};
+use crate::node::disk::{Form, Store, StoreId};
 use crate::node::exec::{OVERLOAD_BYTES, State};
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
@@ -41,6 +41,7 @@ struct Receiving {
 enum Stage {
     Copying {
         store: Box<dyn Store>,
+        form: Form,
         checkpoint: Vec<u8>,
     },
     /// Until the checkpoint is durable.
@@ -71,7 +72,9 @@ impl Receiver {
         let is_known = self.receiving.as_ref().is_some_and(|receiving| receiving.transfer == transfer);
         let ack = match chunk {
             _ if is_known => self.take_chunk(io, number, chunk),
-            Chunk::Begin { at, members } if number == 0 => self.begin(io, raft, from, transfer, at, members).map(Some),
+            Chunk::Begin { at, members, form } if number == 0 => {
+                self.begin(io, raft, (from, transfer), at, members, form).map(Some)
+            }
             _ if raft.execution.applied.is_some() && self.installed == Some(transfer) => Ok(Some(ChunkAck::Done)),
             _ => Ok(Some(ChunkAck::Refused)),
         };
@@ -90,21 +93,22 @@ impl Receiver {
         &mut self,
         io: &mut Io,
         raft: &Consensus,
-        from: NodeId,
-        transfer: u64,
+        (from, transfer): (NodeId, u64),
         at: LogEnd,
         members: Members,
+        form: Form,
     ) -> Result<ChunkAck, StoreError> {
         if raft.reaches(at) {
             return Ok(ChunkAck::Done);
         }
-        if !raft.is_plausible_start(at, &members) {
+        // Its own store, however old or damaged, may have the only sound copy of a row that is damaged in those files.
+        if !raft.is_plausible_start(at, &members) || form == Form::Files && raft.store_id().is_some() {
             return Ok(ChunkAck::Refused);
         }
         self.abandon(io);
         let id = StoreId { group: raft.group, generation: io.new_generation() };
         let opened = io.disk.open(id).inspect_err(|_| io.disk.destroy(id))?;
-        let stage = Stage::Copying { store: opened.store, checkpoint: Vec::new() };
+        let stage = Stage::Copying { store: opened.store, form, checkpoint: Vec::new() };
         self.receiving = Some(Receiving { from, transfer, number: 0, heard_at: io.now, at, members, id, stage });
         Ok(ChunkAck::Next)
     }
@@ -113,14 +117,14 @@ impl Receiver {
     fn take_chunk(&mut self, io: &mut Io, number: u64, chunk: Chunk) -> Result<Option<ChunkAck>, StoreError> {
         let receiving = self.receiving.as_mut().expect("the transfer is known");
         receiving.heard_at = io.now;
-        let Stage::Copying { store, checkpoint } = &mut receiving.stage else { return Ok(None) };
+        let Stage::Copying { store, form, checkpoint } = &mut receiving.stage else { return Ok(None) };
         store.checkpointed()?;
         if number != receiving.number + 1 || store.backlog() > OVERLOAD_BYTES {
             return Ok(Some(ChunkAck::Next));
         }
         receiving.number = number;
         match chunk {
-            Chunk::Rows(puts) => store.ingest(puts),
+            Chunk::Rows(puts) => store.ingest(*form, puts),
             Chunk::Checkpoint(piece) if checkpoint.len() < MAX_CHECKPOINT_BYTES => checkpoint.extend_from_slice(&piece),
             Chunk::End => return self.sync(io).map(|()| None),
             _ => return Err(StoreError::Damaged("its chunks make no sense".into())),
@@ -130,7 +134,7 @@ impl Receiver {
 
     fn sync(&mut self, io: &mut Io) -> Result<(), StoreError> {
         let Some(mut receiving) = self.receiving.take() else { return Ok(()) };
-        if let Stage::Copying { store, checkpoint } = receiving.stage {
+        if let Stage::Copying { store, checkpoint, .. } = receiving.stage {
             let restored = State::restore(io, receiving.id.group, store, Some(&checkpoint)).and_then(|(state, at)| {
                 let wrong = || StoreError::Damaged("its checkpoint is of another entry".into());
                 (at == receiving.at).then_some(state).ok_or_else(wrong)

@@ -7,13 +7,15 @@
 //! chunks is in flight, and all of a node's snapshots share one throttle. A snapshot that its leader
 //! needs for a majority waits neither for that nor for its turn, since the shard is down meanwhile.
 //!
+//! A store that is damaged, and the last, gives its files in place of its rows. Only a replica without a store takes those.
+//!
 //! The log from the checkpoint on is kept until the follower has caught up, unless it outgrows the
 //! snapshot. So a transfer of any length ends as long as it is faster than the shard's writes.
 
 use super::Slot;
 use super::window::{self, Window};
 use crate::machine::Checkpoint;
-use crate::node::disk::Export;
+use crate::node::disk::{Export, Form};
 use crate::node::exec::State;
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
@@ -37,6 +39,7 @@ const REST: u64 = 60_000 * MS;
 struct Stream {
     transfer: u64,
     index: u64,
+    form: Form,
     /// Until all of them have been read.
     rows: Option<Box<dyn Export>>,
     /// What is left of it and of its current piece, until the last chunk has been made.
@@ -48,14 +51,15 @@ struct Stream {
 
 impl Stream {
     /// A leader need not be serving: it may have no majority until the snapshot has arrived.
-    fn begin(io: &mut Io, raft: &Consensus, state: &mut State) -> Stream {
+    fn begin(io: &mut Io, raft: &Consensus, state: &mut State, form: Form) -> Stream {
         let (at, checkpoint) = state.checkpoint(io, raft);
         Stream {
             transfer: io.rng.random(),
             index: at.index,
-            rows: Some(state.store.export(io.tuning.snapshot_chunk_bytes)),
+            form,
+            rows: Some(state.store.export(form, io.tuning.snapshot_chunk_bytes)),
             checkpoint: Some((checkpoint, Bytes::new())),
-            window: Window::new(Chunk::Begin { at, members: raft.members().clone() }, io.now),
+            window: Window::new(Chunk::Begin { at, members: raft.members().clone(), form }, io.now),
             send_at: io.now,
         }
     }
@@ -108,6 +112,7 @@ struct Rebuild {
     /// The size of its snapshot so far, until it has caught up with the log.
     copied: u64,
     not_before: u64,
+    has_refused_files: bool,
 }
 
 /// The log that the followers which are being rebuilt need.
@@ -121,7 +126,9 @@ pub struct Needs {
 #[derive(Default)]
 pub struct Sender {
     rebuilds: BTreeMap<NodeId, Rebuild>,
+    /// Until then it offers no rows.
     resting_until: u64,
+    offers_files: bool,
 }
 
 impl Sender {
@@ -130,9 +137,12 @@ impl Sender {
         streams.map(move |(to, stream)| Slot { to, is_stuck: stream.window.is_stuck(now) })
     }
 
-    /// Its store has failed to give a whole snapshot, and it tries no other for a while.
-    pub fn rest(&mut self, now: u64) {
-        *self = Sender { resting_until: now + REST, ..Sender::default() };
+    /// Its store has failed to give a whole snapshot, and it tries no other for a while. `is_last`: no replica has a
+    /// better store, so its files are worth having, unless it is they that could not be read.
+    pub fn rest(&mut self, now: u64, is_last: bool) {
+        self.rebuilds.retain(|_, rebuild| rebuild.stream.as_ref().is_some_and(|stream| stream.form == Form::Files));
+        self.offers_files = is_last && !self.is_resting(now);
+        self.resting_until = now + REST;
     }
 
     pub fn is_resting(&self, now: u64) -> bool {
@@ -151,7 +161,8 @@ impl Sender {
     }
 
     pub fn send(&mut self, io: &mut Io, raft: &mut Consensus, state: Option<&mut State>) -> Result<(), StoreError> {
-        let Some(state) = state.filter(|state| state.has_replayed() && !self.is_resting(io.now)) else { return Ok(()) };
+        let Some(state) = state.filter(|state| state.has_replayed()) else { return Ok(()) };
+        let offers_rows = !self.is_resting(io.now);
         self.rebuilds.retain(|id, _| raft.followers().iter().any(|follower| follower.id == *id));
         for follower in raft.followers() {
             let (id, needed) = (follower.id, raft.needs_snapshot(follower));
@@ -171,16 +182,20 @@ impl Sender {
             }
             let ready =
                 follower.is_live(io.now) && io.now >= rebuild.not_before && raft.members().index <= state.applied();
-            if needed && ready && (io.throttle.has_slot(id) || raft.is_needed_for_majority(io, id)) {
+            let form = if self.offers_files && !rebuild.has_refused_files { Form::Files } else { Form::Rows };
+            let is_offered = offers_rows || form == Form::Files;
+            if needed && ready && is_offered && (io.throttle.has_slot(id) || raft.is_needed_for_majority(io, id)) {
                 io.throttle.take_slot(id);
-                let stream = rebuild.stream.insert(Stream::begin(io, raft, state));
-                io.tell(raft.group, format!("sending node {id} a snapshot at entry {}", stream.index));
+                let stream = rebuild.stream.insert(Stream::begin(io, raft, state, form));
+                let what = if form == Form::Files { "its damaged files" } else { "a snapshot" };
+                io.tell(raft.group, format!("sending node {id} {what} at entry {}", stream.index));
             }
         }
         for (&to, Rebuild { stream, copied, .. }) in &mut self.rebuilds {
-            if let Some(stream) = stream {
-                stream.send(io, raft, to)?;
-                *copied = stream.window.total_bytes.max(window::MAX_BYTES as u64).max(*copied);
+            if let Some(mut going) = stream.take() {
+                going.send(io, raft, to)?;
+                *copied = going.window.total_bytes.max(window::MAX_BYTES as u64).max(*copied);
+                *stream = Some(going);
             }
         }
         Ok(())
@@ -202,6 +217,7 @@ impl Sender {
         } else if stream.window.holds(number) {
             io.traffic.snapshots_sent += u64::from(ack == ChunkAck::Done);
             raft.snapshot_ended(from, (ack == ChunkAck::Done).then_some(stream.index));
+            rebuild.has_refused_files = ack == ChunkAck::Refused && stream.form == Form::Files;
             (rebuild.stream, rebuild.not_before) = (None, io.now + PAUSE);
         }
     }

@@ -2,7 +2,7 @@
 
 use super::links::Stamps;
 use crate::machine::{GroupMessage, ReplyTo};
-use crate::node::disk::Entry;
+use crate::node::disk::{Entry, Form};
 use crate::node::exec::Reading;
 use crate::node::map_history::MapDelta;
 use crate::node::raft::Known;
@@ -333,7 +333,7 @@ pub(in crate::node) struct Report {
 /// A snapshot is `Begin`, rows, the checkpoint in pieces, and `End`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) enum Chunk {
-    Begin { at: LogEnd, members: Members },
+    Begin { at: LogEnd, members: Members, form: Form },
     Rows(Vec<Put>),
     Checkpoint(Bytes),
     End,

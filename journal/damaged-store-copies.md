@@ -1,0 +1,14 @@
+# A damaged last store stayed on one disk
+
+**Found by** the fix that [let such a shard serve](last-store.md). One more lost disk would have lost all its sound rows.
+
+**Cause.** A snapshot reads and checks every row, and has no way to say that some are unreadable. Leaving them out would make them absent, or uncover old values.
+
+**Fix.** When its rows cannot be read out and no voter has a better store, the leader sends its files as they are. Each read of the copy then has the same result as the original's. Only a replica without a store takes them.
+
+**Weighed on paper.** A snapshot could mark a range of keys as unreadable. But a block of a small, new table spans a wide range, of which the original still reads nearly all through its filters. The copy would refuse those rows for good.
+
+**Tests.** `the_sound_rows_of_a_damaged_last_store_are_copied_to_the_other_replicas`, `a_replica_takes_no_damaged_files_in_place_of_its_own_store`, `a_copy_of_damaged_files_reads_like_the_original_and_fails_where_that_does`,
+and `status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row`, which now takes the backup from the copies.
+
+**Cost.** None without damage. With it, the sender keeps the files that compaction replaces until the copy ends.
