@@ -46,6 +46,8 @@ pub struct Context<'a> {
     /// Since this time on that clock the replica has been in touch with leaders, or a majority, for as long as noted
     /// heartbeats may take to come after an outage. Zero if it has not yet.
     pub collected: LeaseTime,
+    /// The replica has seen an outage end since then.
+    pub follows_outage: bool,
     /// The node's monotonic clock.
     pub micros: u64,
     /// The log index that the next batch's entry will have.

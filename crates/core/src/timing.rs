@@ -41,7 +41,10 @@ pub const FAILOVER: u64 = LINK_TIMEOUT + DOUBT + ELECTION_TIMEOUT + STAGGER + TI
 /// A leader that is new, or has stood still, collects forwarded lease heartbeats for this long before it expires anything.
 pub const GRACE: u64 = 4 * HEARTBEAT;
 
-/// The same after an outage. Shorter than any lease, so it delays the end of none that has been renewed since.
+/// A group that has had no leader for this long has lacked a majority. No handoff is promised then.
+pub const OUTAGE: u64 = 1_000 * MS;
+
+/// The grace after an outage. Shorter than any lease, so it delays the end of none that has been renewed since.
 pub const OUTAGE_GRACE: u64 = 1_500 * MS;
 
 /// What is left for the round trips and syncs of the rollback, the watch and the grant.
@@ -49,4 +52,5 @@ const MESSAGES: u64 = 400 * MS;
 
 pub const FREED_WITHIN: u64 = FAILOVER + GRACE + FAILOVER + MESSAGES;
 
+const _: () = assert!(OUTAGE > FAILOVER);
 const _: () = assert!(FREED_WITHIN == 2_000 * MS);

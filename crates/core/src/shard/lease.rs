@@ -16,7 +16,7 @@ use super::table::state::State;
 use super::table::sweep::Sweep;
 use super::table::{Lease, LockTable, Slot};
 use crate::machine::{Context, ReplyTo};
-use crate::timing::{FAILOVER, FREED_WITHIN, GRACE, MS, OUTAGE_GRACE};
+use crate::timing::{FAILOVER, FREED_WITHIN, GRACE, MS, OUTAGE, OUTAGE_GRACE};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::*;
 use std::collections::BTreeMap;
@@ -24,8 +24,10 @@ use std::collections::BTreeMap;
 pub use leasehold_proto::limits::counts_from;
 
 const GRACE_MS: u64 = GRACE / MS;
-/// A leader that has stood still for this long, or finds a lease so far overdue, follows an outage. No handoff is promised then.
-const OUTAGE_MS: u64 = FREED_WITHIN / MS;
+/// A leader that finds a lease so far overdue follows an outage, even if its replica has not seen that.
+const LONG_OVERDUE_MS: u64 = FREED_WITHIN / MS;
+/// So does one that has stood still for this long.
+const OUTAGE_MS: u64 = OUTAGE / MS;
 const OUTAGE_GRACE_MS: u64 = OUTAGE_GRACE / MS;
 /// A leader that has not ticked for this long was stalled.
 const STALL_MS: u64 = 150;
@@ -59,23 +61,19 @@ pub fn is_stale(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> bool {
     arrived.saturating_sub(reading) > 2 * heartbeat_interval_ms(lease_ms)
 }
 
-/// For a leader that may have missed the heartbeats of the time `since`.
-fn end_of_outage_grace(since: LeaseTime, now: LeaseTime) -> LeaseTime {
-    now + if now.saturating_sub(since) > OUTAGE_MS { OUTAGE_GRACE_MS } else { 0 }
-}
-
 impl Leases {
-    pub fn new(State { table, holds, .. }: &State, now: LeaseTime) -> Leases {
+    pub fn new(State { table, holds, .. }: &State, cx: &Context) -> Leases {
         let slots = (0..table.txns().end()).filter_map(|slot| table.txns().get(slot));
         // A hold that is resumed may be long past its own time.
         let running = slots.filter(|slot| holds.resumer_of(slot.state.txn.id).is_none());
-        Leases::inherit(running.filter_map(|slot| slot.lease), now)
+        Leases::inherit(running.filter_map(|slot| slot.lease), cx.now, cx.follows_outage)
     }
 
-    fn inherit(leases: impl Iterator<Item = Lease>, now: LeaseTime) -> Leases {
+    fn inherit(leases: impl Iterator<Item = Lease>, now: LeaseTime, follows_outage: bool) -> Leases {
         // No heartbeat saves a revoked one, and a repair waits for its rollback.
         let first_end = leases.filter(|lease| !lease.is_revoked()).map(|lease| lease.deadline).min().unwrap_or(now);
-        let outage_grace_until = end_of_outage_grace(first_end, now);
+        let follows_outage = follows_outage || now.saturating_sub(first_end) > LONG_OVERDUE_MS;
+        let outage_grace_until = now + if follows_outage { OUTAGE_GRACE_MS } else { 0 };
         Leases { last_tick: now, grace_until: now + GRACE_MS, outage_grace_until, ..Leases::default() }
     }
 
@@ -96,7 +94,8 @@ impl Leases {
         if now < self.grace_until || now > self.last_tick + STALL_MS {
             0
         } else if now < self.outage_grace_until {
-            self.collected
+            // Past the deadline of a revoked lease.
+            self.collected.max(1)
         } else {
             now
         }
@@ -182,9 +181,12 @@ impl Leases {
             let put_off = |until: LeaseTime| now + until.saturating_sub(self.last_tick + STALL_MS);
             self.grace_until =
                 if self.grace_until <= self.last_tick { now + GRACE_MS } else { put_off(self.grace_until) };
-            let again = if now > self.last_tick + REPLACED_MS { now + GRACE_MS } else { now };
-            self.outage_grace_until =
-                put_off(self.outage_grace_until).max(again).max(end_of_outage_grace(self.last_tick, now));
+            let earned = match now - self.last_tick {
+                ..REPLACED_MS => 0,
+                REPLACED_MS..OUTAGE_MS => GRACE_MS,
+                _ => OUTAGE_GRACE_MS,
+            };
+            self.outage_grace_until = put_off(self.outage_grace_until).max(now + earned);
         }
         (self.last_tick, self.collected) = (now, collected);
         if self.horizon(now) > self.next_sweep && now > self.last_sweep + SWEEP_MS && !self.sweep.is_running() {
@@ -232,14 +234,14 @@ mod tests {
     fn only_a_lease_that_heartbeats_could_save_lengthens_the_grace() {
         let (now, live) = (100_000, Lease { deadline: 99_000, limit: LeaseTime::MAX, ms: 5_000 });
         let leases = [live, Lease { deadline: 90_000, ..live }, Lease { deadline: 0, limit: 0, ..live }];
-        let graces = leases.map(|lease| Leases::inherit([lease].into_iter(), now).outage_grace_until - now);
+        let graces = leases.map(|lease| Leases::inherit([lease].into_iter(), now, false).outage_grace_until - now);
         assert_eq!(graces, [0, OUTAGE_GRACE_MS, 0]);
     }
 
     #[test]
     fn the_grace_after_an_outage_spares_only_leases_whose_heartbeats_may_be_on_their_way() {
         let mut leases =
-            Leases::inherit([Lease { deadline: 90_000, limit: LeaseTime::MAX, ms: 5_000 }].into_iter(), 100_000);
+            Leases::inherit([Lease { deadline: 90_000, limit: LeaseTime::MAX, ms: 5_000 }].into_iter(), 100_000, false);
         let horizons = Vec::from_iter((100_100..=101_500).step_by(100).map(|now| {
             leases.tick(now, 95_000);
             leases.horizon(now)

@@ -138,6 +138,7 @@ impl Rig {
             page_bytes: self.page_bytes,
             followers_free: usize::MAX,
             collected: 0,
+            follows_outage: false,
             issued: self.timestamp(),
             term: 1,
             risked: 0,

@@ -17,7 +17,7 @@ use crate::machine::{Caller, ReplyTo};
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
 use crate::node::transport::message::{Body, LeaseHeartbeat};
-use crate::timing::{FAILOVER, MS, OUTAGE_GRACE};
+use crate::timing::{FAILOVER, MS, OUTAGE, OUTAGE_GRACE};
 use leasehold_proto::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
@@ -91,12 +91,20 @@ pub(super) struct Forwarded {
     logged: (u64, u64),
     /// The last moments at which its group had a leader, the newest first.
     in_touch: VecDeque<u64>,
+    /// The last of those that ended an outage.
+    outage_ended_at: Option<u64>,
 }
 
 impl Forwarded {
     /// Its group has a leader, so the others' notes are reaching it.
-    pub fn collect(&mut self, micros: u64) {
-        if self.in_touch.front().is_none_or(|&last| micros >= last + MOMENT) {
+    ///
+    /// A long time without one was an outage if it ends with this replica's vote. Otherwise the replica alone was away.
+    pub fn collect(&mut self, micros: u64, voted_at: u64) {
+        let last = self.in_touch.front().copied();
+        if voted_at > last.unwrap_or(0) && last.is_none_or(|last| micros > last + OUTAGE) {
+            self.outage_ended_at = Some(micros);
+        }
+        if last.is_none_or(|last| micros >= last + MOMENT) {
             self.in_touch.truncate(MOMENTS);
             self.in_touch.push_front(micros);
         }
@@ -105,6 +113,10 @@ impl Forwarded {
     /// See [`crate::machine::Context::collected`].
     pub fn collected(&self, micros: u64, now: LeaseTime) -> LeaseTime {
         self.in_touch.get(MOMENTS).map_or(0, |since| now.saturating_sub((micros - since).div_ceil(MS)))
+    }
+
+    pub fn follows_outage(&self) -> bool {
+        self.outage_ended_at > self.in_touch.get(MOMENTS).copied()
     }
 
     /// `age`: that of the message which the peer echoes.
@@ -284,13 +296,26 @@ mod tests {
     fn an_outage_is_no_time_for_collecting() {
         let mut notes = Forwarded::default();
         let mut collected = |times: std::ops::RangeInclusive<u64>| {
-            times.clone().for_each(|ms| notes.collect(ms * MS));
+            times.clone().for_each(|ms| notes.collect(ms * MS, 0));
             notes.collected(times.end() * MS, *times.end())
         };
         assert_eq!(
             [1_000..=2_400, 2_401..=5_000, 20_000..=21_000, 30_000..=30_400].map(&mut collected),
             [0, 3_500, 4_600, 20_000]
         );
+    }
+
+    #[test]
+    fn only_a_long_gap_that_ends_with_its_vote_is_an_outage() {
+        for (back_at, voted_at, is_outage) in [(5_700, 5_690, false), (9_000, 0, false), (9_000, 8_990, true)] {
+            let mut notes = Forwarded::default();
+            (0..=5_000).for_each(|ms| notes.collect(ms * MS, 0));
+            let follows_outage = [0..=0, 1..=1_400, 1_401..=1_500].map(|times| {
+                times.for_each(|ms| notes.collect((back_at + ms) * MS, voted_at * MS));
+                notes.follows_outage()
+            });
+            assert_eq!(follows_outage, [is_outage, is_outage, false]);
+        }
     }
 
     #[test]

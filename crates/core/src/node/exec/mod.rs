@@ -228,7 +228,7 @@ impl Executor {
     pub fn tick(&mut self, io: &mut Io, raft: &mut Consensus, receiving: bool) {
         self.expire_notes(io.now);
         if raft.is_led(io) {
-            self.forwarded.collect(io.now);
+            self.forwarded.collect(io.now, raft.voted_at());
         }
         self.leader.iter_mut().for_each(Leader::tick);
         match &mut self.state {

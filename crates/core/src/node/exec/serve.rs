@@ -147,11 +147,13 @@ impl Executor {
         let (now, shed, next_index) = (self.clock.now(io.now), self.shed(io, raft), raft.log_end().index + 1);
         let (issued, term, risked) = (io.issued.timestamp(), raft.term(), raft.risked());
         let (followers_free, collected) = (self.room.least(io.now), self.forwarded.collected(io.now, now));
+        let follows_outage = self.forwarded.follows_outage();
         let State { machine, store, .. } = self.serving()?;
         let (micros, page_bytes) = (io.now, io.reservations.page_bytes());
         let cx = Context {
             now,
             collected,
+            follows_outage,
             micros,
             next_index,
             rows: &**store,
@@ -315,6 +317,7 @@ impl Executor {
         let heartbeats = leader.queued.extract(is_heartbeat);
         let (group, term) = (raft.group, raft.term());
         self.clock.serve(io.now, term, state.machine.logged_clock());
+        self.forwarded.collect(io.now, raft.voted_at());
         self.with_machine(io, raft, |machine, cx| {
             machine.lead(cx);
             Ok(())

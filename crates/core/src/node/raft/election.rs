@@ -111,6 +111,10 @@ impl Election {
         self.seen.0
     }
 
+    pub fn voted_at(&self) -> u64 {
+        self.voted_at
+    }
+
     /// For how long it has neither led nor heard a leader.
     pub fn silence(&self, now: u64) -> u64 {
         now - self.leader_heard_at

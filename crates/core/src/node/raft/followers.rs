@@ -69,6 +69,11 @@ impl Consensus {
         self.leader().is_some() && self.election.silence(io.now) < DOUBT + slack(io) && !self.is_in_doubt(io)
     }
 
+    /// When it last voted or stood in an election. Zero if it has not since it started.
+    pub fn voted_at(&self) -> u64 {
+        self.election.voted_at()
+    }
+
     /// How much log the member has acknowledged.
     pub fn matched(&self, id: NodeId) -> u64 {
         self.raft.prs().get(id).map_or(0, |progress| progress.matched)

@@ -81,7 +81,7 @@ impl Leader {
         let mut leader = Leader {
             id,
             timestamps: Timestamps::new(&state.header),
-            leases: Leases::new(&state, cx.now),
+            leases: Leases::new(&state, cx),
             state,
             overlay: Overlay::default(),
             puts: Puts::default(),
