@@ -163,34 +163,71 @@ def test_health_and_reflection_and_the_generated_code_is_current(cluster: Cluste
     assert list(served.message_type) == list(generated.message_type), "run python/generate"
 
 
-def test_echoes_that_cross_the_last_answer_are_read(cluster: Cluster) -> None:
-    """Frames that nobody reads count against their connection, so the gateway must not reset a finished stream."""
+DATA, HEADERS, RESET, SETTINGS, PING = 0, 1, 3, 4, 6
 
-    def frame(kind: int, flags: int, stream: int, body: bytes) -> bytes:
-        return len(body).to_bytes(3) + bytes([kind, flags]) + stream.to_bytes(4) + body
 
-    def read_until(kind: int, flag: int) -> list[int]:
+class Frames:
+    """A connection for what gRPC's own client does not send or show."""
+
+    def __init__(self, address: str) -> None:
+        host, port = address.split(":")
+        self._socket = socket.create_connection((host, int(port)), timeout=30)
+        self._replies = self._socket.makefile("rb")
+        self._socket.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+        self.send(SETTINGS, 0, 0, b"")
+
+    def send(self, kind: int, flags: int, stream: int, body: bytes) -> None:
+        self._socket.sendall(len(body).to_bytes(3) + bytes([kind, flags]) + stream.to_bytes(4) + body)
+
+    def call(self, stream: int, method: str) -> None:
+        fields = {":method": "POST", ":scheme": "http", ":path": f"/leasehold.v1.Gateway/{method}"}
+        literals = "".join(f"\0{chr(len(name))}{name}{chr(len(value))}{value}" for name, value in fields.items())
+        self.send(HEADERS, 4, stream, literals.encode())
+
+    def read_until(self, kind: int, flag: int) -> list[int]:
         kinds = []
-        while (head := replies.read(9))[3] != kind or not head[4] & flag:
+        while (head := self._replies.read(9))[3] != kind or not head[4] & flag:
             kinds.append(head[3])
-            replies.read(int.from_bytes(head[:3]))
-        replies.read(int.from_bytes(head[:3]))
+            self._replies.read(int.from_bytes(head[:3]))
+        self._replies.read(int.from_bytes(head[:3]))
         return kinds
 
-    data, headers, reset, settings, ping = 0, 1, 3, 4, 6
-    fields = {":method": "POST", ":scheme": "http", ":path": "/leasehold.v1.Gateway/Transact"}
-    literals = "".join(f"\0{chr(len(name))}{name}{chr(len(value))}{value}" for name, value in fields.items())
+    def close(self) -> None:
+        self._replies.close()
+        self._socket.close()
+
+
+def test_echoes_that_cross_the_last_answer_are_read(cluster: Cluster) -> None:
+    """Frames that nobody reads count against their connection, so the gateway must not reset a finished stream."""
     rollback = gateway_pb2.Request(rollback=gateway_pb2.Empty()).SerializeToString()
-    host, port = cluster.gateway.split(":")
-    with socket.create_connection((host, int(port)), timeout=30) as client, client.makefile("rb") as replies:
-        client.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(settings, 0, 0, b""))
-        client.sendall(
-            frame(headers, 4, 1, literals.encode()) + frame(data, 0, 1, len(rollback).to_bytes(5) + rollback)
-        )
-        assert data in read_until(headers, 1)
+    with contextlib.closing(Frames(cluster.gateway)) as client:
+        client.call(1, "Transact")
+        client.send(DATA, 0, 1, len(rollback).to_bytes(5) + rollback)
+        assert DATA in client.read_until(HEADERS, 1)
         for _ in range(2):
-            client.sendall(frame(ping, 0, 0, bytes(8)))
-            assert reset not in read_until(ping, 1)
+            client.send(PING, 0, 0, bytes(8))
+            assert RESET not in client.read_until(PING, 1)
+
+
+def test_a_request_counts_against_the_memory_while_it_arrives(cluster: Cluster, spawn: Spawn, key: str) -> None:
+    def has_room() -> bool:
+        with contextlib.suppress(leasehold.Overloaded):
+            db.put(key, bytes(2**19))
+            return True
+        return False
+
+    address = Gateway(spawn, cluster.endpoints, "--memory-mib", "1").address
+    with contextlib.closing(Frames(address)) as client:
+        client.read_until(SETTINGS, 1)
+        client.send(SETTINGS, 1, 0, b"")
+        # Either half of a message would fit, but not both. Only a refusal is answered before its message is whole.
+        for stream in 1, 3:
+            client.call(stream, "GetOutcome")
+            for part in (2**21).to_bytes(5), *[bytes(2**14)] * 60:
+                client.send(DATA, 0, stream, part)
+        assert RESET not in client.read_until(HEADERS, 1)
+    with leasehold.Client(address) as db:
+        eventually(has_room)
 
 
 def test_metrics_count_commits_and_errors(cluster: Cluster, spawn: Spawn, key: str) -> None:

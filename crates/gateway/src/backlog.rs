@@ -13,7 +13,7 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Not counted against the gateway's memory, so that an open transaction can always finish.
-const FREE_BYTES: usize = 64 << 10;
+pub const FREE_BYTES: usize = 64 << 10;
 const MAX_BYTES: usize = 2 * MAX_WRITE_BYTES;
 
 /// What a write or a key takes in memory beside its bytes, here or in its transaction.

@@ -2,6 +2,7 @@
 //!
 //! The API is documented in `proto/leasehold/v1/gateway.proto`.
 
+mod arriving;
 mod backlog;
 mod backoff;
 mod calls;

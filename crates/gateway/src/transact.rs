@@ -32,7 +32,7 @@ use tokio_stream::{Stream, StreamExt};
 use tonic::{Code, Status, Streaming};
 
 /// For a stream's first message to arrive, and for room to send its last.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 /// Commits that are this far apart are in order, whoever sends them.
 const ORDERED_APART: Duration = Duration::from_millis(50);
 

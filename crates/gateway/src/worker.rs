@@ -1,6 +1,7 @@
 //! One thread with its own runtime, client and share of the connections, so that a call crosses no thread.
 
 use crate::api::DESCRIPTORS;
+use crate::arriving;
 use crate::connection::Connection;
 use crate::group::Members;
 use crate::metrics::Metrics;
@@ -23,6 +24,7 @@ use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
 use tonic::transport::server::Server;
+use tower::util::MapRequestLayer;
 
 const HANDSHAKE: Duration = Duration::from_secs(10);
 const BETWEEN_DIALS: Duration = Duration::from_millis(500);
@@ -75,8 +77,8 @@ impl Worker {
             .add_service(reflection().build_v1()?)
             .add_service(reflection().build_v1alpha()?);
         let door = match &shared.tls {
-            None => Door::Plain(serve(&runtime, routes, shared.stopping.clone())),
-            Some(tls) => Door::Tls(tls.clone(), serve(&runtime, routes, shared.stopping.clone())),
+            None => Door::Plain(serve(&runtime, routes, shared)),
+            Some(tls) => Door::Tls(tls.clone(), serve(&runtime, routes, shared)),
         };
         Ok(Worker { methods, members: shared.members.clone(), runtime, door })
     }
@@ -127,12 +129,14 @@ impl Worker {
 }
 
 /// Serves the connections that are sent to the result.
-fn serve<T>(runtime: &Handle, routes: Routes, mut stopping: watch::Receiver<()>) -> mpsc::Sender<Connection<T>>
+fn serve<T>(runtime: &Handle, routes: Routes, shared: &Shared) -> mpsc::Sender<Connection<T>>
 where
     T: AsyncRead + AsyncWrite + AsRawFd + Unpin + Send + 'static,
 {
     let (door, connections) = mpsc::channel(64);
+    let (room, mut stopping) = (shared.write_room.clone(), shared.stopping.clone());
     let server = Server::builder()
+        .layer(MapRequestLayer::new(move |request| arriving::count(request, &room)))
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
         // An application that drops all its transactions at once is not an attacker.
         .http2_max_pending_accept_reset_streams(Some(STREAMS_PER_CONNECTION as usize))
