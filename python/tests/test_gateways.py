@@ -163,7 +163,7 @@ def test_health_and_reflection_and_the_generated_code_is_current(cluster: Cluste
     assert list(served.message_type) == list(generated.message_type), "run python/generate"
 
 
-DATA, HEADERS, RESET, SETTINGS, PING = 0, 1, 3, 4, 6
+DATA, HEADERS, RESET, SETTINGS, PING, WINDOW = 0, 1, 3, 4, 6, 8
 
 
 class Frames:
@@ -172,6 +172,7 @@ class Frames:
     def __init__(self, address: str) -> None:
         host, port = address.split(":")
         self._socket = socket.create_connection((host, int(port)), timeout=30)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
         self._replies = self._socket.makefile("rb")
         self._socket.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
         self.send(SETTINGS, 0, 0, b"")
@@ -192,6 +193,11 @@ class Frames:
         self._replies.read(int.from_bytes(head[:3]))
         return kinds
 
+    def read(self) -> tuple[int, int]:
+        """The next frame's stream and length."""
+        head = self._replies.read(9)
+        return int.from_bytes(head[5:]), len(self._replies.read(int.from_bytes(head[:3])))
+
     def close(self) -> None:
         self._replies.close()
         self._socket.close()
@@ -209,6 +215,27 @@ def test_echoes_that_cross_the_last_answer_are_read(cluster: Cluster) -> None:
             assert RESET not in client.read_until(PING, 1)
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="only there is the socket's queue kept short")
+def test_another_stream_passes_a_large_row_on_a_slow_link(cluster: Cluster, db: leasehold.Client, key: str) -> None:
+    db.put(key, bytes(2**20))
+    get = gateway_pb2.Request(options=gateway_pb2.Options(lease_ms=60_000), get=gateway_pb2.Get(keys=[key.encode()]))
+    with contextlib.closing(Frames(cluster.gateway)) as client:
+        # A stream's window and the largest frame, as gRPC has them.
+        client.send(SETTINGS, 0, 0, b"".join(setting.to_bytes(2) + (2**22).to_bytes(4) for setting in (4, 5)))
+        client.send(WINDOW, 0, 0, (2**22).to_bytes(4))
+        client.call(1, "Transact")
+        client.send(DATA, 0, 1, get.ByteSize().to_bytes(5) + get.SerializeToString())
+        while (ahead := client.read()[1]) < 2**10:
+            pass
+        # It has had time to fill the socket.
+        time.sleep(0.2)
+        client.call(3, "Transact")
+        while (frame := client.read())[0] != 3:
+            ahead += frame[1]
+            time.sleep(0.01)
+        assert ahead < 2**20
+
+
 def test_a_request_counts_against_the_memory_while_it_arrives(cluster: Cluster, spawn: Spawn, key: str) -> None:
     def has_room() -> bool:
         with contextlib.suppress(leasehold.Overloaded):
@@ -220,10 +247,10 @@ def test_a_request_counts_against_the_memory_while_it_arrives(cluster: Cluster, 
     with contextlib.closing(Frames(address)) as client:
         client.read_until(SETTINGS, 1)
         client.send(SETTINGS, 1, 0, b"")
-        # Either half of a message would fit, but not both. Only a refusal is answered before its message is whole.
-        for stream in 1, 3:
+        # Each part of a message would fit, but not all. Only a refusal is answered before its message is whole.
+        for stream in range(1, 16, 2):
             client.call(stream, "GetOutcome")
-            for part in (2**21).to_bytes(5), *[bytes(2**14)] * 60:
+            for part in (2**21).to_bytes(5), *[bytes(2**14)] * 15:
                 client.send(DATA, 0, stream, part)
         assert RESET not in client.read_until(HEADERS, 1)
     with leasehold.Client(address) as db:

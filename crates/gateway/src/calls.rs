@@ -3,10 +3,11 @@
 use crate::api::response::Kind;
 use crate::api::{self, Empty, Response, Row, Rows, lock_key, request::Call};
 use crate::link::Outbox;
-use leasehold::limits::CHUNK_BYTES;
 use leasehold::{Client, Error, Expect, Key, Range, Result, Transaction, Value};
 use std::time::Duration;
 
+/// One row can take a message past this. A ping waits behind a few of them.
+const MESSAGE_BYTES: usize = 64 << 10;
 const MAX_HELD_KEYS: u64 = 1_000_000;
 const PAGE_ROWS: u64 = 1_024;
 /// A get is passed on in parts, since each key may bring a megabyte.
@@ -99,7 +100,7 @@ struct Answer<'a> {
 impl Answer<'_> {
     async fn extend(&mut self, rows: impl IntoIterator<Item = (Key, Option<Value>)>) {
         for (key, value) in rows {
-            if self.bytes >= CHUNK_BYTES {
+            if self.bytes >= MESSAGE_BYTES {
                 self.bytes = 0;
                 let rows = std::mem::take(&mut self.rows);
                 _ = self.outbox.send(Ok(Kind::Rows(Rows { rows, more: true, rest: None }).into())).await;

@@ -14,6 +14,7 @@ mod lease;
 mod link;
 mod long_lock;
 mod metrics;
+mod pieces;
 mod service;
 mod transact;
 mod watch;

@@ -5,6 +5,7 @@ use crate::arriving;
 use crate::connection::Connection;
 use crate::group::Members;
 use crate::metrics::Metrics;
+use crate::pieces;
 use crate::service::{Methods, Service};
 use anyhow::Result;
 use leasehold::{ClientBuilder, WatchMemory};
@@ -24,10 +25,13 @@ use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
 use tonic::transport::server::Server;
-use tower::util::MapRequestLayer;
+use tower::util::{MapRequestLayer, MapResponseLayer};
 
 const HANDSHAKE: Duration = Duration::from_secs(10);
 const BETWEEN_DIALS: Duration = Duration::from_millis(500);
+/// What waits in the kernel is ahead of every ping. Until then the streams take turns.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 64 << 10;
 const STREAMS_PER_CONNECTION: u32 = 20_000;
 
 pub struct Worker {
@@ -111,6 +115,8 @@ impl Worker {
         let (door, members) = (self.door.clone(), self.members.clone());
         self.runtime.spawn(async move {
             socket.set_nodelay(true)?;
+            #[cfg(target_os = "linux")]
+            socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
             let (address, socket) = (socket.peer_addr()?, TcpStream::from_std(socket)?);
             match door {
                 Door::Plain(server) => _ = server.send(Connection::new(socket, address, None, members, place)).await,
@@ -137,12 +143,13 @@ where
     let (room, mut stopping) = (shared.write_room.clone(), shared.stopping.clone());
     let server = Server::builder()
         .layer(MapRequestLayer::new(move |request| arriving::count(request, &room)))
+        .layer(MapResponseLayer::new(pieces::cut))
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
         // An application that drops all its transactions at once is not an attacker.
         .http2_max_pending_accept_reset_streams(Some(STREAMS_PER_CONNECTION as usize))
-        // Every transaction's stream is always read, so these only bound what is on its way.
-        .initial_stream_window_size(1 << 20)
-        .initial_connection_window_size(32 << 20)
+        // Every transaction's stream is always read, so these only bound what is on its way. An echo waits behind that.
+        .initial_stream_window_size(256 << 10)
+        .initial_connection_window_size(8 << 20)
         // Only to free the sockets of applications that have gone. It outlasts the longest lease.
         .http2_keepalive_interval(Some(Duration::from_secs(60)))
         .http2_keepalive_timeout(Some(Duration::from_millis(leasehold::limits::MAX_LEASE_MS.into())))
