@@ -146,6 +146,9 @@ impl Leader {
 
     /// Moves the oracle's clock forward, durably.
     fn skip_past(&mut self, cx: &Context, past: Timestamp) {
+        // An earlier release logged no mark, and before the first one only ticks tell the time.
+        self.timeline.advance(cx.micros / 1000, self.oracle.reading(cx.micros));
+        self.effects.extend(self.timeline.mark().map(Effect::Mark));
         self.oracle.set_forward(past, cx.micros);
         self.effects.extend(self.oracle.issue(cx.micros).1.map(Effect::Bound));
     }
@@ -365,5 +368,56 @@ impl Machine for Meta {
         let effects = std::mem::take(&mut leader.effects);
         let entry = (!effects.is_empty()).then(|| format::encode(&(cx.now, effects)));
         Ok(Batch { entry, ..std::mem::take(&mut leader.batch) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rows::{Rows, Space};
+    use leasehold_proto::shed::Shed;
+
+    struct NoRows;
+
+    impl Rows for NoRows {
+        fn get(&self, _: Space, _: &[u8], _: Timestamp) -> Result<Option<Bytes>> {
+            Ok(None)
+        }
+
+        fn scan(&self, _: Space, _: &[u8], _: Option<&[u8]>, _: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result {
+            Ok(())
+        }
+
+        fn visible(&self) -> u64 {
+            0
+        }
+    }
+
+    #[test]
+    fn a_repair_at_the_first_start_after_an_upgrade_does_not_age_the_history() {
+        let map = ClusterMap::new(1, vec![("a:1".into(), String::new())], 1, 1, 600_000).unwrap();
+        let cx = Context {
+            now: 1,
+            micros: 1_000,
+            next_index: 1,
+            rows: &NoRows,
+            map: &map,
+            shed: Shed::NONE,
+            page_bytes: 0,
+            followers_free: 0,
+            collected: 0,
+            follows_outage: false,
+            issued: Timestamp::NONE,
+            term: LEAP,
+            risked: 0,
+        };
+        let (mut meta, last) = (Meta::new(map.clone()), Timestamp::from_tick(3_600_000_000));
+        meta.applied.bound = last.tick();
+        meta.lead(&cx);
+        meta.message(&cx, GroupMessage::Highest { from: 0, repair: LEAP, at: last, epoch: map.epoch }).unwrap();
+        meta.flush(&cx).unwrap();
+        let Leader { timeline, repair, .. } = meta.leader.unwrap();
+        assert!(repair.is_none() && timeline.before(timeline.latest(), 600_000) < last);
+        assert!(timeline.age_ms(last) < 1_000);
     }
 }
