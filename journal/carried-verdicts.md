@@ -12,6 +12,6 @@ accepted values of any size, for a key twice, or with an answer that was meant f
 
 No fault was found in the order: a verdict leaves its primary only once it is committed, and a late copy changes nothing.
 
-**Test.** `crates/core/src/shard/tests/couriers.rs`.
+**Test.** `crates/core/src/shard/tests/couriers.rs`. Each of its tests has been seen to fail with its guard taken out.
 
 **Cost.** In the two cases, 50 ms and a round trip between the shards. A commit from before a repair cannot be carried round a cut.
