@@ -87,3 +87,11 @@ fn a_dash_is_standard_output_or_input() {
     assert_eq!(restore(&[], &backup.bytes).code, 0);
     assert_eq!(target.run(&["get", "k", "--raw"]).bytes, b"\x00piped\n");
 }
+
+#[test]
+fn the_keys_to_skip_may_begin_with_a_dash() {
+    let site = Site::start(1, 1);
+    assert_eq!(site.script("put --a 1\nput -b 2\nput c 3\n").code, 0);
+    site.ok(&["backup", "--skip", "0", "--a", "-b", "rest"]);
+    assert_eq!(site.report(&["restore", "rest", "--check"])["rows"], 1);
+}

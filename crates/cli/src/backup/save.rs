@@ -44,6 +44,7 @@ pub struct Args {
     keep: Option<Duration>,
     /// Leave out one shard's rows from FIRST to LAST, such as damaged ones that no replica can read. May be repeated
     #[arg(long, num_args = 3, value_names = ["SHARD", "FIRST", "LAST"], value_parser = spelling::parse, conflicts_with = "follow")]
+    #[arg(allow_hyphen_values = true)]
     skip: Vec<Key>,
     #[command(flatten)]
     common: Common,
