@@ -120,6 +120,36 @@ fn a_folder_with_damage_or_a_gap_is_refused() {
     assert_eq!(restored(&site, &[]), "a\t4\n");
 }
 
+/// Ends the process with 77 when it syncs a file called `base`.
+#[cfg(target_os = "linux")]
+const EXIT_AT_SYNC: &str = r#"
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int fsync(int file) {
+    char link[32], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && !strcmp(strrchr(path, '/'), "/base")) _exit(77);
+    return 0;
+}"#;
+
+/// The folder may be a copy that is still only in memory.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_follower_syncs_the_base_that_it_finds_before_it_says_that_it_follows() {
+    let site = Site::start(1, 1);
+    follow(&site).process.kill();
+    let [source, library] = ["sync.c", "sync.so"].map(|name| site.folder.path().join(name));
+    std::fs::write(&source, EXIT_AT_SYNC).unwrap();
+    let built = std::process::Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
+    assert!(built.unwrap().success());
+    let mut command = site.command(&["backup", "--follow", "kept"]);
+    command.env("LD_PRELOAD", library).stdout(Stdio::piped());
+    let mut follower = Process::spawn(command).unwrap();
+    assert_eq!(std::io::Read::read(follower.child.stdout.as_mut().unwrap(), &mut [0]).unwrap(), 0, "it follows");
+    assert_eq!(follower.child.wait().unwrap().code(), Some(77));
+}
+
 #[test]
 fn a_follower_that_is_away_keeps_its_history_until_its_limit() {
     let folder = tempfile::tempdir().unwrap();

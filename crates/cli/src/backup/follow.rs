@@ -66,7 +66,7 @@ pub fn run(Common { target, json }: Common, path: &Path, keep: Option<Duration>)
 struct Follower {
     watch: Watch,
     appender: Appender,
-    /// Ready once the base is known to be whole.
+    /// Ready once the base is known to be whole, and on disk.
     base: LocalBoxFuture<'static, Result<Summary>>,
 }
 
@@ -77,7 +77,7 @@ async fn open(db: &Client, folder: Folder, keep: Option<Duration>) -> Result<Fol
         anyhow::Ok(patiently(async || db.watch_with(.., options.clone()).await).await?)
     };
     if let Some(mut manifest @ Manifest { base: Some(_), .. }) = Manifest::read(&folder.path).context(BROKEN)? {
-        let mut base = check(folder.path.clone()).boxed_local();
+        let mut base = adopt_base(folder.path.clone()).boxed_local();
         if let Ok(summary) = timeout(FIRST_CHECK, &mut base).await {
             base = std::future::ready(Ok(summary?)).boxed_local();
         }
@@ -94,8 +94,17 @@ async fn open(db: &Client, folder: Folder, keep: Option<Duration>) -> Result<Fol
 
 async fn write_base(db: Client, snapshot: Snapshot, file: File) -> Result<Summary> {
     let summary = save::write(&db, snapshot, &[], WriteBehind::new(&file)).await.context(BASE)?;
-    tokio::task::spawn_blocking(move || file.sync_all()).await?.context(BASE)?;
-    Ok(summary)
+    sync_base(file).await.map(|()| summary)
+}
+
+/// The folder may be a copy that nobody has synced.
+async fn adopt_base(path: PathBuf) -> Result<Summary> {
+    let summary = check(path.clone()).await?;
+    sync_base(File::open(path.join(BASE)).context(BASE)?).await.map(|()| summary)
+}
+
+async fn sync_base(file: File) -> Result<()> {
+    tokio::task::spawn_blocking(move || file.sync_all()).await?.context(BASE)
 }
 
 /// As `restore --check` does. On a thread of its own, since the runtime would wait for it before the process ends.
