@@ -145,3 +145,37 @@ fn watch_waits_for_nodes_that_are_down() {
     site.ok(&["put", "seat", "ann"]);
     eventually(|| watch.answer(), |line| line["writes"][0]["key"] == "seat");
 }
+
+/// As a gateway does for an application whose stream has closed.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_acknowledgement_for_a_name_that_a_repair_has_put_in_doubt_ends_and_says_why() {
+    let (mut site, outbox) = (Site::start(3, 1), WatchOptions::default().name("outbox"));
+    site.cluster.kill(0);
+    eventually(|| site.run(&["put", "seat", "ann"]), |ran| ran.code == 0);
+    let db = Client::connect(site.cluster.endpoints()).await.unwrap();
+    drop(db.watch_with(.., outbox.clone()).await.unwrap());
+    let wiped = site.cluster.node(1).clone();
+    site.cluster.kill(1);
+    std::fs::remove_dir_all(&wiped.dir).unwrap();
+    site.cluster.restart(1).unwrap();
+    eventually(|| site.run(&["status"]), |ran| ran.out.contains(&format!("leasehold accept-risk {}", wiped.address)));
+    site.ok(&["accept-risk", &wiped.address, "--yes"]);
+
+    let cursor = db.watch(.., leasehold::Since::Now).await.unwrap().cursor();
+    let acknowledge = async |db: &Client| db.acknowledge((..).into(), outbox.clone(), None, cursor, cursor).await;
+    let refused = async {
+        loop {
+            // On a busy machine this short timeout can end a call for another reason.
+            let Ok(hasty) = Client::builder().timeout(Duration::from_secs(1)).connect(site.cluster.endpoints()).await
+            else {
+                continue;
+            };
+            if acknowledge(&hasty).await.unwrap_err().to_string().contains("from a cursor") {
+                return;
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), refused).await.expect("the call goes on for ever");
+    drop(db.watch_with(.., outbox.clone().since(cursor)).await.unwrap());
+    acknowledge(&db).await.unwrap();
+}

@@ -1,7 +1,7 @@
 //! Has the cluster keep a watch's history.
 
 use crate::driver::micros;
-use crate::{Client, Cursor, Result};
+use crate::{Client, Cursor, Error, Result};
 use leasehold_coordinator::{Micros, Subscription};
 use leasehold_net::BootInstant;
 use leasehold_proto::META;
@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+
+const BETWEEN_REPORTS: Duration = Duration::from_millis(100);
 
 /// A watch's standing with the cluster. Clones share it, so another task can acknowledge what it has saved.
 #[derive(Clone)]
@@ -71,9 +73,19 @@ impl Consumer {
         }
     }
 
-    /// The first call is ignored if the name has been opened since this consumer last heard of it.
+    /// The first call is ignored if the name has been opened since this consumer last heard of it. After a repair all
+    /// are, until the name's latest watch has said where it is.
     pub(super) async fn report(&self, cursor: Cursor) -> Result<()> {
+        let (began, mut calls) = (BootInstant::now(), 0);
         while !self.0.subscription.lock().is_confirmed(cursor) {
+            calls += 1;
+            if calls > 2 {
+                if began.elapsed() >= self.0.client.settings().timeout {
+                    let why = "the name takes no acknowledgement: after a repair, open its watch from a cursor";
+                    return Err(Error::Unavailable(why.into()));
+                }
+                sleep(BETWEEN_REPORTS).await;
+            }
             let request = self.0.subscription.lock().advance();
             let reply = self.0.client.call_leader(META, request).await?;
             self.0.subscription.lock().answer(reply.response)?;
