@@ -80,6 +80,10 @@ impl Rig {
                     self.values_sent += 1;
                     Response::Values { at, values: vec![Some(self.value.clone())] }
                 }
+                Request::Commit(_) => Response::Decided(Verdict::Committed(Timestamp(2 << 20))),
+                Request::Rollback { .. } => {
+                    Response::Decided(Verdict::RolledBack { reason: AbortReason::Requested, floor: at })
+                }
                 _ => Response::Done,
             };
             let is_local = matches!(response, Response::Leader { .. } | Response::Noted);
@@ -97,7 +101,11 @@ impl Rig {
 
     fn lock(&mut self, handle: Handle, rows: std::ops::Range<usize>) -> Result<(), Error> {
         let keys = rows.map(|row| (row.to_string().into(), Expect::Any)).collect();
-        self.coordinator.submit(self.now, handle, Op::Lock { keys, wait: 0 });
+        self.run(handle, Op::Lock { keys, wait: 0 })
+    }
+
+    fn run(&mut self, handle: Handle, op: Op) -> Result<(), Error> {
+        self.coordinator.submit(self.now, handle, op);
         self.collect();
         loop {
             match self.done.take() {
@@ -135,6 +143,29 @@ fn a_client_full_of_locked_values_has_room_again_once_a_transaction_ends() {
     assert_eq!(rig.lock(late, 0..1), Err(Error::Overloaded));
     rig.coordinator.end(rig.now, full[0]);
     rig.lock(late, 0..MOST_ROWS).unwrap();
+}
+
+#[test]
+fn a_transaction_that_has_ended_takes_no_room_although_it_is_not_dropped() {
+    let detach = Op::Detach { ttl: SECOND, secret: 1, wait: 0 };
+    for (end, is_cancelled) in
+        [(Op::Commit { wait: 0 }, false), (Op::Commit { wait: 0 }, true), (Op::Rollback, false), (detach, false)]
+    {
+        let mut rig = Rig::new();
+        let full: Vec<_> = (0..MAX_CLIENT_LOCKED_BYTES / MAX_LOCKED_BYTES).map(|_| rig.begin()).collect();
+        full.iter().for_each(|&txn| rig.lock(txn, 0..MOST_ROWS).unwrap());
+        (0..MOST_ROWS).for_each(|row| rig.coordinator.write(full[0], row.to_string().into(), None).unwrap());
+        if is_cancelled {
+            rig.coordinator.submit(rig.now, full[0], end);
+            rig.coordinator.cancel(rig.now, full[0]);
+        } else {
+            rig.run(full[0], end).unwrap();
+        }
+        let [late, later] = [rig.begin(), rig.begin()];
+        rig.lock(late, 0..MOST_ROWS).unwrap();
+        rig.coordinator.end(rig.now, full[0]);
+        assert_eq!(rig.lock(later, 0..1), Err(Error::Overloaded), "the room is given back once");
+    }
 }
 
 #[test]

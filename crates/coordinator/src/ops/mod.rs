@@ -212,7 +212,7 @@ impl Running {
 
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<Answer> {
         let value = |txn: &Transaction, key: &Key| txn.known(key).flatten();
-        Ok(match self {
+        let progress = match self {
             Running::Ask(ask) => ask.advance(txn, world)?,
             Running::Read(read) => read.advance(txn, world)?.map(|values| {
                 read.remember(txn, world, &values);
@@ -236,7 +236,11 @@ impl Running {
             Running::Commit(commit) => commit.advance(txn, world)?.map(Answer::Timestamp),
             Running::Detach(detach) => detach.advance(txn, world)?.map(Answer::Detached),
             Running::Resume(resume) => resume.advance(txn, world)?.map(|()| Answer::Done),
-        })
+        };
+        if let Progress::Done(_) = progress {
+            txn.shrink_if_ended(world);
+        }
+        Ok(progress)
     }
 
     /// Undoes what a failed or cancelled operation did.
@@ -253,6 +257,7 @@ impl Running {
             Running::Ask(ask) if ask.is_rollback() => txn.abort(world),
             Running::Ask(_) | Running::Read(_) | Running::Scan(_) => {}
         }
+        txn.shrink_if_ended(world);
     }
 }
 

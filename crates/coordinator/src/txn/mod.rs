@@ -175,6 +175,15 @@ impl Transaction {
         world.config.memory.locked_values.add(bytes);
     }
 
+    /// Between operations. The application may keep an ended transaction for long, and it reads nothing more.
+    pub fn shrink_if_ended(&mut self, world: &mut World) {
+        if self.check_usable().is_err() {
+            self.held.values_mut().for_each(|value| *value = None);
+            self.set_locked_bytes(world, 0);
+            self.pin(world);
+        }
+    }
+
     pub fn hold(&mut self, key: Key, value: Option<Value>) {
         let written = self.writes.contains_key(&key);
         let counter = self.delta(&key).map(|_| key.clone());
