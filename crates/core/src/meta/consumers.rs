@@ -32,6 +32,7 @@ pub struct Consumer {
     named: bool,
     parts: u32,
     share: u64,
+    owner: u64,
     keep_ms: u64,
     bookmark: Bookmark,
     /// Where the first part of its name began.
@@ -173,21 +174,21 @@ impl Consumers {
             }
             (Subscribe::Advance(new, _), _) => new,
         };
-        let (named, keep_ms) = (who.named, who.keep_ms.max(self.window_ms));
+        let (named, parts, owner, keep_ms) = (who.named, who.part.1, who.owner, who.keep_ms.max(self.window_ms));
         let (began, doubted_at) = (began.unwrap_or(bookmark.place), Timestamp::NONE);
         let consumer =
-            Consumer { named, parts: who.part.1, share, keep_ms, bookmark, began, opened_at, forgotten, doubted_at };
+            Consumer { named, parts, share, owner, keep_ms, bookmark, began, opened_at, forgotten, doubted_at };
         if bookmark.place.complete_through() > latest.last_step() {
             return Response::Invalid("this cluster never issued that timestamp".into());
         } else if self.is_lost(&consumer, time) {
             // So that operators see it, and can drop it.
-            if forgotten && known.is_none() && self.make_room(named, time) {
+            if forgotten && known.is_none() && self.make_room(&consumer, time) {
                 self.heard_at.insert(id.clone(), now_ms);
                 self.update(id, Some(consumer));
             }
             return Response::TooOld;
-        } else if known.is_none() && !self.make_room(named, time) {
-            return Response::Invalid("the cluster has too many consumers: drop some".into());
+        } else if known.is_none() && !self.make_room(&consumer, time) {
+            return Response::Invalid("the cluster, or this certificate, has too many consumers: drop some".into());
         }
         self.heard_at.insert(id.clone(), now_ms);
         self.update(id, Some(consumer));
@@ -274,14 +275,24 @@ impl Consumers {
 
     /// A lost consumer is remembered, so that it is told when it returns. Only one without a name may give up its place:
     /// it brings its cursor, where a forgotten name would begin at the present.
-    fn make_room(&mut self, named: bool, time: &Timeline) -> bool {
-        let alike = || self.bookmarks.consumers.iter().filter(|(_, consumer)| consumer.named == named);
-        if self.bookmarks.consumers.len() < MAX_NAMED || alike().count() < if named { MAX_NAMED } else { MAX_UNNAMED } {
-            return true;
-        }
-        let lost =
-            alike().find(|(_, consumer)| !named && self.kept_from(consumer, time).is_none()).map(|(id, _)| id.clone());
-        lost.map(|id| self.update(id, None)).is_some()
+    ///
+    /// Limited certificates get half of the places, and those of one owner a quarter.
+    fn make_room(&mut self, new: &Consumer, time: &Timeline) -> bool {
+        let (all, is_limited) = (if new.named { MAX_NAMED } else { MAX_UNNAMED }, new.owner != 0);
+        let pools: [(usize, &dyn Fn(u64) -> bool); 3] = [
+            (all / 4, &|owner| is_limited && owner == new.owner),
+            (all / 2, &|owner| is_limited && owner != 0),
+            (all, &|_| true),
+        ];
+        pools.into_iter().all(|(places, is_in)| {
+            let pool = || self.bookmarks.consumers.iter().filter(|(_, it)| it.named == new.named && is_in(it.owner));
+            if self.bookmarks.consumers.len() < places || pool().count() < places {
+                return true;
+            }
+            let lost =
+                pool().find(|(_, it)| !new.named && self.kept_from(it, time).is_none()).map(|(id, _)| id.clone());
+            lost.map(|id| self.update(id, None)).is_some()
+        })
     }
 
     fn update(&mut self, id: Id, consumer: Option<Consumer>) {
@@ -395,6 +406,19 @@ mod tests {
     }
 
     #[test]
+    fn limited_certificates_leave_room_for_others() {
+        for (named, most) in [(true, MAX_NAMED), (false, MAX_UNNAMED)] {
+            let (mut consumers, mut names) = (with(&[]), 0..);
+            let mut fill = |owner, tries| {
+                let subscribers = names.by_ref().map(|name: u32| Subscriber { named, owner, ..who(&name.to_string()) });
+                let answers = subscribers.map(|who| consumers.subscribe(who, Subscribe::Open(None), &time(HOUR), HOUR));
+                answers.take(tries).take_while(|answer| matches!(answer, Response::Bookmark(..))).count()
+            };
+            assert_eq!([fill(1, most), fill(2, most), fill(3, most), fill(0, 9)], [most / 4, most / 4, 0, 9]);
+        }
+    }
+
+    #[test]
     fn the_last_commits_cursor_stays_good_through_a_quiet_night_and_an_earlier_one_harms_nothing() {
         let mut consumers = with(&[("outbox", HOUR)]);
         for (quiet_since, ms) in [(2 * HOUR, 5 * HOUR), (5 * HOUR, 9 * HOUR), (HOUR, 2 * HOUR)] {
@@ -473,6 +497,17 @@ mod tests {
         assert_eq!(consumers.window_end(&time(27 * HOUR), 27 * HOUR), at(2 * HOUR));
         assert_eq!(open(&mut consumers, "back", Some(5 * HOUR), 27 * HOUR), Some(place(5 * HOUR)));
         assert_eq!(consumers.window_end(&time(28 * HOUR), 28 * HOUR), at(5 * HOUR));
+    }
+
+    #[test]
+    fn a_second_repair_keeps_a_doubted_name_for_another_day_and_revives_no_lost_one() {
+        let mut consumers = with(&[("lost", HOUR), ("doubted", 3 * HOUR)]);
+        consumers.collected_below(at(2 * HOUR));
+        consumers.repaired(at(5 * HOUR));
+        consumers.collected_below(at(4 * HOUR));
+        consumers.repaired(at(20 * HOUR));
+        let listed = consumers.list(&time(40 * HOUR), 40 * HOUR).into_iter().map(|it| (it.name, it.lost));
+        assert_eq!(Vec::from_iter(listed), [("doubted".into(), false), ("lost".into(), true)]);
     }
 
     #[test]
