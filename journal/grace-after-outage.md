@@ -19,5 +19,5 @@ stalling would still expire something. Now a stall uses up only 150 ms of a grac
 **A false alarm.** Each new leader allowed the long grace again, since it may not have had the notes. In the `counting` seed 2321 four leaders followed an outage within 3 s, so a lease that had
 run out in a pause of 4 s was expired 4.4 s after the pause. The simulator looked only at the lease before the verdict, and reported P5. It now accepts an expiry after a silence longer than the lease, which P6 demands.
 
-The `small` seed 200152 and the `stormy` seed 200345 showed the same for leases that had ended in other ways. So where an outage is followed by a run of leaders, each replaced within its grace, the simulator
-looks at the lease before the second of them. The delay itself had no bound, and [a later fix](starved-nodes.md) gave it one.
+The `small` seed 200152 and the `stormy` seed 200345 showed the same for leases that had ended in other ways. So where an outage was followed by a run of leaders, each replaced within its grace, the simulator
+looked at the lease before the second of them. The delay itself had no bound, and [a later fix](starved-nodes.md) gave it one. After that none of 4,600 seeds of five shapes needed this excuse, and it was taken out.

@@ -1,6 +1,6 @@
 //! P5 and P6, each judged only where the timeline shows that its conditions held.
 
-use super::{ELECTION, Findings, HANDOFF, Promise, lease, name};
+use super::{Findings, HANDOFF, Promise, lease, name};
 use crate::history::{History, TxnRecord};
 use crate::time::{At, MS, Micros, SECOND};
 use crate::trouble::{Spell, Timeline, Trouble};
@@ -12,9 +12,6 @@ const FIRST_READING: Micros = 400 * MS;
 
 /// How far replicas' lease clocks may be from true time, on a timely network.
 pub const CLOCK_ERROR: Micros = 50 * MS;
-
-/// How long a leader that follows an outage waits for noted heartbeats.
-const LONG_GRACE: Micros = 1_500 * MS;
 
 struct Run<'a> {
     history: &'a History,
@@ -38,10 +35,7 @@ impl Run<'_> {
     fn kept(&self, txn: &TxnRecord, findings: &mut Findings) {
         let Some(&(id, primary)) = txn.identities.last() else { return };
         let Some((verdict, decided)) = self.history.verdict(txn) else { return };
-        let from = self
-            .put_off_since(primary, decided)
-            .saturating_sub(lease(txn) + SECOND)
-            .max(txn.began.saturating_sub(SECOND));
+        let from = decided.saturating_sub(lease(txn) + SECOND).max(txn.began.saturating_sub(SECOND));
         let ends = [self.history.given_up.get(&id).copied(), txn.ended, txn.detach.as_ref().map(|it| it.asked)];
         let abandoned = ends.into_iter().flatten().any(|when| when < decided);
         let expired = matches!(verdict, Verdict::RolledBack { reason: AbortReason::Expired, .. });
@@ -82,21 +76,6 @@ impl Run<'_> {
                 findings.tally.count("judged: locks kept past a lease, through noise");
             }
         }
-    }
-
-    /// After an outage each new leader waits before it expires anything. So a verdict that follows several who were each
-    /// replaced within that wait may have been due by the time that the second of them came.
-    fn put_off_since(&self, shard: GroupId, decided: Micros) -> Micros {
-        let terms = self.history.terms.range((shard, 0)..=(shard, u64::MAX)).map(|(_, &began)| began);
-        let (mut since, mut first) = (decided, decided);
-        for began in terms.rev().filter(|&began| began <= decided) {
-            if began + LONG_GRACE + ELECTION < first {
-                break;
-            }
-            since = std::mem::replace(&mut first, began);
-        }
-        let had_outage = !self.timeline.majority_ran(shard, first.saturating_sub(HANDOFF), first);
-        if had_outage { since } else { decided }
     }
 
     /// Whether noise spoilt round trips of heartbeats in two different fifths of one lease. P5 does not cover even one.
