@@ -56,6 +56,9 @@ pub fn tell(script: &str, trace: bool) -> Telling {
     if script.lines().any(|line| line == "instant disks") {
         setup.sync = (1, 1);
     }
+    if script.lines().any(|line| line == "sluggish disks") {
+        setup.sync = (200 * MS, 200 * MS);
+    }
     if let Some(time) = script.lines().find_map(|line| line.strip_prefix("dead after ")) {
         setup.tuning.dead_after_ms = words::duration(time) / MS;
     }

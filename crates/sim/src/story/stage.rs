@@ -72,7 +72,7 @@ impl Story {
             ["history", _]
             | ["short", "logs"]
             | ["small", "slices"]
-            | ["instant", "disks"]
+            | ["instant" | "sluggish", "disks"]
             | ["shuffled", "coordinators"]
             | ["own", "machines"]
             | ["dead", "after", _] => {}
