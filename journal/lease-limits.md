@@ -19,8 +19,3 @@
 | A zombie had the lease + 8 s without a timely majority | `check` and `chaos` allow the lease + 2 s everywhere, and the simulator no more while the clocks run |
 | A detached hold could be told `TooOld` | Its snapshot is kept, and the simulator fails a resumer's commit that is told so |
 | Noise excused P4 and P5 | [Only the messages that it strikes do](judging-under-noise.md) |
-
-## One that could go
-
-An election may reorder waiters. A line is in its leader's memory, and forms again in the order in which coordinators repeat their calls. Each repeat could say how long it has waited, though one that came after
-the row was free would still lose its turn. That was not built. No lock, deadline or handoff depends on the order.

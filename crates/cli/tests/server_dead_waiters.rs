@@ -27,7 +27,7 @@ async fn buyers_who_hang_up_as_they_ask_do_not_get_the_seat() {
             start_ts: Timestamp::NONE,
             pinned: false,
             keys: vec![("seat".into(), Expect::Any)],
-            wait: Wait::InLine { holding: Holding::Nothing, within_ms: 30_000 },
+            wait: Wait::InLine { holding: Holding::Nothing, within_ms: 30_000, place: None },
             yielding: false,
             terms: Terms::default(),
         };

@@ -84,7 +84,7 @@ impl Rig {
                 Request::Check { calls } => Response::Missing { calls, in_line: Vec::new(), epoch: 1 },
                 Request::Heartbeat(_) => Response::Renewed { ended: Vec::new() },
                 Request::Lock(lock) if self.shed.refuses(Priority::of(lock.txn.id)) => Response::Overloaded,
-                Request::Lock(_) if self.held => Response::Queued { start_ts, behind: 0 },
+                Request::Lock(_) if self.held => Response::Queued { start_ts, behind: 0, place: Place::default() },
                 Request::Lock(_) => {
                     let rows = vec![GrantedRow { index: 0, value: Found::Absent }];
                     Response::Granted(Granted {

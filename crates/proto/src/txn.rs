@@ -97,6 +97,13 @@ pub struct Lock {
     pub terms: Terms,
 }
 
+impl Lock {
+    /// The place in line that it has had before.
+    pub fn place(&self) -> Option<Place> {
+        if let Wait::InLine { place, .. } = self.wait { place } else { None }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expect {
     Any,
@@ -153,6 +160,8 @@ pub enum Wait {
         holding: Holding,
         /// If the line is too long for that, the answer is [`crate::Response::Blocked`] at once.
         within_ms: u32,
+        /// What this request was first told, if it is a repeat.
+        place: Option<Place>,
     },
     /// Takes the first `limit` keys, in the order given, that are free and as expected.
     Skip { limit: u32 },
@@ -160,6 +169,13 @@ pub enum Wait {
     Peek,
     /// A refusal ends the call.
     Never,
+}
+
+/// Where a request stands among all of a shard's waiters. Lines are in their leader's memory, and form again by this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    pub term: u64,
+    pub number: u64,
 }
 
 /// What a waiter holds meanwhile, which decides its part in deadlock detection.

@@ -94,17 +94,6 @@ fn a_row_that_nobody_wanted_is_free_although_its_shard_is_cut_off_from_the_prima
     assert!(!told.contains("seat/A1: held"), "the row is still locked");
 }
 
-/// An open bug: journal/lease-limits.md.
-#[test]
-#[should_panic(expected = "the second in line is served first")]
-fn waiters_keep_their_order_through_an_election() {
-    let script = "ann: lock seat/A1\nbob: lock seat/A1\ncat: lock seat/A1\npause bob\nkill seat.leader\nadvance 1s\n\
-        resume bob\nadvance 1s\nann: rollback\n---\n";
-    let told = leasehold_sim::story::tell(script, false).script;
-    assert!(!told.contains("cat: holds"), "the second in line is served first");
-    assert!(told.contains("bob: holds"), "{told}");
-}
-
 #[test]
 fn a_late_copy_of_a_refused_first_lock_takes_nothing() {
     let script = "overload seat\nadvance 100ms\ncopy ann's lock to seat\nann: lock seat/A1\nlet through\n\

@@ -330,7 +330,7 @@ impl InOrder {
             true => Holding::SameCall,
             false => Holding::Nothing,
         };
-        Wait::InLine { holding, within_ms: (left / MS).try_into().unwrap_or(u32::MAX) }
+        Wait::InLine { holding, within_ms: (left / MS).try_into().unwrap_or(u32::MAX), place: None }
     }
 
     fn ask(&mut self, txn: &mut Transaction, world: &mut World, start: &StartTs, index: usize) {

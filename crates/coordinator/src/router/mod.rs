@@ -1,7 +1,7 @@
 //! Delivers calls to leaders.
 //!
 //! Invariant: an open call is sent again only if its group has a new leader, its way has been left, or the leader says
-//! that it was lost. Calls go out in the order they were made, so waiters rejoin a new leader's queues in their old order.
+//! that it was lost. Calls go out in the order they were made, and a waiter's repeat names the place that it has had.
 //!
 //! A large call first reserves room with the leader, under the same id, and waits here until it has that.
 

@@ -47,7 +47,12 @@ impl Router {
         self.throttle.answered(now, &mut call, reply, leader);
         let is_for_router = matches!(reply.response, Response::Reserved | Response::NoRoom { .. });
         match reply.response {
-            Response::Queued { .. } => _ = self.calls.insert(reply.id, OpenCall { is_queued: true, ..call }),
+            Response::Queued { place: given, .. } => {
+                if let Request::Lock(Lock { wait: Wait::InLine { place, .. }, .. }) = &mut call.request {
+                    place.get_or_insert(given);
+                }
+                self.calls.insert(reply.id, OpenCall { is_queued: true, ..call });
+            }
             Response::Reserved | Response::NoRoom { .. } => self.make_room(from, reply, call),
             _ => self.end(from, reply, &call),
         }

@@ -74,7 +74,7 @@ fn txn(number: u64, primary: GroupId) -> Txn {
 }
 
 fn in_line(holding: Holding) -> Wait {
-    Wait::InLine { holding, within_ms: 30_000 }
+    Wait::InLine { holding, within_ms: 30_000, place: None }
 }
 
 fn reply_to(id: u64) -> ReplyTo {

@@ -13,7 +13,7 @@ fn first_lock(cluster: &mut Cluster, node: NodeId, number: u64, key: &str) -> u6
         start_ts: Timestamp::NONE,
         pinned: false,
         keys: vec![(Key::from(key.to_owned()), Expect::Any)],
-        wait: Wait::InLine { holding: Holding::Nothing, within_ms: 30_000 },
+        wait: Wait::InLine { holding: Holding::Nothing, within_ms: 30_000, place: None },
         yielding: false,
         terms: Terms::default(),
     };

@@ -336,7 +336,7 @@ fn a_disk_with_no_time_for_new_work_still_keeps_a_waiter_in_line() {
             start_ts: Timestamp::NONE,
             pinned: false,
             keys: vec![(seat.clone(), Expect::Any)],
-            wait: Wait::InLine { holding: Holding::Nothing, within_ms: 30_000 },
+            wait: Wait::InLine { holding: Holding::Nothing, within_ms: 30_000, place: None },
             yielding: false,
             terms: Terms::default(),
         })

@@ -93,6 +93,11 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
                     _ => s.blocked(key, first).into(),
                 });
             }
+            // Those who were ahead of it may be just about to come back.
+            if record.is_none() && s.queues.is_early_back(lock, s.cx.now) {
+                check_room(s, ask, lock.keys.iter().map(|(key, _)| &key[..]), queues::memory(lock), false)?;
+                return Ok(Until::FirstInLine { start_ts }.into());
+            }
             take_all(s, ask, held.into_iter(), fx)?
         }
     };
@@ -268,9 +273,9 @@ pub(super) fn await_word_of(s: &Snapshot, call: &Call, holders: impl Iterator<It
     if is_done { Ok(()) } else { Err(Until::WordOf(holders).into()) }
 }
 
-/// Refuses a request that would not reach the head of a line within its wait.
+/// Refuses a newcomer that would not reach the head of a line within its wait.
 fn check_lines(s: &Snapshot, lock: &Lock) -> Act<()> {
-    let Wait::InLine { within_ms, .. } = lock.wait else { return Ok(()) };
+    let Wait::InLine { within_ms, place: None, .. } = lock.wait else { return Ok(()) };
     let is_hopeless = |key: &Key| s.queues.queue(key).is_some_and(|queue| !queue.may_clear(within_ms));
     let hopeless = s.graph().obstacles(lock).find(|(key, _)| is_hopeless(key));
     hopeless.map_or(Ok(()), |(key, blocker)| Err(Outcome::Advice(s.blocked(key, blocker))))

@@ -88,7 +88,7 @@ impl Leader {
             charge,
             out: Outbox::default(),
             oracle: Oracle::new(cx),
-            queues: WaitQueues::default(),
+            queues: WaitQueues::new(cx.term, cx.now),
             parked: Parked::default(),
             withdrawn,
             listeners: Listeners::default(),
@@ -289,7 +289,8 @@ impl Leader {
 
     fn stand_in_line(&mut self, cx: &Context, from: ReplyTo, lock: Lock) {
         let behind = lock.keys.iter().position(|wanted| self.graph().blockers_at(lock.txn.id, wanted).next().is_some());
-        let queued = Response::Queued { start_ts: lock.start_ts, behind: behind.unwrap_or(0) as u32 };
+        let place = self.queues.place_of(&lock);
+        let queued = Response::Queued { start_ts: lock.start_ts, behind: behind.unwrap_or(0) as u32, place };
         // The holder's commit is probably on its way, and can bring the waiter's record along.
         if lock.txn.primary == self.id {
             self.out.reply_soon(from, queued)
@@ -305,9 +306,10 @@ impl Leader {
         self.timestamps.raise(lock.start_ts);
         self.questions.may_end(cx.now, lock.txn, Some(cx.now + u64::from(lock.txn.lease_ms)));
         let keys = lock.keys.iter().map(|(key, _)| key);
-        let counters: Vec<_> = keys.filter(|key| self.state.counters.get(key).is_some()).cloned().collect();
+        let kept: Vec<_> =
+            keys.filter(|key| behind.is_none() || self.state.counters.get(key).is_some()).cloned().collect();
         self.queues.join(lock, from, cx.now);
-        counters.iter().for_each(|key| self.queues.keep(key));
+        kept.iter().for_each(|key| self.queues.keep(key));
     }
 
     /// How many requests, expiries or lookups of verdicts make one step. By default that takes a millisecond or two.
@@ -348,7 +350,7 @@ impl Leader {
 
     /// Offers each row that has come free to the head of its queue.
     fn hand_off(&mut self, cx: &Context) -> Result {
-        while let Some(txn) = self.queues.next_candidate() {
+        while let Some(txn) = self.queues.next_candidate(cx.now) {
             if self.queues.waiter(txn).is_some_and(|it| self.graph().obstacles(&it.request).next().is_some()) {
                 continue;
             }

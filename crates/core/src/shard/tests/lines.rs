@@ -1,10 +1,10 @@
-//! Who is let into a long line.
+//! Who is let into a long line, and in which order.
 
 use super::*;
 
 /// Whether it is told to wait.
 fn joins(rig: &mut Rig, number: u64, within_ms: u32) -> bool {
-    let wait = Wait::InLine { holding: Holding::Nothing, within_ms };
+    let wait = Wait::InLine { holding: Holding::Nothing, within_ms, place: None };
     rig.send(number, Request::Lock(rig.lock_request(txn(number, 0), vec![(SEAT, Expect::Any)], wait)));
     match replies(&rig.advance(10))[..] {
         [(_, Response::Queued { .. })] => true,
@@ -37,4 +37,27 @@ fn a_newcomer_who_cannot_reach_the_head_in_time_is_refused_at_once() {
 fn a_line_takes_everybody_if_it_has_no_pace_or_one_sale_may_end_it() {
     assert!(joins(&mut line(Expect::Any, 0), 2_001, 1));
     assert!(joins(&mut line(Expect::Absent, 200), 2_001, 1));
+}
+
+/// The requests come in this order, 10 ms apart, to a new leader at which the row is free.
+#[test]
+fn a_line_forms_again_before_its_row_is_handed_on() {
+    let mut rig = Rig::new();
+    let mut granted = Vec::new();
+    for (number, place) in [(1, Some(8)), (2, None), (3, Some(7)), (4, Some(7))] {
+        let place = place.map(|number| Place { term: 0, number });
+        let wait = Wait::InLine { holding: Holding::Nothing, within_ms: 30_000, place };
+        rig.send(number, Request::Lock(rig.lock_request(txn(number, 1), vec![(SEAT, Expect::Any)], wait)));
+        assert!(matches!(replies(&rig.advance(10))[..], [(_, Response::Queued { .. })]));
+    }
+    while granted.len() < 4 {
+        let [(number, Response::Granted(_))] = replies(&rig.advance(20))[..] else { panic!("after {granted:?}") };
+        granted.push(number);
+        rig.resolve(
+            txn(number, 1),
+            Verdict::RolledBack { reason: AbortReason::Requested, floor: Timestamp::NONE },
+            None,
+        );
+    }
+    assert_eq!(granted, [3, 4, 1, 2]);
 }

@@ -6,6 +6,9 @@
 //! key is *kept* for the head of its queue until that one can take all its keys. A key that has been
 //! free since the queue formed is not kept: otherwise buyers of overlapping seats would form one long
 //! chain, each waiting for a neighbour who holds nothing.
+//!
+//! Arrival is at the first leader that gave the request a [`Place`]. Coordinators all repeat their calls as soon as they hear
+//! of a new one, which hands nothing on for a moment, so that the quickest is not served first.
 
 use super::pace::Pace;
 use crate::machine::{Caller, ReplyTo};
@@ -27,6 +30,12 @@ const REPEATS: usize = 256;
 const YOUNG_MS: u64 = 100;
 /// It looks this far along a line for a waiter that holds something.
 const LOOK_ALONG: usize = 1_024;
+
+/// How long a new leader lets lines form again.
+const FORMING_MS: u64 = 50;
+
+/// A place, and the number of the request's arrival here. No two are the same, whatever places are claimed.
+type Turn = (Place, u64);
 
 /// What a request counts for while it waits.
 pub fn memory(request: &Lock) -> usize {
@@ -54,7 +63,7 @@ pub struct Waiter {
     pub ahead: u32,
     /// When a search last set out from it.
     changed: LeaseTime,
-    place: u64,
+    place: Turn,
 }
 
 impl Waiter {
@@ -65,13 +74,13 @@ impl Waiter {
 
 #[derive(Default)]
 pub struct Queue {
-    places: BTreeMap<u64, TxnId>,
+    places: BTreeMap<Turn, TxnId>,
     /// Those that a write to the row may turn away, each with the key's position in its request.
-    picky: BTreeMap<u64, (TxnId, usize)>,
+    picky: BTreeMap<Turn, (TxnId, usize)>,
     kept: bool,
     pace: Pace,
     /// The place after that of the waiter whose search was last repeated.
-    next_repeat: u64,
+    next_repeat: Turn,
 }
 
 impl Queue {
@@ -89,7 +98,11 @@ impl Queue {
 pub struct WaitQueues {
     waiters: FxHashMap<TxnId, Waiter>,
     queues: FxHashMap<Key, Queue>,
+    term: u64,
     arrivals: u64,
+    /// Nothing is handed on before this, once an earlier leader's waiter has come back.
+    formed_at: LeaseTime,
+    is_forming: bool,
     memory: Shares,
     /// Kept keys whose head has not been tried since it became the head.
     offers: VecDeque<Blob>,
@@ -99,6 +112,27 @@ pub struct WaitQueues {
 }
 
 impl WaitQueues {
+    pub fn new(term: u64, now: LeaseTime) -> WaitQueues {
+        WaitQueues { term, formed_at: now + FORMING_MS, ..WaitQueues::default() }
+    }
+
+    /// Whether it stood in an earlier leader's line, and that is still forming again.
+    pub fn is_early_back(&self, request: &Lock, now: LeaseTime) -> bool {
+        now < self.formed_at && request.place().is_some_and(|place| place.term < self.term)
+    }
+
+    /// Where the request stands, or would if it joined now.
+    pub fn place_of(&self, request: &Lock) -> Place {
+        match self.waiter(request.txn.id) {
+            Some(waiter) => waiter.place.0,
+            None => request.place().map_or(self.last_place(), |place| place.min(self.last_place())),
+        }
+    }
+
+    fn last_place(&self) -> Place {
+        Place { term: self.term, number: self.arrivals }
+    }
+
     pub fn waiting(&self) -> usize {
         self.waiters.len()
     }
@@ -129,13 +163,21 @@ impl WaitQueues {
 
     /// The transaction must not be waiting already.
     pub fn join(&mut self, request: Lock, reply: ReplyTo, since: LeaseTime) {
+        self.is_forming |= self.is_early_back(&request, since);
+        self.join_at(self.place_of(&request), request, reply, since);
+    }
+
+    fn join_at(&mut self, place: Place, request: Lock, reply: ReplyTo, since: LeaseTime) {
         self.arrivals += 1;
-        let (place, txn) = (self.arrivals, request.txn.id);
+        let (place, txn) = ((place, self.arrivals), request.txn.id);
         let mut ahead = 0;
         for (index, (key, expect)) in request.keys.iter().enumerate() {
             let queue = self.queues.entry(key.clone()).or_default();
             ahead = ahead.max(queue.places.len() as u32);
             queue.places.insert(place, txn);
+            if queue.kept && queue.waiters().next() == Some(txn) {
+                self.offers.push_back(Blob::from(&key[..]));
+            }
             if request.pinned || *expect != Expect::Any {
                 queue.picky.insert(place, (txn, index));
             }
@@ -175,7 +217,7 @@ impl WaitQueues {
 
     pub fn send_to_back(&mut self, txn: TxnId) {
         if let Some(Waiter { request, reply, since, .. }) = self.leave(txn) {
-            self.join(request, reply, since);
+            self.join_at(self.last_place(), request, reply, since);
         }
     }
 
@@ -237,7 +279,7 @@ impl WaitQueues {
             let in_turn = queue.places.range(queue.next_repeat..).chain(queue.places.range(..queue.next_repeat));
             let mut holder = None;
             for (&place, txn) in in_turn.take(LOOK_ALONG) {
-                queue.next_repeat = place + 1;
+                queue.next_repeat = (place.0, place.1 + 1);
                 if self.waiters[txn].holding() != Holding::Nothing {
                     holder = Some(*txn);
                     break;
@@ -266,7 +308,10 @@ impl WaitQueues {
     }
 
     /// The next waiter that may be able to take its keys.
-    pub fn next_candidate(&mut self) -> Option<TxnId> {
+    pub fn next_candidate(&mut self, now: LeaseTime) -> Option<TxnId> {
+        if self.is_forming && now < self.formed_at {
+            return None;
+        }
         while let Some(key) = self.offers.pop_front() {
             if let Some(head) = self.kept_for(&key) {
                 self.note_change(head);
