@@ -14,7 +14,6 @@ bob: lock order/8
 ---
 ann: reads seat/A1=free
 bob: reads seat/A1=free
-verdict: ann rolled back (it had no record)
 ann: fails (too old)
 verdict: bob rolled back (it had no record)
 bob: fails (too old)

@@ -26,7 +26,12 @@ pub fn commit<'a>(
     match verdict::status_of(s, txn, slot)? {
         TxnStatus::Open { .. } => {}
         TxnStatus::Overdue => return Err(Until::GraceEnds.into()),
-        TxnStatus::Unknown if commit.one_shot && start_ts >= s.state.header.retention.safe_point => {
+        TxnStatus::Unknown if is_told_by_verdict(s, commit) => {
+            if start_ts < s.state.header.retention.safe_point || s.state.repairs.outdate(start_ts) {
+                // The verdict lets its coordinator be sure.
+                verdict::roll_back(s, txn, AbortReason::Requested, start_ts, fx);
+                return Ok(Response::TooOld.into());
+            }
             if s.turns_away(txn) {
                 return Err(OVERLOADED);
             }
@@ -63,4 +68,9 @@ pub fn commit<'a>(
     };
     let verdict = verdict::roll_back(s, txn, reason, start_ts, fx);
     Ok(refusal.unwrap_or(Response::Decided(verdict)).into())
+}
+
+/// Whether the commit would have left a verdict that is still kept, and nothing on another shard.
+pub(super) fn is_told_by_verdict(s: &Snapshot, commit: &Commit) -> bool {
+    commit.one_shot && commit.start_ts >= s.state.header.retention.verdicts
 }

@@ -219,6 +219,7 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
     if let Request::Lock(Lock { txn, start_ts, open: Some(_), .. }) | Request::Commit(Commit { txn, start_ts, .. }) =
         request
         && s.state.repairs.outdate(*start_ts)
+        && !matches!(request, Request::Commit(commit) if commit::is_told_by_verdict(s, commit))
         && matches!(verdict::status_of(s, txn.id, slot)?, verdict::TxnStatus::Unknown)
     {
         return Err(Response::TooOld.into());
