@@ -10,7 +10,14 @@ use super::record::{LogEnd, ReplicaRecord};
 use super::snapshot;
 use super::transport::message::{Body, Gossip, MAX_NUMBER, Part};
 use crate::rows::StoreError;
+use crate::timing::MS;
 use leasehold_proto::*;
+
+/// For this long after a call has reached damage, `status` names it.
+const REMEMBER: u64 = 60_000 * MS;
+
+/// A leader that keeps its store gives way to another no more often than this, since that one may have the same damage.
+const BETWEEN_TURNS: u64 = 5_000 * MS;
 
 /// Whoever calls a part directly has the replica settled at the end of the round.
 pub(super) struct Replica {
@@ -18,16 +25,19 @@ pub(super) struct Replica {
     pub exec: Executor,
     pub sender: snapshot::Sender,
     receiver: snapshot::Receiver,
-    /// What stopped a snapshot of its store, when that was the last one. It is kept until no follower needs one.
+    /// What has stopped a snapshot or a call, in a store that it keeps. It is forgotten once it is in the way of neither.
     damage: Option<String>,
+    /// When a call last reached that, and when one last made it give way.
+    reached_at: Option<u64>,
+    gave_way_at: Option<u64>,
 }
 
 impl Replica {
     pub fn open(io: &mut Io, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) -> Replica {
         let mut raft = Consensus::new(io, group, record, last_index);
         let exec = Executor::open(io, &mut raft);
-        let mut replica =
-            Replica { raft, exec, sender: Default::default(), receiver: Default::default(), damage: None };
+        let (sender, receiver, damage, reached_at, gave_way_at) = Default::default();
+        let mut replica = Replica { raft, exec, sender, receiver, damage, reached_at, gave_way_at };
         replica.react(io);
         replica.raft.start_election_timer(io);
         replica.raft.persist(io);
@@ -86,7 +96,8 @@ impl Replica {
         self.raft.tick(io, heartbeat);
         self.react(io);
         let wants_none = || !self.raft.followers().iter().any(|follower| self.raft.needs_snapshot(follower));
-        self.damage.take_if(|_| self.raft.has_follower_with_store(io.now) && wants_none());
+        self.reached_at.take_if(|at| io.now >= *at + REMEMBER);
+        self.damage.take_if(|_| self.reached_at.is_none() && self.raft.has_follower_with_store(io.now) && wants_none());
         if heartbeat && self.damage.is_some() {
             self.raft.send_log_start(io);
         }
@@ -108,7 +119,7 @@ impl Replica {
         self.exec.apply(io, &mut self.raft);
         if let Some(snapshot) = self.receiver.finish(io, &mut self.raft) {
             self.exec.install(io, &mut self.raft, snapshot);
-            self.damage = None;
+            (self.damage, self.reached_at) = (None, None);
         }
         self.react(io);
         self.raft.campaign_if_due(io);
@@ -116,6 +127,9 @@ impl Replica {
         self.exec.forward_heartbeats(io, &mut self.raft);
         if self.raft.is_leader() {
             self.exec.serve(io, &mut self.raft);
+            if let Some(why) = self.exec.state().and_then(|state| state.machine.take_damage()) {
+                self.call_failed(io, why);
+            }
             self.raft.continue_transfer(io, self.exec.is_drained());
             if let Err(error) = self.raft.send_old_entries(io) {
                 self.exec.give_up_old_entries(io, &mut self.raft, error);
@@ -131,12 +145,35 @@ impl Replica {
         self.send_messages(io);
     }
 
-    /// The last store stays in use, since most of it is sound. Every replica's may be damaged somewhere.
+    /// A store that no peer can rebuild stays in use, since most of it is sound. Every replica's may be damaged somewhere.
+    fn keeps_damaged_store(&self, now: u64) -> bool {
+        !self.raft.has_follower_with_store(now) || self.exec.has_just_reopened(now)
+    }
+
+    fn log_damage(&self, io: &mut Io, why: &str) {
+        let error = format!("{why}; no other replica can rebuild it. {CURE_FOR_DAMAGE}");
+        io.outputs.events.push(Event::Damaged { group: self.raft.group, error });
+    }
+
+    fn call_failed(&mut self, io: &mut Io, why: String) {
+        if !self.keeps_damaged_store(io.now) {
+            return self.exec.fail(io, &mut self.raft, StoreError::Damaged(why));
+        }
+        if self.gave_way_at.is_none_or(|at| io.now >= at + BETWEEN_TURNS) {
+            self.gave_way_at = Some(io.now);
+            self.log_damage(io, &why);
+            if self.raft.has_follower_with_store(io.now) {
+                self.raft.resign(io, "its store is damaged");
+                self.react(io);
+            }
+        }
+        (self.damage, self.reached_at) = (Some(why), Some(io.now));
+    }
+
     fn snapshot_failed(&mut self, io: &mut Io, error: StoreError) {
         match error {
-            StoreError::Damaged(why) if !self.raft.has_follower_with_store(io.now) => {
-                let error = format!("{why}; no other replica can rebuild it. {CURE_FOR_DAMAGE}");
-                io.outputs.events.push(Event::Damaged { group: self.raft.group, error });
+            StoreError::Damaged(why) if self.keeps_damaged_store(io.now) => {
+                self.log_damage(io, &why);
                 self.sender.rest(io.now, self.raft.has_last_store(io.now));
                 self.damage = Some(why);
             }
@@ -216,7 +253,7 @@ impl Replica {
             is_current: raft.is_current(io.now),
             checkpointed,
             waiting,
-            damage: self.damage.clone().filter(|_| raft.is_leader()),
+            damage: self.damage.clone().filter(|_| raft.is_leader() || self.reached_at.is_some()),
             elections: raft.elections(),
             activity,
         }

@@ -201,6 +201,10 @@ impl Machine for Shard {
         self.step_surely(cx, |leader| leader.tick(cx))
     }
 
+    fn take_damage(&mut self) -> Option<String> {
+        self.leader.as_mut()?.take_damage()
+    }
+
     fn leader_changed(&mut self, group: GroupId) {
         self.leader.iter_mut().for_each(|leader| leader.leader_changed(group));
     }

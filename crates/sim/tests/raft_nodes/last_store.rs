@@ -125,6 +125,52 @@ fn a_replica_takes_no_damaged_files_in_place_of_its_own_store() {
     sell(&mut cluster, "seat");
 }
 
+/// With no other store, and with copies of it.
+#[test]
+fn calls_that_reach_damage_do_not_stop_the_shard() {
+    let last = repaired_with(8, |disk| {
+        disk.damage_row(SHARD, &key(7));
+        disk.fails_exports = true;
+    });
+    let mut copied = repaired_with(9, |disk| disk.damage_row(SHARD, &key(7)));
+    await_copies(&mut copied);
+    for mut cluster in [last, copied] {
+        cluster.pass(1_000);
+        let (get, mut leaderless_ms) = (Request::Get(Get { at: Timestamp::NONE, keys: vec![key(7).into()] }), 0);
+        for ms in 0..30_000 {
+            match cluster.leader(SHARD) {
+                Some(leader) if ms % 100 == 0 => _ = cluster.send(leader, SHARD, get.clone()),
+                leader => leaderless_ms += u64::from(leader.is_none()),
+            }
+            cluster.step();
+        }
+        assert!(leaderless_ms < 1_000, "{leaderless_ms} ms");
+        assert!(!cluster.replies.values().any(|reply| matches!(reply, Response::Values { .. })));
+        assert!((1..=3).any(|id| cluster.replica(id, SHARD).unwrap().damage.is_some()));
+        let Request::Commit(commit) = cluster.writing(&key(7)) else { unreachable!() };
+        let leader = cluster.leader(SHARD).unwrap();
+        let Some(Response::Timestamp(start_ts)) = cluster.call(leader, META, Request::Timestamp) else { panic!() };
+        let answer = cluster.call(leader, SHARD, Request::Commit(Commit { start_ts, ..commit }));
+        assert!(!matches!(answer, Some(Response::Decided(Verdict::Committed(_)))));
+        sell(&mut cluster, "seat");
+    }
+}
+
+#[test]
+fn stores_that_are_damaged_in_different_rows_take_turns_and_stay_open() {
+    let mut cluster = Cluster::new(10);
+    (0..100).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    (1..=3).for_each(|id| cluster.host(id).disk.medium().damage_row(SHARD, &key(id as usize)));
+    for row in [1, 2, 3].repeat(3) {
+        assert!(reads(&mut cluster, row), "row {row} is sound on two replicas");
+        cluster.pass(5_500);
+    }
+    let closed = cluster.said("shard 0: the replica is damaged")
+        - cluster.events.iter().filter(|(_, it)| it.to_string().contains("no other")).count();
+    assert!(closed <= 3, "stores were given up {closed} times");
+}
+
 /// An open bug: journal/last-store-does-not-open.md.
 #[test]
 #[should_panic(expected = "the sound shard is down")]

@@ -40,10 +40,15 @@ const CATCH_UP_FACTOR: u64 = 32;
 /// A damaged replica that has had no leader to copy from for this long tries its own store again.
 const REOPEN: u64 = 5_000 * MS;
 
+/// It then keeps that for this long. A store that is closed most of the time cannot compact.
+const KEEP: u64 = 60_000 * MS;
+
 pub(super) struct Executor {
     /// The machine and its rows, or why there are none, in words for the operator.
     state: Result<State, String>,
     reopen_at: u64,
+    /// Since no peer had a better store, it gives up this one no more until then.
+    kept_until: u64,
     replay: Reader,
     /// Replaced stores, and the WAL writes after which they may go.
     retired: Vec<(u64, StoreId)>,
@@ -60,6 +65,7 @@ impl Executor {
         let mut exec = Executor {
             state: Err("it has no copy of the data yet".into()),
             reopen_at: 0,
+            kept_until: 0,
             replay: Reader::default(),
             retired: Vec::new(),
             clock: LeaseClock::resume(io.disk.lease_clock((io.map.cluster, io.id), raft.group)),
@@ -113,6 +119,10 @@ impl Executor {
         if let Some(setting) = self.clock.unsaved() {
             io.disk.set_lease_clock((io.map.cluster, io.id), group, setting);
         }
+    }
+
+    pub fn has_just_reopened(&self, now: u64) -> bool {
+        now < self.kept_until
     }
 
     pub fn postpone_reopening(&mut self, now: u64) {
@@ -189,7 +199,7 @@ impl Executor {
     /// One WAL write names the new store and moves the log's start, so a crash leaves the old pair or the new.
     pub fn install(&mut self, io: &mut Io, raft: &mut Consensus, Snapshot { state, store, at, members }: Snapshot) {
         let old = raft.store_id();
-        self.state = Ok(state);
+        (self.state, self.kept_until) = (Ok(state), 0);
         self.retire(raft.install(io, store, at, members), old);
         io.traffic.snapshots_installed += 1;
         io.tell(raft.group, format!("installed a snapshot at entry {}", at.index));
@@ -239,7 +249,10 @@ impl Executor {
                 }
                 Err(error) => self.fail(io, raft, error),
             },
-            Err(_) if io.now >= self.reopen_at && !receiving => self.open_store(io, raft),
+            Err(_) if io.now >= self.reopen_at && !receiving => {
+                self.open_store(io, raft);
+                self.kept_until = io.now + KEEP;
+            }
             Err(_) => {}
         }
     }

@@ -31,6 +31,7 @@ use super::waits::{Call, Until};
 use super::withdrawn::Withdrawn;
 use super::{Result, mvcc};
 use crate::machine::*;
+use crate::rows::StoreError;
 use leasehold_proto::*;
 
 /// What a replica keeps from one term that it leads to the next.
@@ -67,6 +68,8 @@ pub struct Leader {
     visible: u64,
     /// The woken requests, other than reads, that it has served since then.
     served_woken: usize,
+    /// What a call has reached in the store, until the replica has heard of it.
+    damage: Option<String>,
 }
 
 impl Leader {
@@ -102,6 +105,7 @@ impl Leader {
             counters,
             visible: 0,
             served_woken: 0,
+            damage: None,
         };
         leader.advance_oracle();
         leader.tick_repair(cx);
@@ -177,7 +181,7 @@ impl Leader {
         let (waited, mut effects, snapshot) = (call.waited.take(), Effects::default(), self.snapshot(cx));
         let (Ok(outcome) | Err(outcome)) = actions::run(&snapshot, &call, waited, &mut effects);
         let (needs, work) = (snapshot.rows.needed_entry().max(call.needs), snapshot.rows.work());
-        self.apply(cx, &mut effects, Some(call.from.caller));
+        self.apply_unless_failed(cx, &outcome, &mut effects, call.from);
         if let Outcome::Wait(Until::FirstInLine { .. }) = outcome {
             effects.in_the_way.iter().for_each(|&txn| self.ask_to_yield(txn));
         }
@@ -203,6 +207,17 @@ impl Leader {
         Ok(work)
     }
 
+    /// An action that could not read the store has stopped halfway.
+    fn apply_unless_failed(&mut self, cx: &Context, outcome: &Outcome, effects: &mut Effects, from: ReplyTo) {
+        if !matches!(outcome, Outcome::Failed(_)) {
+            self.apply(cx, effects, Some(from.caller));
+        }
+    }
+
+    pub fn take_damage(&mut self) -> Option<String> {
+        self.damage.take()
+    }
+
     /// What the action looked at is true once the entry of the number `needs` has committed.
     fn answer(&mut self, cx: &Context, to: ReplyTo, outcome: Outcome, needs: u64) -> Result {
         match outcome {
@@ -226,6 +241,10 @@ impl Leader {
                     Some(entry) => self.out.reply_after(entry.max(needs), to, response),
                     None => self.out.reply(to, response),
                 }
+            }
+            Outcome::Failed(StoreError::Damaged(why)) => {
+                self.damage = Some(why);
+                self.out.send_now([Output::Dropped(to)]);
             }
             Outcome::Failed(error) => return Err(error),
             Outcome::Wait(_) | Outcome::Again | Outcome::Ignore => {}
@@ -358,7 +377,7 @@ impl Leader {
             self.expire(cx, txn);
             let (Some(waiter), mut effects) = (&self.queues.leave(txn), Effects::default()) else { continue };
             let (Ok(outcome) | Err(outcome)) = lock::hand_over(&self.snapshot(cx), waiter, &mut effects);
-            self.apply(cx, &mut effects, Some(waiter.reply.caller));
+            self.apply_unless_failed(cx, &outcome, &mut effects, waiter.reply);
             self.answer(cx, waiter.reply, outcome, 0)?;
         }
         Ok(())
