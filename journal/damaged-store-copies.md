@@ -11,4 +11,7 @@
 **Tests.** `the_sound_rows_of_a_damaged_last_store_are_copied_to_the_other_replicas`, `a_replica_takes_no_damaged_files_in_place_of_its_own_store`, `a_copy_of_damaged_files_reads_like_the_original_and_fails_where_that_does`,
 and `status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row`, which now takes the backup from the copies.
 
+**A bug of this fix.** That test had stopped looking at `status`, and a review of the change found it calling the cluster healthy once the copies had arrived. A replica that has taken such files now reports the damage, and the test
+looks again. It knows that only in memory: once both have restarted, `status` names the damage only when a call or a snapshot reaches it.
+
 **Cost.** None without damage. With it, the sender keeps the files that compaction replaces until the copy ends.

@@ -59,7 +59,13 @@ fn status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row() {
         || site.report(&["status"]),
         |status| status["shards"][0]["replicas"].as_array().unwrap().iter().all(|it| it["waiting"].is_null()),
     );
+    let await_advice = |site: &Site| {
+        let status = eventually(|| site.run(&["status"]), |ran| ran.code == 0 && ran.out.contains("backup --skip"));
+        assert!(!status.out.contains("order/07"), "{status:?}");
+    };
+    await_advice(&site);
     site.cluster.kill(0);
+    await_advice(&site);
 
     assert!(site.refused(&["backup", "rest", "--skip", "0", "b", "a"]).contains("lower key first"));
     site.ok(&[

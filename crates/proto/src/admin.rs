@@ -125,7 +125,7 @@ pub struct ReplicaStatus {
     pub checkpointed: u64,
     /// Why it is not yet a full member, in words for the operator.
     pub waiting: Option<String>,
-    /// It leads, and this keeps it from copying its store to a follower. No other had a store when it was found.
+    /// What is wrong with a store that it goes on using, since no other replica could rebuild that.
     pub damage: Option<String>,
     /// Leaders that it has seen take office since the node started.
     pub elections: u64,

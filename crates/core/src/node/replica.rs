@@ -239,6 +239,8 @@ impl Replica {
             _ if self.exec.is_serving() => Role::Leader,
             role => role,
         };
+        let damage = self.damage.clone().filter(|_| raft.is_leader() || self.reached_at.is_some());
+        let damage = damage.or_else(|| self.receiver.copied_damage().filter(|_| waiting.is_none()));
         let (checkpointed, activity) = self.exec.activity(io.now);
         ReplicaStatus {
             group: raft.group,
@@ -253,7 +255,7 @@ impl Replica {
             is_current: raft.is_current(io.now),
             checkpointed,
             waiting,
-            damage: self.damage.clone().filter(|_| raft.is_leader() || self.reached_at.is_some()),
+            damage,
             elections: raft.elections(),
             activity,
         }

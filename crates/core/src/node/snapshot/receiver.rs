@@ -35,13 +35,13 @@ struct Receiving {
     at: LogEnd,
     members: Members,
     id: StoreId,
+    form: Form,
     stage: Stage,
 }
 
 enum Stage {
     Copying {
         store: Box<dyn Store>,
-        form: Form,
         checkpoint: Vec<u8>,
     },
     /// Until the checkpoint is durable.
@@ -53,9 +53,15 @@ pub struct Receiver {
     receiving: Option<Receiving>,
     /// The transfer of the last snapshot that was installed.
     installed: Option<u64>,
+    took_files: bool,
 }
 
 impl Receiver {
+    /// Only a store that is damaged gives its files.
+    pub fn copied_damage(&self) -> Option<String> {
+        self.took_files.then(|| "its store is a copy of damaged files".into())
+    }
+
     pub fn is_receiving(&self) -> bool {
         self.receiving.is_some()
     }
@@ -108,8 +114,8 @@ impl Receiver {
         self.abandon(io);
         let id = StoreId { group: raft.group, generation: io.new_generation() };
         let opened = io.disk.open(id).inspect_err(|_| io.disk.destroy(id))?;
-        let stage = Stage::Copying { store: opened.store, form, checkpoint: Vec::new() };
-        self.receiving = Some(Receiving { from, transfer, number: 0, heard_at: io.now, at, members, id, stage });
+        let stage = Stage::Copying { store: opened.store, checkpoint: Vec::new() };
+        self.receiving = Some(Receiving { from, transfer, number: 0, heard_at: io.now, at, members, id, form, stage });
         Ok(ChunkAck::Next)
     }
 
@@ -117,14 +123,14 @@ impl Receiver {
     fn take_chunk(&mut self, io: &mut Io, number: u64, chunk: Chunk) -> Result<Option<ChunkAck>, StoreError> {
         let receiving = self.receiving.as_mut().expect("the transfer is known");
         receiving.heard_at = io.now;
-        let Stage::Copying { store, form, checkpoint } = &mut receiving.stage else { return Ok(None) };
+        let Stage::Copying { store, checkpoint } = &mut receiving.stage else { return Ok(None) };
         store.checkpointed()?;
         if number != receiving.number + 1 || store.backlog() > OVERLOAD_BYTES {
             return Ok(Some(ChunkAck::Next));
         }
         receiving.number = number;
         match chunk {
-            Chunk::Rows(puts) => store.ingest(*form, puts),
+            Chunk::Rows(puts) => store.ingest(receiving.form, puts),
             Chunk::Checkpoint(piece) if checkpoint.len() < MAX_CHECKPOINT_BYTES => checkpoint.extend_from_slice(&piece),
             Chunk::End => return self.sync(io).map(|()| None),
             _ => return Err(StoreError::Damaged("its chunks make no sense".into())),
@@ -134,7 +140,7 @@ impl Receiver {
 
     fn sync(&mut self, io: &mut Io) -> Result<(), StoreError> {
         let Some(mut receiving) = self.receiving.take() else { return Ok(()) };
-        if let Stage::Copying { store, checkpoint, .. } = receiving.stage {
+        if let Stage::Copying { store, checkpoint } = receiving.stage {
             let restored = State::restore(io, receiving.id.group, store, Some(&checkpoint)).and_then(|(state, at)| {
                 let wrong = || StoreError::Damaged("its checkpoint is of another entry".into());
                 (at == receiving.at).then_some(state).ok_or_else(wrong)
@@ -159,10 +165,10 @@ impl Receiver {
             _ => (ChunkAck::Refused, false),
         };
         raft.send(*from, Body::ChunkAck { transfer: *transfer, number: *number, ack });
-        if let Some(Receiving { stage: Stage::Syncing(state), transfer, at, members, id, .. }) =
+        if let Some(Receiving { stage: Stage::Syncing(state), transfer, at, members, id, form, .. }) =
             self.receiving.take_if(|_| install)
         {
-            self.installed = Some(transfer);
+            (self.installed, self.took_files) = (Some(transfer), form == Form::Files);
             return Some(Snapshot { state: *state, store: id, at, members });
         }
         self.abandon(io);
