@@ -4,8 +4,10 @@
 
 **Cause.** Only a refused line's first word decided whether it counted as a failed `begin`. `get a;begin` and `scan a; begin` were not even refused, and a `lock` outside a transaction failed without stopping the writes that relied on it.
 
-**Fix.** Each part between semicolons is looked at. From a pipe, a refused line counts if it has a semicolon or a word like `begin` anywhere, and so does such a `lock`. A line that ends in `;begin` is refused.
+**Fix.** Each part between semicolons is looked at. From a pipe, a refused line counts if it has a semicolon or a word like `begin` anywhere, and so does such a `lock`. A line with any verb right behind an unquoted semicolon is refused.
 
-**Test.** `a_begin_that_shares_its_line_or_is_missing_lets_no_write_commit_alone`.
+The first fix refused only lines that ended in `;begin`. An independent tester got `scan a;begin transaction` and `get a;resume` past it. Inside a transaction `lock a; put b 1` likewise locked four keys, and the rest committed without that write.
 
-**Cost.** A last word that ends in `;begin` needs quotes. A piped load of lone writes stops writing at such a bad line, until its next `begin`, `commit` or `rollback`.
+**Tests.** `a_begin_that_shares_its_line_or_is_missing_lets_no_write_commit_alone` and `a_transaction_does_not_commit_without_a_statement_that_shared_a_line`.
+
+**Cost.** A word such as `a;get` needs quotes. A piped load of lone writes stops writing at such a bad line, until its next `begin`, `commit` or `rollback`.

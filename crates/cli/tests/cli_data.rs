@@ -144,12 +144,23 @@ fn the_writes_after_a_mistyped_begin_do_not_commit_one_by_one() {
 fn a_begin_that_shares_its_line_or_is_missing_lets_no_write_commit_alone() {
     let site = Site::start(1, 1);
     let shared = ["put a 1; begin", "put a 1;begin", "put a 1 begin", "add a 1; tx", "get a;BEGIN;", "scan a; begin"];
-    for line in shared.into_iter().chain(["rollback; resume x", "lock a; begin", "lock a"]) {
+    let like_reads = ["scan a;begin transaction", "scan a; start", "get a;begin;lock", "get a;resume", "held ; begin"];
+    for line in shared.into_iter().chain(like_reads).chain(["rollback; resume x", "lock a; begin", "lock a"]) {
         let ran = site.script(format!("{line}\nput a 1\nadd b 1\ncommit\n"));
         assert!(ran.lines().iter().all(|answer| answer["ok"] == false), "{line}: {ran:?}");
     }
     let mut program = site.shell(&["--commit-despite-errors"]);
     assert_eq!(["put a 1; begin", "put b 2"].map(|line| program.ask(line)["ok"] == false), [true; 2]);
+    assert_eq!(site.ok(&["scan"]), "");
+}
+
+#[test]
+fn a_transaction_does_not_commit_without_a_statement_that_shared_a_line() {
+    let site = Site::start(1, 1);
+    for line in ["lock a; put b 1", "lock a ;take b 1", "scan a;delete b", "put a 1;rollback"] {
+        let ran = site.script(format!("begin\n{line}\nput c 1\ncommit\n"));
+        assert_eq!(ran.lines()[3]["ok"], false, "{line}: {ran:?}");
+    }
     assert_eq!(site.ok(&["scan"]), "");
 }
 

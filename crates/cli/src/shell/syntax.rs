@@ -25,6 +25,11 @@ Outside a transaction, put, delete, add and take commit at once.
 Locking a newer row moves a transaction forward in time, unless it is pinned or a row that it read has changed.
 Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslash as \\."#;
 
+/// `start` is none of the shell's, but SQL's.
+const OPENING_VERBS: [&str; 3] = ["begin", "start", "resume"];
+const OTHER_VERBS: [&str; 12] =
+    ["lock", "get", "put", "delete", "add", "take", "scan", "held", "detach", "commit", "rollback", "help"];
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
     Begin {
@@ -65,16 +70,13 @@ fn letter_words(text: &str) -> impl Iterator<Item = &str> {
 
 fn is_like_begin(word: &str) -> bool {
     let is_like = |verb| strsim::osa_distance(&word.to_lowercase(), verb) <= 1;
-    word.chars().nth(8).is_none() && ["begin", "start", "resume"].into_iter().any(is_like)
+    word.chars().nth(8).is_none() && OPENING_VERBS.into_iter().any(is_like)
 }
 
 /// Whether a line that [`parse`] refused is sure to have been meant as one statement, and none of those.
 pub fn is_other_than_begin(line: &str) -> bool {
     let verb = line.split_ascii_whitespace().next().unwrap_or_default().to_ascii_lowercase();
-    ["lock", "get", "put", "delete", "add", "take", "scan", "held", "detach", "commit", "rollback", "help"]
-        .contains(&verb.as_str())
-        && !line.contains(';')
-        && !letter_words(line).any(is_like_begin)
+    OTHER_VERBS.contains(&verb.as_str()) && !line.contains(';') && !letter_words(line).any(is_like_begin)
 }
 
 /// `None` for a blank line or a comment.
@@ -89,8 +91,6 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         return Ok(None);
     }
     let words = split(line)?;
-    // Otherwise `get a;begin` would read a key, and the lines after it would commit one by one.
-    ensure!(!ends_with_begin(line), "begin needs a line of its own (quote a last word that ends like this)");
     let Some((verb, arguments)) = words.split_first() else { return Ok(None) };
     let verb = spell(verb.to_ascii_lowercase());
     let rest = || arguments.iter().map(spell).collect::<Vec<_>>().join(" ");
@@ -129,9 +129,10 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
     }))
 }
 
-fn ends_with_begin(text: &str) -> bool {
-    let last_part = text.trim_end_matches(';').rsplit_once(';').map(|(_, part)| part.trim_ascii());
-    last_part.is_some_and(|part| ["begin", "begin pinned"].iter().any(|it| it.eq_ignore_ascii_case(part)))
+/// Whether a word has a verb right behind a semicolon, which may have ended the word before.
+fn hides_statement(word: &str, follows_semicolon: bool) -> bool {
+    let verbs = || OPENING_VERBS.iter().chain(&OTHER_VERBS).chain(&["exit", "quit"]);
+    word.split(';').skip(usize::from(!follows_semicolon)).any(|part| verbs().any(|it| it.eq_ignore_ascii_case(part)))
 }
 
 fn number<T: std::str::FromStr>(word: &[u8], what: &str) -> Result<T> {
@@ -141,7 +142,7 @@ fn number<T: std::str::FromStr>(word: &[u8], what: &str) -> Result<T> {
 
 /// A quote counts only at the start of a word, so `{"a":1}` and `o'clock` need none.
 fn split(mut line: &str) -> Result<Vec<Bytes>> {
-    let mut words = Vec::new();
+    let (mut words, mut follows_semicolon) = (Vec::new(), false);
     while let Some(first) = line.bytes().next() {
         let (word, rest) = if first == b'"' || first == b'\'' {
             let mut escaped = false;
@@ -153,9 +154,17 @@ fn split(mut line: &str) -> Result<Vec<Bytes>> {
             let Some(length) = closing else { bail!("a quote is not closed") };
             let rest = &line[length + 2..];
             ensure!(rest.bytes().next().is_none_or(|byte| byte.is_ascii_whitespace()), "a space must follow a quote");
+            follows_semicolon = false;
             (&line[1..=length], rest)
         } else {
-            line.split_once(|character: char| character.is_ascii_whitespace()).unwrap_or((line, ""))
+            let (word, rest) = line.split_once(|character: char| character.is_ascii_whitespace()).unwrap_or((line, ""));
+            // Otherwise `lock a; put b 1` would lock four keys, and the transaction would commit without its write.
+            ensure!(
+                !hides_statement(word, follows_semicolon),
+                "each statement needs a line of its own (quote a word that has a verb behind a semicolon)"
+            );
+            follows_semicolon = word.ends_with(';');
+            (word, rest)
         };
         words.push(spelling::parse(word)?);
         line = rest.trim_ascii_start();
@@ -166,7 +175,7 @@ fn split(mut line: &str) -> Result<Vec<Bytes>> {
 /// The bytes as a word that [`parse`] reads back, and that cannot be taken for a remark in brackets.
 pub fn word(bytes: &[u8]) -> String {
     let text = spell(bytes);
-    if text.is_empty() || text.contains(' ') || ends_with_begin(&text) || text.starts_with(['"', '\'', '(']) {
+    if text.is_empty() || text.contains(' ') || hides_statement(&text, false) || text.starts_with(['"', '\'', '(']) {
         format!("\"{}\"", text.replace('"', "\\\""))
     } else {
         text
@@ -213,6 +222,8 @@ mod tests {
             assert!(parse(line).is_err(), "{line}");
         }
         assert_eq!(parse("put k 'a;begin'").unwrap(), put(b"k", b"a;begin"));
+        assert_eq!(parse("put k; 'begin'").unwrap(), put(b"k;", b"begin"));
+        assert_eq!(parse("put begin; a;beginner").unwrap(), put(b"begin;", b"a;beginner"));
         assert_eq!(parse("put colour #fff").unwrap(), put(b"colour", b"#fff"));
     }
 
