@@ -217,7 +217,8 @@ impl Sender {
         } else if stream.window.holds(number) {
             io.traffic.snapshots_sent += u64::from(ack == ChunkAck::Done);
             raft.snapshot_ended(from, (ack == ChunkAck::Done).then_some(stream.index));
-            rebuild.has_refused_files = ack == ChunkAck::Refused && stream.form == Form::Files;
+            // One that has a store refuses the first chunk. Another may find in the end that its log begins after the copy.
+            rebuild.has_refused_files = ack == ChunkAck::Refused && number == 0 && stream.form == Form::Files;
             (rebuild.stream, rebuild.not_before) = (None, io.now + PAUSE);
         }
     }
