@@ -5,10 +5,12 @@ When the consumer itself restarted, it got neither the order nor `TooOld`.
 
 **Cause.** A broken stream is opened again from what it has received. The meta group took that for a lost name's new beginning.
 
-**Fix.** A stream that reopens says whether it owes an acknowledgement. If so, a name that is lost, dropped or forgotten fails as too old.
+**Fix.** A stream that reopens while it owes an acknowledgement says how far it has acknowledged. A name that is lost, dropped or in doubt begins anew there, or fails as too old.
+
+**A failed attempt.** At first it said only that it owed one. Another tester showed that this ended a repair's doubt without saying where the name was, so a step back that the repair had lost was skipped in silence.
 
 **Not chosen.** To ask first whether the name is lost leaves a race. To reopen without the name would show the consumer as stopped.
 
-**Tests.** `a_stream_that_reopens_does_not_move_a_lost_name_past_what_it_never_acknowledged` and `test_a_reconnect_does_not_start_a_name_anew_past_an_unacknowledged_commit`.
+**Tests.** `a_stream_that_reopens_does_not_move_a_lost_name_past_what_it_never_acknowledged`, `a_stream_that_reopens_after_a_repair_takes_a_lost_step_back_again` and `test_a_reconnect_does_not_start_a_name_anew_past_an_unacknowledged_commit`.
 
 **Cost.** One field in `WatchRequest`, which a gRPC client of one's own has to set.

@@ -242,8 +242,10 @@ def test_a_reconnect_does_not_start_a_name_anew_past_an_unacknowledged_commit(
         next(commits)
         subprocess.check_call([BINARY, "drop-consumer", key, "--endpoints", cluster.endpoints])
         commits._inner._loop.call_soon_threadsafe(commits._inner._drop)
-        with pytest.raises(leasehold.TooOld):
-            commits.next_batch()
+        assert commits.next_batch() == []
+    db.put(key, "b")
+    with db.watch(prefix=key, name=key) as commits:
+        assert next(commits).writes[0][1] == b"a"
 
 
 def test_a_consumer_whose_acknowledgements_are_refused_is_told(

@@ -66,10 +66,10 @@ impl Subscription {
         Ok(Request::Subscribe(Box::new(who.clone()), Subscribe::Open(from)))
     }
 
-    /// In its place, if commits before `from` are still to be handled.
-    pub fn reopen(map: &ClusterMap, who: &Subscriber, from: Cursor) -> Result<Request, Error> {
+    /// In its place, if it goes on past commits that are still to be handled.
+    pub fn reopen(map: &ClusterMap, who: &Subscriber, handled: Cursor) -> Result<Request, Error> {
         check(map, who)?;
-        Ok(Request::Subscribe(Box::new(who.clone()), Subscribe::Reopen(from.place_in(map.cluster)?)))
+        Ok(Request::Subscribe(Box::new(who.clone()), Subscribe::Reopen(handled.place_in(map.cluster)?)))
     }
 
     /// Takes the reply to either.
@@ -150,12 +150,10 @@ impl Subscription {
     }
 
     pub fn advance(&self) -> Request {
-        let done = self.confirmed.iter().map(|it| it.place).fold(self.bookmark.place, Ord::max);
-        let quiet = self.given.filter(|given| given.quiet_since <= done && given.place > self.bookmark.place);
-        Request::Subscribe(
-            Box::new(self.who.clone()),
-            Subscribe::Advance(quiet.unwrap_or(self.bookmark), self.confirmed_at),
-        )
+        // Others may have acknowledged for it, as at a gateway. After a repair this is all that is known of that.
+        let done = self.confirmed.filter(|it| it.place > self.bookmark.place).unwrap_or(self.bookmark);
+        let quiet = self.given.filter(|given| given.quiet_since <= done.place && given.place > done.place);
+        Request::Subscribe(Box::new(self.who.clone()), Subscribe::Advance(quiet.unwrap_or(done), self.confirmed_at))
     }
 
     pub fn is_confirmed(&self, cursor: Cursor) -> bool {
@@ -166,5 +164,26 @@ impl Subscription {
         let Response::Bookmark(bookmark, confirmed_at) = response else { return Err(refusal(response)) };
         (self.confirmed, self.confirmed_at, self.has_failed) = (Some(*bookmark), confirmed_at, false);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_consumer_reports_what_others_have_acknowledged_for_it() {
+        let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 60_000).unwrap();
+        let (name, start) = ("outbox".into(), Key::new());
+        let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: 0, owner: 0 };
+        let at = |tick| Bookmark::at(FeedPlace::after(Timestamp::from_tick(tick)));
+        let answer = |tick| Response::Bookmark(Box::new(at(tick)), Timestamp::from_tick(100));
+        let mut stream = Subscription::opened(&map, who, None, answer(10), 0).unwrap();
+        // The second answer follows another run's step back.
+        for (confirmed, reported) in [(20, 20), (5, 10)] {
+            stream.answer(answer(confirmed)).unwrap();
+            let Request::Subscribe(_, Subscribe::Advance(bookmark, _)) = stream.advance() else { panic!() };
+            assert_eq!(bookmark, at(reported));
+        }
     }
 }

@@ -171,7 +171,8 @@ pub enum Subscribe {
     /// Begins at this place, and moves the bookmark back to it if need be. Without one it goes on from the bookmark, or else begins
     /// where the name's first part did, which for that part is now.
     Open(Option<FeedPlace>),
-    /// The same for one that has been given commits before this place which it has yet to handle. So a lost name stays lost.
+    /// For one that goes on past commits which it has yet to handle, and has handled all up to this place. It leaves the
+    /// bookmark alone, unless that is lost or in doubt.
     Reopen(FeedPlace),
     /// Never moves the bookmark back. It has the timestamp of the sender's last answer, and is ignored if the name has been
     /// opened since: a late copy must not undo a step back.

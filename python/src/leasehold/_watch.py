@@ -75,6 +75,8 @@ class Watch:
         self._manual_ack = manual_ack
         self._owes_ack = manual_ack and request.WhichOneof("from") is not None
         """The application may have had commits that it has yet to acknowledge by hand."""
+        self._handled = ""
+        """The last cursor that was acknowledged, or else where the watch began."""
         self._id = None if request.name else secrets.randbits(64)
         self._keeper: asyncio.Task[None] | None = None
         self._acknowledging: asyncio.Task[errors.Error | None] | None = None
@@ -145,7 +147,7 @@ class Watch:
 
     def _acknowledgement(self, cursor: str, last_commit: str) -> pb.AcknowledgeRequest:
         request = pb.AcknowledgeRequest(watch=self._request, last_commit=last_commit, id=self._id)
-        request.watch.cursor = cursor
+        request.watch.cursor = self._handled = cursor
         return request
 
     def _acknowledge_if_due(self) -> None:
@@ -208,7 +210,7 @@ class Watch:
             if self._closed:
                 raise errors.Invalid("the watch is closed")
             self._request.patient, self._stalled_for = len(self._gateways) == 1, 0
-            self._request.unacknowledged = self._owes_ack and bool(self._last_commit)
+            self._request.acknowledged = self._handled if self._owes_ack else ""
             self._open = (channel, channel.watch(self._request))
         if self._reading is None:
             self._reading = asyncio.create_task(_read(*self._open, patience, 0 if self._request.cursor else 1))
@@ -232,6 +234,7 @@ class Watch:
         if self._id is not None and self._keeper is None:
             self._keeper = asyncio.create_task(_keep_history(weakref.ref(self)))
         self._last_commit = self._last_commit or message.cursor
+        self._handled = self._handled or message.cursor
         self._before_ready = self._request.cursor
         for commit in message.commits:
             rows = [(row.key, row.value if row.HasField("value") else None) for row in commit.writes]

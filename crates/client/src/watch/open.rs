@@ -39,7 +39,7 @@ pub struct WatchOptions {
     part: (usize, usize),
     keep: Duration,
     manual_ack: bool,
-    unacknowledged: bool,
+    acknowledged: Option<Cursor>,
     page: usize,
     memory: Option<WatchMemory>,
 }
@@ -53,7 +53,7 @@ impl Default for WatchOptions {
             part: (0, 1),
             keep,
             manual_ack: false,
-            unacknowledged: false,
+            acknowledged: None,
             page: limits::CHUNK_BYTES,
             memory: None,
         }
@@ -87,10 +87,10 @@ impl WatchOptions {
         WatchOptions { manual_ack: true, ..self }
     }
 
-    /// Commits before `since` are still to be acknowledged, so a name that has been lost stays lost.
+    /// The commits between this and `since` are still to be acknowledged, so the name must not begin anew past them.
     #[doc(hidden)]
-    pub fn unacknowledged(self, unacknowledged: bool) -> Self {
-        WatchOptions { unacknowledged, ..self }
+    pub fn acknowledged(self, cursor: Cursor) -> Self {
+        WatchOptions { acknowledged: Some(cursor), ..self }
     }
 
     /// Asks the shards for replies of about this many bytes.
@@ -147,8 +147,8 @@ impl Client {
         let subscription = match from.filter(|_| !who.named) {
             Some(cursor) => Subscription::new(&map, who, cursor, 0)?,
             None => {
-                let request = match from.filter(|_| options.unacknowledged) {
-                    Some(from) => Subscription::reopen(&map, &who, from)?,
+                let request = match options.acknowledged {
+                    Some(handled) => Subscription::reopen(&map, &who, handled)?,
                     None => Subscription::open(&map, &who, from)?,
                 };
                 let reply = self.call_leader(META, request).await?;

@@ -157,7 +157,7 @@ impl Consumers {
         let bookmark = match (step, known) {
             _ if forgotten => Bookmark::at(FeedPlace::after(Timestamp::NONE)),
             (Subscribe::Open(None), known) => known.unwrap_or(Bookmark::at(began.unwrap_or(FeedPlace::after(latest)))),
-            (Subscribe::Reopen(_), _) if !is_kept => return Response::TooOld,
+            (Subscribe::Reopen(_), Some(known)) if is_kept && !is_doubted => known,
             (Subscribe::Open(Some(from)) | Subscribe::Reopen(from), known) => match known {
                 Some(known) if (known.quiet_since..=known.place).contains(&from) => known,
                 // It may have been given commits that it has yet to handle.
@@ -389,11 +389,20 @@ mod tests {
     #[test]
     fn a_stream_that_reopens_does_not_move_a_lost_name_past_what_it_never_acknowledged() {
         let mut consumers = with(&[("outbox", HOUR)]);
-        let mut reopen = |name, ms| consumers.subscribe(who(name), Subscribe::Reopen(place(ms)), &time(ms), ms);
-        assert!(matches!(reopen("outbox", 2 * HOUR), Response::Bookmark(kept, _) if kept.place == place(HOUR)));
-        assert_eq!(reopen("outbox", 26 * HOUR), Response::TooOld);
-        assert_eq!(reopen("forgotten", 26 * HOUR), Response::TooOld);
+        let mut reopen = |ms| consumers.subscribe(who("outbox"), Subscribe::Reopen(place(HOUR - 1)), &time(ms), ms);
+        assert!(matches!(reopen(2 * HOUR), Response::Bookmark(kept, _) if kept.place == place(HOUR)));
+        assert_eq!(reopen(26 * HOUR), Response::TooOld);
         assert_eq!(open(&mut consumers, "outbox", None, 26 * HOUR), None);
+    }
+
+    #[test]
+    fn a_stream_that_reopens_after_a_repair_takes_a_lost_step_back_again() {
+        let mut consumers = with(&[("outbox", 3 * HOUR)]);
+        consumers.repaired(at(4 * HOUR));
+        for name in ["outbox", "forgotten"] {
+            consumers.subscribe(who(name), Subscribe::Reopen(place(HOUR)), &time(4 * HOUR), 4 * HOUR);
+            assert_eq!(open(&mut consumers, name, None, 5 * HOUR), Some(place(HOUR)));
+        }
     }
 
     #[test]
