@@ -17,4 +17,8 @@ Its docs do not promise this, so two tests hold it to it.
 **Tests.** `a_worker_that_has_turned_to_blocking_is_no_sign_of_life`, `a_blocking_task_is_no_sign_of_life`, `a_hung_runtime_loses_its_locks_although_a_former_worker_keeps_the_client_busy` and
 `a_sign_of_life_is_no_newer_for_having_waited_behind_a_backlog`.
 
+**A gap,** found by a tester of this fix: every worker spun on `stats` without yielding. Such calls are often held up for 5 ms, by each other or by the machine, so the locks were kept.
+A worker's calls now stop counting once it has made 2,000 with no break between tasks: `a_task_that_keeps_calling_is_no_sign_of_life_until_it_yields`. A slow loop can still put off the lease's end while it makes those, if they are held up.
+I rejected counting only waits behind a backlog, since a starved application also waits long for the coordinator itself.
+
 **Cost.** None that is known.

@@ -48,6 +48,9 @@ A thread there runs for about 4 ms and then waits for up to 0.4 s, often while i
 | 80 | 51,568 | 15,088 and 11,662 |
 
 The build of the last column still missed a worker's first wait for the coordinator, which one of its losses showed.
+With that mended, on a busier machine, untraced runs lost 5,188 and 0 beside 40 loops, and 7,592 and 0 beside 60. Three traced ones beside 60 lost 586, 0 and 0.
+In that loss heartbeats and their answers were on time, and the application's thread gave no sign for over 4.5 s while it was outside the client. I take the benchmark's task below for the cause, which ran for up to 4.9 s in
+those runs, but the trace did not name it.
 
 **Left.** Beside 80 loops a thread waits about a second for each turn, so the process cannot make a round trip in each fifth of a 5 s lease, which P5 asks of it.
 And the benchmark's task that starts arrivals does not yield while it is late, once for 5.9 s. Its runtime then runs no other task, and rightly counts as hung.

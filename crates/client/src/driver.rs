@@ -12,7 +12,7 @@ use crate::Result;
 use crate::causes::Causes;
 use crate::dial::Dialer;
 use crate::link::{Link, LinkId};
-use crate::runtime::{Runtimes, worked_for};
+use crate::runtime::{Runtimes, is_spinning, worked_for};
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
 use leasehold_proto::wire::STALL;
@@ -236,11 +236,12 @@ impl Driver {
     /// Steps the coordinator here and now, after the inbox. For what is rare, or needs an answer at once.
     pub fn update<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
         let (mut place, mut input, since) = (None, Some(input), std::time::Instant::now());
+        let spins = is_spinning();
         let mut value = self.state.try_lock().and_then(|state| self.slice(state, &mut place, &mut input));
         if let Some(value) = value.take_if(|_| micros(since.elapsed()) <= SLICE) {
             return value;
         }
-        let _held_up = HeldUp::note(self, since);
+        let _held_up = if spins { None } else { HeldUp::note(self, since) };
         loop {
             if let Some(value) = self.slice(self.state.lock(), &mut place, &mut input).or(value.take()) {
                 return value;
@@ -543,6 +544,24 @@ mod tests {
             state.coordinator.stats().messages
         });
         assert_eq!(messages, 0, "it begins a lease for an owner that has been silent");
+    }
+
+    #[test]
+    fn a_task_that_keeps_calling_is_no_sign_of_life_until_it_yields() {
+        let [idle, application] = [(); 2].map(|()| Builder::new_current_thread().build().unwrap());
+        let driver = unserved(&idle);
+        let counts_as_held_up = || {
+            driver.post(|_, _| std::thread::sleep(Duration::from_micros(2 * SLICE)));
+            driver.post(|_, _| {});
+            driver.update(|_, _| !driver.inbox.lock().held_up.is_empty())
+        };
+        application.block_on(async {
+            assert!(counts_as_held_up());
+            (0..10_000).for_each(|_| driver.update(|_, _| {}));
+            assert!(!counts_as_held_up());
+            tokio::task::yield_now().await;
+            assert!(counts_as_held_up());
+        });
     }
 
     /// The client has one thread, and `load` gives it a minute of [`work`].

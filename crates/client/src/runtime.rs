@@ -10,6 +10,7 @@
 use crate::driver::{Driver, State};
 use crate::{Error, Result};
 use leasehold_coordinator::{Micros, SIGN_OF_LIFE};
+use std::cell::RefCell;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
@@ -68,20 +69,52 @@ impl Beacon {
     }
 }
 
+/// The wake-up of a task that has yielded. A worker puts that off until it is next between tasks and looks for I/O, and any
+/// other thread does not.
+struct Yield {
+    is_over: AtomicBool,
+}
+
+impl Wake for Yield {
+    fn wake(self: Arc<Self>) {
+        self.is_over.store(true, Relaxed);
+    }
+}
+
+impl Yield {
+    fn begin() -> Arc<Yield> {
+        let begun = Arc::new(Yield { is_over: false.into() });
+        _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(&begun.clone().into()));
+        begun
+    }
+}
+
 /// The runtime whose worker the caller is. A blocking task has none: it goes on while all the others hang.
 ///
-/// Only a worker puts off the wake-up of a task that yields. `worker_index` would not do: it names one within
-/// `block_in_place` too, once that calls `block_on`.
+/// `worker_index` would not do: it names one within `block_in_place` too, once that calls `block_on`.
 pub(crate) fn worked_for() -> Option<Id> {
-    struct Woken(AtomicBool);
-    impl Wake for Woken {
-        fn wake(self: Arc<Self>) {
-            self.0.store(true, Relaxed);
-        }
+    let runtime = Handle::try_current().ok()?;
+    (!Yield::begin().is_over.load(Relaxed)).then(|| runtime.id())
+}
+
+/// Counts a call, and returns whether this worker has made so many without a break that it hangs in a loop of them.
+pub(crate) fn is_spinning() -> bool {
+    const CALLS: u32 = 1_000;
+    thread_local! {
+        /// The calls since the last [`Yield`] was over. The next begins after [`CALLS`], since it costs the worker a poll for I/O.
+        static STREAK: RefCell<(u32, Option<Arc<Yield>>)> = const { RefCell::new((0, None)) };
     }
-    let (runtime, woken) = (Handle::try_current().ok()?, Arc::new(Woken(false.into())));
-    _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(&woken.clone().into()));
-    (!woken.0.load(Relaxed)).then(|| runtime.id())
+    let count = |streak: &RefCell<(u32, Option<Arc<Yield>>)>| {
+        let (calls, begun) = &mut *streak.borrow_mut();
+        let is_over = begun.take_if(|it| it.is_over.load(Relaxed)).is_some();
+        *calls = if is_over { 0 } else { calls.saturating_add(1) };
+        if *calls == CALLS {
+            *begun = Some(Yield::begin());
+        }
+        *calls > 2 * CALLS
+    };
+    // A thread that is ending may still drop a transaction.
+    STREAK.try_with(count).unwrap_or(false)
 }
 
 /// Calls `signal` with the age of each sign that the application runs, until that returns false.
@@ -123,6 +156,20 @@ mod tests {
         let blocking = || [worked_for(), Handle::current().block_on(async { worked_for() })];
         let task = tokio::spawn(async move { (worked_for(), tokio::task::block_in_place(blocking)) });
         assert_eq!(task.await.unwrap(), (Some(Handle::current().id()), [None; 2]));
+    }
+
+    /// An open bug: journal/busy-runtime.md.
+    #[test]
+    #[should_panic(expected = "it counts as hung")]
+    fn a_runtime_that_works_through_a_few_long_tasks_gives_signs_of_life() {
+        let (application, signs) =
+            (Builder::new_current_thread().enable_all().build().unwrap(), Arc::new(AtomicUsize::new(0)));
+        (0..20).for_each(|_| drop(application.spawn(async { std::thread::sleep(Duration::from_millis(30)) })));
+        let counted = signs.clone();
+        let last = application.spawn(async move { signs.load(Relaxed) });
+        let signal = move |_| counted.fetch_add(1, Relaxed) < usize::MAX;
+        shine(Lit(Arc::default()), application.handle(), &shared().unwrap().pulse, signal);
+        assert!(application.block_on(last).unwrap() > 1, "it counts as hung");
     }
 
     /// The beacon gets no turn before the last of the tasks, which take up to 40 s.
