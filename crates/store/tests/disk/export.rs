@@ -141,7 +141,8 @@ fn a_copy_of_damaged_files_reads_like_the_original_and_fails_where_that_does() {
         let mut node = Node::open(root.path());
         let mut store = node.disk.open(STORE).unwrap().store;
         store.write(1, (0..300).map(|row| put(row, 1)).collect());
-        store.write(2, (0..300).step_by(7).map(|row| put(row, 2)).collect());
+        // These may get a table of their own, and a missing table costs its whole range.
+        store.write(2, (100..186).step_by(2).map(|row| put(row, 2)).collect());
         checkpoint(&mut *store, 2);
         drop((store, node));
         let paths = files(&root.path().join("data/stores")).into_iter().map(|(path, _)| path);
@@ -157,19 +158,29 @@ fn a_copy_of_damaged_files_reads_like_the_original_and_fails_where_that_does() {
             drop(store);
             store = node.disk.open(STORE).unwrap().store;
         }
-        store.write(3, vec![put(300, 3)]);
-        let (expected, mut copy) = (reads(&*store), node.disk.open(COPY).unwrap().store);
-        assert!(expected.contains(&None) && expected.iter().flatten().flatten().count() > 200, "{kind}");
-        let mut export = store.export(Form::Files, 1_000);
-        store.write(4, vec![put(301, 4)]);
-        while let Some(pieces) = next_batch(&mut *export).unwrap() {
-            copy.ingest(Form::Files, pieces);
+        let read_out = |store: &mut dyn Store| {
+            store.write(3, vec![put(300, 3)]);
+            let (expected, mut export) = (reads(store), store.export(Form::Files, 1_000));
+            store.write(4, vec![put(301, 4)]);
+            let batches: Result<Vec<_>, _> = std::iter::from_fn(|| next_batch(&mut *export).transpose()).collect();
+            batches.map(|batches| (expected, batches))
+        };
+        // The first compaction that meets the damage fails the store too. A node then opens it again.
+        let mut read = read_out(&mut *store);
+        if read.is_err() && !is_missing {
+            assert!(store.checkpointed().is_err(), "{kind}");
+            drop(store);
+            store = node.disk.open(STORE).unwrap().store;
+            read = read_out(&mut *store);
         }
+        let ((expected, batches), mut copy) = (read.unwrap(), node.disk.open(COPY).unwrap().store);
+        assert!(expected.contains(&None) && expected.iter().flatten().flatten().count() > 200, "{kind}");
+        batches.into_iter().for_each(|pieces| copy.ingest(Form::Files, pieces));
         checkpoint(&mut *copy, 3);
         assert!(reads(&*copy) == expected, "{kind}");
         copy.write(4, vec![put(400, 4)]);
         checkpoint(&mut *copy, 4);
-        drop((copy, store, export, node));
+        drop((copy, store, node));
         assert!(reads(&*Node::open(root.path()).disk.open(COPY).unwrap().store) == expected, "{kind}");
     }
 }
