@@ -12,3 +12,4 @@
 rebuild it from its peers, so the way back is to empty it.
 
 **Tests.** `a_folder_with_a_damaged_log_is_not_upgraded_early_either` and `an_old_folder_that_has_lost_its_log_knows_no_peer_and_opens`. The fix costs nothing.
+`a_folder_whose_log_is_damaged_from_its_start_is_not_upgraded_early` is expected to fail.

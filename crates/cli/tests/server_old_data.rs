@@ -163,6 +163,17 @@ fn a_folder_with_a_damaged_log_is_not_upgraded_early_either() {
 }
 
 #[test]
+#[should_panic(expected = "it has upgraded its folder")]
+fn a_folder_whose_log_is_damaged_from_its_start_is_not_upgraded_early() {
+    let dir = unpack("format-3.tar.gz");
+    for (segment, mut bytes) in contents(&dir.path().join("a/log")) {
+        bytes.iter_mut().for_each(|byte| *byte ^= 1);
+        fs::write(segment, bytes).unwrap();
+    }
+    refuses_to_upgrade(dir);
+}
+
+#[test]
 fn an_old_folder_that_has_lost_its_log_knows_no_peer_and_opens() {
     let dir = unpack("format-3.tar.gz");
     let folder = dir.path().join("a");
@@ -193,7 +204,10 @@ fn refuses_to_upgrade(dir: TempDir) {
     });
 
     let said = || fs::read_to_string(&log).unwrap();
-    eventually("it says what to do", || said().contains("stop every node"));
+    eventually("it says what to do", || {
+        assert!(!folder.join("leasehold-format-4").exists(), "it has upgraded its folder");
+        said().contains("stop every node")
+    });
     assert!(said().contains("c.invalid:7400") && said().contains("version 4"), "{}", said());
     assert!(contents(&folder) == before);
 }
