@@ -223,7 +223,7 @@ pub struct Ticket {
     pub number: u64,
 }
 
-/// A question or an answer for a receiver with a limited certificate. It is to pass it on, and can neither change it nor read an answer.
+/// A question or an answer that the receiver's certificate does not cover. It is to pass it on, and can neither read nor change it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Envelope {
     pub to: GroupId,

@@ -22,10 +22,7 @@ use rustls::crypto::tls13::HkdfExpander;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
-use rustls::sign::SigningKey;
-use rustls::{
-    AlertDescription, CertificateError, ClientConfig, CommonState, RootCertStore, ServerConfig, SignatureScheme,
-};
+use rustls::{AlertDescription, CertificateError, ClientConfig, CommonState, RootCertStore, ServerConfig};
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -72,8 +69,7 @@ struct Loaded {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     open_server: Arc<ServerConfig>,
-    signer: Arc<dyn SigningKey>,
-    /// Keyed by the private key, which a cluster's nodes usually share.
+    /// Keyed by the private key, which a cluster's nodes share.
     seals: Box<dyn HkdfExpander>,
 }
 
@@ -175,25 +171,11 @@ impl Tls {
         Issued { seal: Some(seal), ..issued }
     }
 
-    /// What the key for answers in envelopes is derived from, which only the holders of this certificate's key have. No seal has the same input.
+    /// A key for envelopes, which only the holders of this certificate's key have. No seal has the same input.
     pub fn envelope_key(&self) -> [u8; 32] {
         let mut key = [0; 32];
         self.loaded().seals.expand_slice(&[b"key for envelopes"], &mut key).expect("it is as short as a hash");
         key
-    }
-
-    /// This process's certificates, and its signature by a scheme that the nodes accept in a handshake.
-    pub fn sign(&self, message: &[u8]) -> Option<(Vec<CertificateDer<'static>>, SignatureScheme, Vec<u8>)> {
-        let loaded = self.loaded();
-        let signer = loaded.signer.choose_scheme(&loaded.verifier.supported_verify_schemes())?;
-        Some((loaded.files.chain.clone(), signer.scheme(), signer.sign(message).ok()?))
-    }
-
-    /// Whether these are this process's own certificates, or another's with which it could connect now, and a node's.
-    pub fn is_node(&self, chain: &[CertificateDer]) -> bool {
-        let (loaded, Some((own, rest))) = (self.loaded(), chain.split_first()) else { return false };
-        (loaded.files.chain == chain || loaded.verifier.verify_client_cert(own, rest, UnixTime::now()).is_ok())
-            && Credential::read(own).is_ok_and(|it| it.access.role == Role::Node)
     }
 
     /// This process's own.
@@ -250,7 +232,6 @@ impl Loaded {
         let suite = provider.cipher_suites.iter().find_map(|suite| suite.tls13()).ok_or("TLS 1.3 has no cipher")?;
         let seals = suite.hkdf_provider.extract_from_secret(Some(b"leasehold issued"), files.key.secret_der());
         Ok(Loaded {
-            signer: provider.key_provider.load_private_key(files.key.clone_key())?,
             files,
             own: Arc::new(own),
             verifier,

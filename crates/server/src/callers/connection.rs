@@ -4,14 +4,13 @@
 //! a client's call only if its certificate allows it.
 
 use super::PAUSE_BYTES;
-use super::envelopes::Envelopes;
 use crate::frames::Limit;
 use crate::intake::Intake;
 use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::stopwatch::Stopwatch;
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{Call, NodeId, Notice, Reply, Response};
+use leasehold_proto::{Call, NodeId, Notice, Reply, Request, Response};
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
@@ -70,8 +69,6 @@ pub struct Connection {
     pub heard: bool,
     /// Its share of `Callers::buffered`.
     pub counted: usize,
-    /// Used only if its certificate is limited.
-    pub envelopes: Envelopes,
 }
 
 impl Connection {
@@ -92,7 +89,6 @@ impl Connection {
             paused: false,
             heard: false,
             counted: 0,
-            envelopes: Envelopes::default(),
         }
     }
 
@@ -106,19 +102,17 @@ impl Connection {
             }
             Kind::Client => {
                 let Some(mut call) = self.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
-                if call.issued != self.link.sealed(call.issued) {
-                    // It may be made up. The node asks the oracle instead.
-                    call.issued = Default::default();
-                }
-                let opened = self.link.sealer().and_then(|tls| {
-                    self.envelopes.cluster = intake.node.map()?.cluster;
-                    self.envelopes.open(tls, &call)
-                });
-                if let Some((request, issued)) = opened {
-                    (call.request, call.issued) = (request, issued.max(call.issued));
+                if let (Request::Sealed(bytes), Some(tls)) = (&call.request, self.link.sealer())
+                    && let Some(request) = super::envelopes::open(&tls.envelope_key(), call.group, bytes)
+                {
+                    call.request = request;
                 } else if let Err(why) = self.link.access().admit(&mut call.request) {
                     self.forbid(&call, why);
                     return Ok(true);
+                }
+                if call.issued != self.link.sealed(call.issued) {
+                    // It may be made up. The node asks the oracle instead.
+                    call.issued = Default::default();
                 }
                 call.request.sent_from(self.from);
                 stopwatch.start(id, &call, now);

@@ -195,7 +195,6 @@ impl Callers {
         if let Notice::Reply(Reply { id: call, issued, response, .. }) = &mut notice {
             self.stopwatch.stop(id, *call, response, now);
             connection.link.access().redact(response);
-            connection.envelopes.issued = connection.envelopes.issued.max(*issued);
             *issued = connection.link.sealed(*issued);
             if let Response::Status(status) = response {
                 status.commit_latency = self.stopwatch.commit_latency();
@@ -209,7 +208,7 @@ impl Callers {
             }
         }
         if let Some(tls) = connection.link.sealer() {
-            connection.envelopes.seal(tls, &mut notice);
+            envelopes::seal(tls, &connection.link.access().permissions, &mut notice);
         }
         connection.link.push(&notice);
         connection.mark_dirty(id, &mut self.dirty);
