@@ -71,7 +71,8 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
                 s.graph().blockers(txn.id, key, expect.share().is_some(), held).next()
             };
             let mut obstacles = lock.keys.iter().zip(&held).filter_map(|(it, &held)| Some((&it.0, blocker(it, held)?)));
-            if let Some((key, first)) = obstacles.next() {
+            let first = obstacles.next();
+            if first.is_some() || (in_line && s.queues.lets_line_form(lock, s.cx.now)) {
                 if lock.wait == Wait::Never {
                     await_word_of(s, call, s.graph().obstacles(lock).map(|(_, blocker)| blocker))?;
                 }
@@ -86,17 +87,14 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
                     Some((record, deadline)) => _ = verdict::open(s, txn, record, deadline, fx),
                     None => {}
                 }
-                fx.in_the_way.extend([first].into_iter().chain(obstacles.map(|(_, blocker)| blocker)));
-                return Ok(match lock.wait {
-                    Wait::InLine { .. } => Until::FirstInLine { start_ts }.into(),
-                    _ if lock.yielding && txn.primary != s.shard => Outcome::Advice(s.blocked(key, first)),
-                    _ => s.blocked(key, first).into(),
+                fx.in_the_way.extend(first.into_iter().chain(obstacles).map(|(_, blocker)| blocker));
+                return Ok(match first.filter(|_| !in_line) {
+                    None => Until::FirstInLine { start_ts }.into(),
+                    Some((key, first)) if lock.yielding && txn.primary != s.shard => {
+                        Outcome::Advice(s.blocked(key, first))
+                    }
+                    Some((key, first)) => s.blocked(key, first).into(),
                 });
-            }
-            // Those who were ahead of it may be just about to come back.
-            if record.is_none() && s.queues.is_early_back(lock, s.cx.now) {
-                check_room(s, ask, lock.keys.iter().map(|(key, _)| &key[..]), queues::memory(lock), false)?;
-                return Ok(Until::FirstInLine { start_ts }.into());
             }
             take_all(s, ask, held.into_iter(), fx)?
         }

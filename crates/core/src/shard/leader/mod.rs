@@ -325,10 +325,13 @@ impl Leader {
         self.timestamps.raise(lock.start_ts);
         self.questions.may_end(cx.now, lock.txn, Some(cx.now + u64::from(lock.txn.lease_ms)));
         let keys = lock.keys.iter().map(|(key, _)| key);
-        let kept: Vec<_> =
-            keys.filter(|key| behind.is_none() || self.state.counters.get(key).is_some()).cloned().collect();
+        let counters: Vec<_> = keys.filter(|key| self.state.counters.get(key).is_some()).cloned().collect();
+        let txn = lock.txn.id;
         self.queues.join(lock, from, cx.now);
-        kept.iter().for_each(|key| self.queues.keep(key));
+        counters.iter().for_each(|key| self.queues.keep(key));
+        if behind.is_none() {
+            self.queues.try_once_formed(txn);
+        }
     }
 
     /// How many requests, expiries or lookups of verdicts make one step. By default that takes a millisecond or two.

@@ -61,3 +61,24 @@ fn a_line_forms_again_before_its_row_is_handed_on() {
     }
     assert_eq!(granted, [3, 4, 1, 2]);
 }
+
+/// Nobody has held the second row, so it is not kept for one who waits elsewhere, whichever of the two is back first.
+#[test]
+fn a_line_that_forms_again_keeps_no_free_row_for_a_blocked_waiter() {
+    let free = Key::from_static(b"free");
+    for order in [[2, 3], [3, 2]] {
+        let mut rig = Rig::new();
+        rig.lock(txn(1, 1), Expect::Any);
+        rig.advance(10);
+        for number in order {
+            let keys = if number == 2 { vec![free.clone(), SEAT] } else { vec![free.clone()] };
+            let place = Some(Place { term: 0, number });
+            let wait = Wait::InLine { holding: Holding::Nothing, within_ms: 30_000, place };
+            let keys = keys.into_iter().map(|key| (key, Expect::Any)).collect();
+            rig.send(number, Request::Lock(rig.lock_request(txn(number, 1), keys, wait)));
+            let outputs = rig.advance(10);
+            assert!(matches!(replies(&outputs)[..], [(_, Response::Queued { .. })]), "{:?}", replies(&outputs));
+        }
+        assert!(matches!(replies(&rig.advance(50))[..], [(3, Response::Granted(_))]), "{order:?}");
+    }
+}

@@ -103,6 +103,8 @@ pub struct WaitQueues {
     /// Nothing is handed on before this, once an earlier leader's waiter has come back.
     formed_at: LeaseTime,
     is_forming: bool,
+    /// Those that joined meanwhile with nobody in their way. No release will bring their turn.
+    unblocked: BTreeMap<Turn, TxnId>,
     memory: Shares,
     /// Kept keys whose head has not been tried since it became the head.
     offers: VecDeque<Blob>,
@@ -117,8 +119,18 @@ impl WaitQueues {
     }
 
     /// Whether it stood in an earlier leader's line, and that is still forming again.
-    pub fn is_early_back(&self, request: &Lock, now: LeaseTime) -> bool {
+    fn is_early_back(&self, request: &Lock, now: LeaseTime) -> bool {
         now < self.formed_at && request.place().is_some_and(|place| place.term < self.term)
+    }
+
+    /// Whether it must stand in line even for free rows, since others who were ahead of it are coming back.
+    pub fn lets_line_form(&self, request: &Lock, now: LeaseTime) -> bool {
+        let has_line = || request.keys.iter().any(|(key, _)| self.queues.contains_key(key));
+        self.is_early_back(request, now) || (self.is_forming && now < self.formed_at && has_line())
+    }
+
+    pub fn try_once_formed(&mut self, txn: TxnId) {
+        self.unblocked.insert(self.waiters[&txn].place, txn);
     }
 
     /// Where the request stands, or would if it joined now.
@@ -318,6 +330,10 @@ impl WaitQueues {
                 return Some(head);
             }
         }
-        None
+        let txn = std::iter::from_fn(|| self.unblocked.pop_first())
+            .map(|(_, txn)| txn)
+            .find(|txn| self.waiters.contains_key(txn))?;
+        self.note_change(txn);
+        Some(txn)
     }
 }
