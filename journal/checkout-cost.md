@@ -49,3 +49,8 @@ The run through a gateway was started without a flag that it needs, so that path
 | Nodes' processor time for each, µs | 421, 400, 394 | 411, 406, 396 |
 
 The median is 1.5% lower, which is inside the earlier build's range.
+
+## Not timed
+
+The fixes after eb03b07 were not timed, since the budget for the benchmark machine had run out. Those on the checkout's path are for starved clients, for waiters' places, for an ended transaction's memory,
+and for a gateway's pings and arriving requests. A commit that [first locks what it lacks](commit-deadlocks.md) takes one more round, which a story counts.
