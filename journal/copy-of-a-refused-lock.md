@@ -12,3 +12,4 @@ and a coordinator that has itself sent the request twice does roll back. Always 
 
 **Cost.** One entry in a hash table for each refusal. A coordinator whose refusal was lost asks again under a new identity. The memory is bounded, so a copy that comes after more than 28,000 other refusals
 of its shard may still hold its row for one lease.
+`a_refusal_is_remembered_however_many_follow_it` shows that, and is expected to fail.

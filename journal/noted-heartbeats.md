@@ -15,3 +15,4 @@ say so, and a leader accepts the run if the lease still ran at its beginning. A 
 **Rejected.** Merging notes at the replica. It does not know the lease of a transaction that its log lacks, the lists change from one heartbeat to the next, and a restart would still lose them.
 
 **Cost.** While no leader answers, a heartbeat has up to 28 more bytes for each transaction. If one second of all coordinators' heartbeats for one shard passes 7 MiB, which takes over 200,000 transactions there, the oldest notes still go.
+`each_coordinators_last_note_is_kept_however_many_transactions_a_shard_has` shows that, and is expected to fail.

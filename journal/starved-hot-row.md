@@ -18,4 +18,4 @@ The same happened in four runs of eight at a lower priority, where three nodes' 
 **Tried.** A holder's commit waits in its coordinator behind newcomers' calls for the leader's window. Letting it go first left two runs of five collapsed. Letting all calls of admitted transactions go first
 left one of three. Neither can be told from no change, so neither is in. Not tried: keeping the lead while a long line stands.
 
-**Test.** None: it takes real starvation, and then happens in about half of the runs.
+**Test.** `a_hot_row_goes_on_after_a_burst_and_a_change_of_leader` is expected to fail. It shows a collapse behind a narrow link, which may not have the same cause as on starved cores.

@@ -41,3 +41,4 @@ The story then showed a second way to expire nothing: each stall of over 0.7 s e
 
 **Left.** Handoffs on such nodes are still seconds late. Each message waits for a stall to end, a rollback and a grant take several, and a leader that has just stood still must first wait for notes.
 With the clients on that core too, one run had handoffs of up to 55 s, which I did not trace, and one lost 22 leases. A client's round trips then take more than a fifth of its lease, which P5 does not cover.
+`starved_nodes_hand_a_row_on_within_two_seconds_of_the_lease` is expected to fail.

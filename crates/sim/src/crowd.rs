@@ -35,6 +35,8 @@ pub struct Crowd {
     /// With when each began.
     open: FxHashMap<TxnIndex, (Key, Value, Micros)>,
     figures: Figures,
+    /// Transactions all wait in line for one row, and do not each lock a new one.
+    pub shares_a_row: bool,
 }
 
 impl Crowd {
@@ -46,7 +48,8 @@ impl Crowd {
         world.timeline.begin(Trouble::Noise, 0);
         (0..coordinators).for_each(|_| _ = world.add_app(SECOND, true));
         let leader = world.leader(0).expect("it has had time");
-        let mut crowd = Crowd { world, leader, open: FxHashMap::default(), figures: Figures::default() };
+        let mut crowd =
+            Crowd { world, leader, open: FxHashMap::default(), figures: Figures::default(), shares_a_row: false };
         crowd.limit(capacity);
         crowd
     }
@@ -102,9 +105,10 @@ impl Crowd {
     fn begin(&mut self, value: Value) {
         let app = self.world.rng.random_range(self.world.apps());
         let txn = self.world.begin(app, Options::default());
-        let key = Key::from(format!("k{txn}"));
+        let (key, wait) = if self.shares_a_row { ("hot".into(), 30 * SECOND) } else { (format!("k{txn}"), 0) };
+        let key = Key::from(key);
         self.open.insert(txn, (key.clone(), value, self.world.now));
-        self.world.submit(txn, Op::Lock { keys: vec![(key, Expect::Any)], wait: 0 });
+        self.world.submit(txn, Op::Lock { keys: vec![(key, Expect::Any)], wait });
     }
 
     fn hear(&mut self, happening: Happening) {

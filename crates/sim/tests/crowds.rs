@@ -74,3 +74,17 @@ fn a_bulk_load_on_narrow_links_deposes_nobody() {
         assert!(carried > 30_000_000 && carried > 4_000 * rest.slowest_ms, "{rest:?}");
     }
 }
+
+/// An open bug: journal/starved-hot-row.md.
+#[test]
+#[should_panic(expected = "the row has collapsed")]
+fn a_hot_row_goes_on_after_a_burst_and_a_change_of_leader() {
+    let mut crowd = Crowd::new(1, 4, Capacity { bytes: 300_000, ..AMPLE });
+    crowd.shares_a_row = true;
+    let usual = crowd.run(2_000, 50, 1);
+    assert!(usual.committed > 80, "{usual:?}");
+    crowd.run(3_000, 4_000, 1);
+    crowd.run_paused(1_000, 50, 1);
+    let after = crowd.run(4_000, 50, 1);
+    assert!(after.committed > usual.committed, "the row has collapsed: {after:?}");
+}

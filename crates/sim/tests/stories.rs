@@ -102,3 +102,27 @@ fn a_late_copy_of_a_refused_first_lock_takes_nothing() {
     assert!(told.contains("ann: fails (overloaded)"), "{told}");
     assert!(!told.contains("seat/A1: held"), "a refused call keeps its row");
 }
+
+/// An open bug: journal/starved-nodes.md.
+#[test]
+#[should_panic(expected = "the handoff is late")]
+fn starved_nodes_hand_a_row_on_within_two_seconds_of_the_lease() {
+    let script = "ann: lock seat/A1\nbob: lock seat/A1\nstarve seat\nadvance 10s\npause ann\nadvance 7s\n---\n";
+    let told = leasehold_sim::story::tell(script, false).script;
+    assert!(told.contains("bob: holds"), "the handoff is late");
+}
+
+/// An open bug: journal/slow-round-trips.md.
+#[test]
+#[should_panic(expected = "she gets no lock")]
+fn a_long_lease_allows_slow_round_trips() {
+    let holds = |round_trip| {
+        let script = format!(
+            "ann: begin lease:30s\nhold replies to ann\nann: lock seat/A1 &\n\
+            4 times: advance {round_trip}; deliver &; hold replies to ann &\n---\n"
+        );
+        leasehold_sim::story::tell(&script, false).script.contains("ann: holds")
+    };
+    assert!(holds("1800ms"));
+    assert!(holds("2400ms"), "she gets no lock");
+}

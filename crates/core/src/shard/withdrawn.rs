@@ -87,3 +87,20 @@ impl Recent {
         self.generations.iter().find_map(|generation| generation.get(&txn)).copied().unwrap_or(0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An open bug: journal/copy-of-a-refused-lock.md.
+    #[test]
+    #[should_panic(expected = "the first refusal is forgotten")]
+    fn a_refusal_is_remembered_however_many_follow_it() {
+        let (mut refused, txn) = (Recent::default(), |number| TxnId { coordinator: 1, number });
+        for tick in 0..60 {
+            (0..1_000).for_each(|number| refused.raise(txn(tick * 1_000 + number), 2));
+            refused.tick();
+        }
+        assert_eq!(refused.lowest(txn(0)), 2, "the first refusal is forgotten");
+    }
+}

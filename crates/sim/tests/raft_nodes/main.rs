@@ -71,14 +71,40 @@ fn a_leader_that_gets_only_its_read_rounds_through_is_replaced() {
     let mut cluster = Cluster::new(0);
     cluster.pass(2_000);
     let old = cluster.leader(SHARD).unwrap();
-    cluster.wait_for(700, |cluster| {
+    // Its complaints of congestion would replace it too, so they are lost.
+    cluster.wait_for(400, |cluster| {
         cluster.send(old, SHARD, Request::Activity);
         cluster.in_flight.retain(|it| {
             let text = format!("{it:?}");
-            it.from != old || text.contains("ReadIndex {") && !text.contains("Append {")
+            it.from != old
+                || text.contains("ReadIndex {") && !text.contains("Append {") && !text.contains("Congestion {")
         });
         cluster.leader(SHARD).is_some_and(|leader| leader != old)
     });
+}
+
+/// An open bug: journal/congested-failovers.md. The leader has just complained of its link, and nobody stands.
+#[test]
+#[should_panic(expected = "nothing came of 200 ms")]
+fn a_rejoining_replica_costs_no_election_timeout_after_congestion() {
+    let mut cluster = Cluster::new(0);
+    cluster.pass(2_000);
+    let old = cluster.leader(SHARD).unwrap();
+    let wiped = old % 3 + 1;
+    cluster.wipe(wiped);
+    cluster.wait_for(3_000, |cluster| cluster.replica(wiped, SHARD).is_some());
+    cluster.cuts = (1..=3).map(|to| (wiped, to)).collect();
+    let (began, mut queue) = (cluster.now_ms, Vec::new());
+    cluster.wait_for(1_000, |cluster| {
+        let (now, wait) = (cluster.now_ms, (cluster.now_ms - began) / 2);
+        queue.extend(cluster.in_flight.extract_if(.., |it| it.from == old).map(|it| (now + wait, it)));
+        cluster.in_flight.extend(queue.extract_if(.., |(due, _)| *due <= now).map(|(_, message)| message));
+        format!("{:?}", queue.last()).contains("Congestion {")
+    });
+    cluster.in_flight.extend(queue.into_iter().map(|(_, message)| message));
+    cluster.cuts.clear();
+    cluster.wait_for(600, |cluster| cluster.leader(SHARD).is_none());
+    cluster.wait_for(200, |cluster| cluster.leader(SHARD).is_some());
 }
 
 #[test]

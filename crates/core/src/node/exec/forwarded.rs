@@ -350,6 +350,20 @@ mod tests {
         }
     }
 
+    /// An open bug: journal/noted-heartbeats.md.
+    #[test]
+    #[should_panic(expected = "a coordinator's only note is gone")]
+    fn each_coordinators_last_note_is_kept_however_many_transactions_a_shard_has() {
+        let mut notes = Forwarded::default();
+        for coordinator in 0..30 {
+            let from = ReplyTo { caller: Caller { node: 1, connection: coordinator }, id: 1 };
+            let (numbers, noted) = (vec![1; 10_000], vec![(1, Noted { since: 1, from: 1 }); 10_000]);
+            let beat = Heartbeat { coordinator, numbers, noted, ..Heartbeat::default() };
+            notes.add(Note { from, beat, noted_at: 0, arrived: None, elsewhere: false, is_spare: false });
+        }
+        assert_eq!(notes.notes.len(), 30, "a coordinator's only note is gone");
+    }
+
     #[test]
     fn every_part_of_a_long_heartbeat_is_kept_once() {
         let mut notes = Forwarded::default();
