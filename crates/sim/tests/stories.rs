@@ -126,3 +126,18 @@ fn a_long_lease_allows_slow_round_trips() {
     assert!(holds("1800ms"));
     assert!(holds("2400ms"), "she gets no lock");
 }
+
+/// An open bug: journal/lock-that-starts-over.md. Her primary gets each opening request too late.
+#[test]
+#[should_panic(expected = "the call has not ended")]
+fn a_first_lock_call_that_keeps_starting_over_times_out() {
+    let ends = |keys| {
+        let script = format!(
+            "hold ann's requests to seat\nann: lock {keys} wait:5s\n\
+            4 times: advance 2400ms; deliver first &; hold ann's requests to seat &\nadvance 6s\n---\n"
+        );
+        leasehold_sim::story::tell(&script, false).script.contains("ann: fails")
+    };
+    assert!(ends("seat/A1"));
+    assert!(ends("seat/A1 order/7"), "the call has not ended");
+}

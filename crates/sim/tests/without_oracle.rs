@@ -10,3 +10,20 @@ fn a_commit_needs_no_oracle_after_an_election_at_a_primary_that_it_does_not_writ
     assert!(!told.contains("ann: fails (unavailable)"), "the commit is refused");
     assert!(told.contains("ann: committed"), "{told}");
 }
+
+/// An open bug: journal/pins-in-a-long-cut.md.
+#[test]
+#[should_panic(expected = "her snapshot is gone")]
+fn a_paused_holder_keeps_her_snapshot_however_long_her_shard_has_been_cut_off() {
+    let reads_after = |cut| {
+        let script = format!(
+            "own machines\nhistory 3s\ncat: put account/price 10\ncat: commit\ncut seat from meta order account\n\
+            advance {cut}\ndan: get seat/A2\nadvance 2s\ndan: rollback\nann: begin lease:120s\nann: lock seat/A1\n\
+            pause ann\ncat: put account/price 20\ncat: commit\nadvance 90s\nresume ann\nann: get account/price\n\
+            advance 2s\n---\n"
+        );
+        leasehold_sim::story::tell(&script, false).script.contains("ann: reads account/price=10")
+    };
+    assert!(reads_after("5s"));
+    assert!(reads_after("720s"), "her snapshot is gone");
+}

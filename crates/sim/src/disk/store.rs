@@ -79,8 +79,8 @@ impl Files {
         if self.damaged { Err(StoreError::Damaged("a checksum does not match".into())) } else { Ok(()) }
     }
 
-    fn sound_at(&self, space: Space, key: &[u8]) -> Result<(), StoreError> {
-        let is_hit = space == Space::Rows && self.damaged_row.as_deref() == Some(key);
+    fn sound_at(&self, key: &[u8]) -> Result<(), StoreError> {
+        let is_hit = self.damaged_row.as_deref() == Some(key);
         if is_hit { Err(StoreError::Damaged("a row fails its checksum".into())) } else { self.sound() }
     }
 
@@ -145,9 +145,7 @@ impl MemoryStore {
 
 impl Rows for MemoryStore {
     fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>, StoreError> {
-        self.with(|files, _| {
-            files.sound_at(space, key).map(|()| value_at(files.open.rows.0[space as usize].get(key)?, at))
-        })
+        self.with(|files, _| files.sound_at(key).map(|()| value_at(files.open.rows.0[space as usize].get(key)?, at)))
     }
 
     fn scan(
@@ -170,7 +168,7 @@ impl Rows for MemoryStore {
             let Some((key, value)) = next.filter(|(key, _)| end.is_none_or(|end| &key[..] < end)) else {
                 return Ok(());
             };
-            self.with(|files, _| files.sound_at(space, &key))?;
+            self.with(|files, _| files.sound_at(&key))?;
             if !visit(&key, &value) {
                 return Ok(());
             }
@@ -290,8 +288,7 @@ impl Export for MemoryExport {
         };
         let count = self.left.iter().take_while(has_room).count();
         if self.form == Form::Rows {
-            self.store
-                .with(|files, _| self.left.range(..count).try_for_each(|put| files.sound_at(put.space, &put.key)))?;
+            self.store.with(|files, _| self.left.range(..count).try_for_each(|put| files.sound_at(&put.key)))?;
         }
         Poll::Ready(Ok((count > 0).then(|| self.left.drain(..count).collect())))
     }

@@ -187,6 +187,53 @@ fn sound_shards_serve_though_the_last_store_of_another_does_not_open() {
     assert!(cluster.leader(SHARD).is_some(), "the sound shard is down");
 }
 
+/// An open bug: journal/damaged-verdicts.md.
+#[test]
+#[should_panic(expected = "the shard is down")]
+fn a_heartbeat_that_reaches_a_damaged_verdict_does_not_stop_the_shard() {
+    let leaderless_ms = |number| {
+        let mut cluster = repaired_with(12, |disk| {
+            disk.damage_row(SHARD, std::str::from_utf8(&(9_u128 << 64 | 7).to_be_bytes()).unwrap());
+            disk.fails_exports = true;
+        });
+        cluster.pass(1_000);
+        let beat = Request::Heartbeat(Heartbeat { coordinator: 9, numbers: vec![number], ..Heartbeat::default() });
+        let is_leaderless = |tenth: &u64| {
+            cluster
+                .leader(SHARD)
+                .filter(|_| tenth.is_multiple_of(5))
+                .map(|leader| cluster.send(leader, SHARD, beat.clone()));
+            cluster.pass(100);
+            cluster.leader(SHARD).is_none()
+        };
+        100 * (0..200).filter(is_leaderless).count()
+    };
+    assert!(leaderless_ms(8) < 1_000);
+    assert!(leaderless_ms(7) < 1_000, "the shard is down");
+}
+
+/// An open bug: journal/dead-machine-of-a-damaged-shard.md.
+#[test]
+#[should_panic(expected = "the new node has no copy")]
+fn a_dead_machine_of_a_damaged_shard_is_replaced() {
+    let is_replaced = |is_dead| {
+        let mut cluster = Cluster::new(13);
+        (0..100).for_each(|row| sell(&mut cluster, &key(row)));
+        cluster.pass(100);
+        (1..=3).for_each(|id| cluster.host(id).disk.medium().damage_row(SHARD, &key(7)));
+        cluster.add_node();
+        if is_dead {
+            cluster.kill(1);
+        }
+        cluster.pass(2_000);
+        assert_eq!(cluster.command(3, Command::Drain { node: 1 }), Some(Response::Done));
+        cluster.pass(150_000);
+        cluster.replica(4, SHARD).is_some_and(|it| it.applied > 0)
+    };
+    assert!(is_replaced(false));
+    assert!(is_replaced(true), "the new node has no copy");
+}
+
 /// Asks for a row every 100 ms for 12 s. Returns whether there was any answer about it.
 fn reads(cluster: &mut Cluster, row: usize) -> bool {
     let get = Request::Get(Get { at: Timestamp::NONE, keys: vec![key(row).into()] });

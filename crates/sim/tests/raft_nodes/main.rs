@@ -83,6 +83,25 @@ fn a_leader_that_gets_only_its_read_rounds_through_is_replaced() {
     });
 }
 
+/// An open bug: journal/stuttering-nodes.md.
+#[test]
+#[should_panic(expected = "the failover is late")]
+fn a_leader_that_fails_after_short_pauses_is_replaced_in_time() {
+    let failover_ms = |hold_up| {
+        let mut cluster = Cluster::new(0);
+        for _ in 0..10_000 {
+            (1..=3).for_each(|id| cluster.node(id).held_up(hold_up));
+            cluster.step();
+        }
+        let old = cluster.leader(SHARD).unwrap();
+        cluster.cuts = (1..=3).flat_map(|id| [(old, id), (id, old)]).collect();
+        let leads = |cluster: &Cluster, id| id != old && cluster.replica(id, SHARD).unwrap().leader == Some(id);
+        cluster.wait_for(5_000, |cluster| (1..=3).any(|id| leads(cluster, id)))
+    };
+    assert!(failover_ms(0) <= 700);
+    assert!(failover_ms(200_000) <= 700, "the failover is late");
+}
+
 /// An open bug: journal/congested-failovers.md. The leader has just complained of its link, and nobody stands.
 #[test]
 #[should_panic(expected = "nothing came of 200 ms")]
