@@ -127,9 +127,8 @@ fn a_long_lease_allows_slow_round_trips() {
     assert!(holds("2400ms"), "she gets no lock");
 }
 
-/// An open bug: journal/lock-that-starts-over.md. Her primary gets each opening request too late.
+/// Her primary gets each opening request too late.
 #[test]
-#[should_panic(expected = "the call has not ended")]
 fn a_first_lock_call_that_keeps_starting_over_times_out() {
     let ends = |keys| {
         let script = format!(

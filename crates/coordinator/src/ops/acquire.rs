@@ -200,13 +200,16 @@ impl Acquire {
             return;
         }
         let from_primary = txn.identity.as_ref().is_some_and(|identity| identity.txn.primary == reply.group);
+        // Other shards repeat their answers at each start over, which is no progress until the primary has a record.
+        let is_opened = from_primary || txn.identity.as_ref().is_some_and(|identity| identity.opened);
+        let give_up_at = if is_opened || !self.has_started_over { world.give_up_at() } else { self.reading.give_up_at };
         match (reply.response, &mut self.plan) {
             (Response::Leader { .. }, _) => {}
             (Response::Granted(mut granted), plan) => {
                 if !self.wants_values {
                     granted.rows.iter_mut().for_each(|row| row.value = Found::Omitted);
                 }
-                self.reading.give_up_at = world.give_up_at();
+                self.reading.give_up_at = give_up_at;
                 self.start.granted(&granted, from_primary);
                 txn.met_holder |= granted.waited;
                 match (&self.stage, plan) {
@@ -218,7 +221,7 @@ impl Acquire {
                 txn.stops_at(world, Step::Granted);
             }
             (Response::Free(free), Plan::Skip(plan)) => {
-                self.reading.give_up_at = world.give_up_at();
+                self.reading.give_up_at = give_up_at;
                 plan.peeked(reply.group, &free);
             }
             (Response::Queued { behind, .. }, Plan::InOrder(plan)) => {
@@ -227,7 +230,7 @@ impl Acquire {
             }
             (Response::Blocked { key, holder }, Plan::InOrder(plan)) => {
                 txn.met_holder = true;
-                self.reading.give_up_at = world.give_up_at();
+                self.reading.give_up_at = give_up_at;
                 self.reading.failure =
                     self.reading.failure.take().or(plan.missed(world, reply.group, key, holder).err());
             }
