@@ -104,10 +104,3 @@ fn a_seed_replays_exactly() {
 fn a_failover_just_after_a_clusters_first_election_delays_no_handoff() {
     run_all(Shape::Sick, [3600790]);
 }
-
-/// An open bug: journal/open-seeds.md.
-#[test]
-#[should_panic(expected = "was detached, and could not commit")]
-fn a_resumer_whose_hold_has_ended_is_not_told_too_old() {
-    run_all(Shape::Sick, [3607014]);
-}

@@ -54,6 +54,8 @@ pub(crate) struct Committing {
     is_dated: bool,
     /// Until then the primary's word that the record is open will do.
     checked_until: Micros,
+    /// A shard has answered so. That stands if the record is still open.
+    is_too_old: bool,
 }
 
 impl Committing {
@@ -70,6 +72,7 @@ impl Committing {
             has_locked: false,
             is_dated: txn.start_ts == Timestamp::NONE || txn.written().next().is_none(),
             checked_until: 0,
+            is_too_old: false,
         };
         if !txn.start_ending() && txn.phase != Phase::CommittedEmpty {
             commit.reading.failure = Some(Error::RolledBack(AbortReason::Requested));
@@ -88,6 +91,13 @@ impl Committing {
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         match (&mut self.stage, reply.response) {
             (_, Response::Leader { .. } | Response::Decided(_)) => return,
+            // A resumer must hear whether its hold has ended, and only the primary knows.
+            (Stage::Prewriting, Response::TooOld) if txn.turn().is_some() && !txn.commit_sent() => {
+                self.is_too_old = true;
+                txn.close_calls(world);
+                self.check(txn, world);
+            }
+            (Stage::Checking(_), Response::Undecided) if self.is_too_old => self.reading.failure = Some(Error::TooOld),
             (&mut Stage::Checking(since), Response::Undecided) => {
                 (self.stage, self.checked_until) = (Stage::Prewriting, since.saturating_add(world.config.timeout));
             }
@@ -155,6 +165,12 @@ impl Committing {
             }
             _ => Error::RolledBack(reason),
         }
+    }
+
+    fn check(&mut self, txn: &mut Transaction, world: &mut World) {
+        let Txn { id, primary, .. } = txn.identity().txn;
+        txn.call(world, Target::Leader(primary), Request::Outcome { txn: id, unopened: None });
+        self.stage = Stage::Checking(world.now());
     }
 
     fn settle(&mut self, txn: &mut Transaction, world: &mut World, cause: Error) {
@@ -231,9 +247,7 @@ impl Committing {
                 return Ok(None);
             }
             Stage::Prewriting if world.now() >= self.checked_until && may_have_lapsed(txn, world) => {
-                let Txn { id, primary, .. } = txn.identity().txn;
-                txn.call(world, Target::Leader(primary), Request::Outcome { txn: id, unopened: None });
-                self.stage = Stage::Checking(world.now());
+                self.check(txn, world)
             }
             Stage::Prewriting => {
                 self.prewrites.send(txn, world);
