@@ -97,10 +97,3 @@ fn a_seed_replays_exactly() {
         assert_eq!(run(seed, Shape::Small, false).events, first.events, "tracing changes the run");
     }
 }
-
-/// An open bug: journal/open-seeds.md.
-#[test]
-#[should_panic(expected = "had not gone by")]
-fn a_failover_just_after_a_clusters_first_election_delays_no_handoff() {
-    run_all(Shape::Sick, [3600790]);
-}

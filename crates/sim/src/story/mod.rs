@@ -63,6 +63,7 @@ pub fn tell(script: &str, trace: bool) -> Telling {
         setup.tuning.dead_after_ms = words::duration(time) / MS;
     }
     let mut story = Story::new(setup, script.lines().any(|line| line == "own machines"), trace);
+    story.advance(if script.lines().any(|line| line == "new cluster") { 100 * MS } else { 2 * SECOND });
     let (mut retold, mut lines) = (String::new(), script.lines());
     while let Some(line) = lines.next() {
         retold += &format!("{line}\n");
@@ -92,10 +93,7 @@ impl Story {
         }
         (0..).zip(SHARDS).for_each(|(shard, tag)| map.slots[slot(tag.as_bytes())] = shard);
         let world = World::new(0, setup, map, trace);
-        let mut story =
-            Story { world, cast: vec![], faults: vec![], counted: Default::default(), log: vec![], output: vec![] };
-        story.advance(2 * SECOND);
-        story
+        Story { world, cast: vec![], faults: vec![], counted: Default::default(), log: vec![], output: vec![] }
     }
 
     fn perform(&mut self, line: &str) {

@@ -5,6 +5,7 @@
 //! | Command | Does |
 //! |---|---|
 //! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s`, `short logs`, `small slices`, `dead after 2s` | The last four set the cluster up |
+//! | `new cluster` | The story begins 0.1 s after the nodes, and not 2 s |
 //! | `shuffled coordinators` | Leaders send coordinators to their followers at random |
 //! | `pause WHO`, `suspend WHO`, `stall [stores of] WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
 //! | `overload WHO` | Until `resume`, it refuses all the new work that it may |
@@ -75,6 +76,7 @@ impl Story {
             | ["instant" | "sluggish", "disks"]
             | ["shuffled", "coordinators"]
             | ["own", "machines"]
+            | ["new", "cluster"]
             | ["dead", "after", _] => {}
             ["advance", time] => self.advance(words::duration(time)),
             [verb @ ("pause" | "suspend"), who] => {

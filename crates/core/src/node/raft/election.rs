@@ -93,6 +93,8 @@ pub(super) struct Election {
     campaign_at: u64,
     /// That election is given a moment before the replica helps another to begin.
     voted_at: u64,
+    /// That vote was for a candidate whose log had no leader's entry.
+    voted_for_founder: bool,
     /// The leader has asked it to stand, so it needs no pre-vote.
     invited: bool,
     /// The last pre-vote that it ignored out of loyalty, and when. The asker may just have been first to see the leader go.
@@ -112,7 +114,7 @@ impl Election {
     }
 
     pub fn voted_at(&self) -> u64 {
-        self.voted_at
+        if self.voted_for_founder { 0 } else { self.voted_at }
     }
 
     /// For how long it has neither led nor heard a leader.
@@ -165,6 +167,7 @@ impl Election {
         let Ballot { from, term, pre, log } = ballot;
         if !pre && (voter.term, voter.vote) == (term, from) {
             (self.voted_at, self.campaign_at) = (now, now + forbearance);
+            self.voted_for_founder = log == LogEnd::FOUNDING;
         } else if !pre && term == voter.term && voter.leader.is_none() && log < voter.log {
             // The candidate may well lose, and this replica could win.
             self.campaign_at = self.campaign_at.min(now + 2 * RETRY);
@@ -212,7 +215,8 @@ impl Election {
     }
 
     /// `hold_up` is its node's usual one.
-    pub fn became_candidate(&mut self, now: u64, hold_up: u64, rng: &mut SmallRng) {
+    pub fn became_candidate(&mut self, now: u64, log: LogEnd, hold_up: u64, rng: &mut SmallRng) {
+        self.voted_for_founder = log == LogEnd::FOUNDING;
         (self.attempts, self.voted_at) = (self.attempts + 1, now);
         self.stand_after(now, self.patience() + lost_to(hold_up) + rng.random_range(0..2 * RETRY));
     }

@@ -69,7 +69,7 @@ impl Consensus {
         self.leader().is_some() && self.election.silence(io.now) < DOUBT + slack(io) && !self.is_in_doubt(io)
     }
 
-    /// When it last voted or stood in an election. Zero if it has not since it started.
+    /// When it last voted or stood in an election. Zero if it has not since it started, or if that was the group's first.
     pub fn voted_at(&self) -> u64 {
         self.election.voted_at()
     }

@@ -231,7 +231,7 @@ impl Consensus {
             self.send_heartbeats();
             self.actions.push_back(Action::TookOffice(self.log_end().index));
         } else if self.raft.state == StateRole::Candidate {
-            self.election.became_candidate(io.now, io.transport.health.hold_up(), &mut io.rng);
+            self.election.became_candidate(io.now, self.log_end(), io.transport.health.hold_up(), &mut io.rng);
         }
         if leader != 0 {
             self.actions.push_back(Action::NewLeader);
