@@ -8,7 +8,7 @@
 **Fix.** Such a call is dropped without any of its effects, and the machine goes on. The store is closed only if a follower has one, and not within a minute of its last reopening. In that minute the leader resigns instead, at most every 5 s,
 so that another store can try the row.
 
-**Left.** Damage in the verdicts that a heartbeat or another shard asks for still closes the store. Those expire with the history window.
+**Left.** At first, damage in [the verdicts](damaged-verdicts.md) that a heartbeat or another shard asked for still closed the store.
 
 **Tests.** `calls_that_reach_damage_do_not_stop_the_shard` and `stores_that_are_damaged_in_different_rows_take_turns_and_stay_open`.
 

@@ -14,7 +14,6 @@ use super::table::state::State;
 use super::table::sweep::Sweep;
 use super::timestamps::Timestamps;
 use crate::machine::{Context, GroupMessage};
-use crate::retention::Retention;
 use leasehold_proto::*;
 
 /// Longer than any request that opens a record stays fresh.
@@ -112,10 +111,11 @@ fn start_ts(holder: &TxnState) -> Timestamp {
     detached.unwrap_or(holder.record.as_ref().map_or(Timestamp::NONE, |record| record.start_ts).max(holder.oldest))
 }
 
-/// What is kept of that which the meta group wants. Another shard still has locks of the `unresolved` transactions.
-pub fn retain(state: &State, rows: &View, mut wanted: Retention, unresolved: &[TxnId]) -> Result<Option<Retention>> {
+/// From where verdicts are kept, if the meta group has `wanted` that. Another shard still has locks of the `unresolved`
+/// transactions.
+pub fn oldest_verdict(rows: &View, mut wanted: Timestamp, unresolved: &[TxnId]) -> Result<Timestamp> {
     for &txn in unresolved {
-        wanted.verdicts = rows.verdict(txn)?.map_or(wanted.verdicts, |it| it.timestamp().min(wanted.verdicts));
+        wanted = rows.verdict(txn)?.map_or(wanted, |it| it.timestamp().min(wanted));
     }
-    Ok(state.header.retention.advanced_to(wanted))
+    Ok(wanted)
 }

@@ -47,6 +47,10 @@ impl Cluster {
     }
 
     pub fn with_nodes(seed: u64, count: NodeId, shards: u32) -> Cluster {
+        Cluster::with_history(seed, count, shards, 600_000)
+    }
+
+    pub fn with_history(seed: u64, count: NodeId, shards: u32, history_ms: u64) -> Cluster {
         let rng = SmallRng::seed_from_u64(seed);
         let (hosts, in_flight, cuts, congested, delayed, events, replies) = Default::default();
         let tuning = Tuning {
@@ -74,7 +78,7 @@ impl Cluster {
         };
         let nodes = (0..count).map(|_| (cluster.add_host(), String::new())).collect();
         let starts = (1..=count).map(|id| cluster.node(id).status().start).collect();
-        let founding = Founding { map: ClusterMap::new(seed + 1, nodes, shards, 3, 600_000).unwrap(), starts };
+        let founding = Founding { map: ClusterMap::new(seed + 1, nodes, shards, 3, history_ms).unwrap(), starts };
         for id in 1..=count {
             assert_eq!(cluster.command(id, Command::Init(founding.clone())), Some(Response::Done));
         }

@@ -2,6 +2,7 @@
 
 use crate::cluster::{Cluster, SHARD};
 use crate::repairs::sell;
+use leasehold_core::rows::verdict_key;
 use leasehold_proto::*;
 use leasehold_sim::disk::Medium;
 
@@ -187,16 +188,22 @@ fn sound_shards_serve_though_the_last_store_of_another_does_not_open() {
     assert!(cluster.leader(SHARD).is_some(), "the sound shard is down");
 }
 
-/// An open bug: journal/damaged-verdicts.md.
+const ANN: Txn = Txn { id: TxnId { coordinator: 9, number: 7 }, primary: SHARD, lease_ms: 5_000 };
+const OTHER: GroupId = 1;
+
+fn damage_anns_verdict(disk: &mut Medium) {
+    disk.damage_row(SHARD, std::str::from_utf8(&verdict_key(ANN.id)).unwrap());
+}
+
 #[test]
-#[should_panic(expected = "the shard is down")]
 fn a_heartbeat_that_reaches_a_damaged_verdict_does_not_stop_the_shard() {
-    let leaderless_ms = |number| {
+    let answers = |number| {
         let mut cluster = repaired_with(12, |disk| {
-            disk.damage_row(SHARD, std::str::from_utf8(&(9_u128 << 64 | 7).to_be_bytes()).unwrap());
+            damage_anns_verdict(disk);
             disk.fails_exports = true;
         });
         cluster.pass(1_000);
+        cluster.replies.clear();
         let beat = Request::Heartbeat(Heartbeat { coordinator: 9, numbers: vec![number], ..Heartbeat::default() });
         let is_leaderless = |tenth: &u64| {
             cluster
@@ -206,10 +213,158 @@ fn a_heartbeat_that_reaches_a_damaged_verdict_does_not_stop_the_shard() {
             cluster.pass(100);
             cluster.leader(SHARD).is_none()
         };
-        100 * (0..200).filter(is_leaderless).count()
+        assert!(100 * (0..200).filter(is_leaderless).count() < 1_000, "the shard is down");
+        Vec::from_iter(cluster.replies.into_values())
     };
-    assert!(leaderless_ms(8) < 1_000);
-    assert!(leaderless_ms(7) < 1_000, "the shard is down");
+    assert!(answers(8).iter().all(|answer| matches!(answer, Response::Renewed { .. })));
+    assert_eq!(answers(7), vec![Response::Noted; 40]);
+}
+
+/// Two shards, and a history window of 3 s.
+fn two_shards(seed: u64) -> Cluster {
+    let mut cluster = Cluster::with_history(seed, 3, 2, 3_000);
+    cluster.pass(1_000);
+    cluster
+}
+
+fn key_on(cluster: &mut Cluster, shard: GroupId, name: &str) -> Key {
+    let Some(Response::Map(Some(map))) = cluster.call(1, META, Request::Map) else { panic!("there is no map") };
+    (0..).map(|number| Key::from(format!("{name}{number}"))).find(|key| map.shard_of(key) == shard).unwrap()
+}
+
+fn ask(cluster: &mut Cluster, group: GroupId, request: Request) -> Option<Response> {
+    let leader = cluster.leader(group)?;
+    cluster.call(leader, group, request)
+}
+
+/// Ann commits an order and a seat on the other shard, and dies before she has told that. The seat's value is in an intent,
+/// or `is_carried` to her primary. `meanwhile` comes just before her commit. Returns the seat.
+fn die_in_commit(cluster: &mut Cluster, is_carried: bool, meanwhile: impl FnOnce(&mut Cluster)) -> Key {
+    let (order, seat) = (key_on(cluster, SHARD, "order"), key_on(cluster, OTHER, "seat"));
+    let Some(Response::Timestamp(start_ts)) = ask(cluster, META, Request::Timestamp) else { panic!() };
+    ask(cluster, SHARD, Request::Activity);
+    let open = Open { reading: cluster.reading, ..Open::default() };
+    for (shard, key, open) in [(SHARD, &order, Some(open)), (OTHER, &seat, None)] {
+        let (keys, terms) = (vec![(key.clone(), Expect::Any)], Terms::default());
+        let lock =
+            Lock { txn: ANN, seq: 1, open, start_ts, pinned: false, keys, wait: Wait::No, yielding: false, terms };
+        let answer = ask(cluster, shard, Request::Lock(lock));
+        assert!(matches!(answer, Some(Response::Granted(_))), "{answer:?}");
+    }
+    let write = |key: &Key| vec![Mutation { key: key.clone(), value: Some("ann".into()), delta: None, held: true }];
+    if !is_carried {
+        let prewrite = Prewrite { txn: ANN, terms: Terms::default(), start_ts, writes: write(&seat) };
+        assert!(matches!(ask(cluster, OTHER, Request::Prewrite(prewrite)), Some(Response::Prewritten { .. })));
+    }
+    let Some(Response::Timestamp(min_commit)) = ask(cluster, META, Request::Timestamp) else { panic!() };
+    meanwhile(cluster);
+    let (writes, carried) = (write(&order), Vec::from_iter(is_carried.then(|| (OTHER, write(&seat)))));
+    let commit = Commit {
+        txn: ANN,
+        start_ts,
+        min_commit,
+        writes,
+        carried,
+        patience_ms: 0,
+        others: vec![OTHER],
+        one_shot: false,
+    };
+    assert!(matches!(ask(cluster, SHARD, Request::Commit(commit)), Some(Response::Decided(Verdict::Committed(_)))));
+    seat
+}
+
+fn damage_anns_verdict_everywhere(cluster: &mut Cluster) {
+    (1..=3).for_each(|id| damage_anns_verdict(&mut cluster.host(id).disk.medium()));
+}
+
+/// A row of the other shard, if that answers within 10 s.
+fn read(cluster: &mut Cluster, key: &Key) -> Option<Option<Value>> {
+    (0..100).find_map(|_| {
+        match ask(cluster, OTHER, Request::Get(Get { at: Timestamp::NONE, keys: vec![key.clone()] })) {
+            Some(Response::Values { mut values, .. }) => return values.pop(),
+            _ => cluster.pass(100),
+        }
+        None
+    })
+}
+
+#[test]
+fn a_verdict_that_no_replica_can_read_blocks_only_its_rows_and_is_kept() {
+    let mut cluster = two_shards(14);
+    let (order, free) = (key_on(&mut cluster, SHARD, "next"), key_on(&mut cluster, OTHER, "free"));
+    let seat = die_in_commit(&mut cluster, false, damage_anns_verdict_everywhere);
+    let mut leaderless_ms = 0;
+    for _ in 0..20_000 {
+        cluster.pass(10);
+        leaderless_ms += 10 * u64::from(cluster.leader(SHARD).is_none());
+    }
+    assert!(leaderless_ms < 6_000, "the shard was down for {leaderless_ms} ms");
+    sell(&mut cluster, std::str::from_utf8(&order).unwrap());
+    assert_eq!((read(&mut cluster, &seat), read(&mut cluster, &free)), (None, Some(None)));
+    assert!((1..=3).any(|id| cluster.replica(id, SHARD).unwrap().damage.is_some()));
+    // Long past the history window.
+    cluster.host(2).disk.medium().damage_row(SHARD, "another");
+    cluster.pass(15_000);
+    assert_eq!(read(&mut cluster, &seat), Some(Some("ann".into())));
+}
+
+#[test]
+fn a_verdict_that_one_replica_can_read_is_answered() {
+    for sound in 1..=3 {
+        let mut cluster = two_shards(15);
+        let seat = die_in_commit(&mut cluster, false, |cluster| {
+            (1..=3).filter(|&id| id != sound).for_each(|id| damage_anns_verdict(&mut cluster.host(id).disk.medium()));
+        });
+        assert_eq!(read(&mut cluster, &seat), Some(Some("ann".into())));
+    }
+}
+
+#[test]
+fn carried_values_arrive_though_no_replica_can_read_their_verdict() {
+    let mut cluster = two_shards(16);
+    let seat = die_in_commit(&mut cluster, true, damage_anns_verdict_everywhere);
+    cluster.pass(100);
+    assert_eq!(read(&mut cluster, &seat), Some(Some("ann".into())));
+}
+
+/// No replica can then be rebuilt from the log.
+fn force_checkpoint(cluster: &mut Cluster, shard: GroupId) {
+    let (key, logged) = (key_on(cluster, shard, &"long".repeat(1_000)), cluster.replica(1, shard).unwrap().last_index);
+    let Some(Response::Timestamp(start_ts)) = ask(cluster, META, Request::Timestamp) else { panic!() };
+    let Request::Commit(commit) = cluster.writing(std::str::from_utf8(&key).unwrap()) else { unreachable!() };
+    ask(cluster, shard, Request::Commit(Commit { txn: Txn { primary: shard, ..commit.txn }, start_ts, ..commit }));
+    cluster.wait_for(500, |cluster| cluster.replica(1, shard).unwrap().checkpointed > logged);
+}
+
+fn lose_two_disks(cluster: &mut Cluster) {
+    [2, 3].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.pass(2_000);
+    assert_eq!(cluster.command(2, Command::AcceptRisk(Risk::default())), Some(Response::Done));
+    cluster.pass(20_000);
+    assert!([SHARD, OTHER].iter().all(|&shard| cluster.leader(shard).is_some()), "a shard is down");
+}
+
+#[test]
+fn a_repair_ends_though_its_fence_reaches_a_damaged_verdict() {
+    let mut cluster = two_shards(17);
+    let seat = die_in_commit(&mut cluster, true, damage_anns_verdict_everywhere);
+    force_checkpoint(&mut cluster, SHARD);
+    lose_two_disks(&mut cluster);
+    assert_eq!(read(&mut cluster, &seat), Some(Some("ann".into())));
+}
+
+#[test]
+fn a_repair_ends_though_a_carried_value_is_for_a_damaged_row() {
+    let mut cluster = two_shards(18);
+    let free = key_on(&mut cluster, OTHER, "free");
+    let seat = die_in_commit(&mut cluster, true, |_| {});
+    assert_eq!(read(&mut cluster, &seat), Some(Some("ann".into())));
+    force_checkpoint(&mut cluster, OTHER);
+    cluster.host(1).disk.medium().damage_row(OTHER, std::str::from_utf8(&seat).unwrap());
+    lose_two_disks(&mut cluster);
+    assert_eq!((read(&mut cluster, &free), read(&mut cluster, &seat)), (Some(None), None));
 }
 
 /// An open bug: journal/dead-machine-of-a-damaged-shard.md.

@@ -46,16 +46,18 @@ pub fn commit<'a>(
         let patience = (u64::from(commit.patience_ms) * MS).saturating_sub(s.cx.micros - call.arrived);
         return Err(Until::RecentTimestamp { last_tick: s.oracle.last_tick_for(patience) }.into());
     }
-    let carried: Vec<_> = commit.carried.iter().map(|(shard, writes)| (*shard, carried::encode(writes))).collect();
+    let at = s.timestamps.lowest_commit(start_ts).map(|lowest| lowest.max(commit.min_commit));
+    let encode = |writes| carried::encode(writes, at.unwrap_or_default());
+    let carried: Vec<_> = commit.carried.iter().map(|(shard, writes)| (*shard, encode(writes))).collect();
     let memory = carried.iter().map(|(_, writes)| carried::memory(writes)).sum();
     if memory > 0 && !s.has_room(txn, 0, memory, false) {
         fx.change(txn, Change::Demote);
         return Err(Response::Demoted.into());
     }
-    let lowest = s.timestamps.lowest_commit(start_ts).ok_or(Until::Timestamp)?;
+    let at = at.ok_or(Until::Timestamp)?;
     let (reason, refusal) = match check_writes(s, txn, slot, start_ts, &commit.writes, fx) {
         Ok(values) => {
-            let verdict = Verdict::Committed(lowest.max(commit.min_commit));
+            let verdict = Verdict::Committed(at);
             resolve::decide(s, txn, verdict, Values { carried, others: commit.others[..].into(), ..values }, fx);
             return Ok(Response::Decided(verdict).into());
         }

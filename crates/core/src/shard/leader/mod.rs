@@ -31,6 +31,7 @@ use super::waits::{Call, Until};
 use super::withdrawn::Withdrawn;
 use super::{Result, mvcc};
 use crate::machine::*;
+use crate::retention::Retention;
 use crate::rows::StoreError;
 use leasehold_proto::*;
 
@@ -68,7 +69,7 @@ pub struct Leader {
     visible: u64,
     /// The woken requests, other than reads, that it has served since then.
     served_woken: usize,
-    /// What a call has reached in the store, until the replica has heard of it.
+    /// What it has reached in the store, until the replica has heard of it.
     damage: Option<String>,
 }
 
@@ -216,6 +217,15 @@ impl Leader {
 
     pub fn take_damage(&mut self) -> Option<String> {
         self.damage.take()
+    }
+
+    /// `None` if the read has reached damage. Whoever needs it goes unanswered, and asks again, perhaps of another replica.
+    fn unless_damaged<T>(&mut self, read: Result<T>) -> Result<Option<T>> {
+        if let Err(StoreError::Damaged(why)) = read {
+            self.damage = Some(why);
+            return Ok(None);
+        }
+        read.map(Some)
     }
 
     /// What the action looked at is true once the entry of the number `needs` has committed.
@@ -433,10 +443,13 @@ impl Leader {
         Ok(())
     }
 
-    /// Returns false if a fate is open. No `Renewed` would then be true, but the coordinator needs a reading for its other leases.
+    /// Returns false if a fate is open, or cannot be read. No `Renewed` would then be true, but the coordinator needs a
+    /// reading for its other leases.
     fn find_ended(&mut self, cx: &Context, txns: Vec<TxnId>, ended: &mut Vec<(TxnId, Verdict)>) -> Result<bool> {
         for txn in txns {
-            match self.check_txn_status(cx, txn)? {
+            let status = self.check_txn_status(cx, txn);
+            let Some(status) = self.unless_damaged(status)? else { return Ok(false) };
+            match status {
                 TxnStatus::Decided(verdict) => ended.push((txn, verdict)),
                 TxnStatus::Overdue => return Ok(false),
                 // Its verdict has been collected, or its first call has yet to come. The coordinator knows which.
@@ -458,7 +471,9 @@ impl Leader {
             let txns = inquiry.absent.split_off(inquiry.absent.len().saturating_sub(left));
             left -= txns.len();
             let is_certain = self.find_ended(cx, txns, &mut inquiry.ended)?;
-            if is_certain && inquiry.absent.is_empty() {
+            if !is_certain {
+                inquiry.to.iter().for_each(|&to| self.out.reply_now(to, Response::Noted));
+            } else if inquiry.absent.is_empty() {
                 inquiry.to.iter().for_each(|&to| self.leases.answer(to, inquiry.ended.clone()));
             }
             self.inquiries.end_turn(Some(inquiry).filter(|it| is_certain && !it.absent.is_empty()));
@@ -471,7 +486,10 @@ impl Leader {
             GroupMessage::Question(question) => self.asked(cx, question)?,
             GroupMessage::Answer { from, txns } => self.answered(cx, from, txns)?,
             GroupMessage::Retain(wanted, unresolved) => {
-                let kept = history::retain(&self.state, &self.overlay.over(cx.rows), wanted, &unresolved)?;
+                let oldest = history::oldest_verdict(&self.overlay.over(cx.rows), wanted.verdicts, &unresolved);
+                // One that cannot be read may be of any age.
+                let verdicts = self.unless_damaged(oldest)?.unwrap_or(Timestamp::NONE);
+                let kept = self.state.header.retention.advanced_to(Retention { verdicts, ..wanted });
                 let max_read_ts = self.timestamps.max_read_ts();
                 kept.into_iter().for_each(|retention| self.emit(Effect::Retain { retention, max_read_ts }));
             }

@@ -68,10 +68,14 @@ impl Leader {
         }
         let mut undelivered = false;
         for txn in Vec::from_iter(self.state.carried.txns(shard).take(HANDED_OVER)) {
-            if let TxnStatus::Decided(verdict) = self.check_txn_status(cx, txn)? {
-                self.answers.tell(shard, Route::Leader, txn, Status::Decided(verdict, Vec::new()));
-                undelivered = true;
-            }
+            let status = self.check_txn_status(cx, txn);
+            let status = match self.unless_damaged(status)? {
+                Some(TxnStatus::Decided(verdict)) => Some(Status::Decided(verdict, Vec::new())),
+                Some(_) => continue,
+                None => self.carried_verdict(shard, txn),
+            };
+            status.into_iter().for_each(|status| self.answers.tell(shard, Route::Leader, txn, status));
+            undelivered = true;
         }
         if !undelivered && !self.state.table.has_revoked_lease() {
             self.out.send(Output::Group(shard, Route::Leader, GroupMessage::Fenced { from: self.id, repair }));
@@ -80,6 +84,9 @@ impl Leader {
     }
 
     /// Writes the values that a commit has carried, although its votes here may be lost. Its primary then drops them.
+    ///
+    /// A row that cannot be read stays so, since it may be newer. If another replica has a store, this leader gives way
+    /// before its answer has left.
     pub(super) fn salvage(
         &mut self,
         cx: &Context,
@@ -88,7 +95,12 @@ impl Leader {
         at: Timestamp,
         values: &[Mutation],
     ) -> Result {
-        if self.act(cx, |s, effects| resolve::without_votes(s, from, txn, at, values, effects))? {
+        let mut readable = Vec::new();
+        for value in values {
+            let row = self.overlay.over(cx.rows).newest(&value.key).map(|_| value.clone());
+            readable.extend(self.unless_damaged(row)?);
+        }
+        if self.act(cx, |s, effects| resolve::without_votes(s, from, txn, at, &readable, effects))? {
             self.answers.tell(from, Route::Leader, txn, Status::Delivered);
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Answers other shards' [questions](crate::shard::status), and acts on their answers.
 //!
-//! Invariant: a primary promises only what its `max_read_ts` and its log hold it to.
+//! Invariant: a primary promises only what its `max_read_ts` and its log hold it to. A verdict that it cannot read is never
+//! taken for absent.
 
 use super::Leader;
 use crate::machine::{Caller, Context};
@@ -31,14 +32,19 @@ impl Leader {
                     self.suspect(txn, cx.now, None);
                     continue;
                 }
-                Need::Delivery => Status::Delivered,
-                Need::Promise { above, demote } => self.promise(cx, txn, above, demote)?,
-                Need::Verdict if let Some(status) = self.verdict_for_shard(cx, txn, asked_at)? => status,
-                Need::Verdict => continue,
+                Need::Delivery => Ok(Some(Status::Delivered)),
+                Need::Promise { above, demote } => self.promise(cx, txn, above, demote).map(Some),
+                Need::Verdict => self.verdict_for_shard(cx, txn, asked_at),
             };
-            self.answers.tell(from, route, txn, status);
+            let status = self.unless_damaged(status)?.unwrap_or_else(|| self.carried_verdict(from, txn));
+            status.into_iter().for_each(|status| self.answers.tell(from, route, txn, status));
         }
         Ok(())
+    }
+
+    /// For a verdict that cannot be read. Values that wait for that shard have their commit's timestamp.
+    pub(super) fn carried_verdict(&self, shard: GroupId, txn: TxnId) -> Option<Status> {
+        Some(Status::Decided(Verdict::Committed(self.state.carried.committed_at(shard, txn)?), Vec::new()))
     }
 
     /// `None` if this is not its primary.

@@ -11,16 +11,17 @@ use crate::format;
 use crate::shard::Result;
 use leasehold_proto::*;
 
-/// Encoded lists of [`Mutation`]s, by the shard that they are for.
+/// Encoded lists of [`Mutation`]s, by the shard that they are for. The commit's timestamp follows each, unless an earlier
+/// release wrote it.
 #[derive(Clone, Default)]
 pub struct Carried {
     values: imbl::OrdMap<(GroupId, TxnId), Blob>,
     memory: Shares,
 }
 
-pub fn encode(writes: &[Mutation]) -> Blob {
-    let mut bytes = Vec::with_capacity(writes.iter().map(|write| write.bytes() + 8).sum());
-    format::append(&writes, &mut bytes);
+pub fn encode(writes: &[Mutation], at: Timestamp) -> Blob {
+    let mut bytes = Vec::with_capacity(writes.iter().map(|write| write.bytes() + 8).sum::<usize>() + 10);
+    format::append(&(writes, at), &mut bytes);
     bytes[..].into()
 }
 
@@ -47,6 +48,11 @@ impl Carried {
 
     pub fn get(&self, shard: GroupId, txn: TxnId) -> Result<Vec<Mutation>> {
         self.values.get(&(shard, txn)).map_or(Ok(Vec::new()), |writes| format::take(&mut &**writes))
+    }
+
+    pub fn committed_at(&self, shard: GroupId, txn: TxnId) -> Option<Timestamp> {
+        let (_, at): (Vec<Mutation>, _) = format::take(&mut &**self.values.get(&(shard, txn))?).ok()?;
+        Some(at)
     }
 
     pub fn into_values(self) -> impl Iterator<Item = ((GroupId, TxnId), Blob)> {
