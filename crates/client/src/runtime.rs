@@ -4,8 +4,8 @@
 //! after the application's runtime last ran one.
 //!
 //! All the clients of a process share two runtimes of their own. Each leaves one task on the application's, its *beacon*.
-//! That may wait in a run queue for longer than a lease. So a *lookout* reads the time that the runtime's workers have been
-//! busy, which they publish every few dozen tasks, and not while they hang in one.
+//! That may wait in a run queue for longer than a lease. So a [`Lookout`] reads those of the runtime's figures that only a
+//! worker between two tasks can change.
 
 use crate::driver::{Driver, State};
 use crate::{Error, Result};
@@ -117,25 +117,78 @@ pub(crate) fn is_spinning() -> bool {
     STREAK.try_with(count).unwrap_or(false)
 }
 
+#[derive(Clone, Copy)]
+struct Figures {
+    /// Workers publish it only every few dozen tasks.
+    busy: Duration,
+    tasks: usize,
+    /// In the queue that the workers share.
+    queued: usize,
+}
+
+impl Figures {
+    fn of(runtime: &Handle) -> Figures {
+        let metrics = runtime.metrics();
+        let busy = (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum();
+        Figures { busy, tasks: metrics.num_alive_tasks(), queued: metrics.global_queue_depth() }
+    }
+}
+
+/// Sees from outside that a runtime goes from one task to another: it is busy for longer, or a task has ended, or has left
+/// the shared queue. Workers turn to that queue however long their own are, so it keeps an empty task there.
+struct Lookout {
+    runtime: Handle,
+    seen: Figures,
+    /// The busy time stands still.
+    is_in_doubt: bool,
+    /// Whether the empty task has run.
+    bait: Option<Arc<AtomicBool>>,
+}
+
+impl Lookout {
+    fn new(runtime: &Handle) -> Lookout {
+        Lookout { runtime: runtime.clone(), seen: Figures::of(runtime), is_in_doubt: false, bait: None }
+    }
+
+    /// Until the next look. It is short while the counts matter, or new tasks would hide those that go.
+    fn pause(&self) -> Micros {
+        if self.is_in_doubt { SIGN_OF_LIFE / 10 } else { SIGN_OF_LIFE }
+    }
+
+    /// The age of a new sign of life, which is that of the last look.
+    fn look(&mut self) -> Option<Micros> {
+        let (age, last, now) = (self.pause(), self.seen, Figures::of(&self.runtime));
+        (self.seen, self.is_in_doubt) = (now, now.busy == last.busy);
+        let is_taken = self.bait.as_ref().is_some_and(|has_run| has_run.load(Relaxed));
+        let has_moved = !self.is_in_doubt || now.tasks < last.tasks || now.queued < last.queued || is_taken;
+        self.bait.take_if(|_| has_moved);
+        if self.is_in_doubt && now.queued == 0 && self.bait.is_none() {
+            let has_run = self.bait.insert(Arc::default());
+            let same = has_run.clone();
+            self.runtime.spawn(async move { same.store(true, Relaxed) });
+            // A runtime that is shutting down has dropped it, or has not queued it.
+            self.seen.tasks += Arc::strong_count(has_run) - 1;
+            self.seen.queued = self.runtime.metrics().global_queue_depth();
+        }
+        has_moved.then_some(age)
+    }
+}
+
 /// Calls `signal` with the age of each sign that the application runs, until that returns false.
 fn shine(lit: Lit, application: &Handle, own: &Handle, signal: impl Fn(Micros) -> bool + Clone + Send + 'static) {
-    let pause = || tokio::time::sleep(Duration::from_micros(SIGN_OF_LIFE));
-    let (metrics, on_progress) = (application.metrics(), signal.clone());
-    let busy = move || (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum::<Duration>();
+    let pause = |micros| tokio::time::sleep(Duration::from_micros(micros));
+    let (mut lookout, on_progress) = (Lookout::new(application), signal.clone());
     let lookout = AbortOnDropHandle::new(own.spawn(async move {
-        let mut seen = busy();
         loop {
-            pause().await;
-            if std::mem::replace(&mut seen, busy()) != seen {
-                on_progress(SIGN_OF_LIFE);
-            }
+            pause(lookout.pause()).await;
+            lookout.look().map(&on_progress);
         }
     }));
     signal(0);
     application.spawn(async move {
         let _ends_with_it = (lit, lookout);
         while signal(0) {
-            pause().await;
+            pause(SIGN_OF_LIFE).await;
         }
     });
 }
@@ -143,7 +196,9 @@ fn shine(lit: Lit, application: &Handle, own: &Handle, signal: impl Fn(Micros) -
 #[cfg(test)]
 mod tests {
     use super::*;
+    use parking_lot::Mutex;
     use std::sync::atomic::AtomicUsize;
+    use tokio::task::JoinSet;
 
     #[tokio::test]
     async fn a_blocking_task_is_no_sign_of_life() {
@@ -158,18 +213,91 @@ mod tests {
         assert_eq!(task.await.unwrap(), (Some(Handle::current().id()), [None; 2]));
     }
 
+    fn with_one_worker() -> [Runtime; 2] {
+        [Builder::new_current_thread(), Builder::new_multi_thread()]
+            .map(|mut it| it.worker_threads(1).enable_all().build().unwrap())
+    }
+
+    /// Each task but the first blocks until there has been a sign since the one before it.
+    #[test]
+    fn a_runtime_that_works_through_a_few_long_tasks_gives_signs_of_life() {
+        for application in with_one_worker() {
+            let (sign, signs) = std::sync::mpsc::channel();
+            let (signs, (start, started)) = (Arc::new(Mutex::new(signs)), std::sync::mpsc::channel::<()>());
+            application.spawn(async move { started.recv() });
+            let tasks = std::iter::repeat_n(signs.clone(), 20).map(|signs| async move {
+                signs.lock().recv_timeout(Duration::from_secs(60)).expect("it counts as hung");
+            });
+            let tasks = Vec::from_iter(tasks.map(|task| application.spawn(task)));
+            shine(Lit(Arc::default()), application.handle(), &shared().unwrap().pulse, move |_| sign.send(()).is_ok());
+            drop(start);
+            tasks.into_iter().for_each(|task| application.block_on(task).unwrap());
+        }
+    }
+
+    /// The most turns in a row in which a lookout sees no sign, of tasks that wait in their worker's own queue.
+    fn most_turns_unseen(application: Runtime, turns: usize, skipped: usize) -> usize {
+        let seen = Arc::new(Mutex::new((Lookout::new(application.handle()), Vec::new())));
+        let task = move |seen: Arc<Mutex<(Lookout, Vec<bool>)>>| async move {
+            for turn in 0..turns {
+                std::thread::sleep(Duration::from_millis(1));
+                let look = || {
+                    let (lookout, signs) = &mut *seen.lock();
+                    signs.push(lookout.look().is_some());
+                };
+                std::thread::scope(|scope| drop(scope.spawn(look)));
+                if turn + 1 < turns {
+                    tokio::task::yield_now().await;
+                }
+            }
+        };
+        let tasks = std::iter::repeat_n(seen.clone(), 100).map(task);
+        application.block_on(application.spawn(async { JoinSet::from_iter(tasks).join_all().await })).unwrap();
+        let signs = &seen.lock().1[skipped..];
+        signs.split(|&sign| sign).map(<[_]>::len).max().unwrap()
+    }
+
+    #[test]
+    fn each_task_that_ends_is_a_sign_of_life() {
+        with_one_worker().into_iter().for_each(|application| assert!(most_turns_unseen(application, 1, 0) <= 2));
+    }
+
+    #[test]
+    fn workers_that_keep_running_long_tasks_give_a_sign_of_life_every_few_turns() {
+        let [_, application] = with_one_worker();
+        assert!(most_turns_unseen(application, 5, 200) <= 4);
+    }
+
     /// An open bug: journal/busy-runtime.md.
     #[test]
     #[should_panic(expected = "it counts as hung")]
-    fn a_runtime_that_works_through_a_few_long_tasks_gives_signs_of_life() {
-        let (application, signs) =
-            (Builder::new_current_thread().enable_all().build().unwrap(), Arc::new(AtomicUsize::new(0)));
-        (0..20).for_each(|_| drop(application.spawn(async { std::thread::sleep(Duration::from_millis(30)) })));
-        let counted = signs.clone();
-        let last = application.spawn(async move { signs.load(Relaxed) });
-        let signal = move |_| counted.fetch_add(1, Relaxed) < usize::MAX;
-        shine(Lit(Arc::default()), application.handle(), &shared().unwrap().pulse, signal);
-        assert!(application.block_on(last).unwrap() > 1, "it counts as hung");
+    fn long_tasks_that_only_yield_give_signs_of_life_from_their_first_turn() {
+        let most = with_one_worker().map(|application| most_turns_unseen(application, 3, 0));
+        assert!(most.iter().all(|&turns| turns <= 4), "it counts as hung");
+    }
+
+    /// With the coordinator's `a_hung_applications_lease_counts_from_at_most_300_ms_after_its_last_sign_of_life`.
+    #[test]
+    fn no_sign_of_life_is_dated_after_a_runtime_has_hung() {
+        for application in with_one_worker() {
+            let (handle, mut lookout) = (application.handle().clone(), Lookout::new(application.handle()));
+            let ((hang, hangs), (release, released)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel::<()>());
+            let sleepers = Vec::from_iter((0..10).map(|_| handle.spawn(std::future::pending::<()>())));
+            let hung = handle.spawn(async move { (hang.send(()), released.recv()) });
+            let thread = std::thread::spawn(move || application.block_on(hung));
+            hangs.recv().unwrap();
+            let since_last_look = lookout.pause();
+            assert!(lookout.look().is_none_or(|age| age >= since_last_look));
+            for sleeper in sleepers {
+                assert_eq!(lookout.look(), None);
+                sleeper.abort();
+                handle.spawn(async {});
+                handle.block_on(handle.spawn_blocking(|| {})).unwrap();
+            }
+            assert_eq!(lookout.look(), None);
+            drop(release);
+            _ = thread.join().unwrap();
+        }
     }
 
     /// The beacon gets no turn before the last of the tasks, which take up to 40 s.
