@@ -37,9 +37,12 @@ pub fn monotonic() -> Micros {
     now.tv_sec * SECOND + now.tv_nsec / 1_000
 }
 
+/// A loop that is late still yields now and then, or its runtime would count as hung and lose its locks.
 pub async fn sleep(span: Micros) {
     if span > 0 {
         tokio::time::sleep(duration(span)).await;
+    } else {
+        tokio::task::coop::consume_budget().await;
     }
 }
 
@@ -57,4 +60,18 @@ pub fn in_secs(span: Micros) -> f64 {
 
 pub fn in_ms(span: Micros) -> f64 {
     span as f64 / MILLISECOND as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_loop_that_is_late_lets_other_tasks_run() {
+        let (clock, other) = (Clock::starting_now(), tokio::spawn(async {}));
+        for _ in 0..1_000 {
+            clock.sleep_until(0).await;
+        }
+        assert!(other.is_finished());
+    }
 }
