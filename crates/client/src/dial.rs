@@ -7,9 +7,11 @@
 //!
 //! A dial fails after [`STALL`], so that its caller turns elsewhere. The link may only be slow, so the attempt runs on, and
 //! the next dial races it too.
+//!
+//! TCP repeats a connection's first packet only after a second, or longer. Under [`Pressure`] the heartbeats' do not wait for that.
 
 use crate::causes::dial_error;
-use crate::socket::Socket;
+use crate::socket::{Backoff, Socket};
 use crate::{ClientBuilder, Error, Result};
 use leasehold_net::{Routes, TLS_VARIABLE, Tls, explain, most_telling};
 use leasehold_proto::wire::{self, Hello, Lane, Purpose, Refusal, STALL};
@@ -23,13 +25,15 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, error::Elapsed, sleep, sleep_until};
+use tokio::time::{Instant, error::Elapsed, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
 const HEAD_START: Duration = Duration::from_millis(100);
 /// How long an attempt runs on. A node waits no longer for a hello.
 const SLOW_ATTEMPT: Duration = Duration::from_secs(10);
+/// How often a connection is asked for anew under [`Pressure`]. Each such request has twice as long.
+const KNOCK: Duration = Duration::from_millis(50);
 const READ_BYTES: usize = 16 << 10;
 /// A frame of this size has data. Nodes that cannot serve send only smaller ones, but for a rare map.
 const DATA_BYTES: usize = 1 << 10;
@@ -48,6 +52,26 @@ pub(crate) struct Dialer {
     slow: Arc<Mutex<Vec<Attempt>>>,
     /// When any connection last brought data, if only a part of a frame.
     pub data_at: Mutex<Instant>,
+    pub pressure: Pressure,
+}
+
+/// Lasts while a lease is running out for want of answers, and so cannot wait for TCP's back-off.
+#[derive(Clone, Default)]
+pub(crate) struct Pressure {
+    until: Arc<Mutex<Option<Instant>>>,
+}
+
+impl Pressure {
+    pub fn keep_for(&self, time: Duration) {
+        if !time.is_zero() {
+            let mut until = self.until.lock();
+            *until = until.max(Some(Instant::now() + time));
+        }
+    }
+
+    pub fn is_on(&self, lane: Lane) -> bool {
+        lane == Lane::Pulse && self.until.lock().is_some_and(|until| Instant::now() < until)
+    }
 }
 
 struct Attempt {
@@ -67,8 +91,9 @@ impl Dialer {
             .map(Tls::load)
             .transpose()
             .map_err(|error| Error::Invalid(error.to_string()))?;
-        let (last_answered, slow) = Default::default();
-        Ok(Dialer { routes, tls, purpose: settings.purpose, last_answered, slow, data_at: Mutex::new(Instant::now()) })
+        let (last_answered, slow, pressure) = Default::default();
+        let data_at = Mutex::new(Instant::now());
+        Ok(Dialer { routes, tls, purpose: settings.purpose, last_answered, slow, data_at, pressure })
     }
 
     /// Those of its certificate, if they are limited.
@@ -105,7 +130,8 @@ impl Dialer {
         let (mut lookup, mut due) = (std::pin::pin!(lookup), true);
         loop {
             if due && let Some(target) = untried.pop() {
-                let attempt = attempt(self.slow.clone(), target, self.tls.clone(), hello.clone());
+                let attempt =
+                    attempt(self.slow.clone(), target, self.tls.clone(), hello.clone(), self.pressure.clone());
                 attempts.spawn(async move { Ok((target, attempt.await?)) });
                 due = false;
             }
@@ -160,10 +186,11 @@ async fn attempt(
     target: SocketAddr,
     tls: Option<Tls>,
     hello: Hello,
+    pressure: Pressure,
 ) -> io::Result<Connection> {
     slow.lock().retain(|it| it.began.elapsed() < SLOW_ATTEMPT);
     let mut earlier = slow.lock().extract_if(.., |it| it.target == target && it.hello == hello).next();
-    let task = AbortOnDropHandle::new(tokio::spawn(connect(target, tls, hello.clone())));
+    let task = AbortOnDropHandle::new(tokio::spawn(connect(target, tls, hello.clone(), pressure)));
     let mut own = Attempt { target, hello, began: Instant::now(), task };
     loop {
         tokio::select! {
@@ -179,8 +206,33 @@ async fn attempt(
     Err(io::ErrorKind::TimedOut.into())
 }
 
-async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello) -> io::Result<Connection> {
-    let socket = TcpStream::connect(target).await?;
+/// Opens a connection. While it `is_pressed`, fresh requests race the first, which alone may be slow or fail.
+async fn knock<S: Send + 'static, F: Future<Output = io::Result<S>> + Send + 'static>(
+    open: impl Fn() -> F,
+    is_pressed: impl Fn() -> bool,
+) -> io::Result<S> {
+    let (mut first, mut others) = (std::pin::pin!(open()), JoinSet::new());
+    let (began, mut due) = (Instant::now(), Instant::now() + KNOCK);
+    loop {
+        tokio::select! {
+            outcome = &mut first => return outcome,
+            Some(outcome) = others.join_next() => if let Ok(Ok(Ok(socket))) = outcome {
+                return Ok(socket);
+            },
+            // After that it is the next dial's turn.
+            () = sleep_until(due), if due < began + STALL => {
+                due = Instant::now() + KNOCK;
+                if is_pressed() {
+                    others.spawn(timeout(2 * KNOCK, open()));
+                }
+            }
+        }
+    }
+}
+
+async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello, pressure: Pressure) -> io::Result<Connection> {
+    let socket = knock(|| TcpStream::connect(target), || pressure.is_on(hello.lane)).await?;
+    let backoff = Backoff::of(&socket);
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL))?;
@@ -191,7 +243,7 @@ async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello) -> io::Resu
     };
     let (reader, mut writer) = tokio::io::split(stream);
     send(&mut writer, &hello).await?;
-    let mut frames = Frames { reader, buffer: Vec::new(), reactors: 1 };
+    let mut frames = Frames { reader, buffer: Vec::new(), reactors: 1, backoff };
     let theirs = frames.hello().await?;
     theirs.check(hello.cluster)?;
     if theirs.cluster == 0 && hello.cluster != 0 {
@@ -214,6 +266,8 @@ pub(crate) struct Frames {
     buffer: Vec<u8>,
     /// How many of its reactors the node wants calls spread over.
     pub reactors: usize,
+    /// Of what is sent to it.
+    pub backoff: Backoff,
 }
 
 impl Frames {
@@ -312,5 +366,17 @@ mod tests {
         let (dialer, right) = (Dialer::new(&ClientBuilder::default()).unwrap(), node(None).await);
         assert_eq!(race(&dialer, STALL + HEAD_START, vec![right]).await.unwrap(), right);
         assert_eq!(race(&dialer, Duration::from_secs(3_600), Vec::new()).await.unwrap(), right);
+    }
+
+    #[tokio::test]
+    async fn a_pressed_dial_does_not_wait_for_tcp_to_repeat_a_lost_first_packet() {
+        let opened = std::cell::Cell::new(0);
+        let open = || {
+            let is_lost = opened.replace(opened.get() + 1) == 0;
+            async move { if is_lost { std::future::pending().await } else { Ok(()) } }
+        };
+        assert!(timeout(4 * KNOCK, knock(open, || false)).await.is_err());
+        assert_eq!(opened.take(), 1);
+        timeout(Duration::from_secs(60), knock(open, || true)).await.expect("it waits for TCP").unwrap();
     }
 }

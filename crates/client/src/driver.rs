@@ -15,7 +15,7 @@ use crate::link::{Link, LinkId};
 use crate::runtime::{Runtimes, is_spinning, worked_for};
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
-use leasehold_proto::wire::STALL;
+use leasehold_proto::wire::{Lane, STALL};
 use leasehold_proto::{ClusterMap, META, Request, Response};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
@@ -323,6 +323,9 @@ impl Driver {
             match output {
                 Output::Send { .. } if state.closed => {}
                 Output::Send { node, lane, call } => {
+                    if lane == Lane::Pulse {
+                        self.dialer.pressure.keep_for(Duration::from_micros(state.coordinator.pressed_for()));
+                    }
                     let reactor = state.coordinator.reactor(node, call.group);
                     wakeups.writers.extend(self.link(state, (node, lane, reactor)).push(&call));
                 }
@@ -415,7 +418,7 @@ impl Driver {
 mod tests {
     use super::*;
     use leasehold_coordinator::{Op, Options};
-    use leasehold_proto::wire::{self, Hello, Lane};
+    use leasehold_proto::wire::{self, Hello};
     use leasehold_proto::{Call, Expect, Issued, LeaseTime, Notice, Reply, Ways};
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
     use std::sync::mpsc;

@@ -2,6 +2,9 @@
 //!
 //! Invariant: calls leave in the order in which the coordinator sent them, or the coordinator hears
 //! that the connection broke. All that was queued since the last write goes out in the next one.
+//!
+//! After lost packets TCP may not try again before a lease has ended. So a heartbeat that is [pressed](crate::dial::Pressure)
+//! does not queue behind them, but takes a new connection.
 
 use crate::causes::{Causes, dial_error};
 use crate::dial::{Frames, stalled};
@@ -43,6 +46,7 @@ struct Outbox {
     /// Present while the writer has nothing to write.
     idle: Option<Waker>,
     connected: bool,
+    is_shared: bool,
 }
 
 impl Link {
@@ -109,6 +113,7 @@ fn share_another(state: &mut State, id: LinkId) -> bool {
     let Some(link) = state.links.get_mut(&id) else { return false };
     let own = std::mem::replace(&mut link.outbox, shared);
     let mut shared = link.outbox.lock();
+    shared.is_shared = true;
     shared.queued.append(&mut own.lock().queued);
     shared.idle.take().into_iter().for_each(Waker::wake);
     true
@@ -123,17 +128,33 @@ async fn serve(
     outbox: Arc<Mutex<Outbox>>,
 ) -> io::Result<()> {
     let hello = Hello { callee: Some((id.0, address.clone())), reactor: id.2 as u8, ..Hello::new(cluster, None, id.1) };
-    let (frames, writer) = driver.dialer.dial(&address, hello).await?;
-    outbox.lock().connected = true;
-    let reactors = frames.reactors;
-    driver.post_urgent(move |state, now| {
-        state.coordinator.set_reactors(id.0, reactors);
-        note(state, now, |causes| causes.connected(id.0));
-    });
-    if let Err(error) = tokio::try_join!(biased; read(&driver, id, frames), write(&outbox, writer)) {
-        tracing::debug!(address, %error, "lost a connection to a node");
+    let (dial, is_pressed) = (|| driver.dialer.dial(&address, hello.clone()), || driver.dialer.pressure.is_on(id.1));
+    loop {
+        let (frames, writer) = match dial().await {
+            // The heartbeat that waits here may be the last in time.
+            Err(error) if error.kind() == io::ErrorKind::TimedOut && is_pressed() => dial().await?,
+            dialled => dialled?,
+        };
+        outbox.lock().connected = true;
+        let Frames { reactors, backoff, .. } = frames;
+        driver.post_urgent(move |state, now| {
+            state.coordinator.set_reactors(id.0, reactors);
+            note(state, now, |causes| causes.connected(id.0));
+        });
+        // Another lane that shares the connection must hear of its end.
+        let is_stuck = || is_pressed() && backoff.has_begun() && !outbox.lock().is_shared;
+        let ended = tokio::select! {
+            biased;
+            ended = read(&driver, id, frames) => ended,
+            ended = write(&outbox, writer, is_stuck) => ended,
+        };
+        if let Err(error) = ended {
+            tracing::debug!(address, %error, "lost a connection to a node");
+            return Ok(());
+        }
+        outbox.lock().connected = false;
+        driver.post_urgent(move |state, now| state.coordinator.disconnected(now, id.0, id.1));
     }
-    Ok(())
 }
 
 fn note(state: &mut State, now: Micros, change: impl FnOnce(&mut Causes)) {
@@ -152,7 +173,12 @@ async fn read(driver: &Arc<Driver>, id: LinkId, mut frames: Frames) -> io::Resul
     }
 }
 
-async fn write(outbox: &Mutex<Outbox>, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+/// Returns without an error, and leaves what is queued, if that would go to a connection which `is_stuck`.
+async fn write(
+    outbox: &Mutex<Outbox>,
+    mut writer: impl AsyncWrite + Unpin,
+    is_stuck: impl Fn() -> bool,
+) -> io::Result<()> {
     let mut batch = Vec::new();
     loop {
         poll_fn(|cx| {
@@ -161,15 +187,84 @@ async fn write(outbox: &Mutex<Outbox>, mut writer: impl AsyncWrite + Unpin) -> i
                 outbox.idle = Some(cx.waker().clone());
                 return Poll::Pending;
             }
-            std::mem::swap(&mut batch, &mut outbox.queued);
             Poll::Ready(())
         })
         .await;
+        if is_stuck() {
+            return Ok(());
+        }
+        std::mem::swap(&mut batch, &mut outbox.lock().queued);
         for part in batch.chunks(KEPT_BYTES) {
             timeout(STALL, writer.write_all(part)).await.map_err(stalled)??;
         }
         timeout(STALL, writer.flush()).await.map_err(stalled)??;
         batch.clear();
         batch.shrink_to(KEPT_BYTES);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use crate::dial::Dialer;
+    use leasehold_coordinator::Config;
+    use leasehold_proto::{ClusterMap, Request};
+    use socket2::{SockFilter, SockRef};
+    use tokio::io::AsyncReadExt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    /// The next connection that brings a call.
+    async fn accept(listener: &TcpListener) -> TcpStream {
+        let mut hello = Vec::new();
+        wire::encode(&Hello::new(1, Some(1), Lane::Pulse), &mut hello);
+        loop {
+            let ((mut socket, _), mut input) = (listener.accept().await.unwrap(), Vec::new());
+            _ = socket.write_all(&hello).await;
+            while let Ok(1..) = socket.read_buf(&mut input).await {
+                let Some((theirs, length)) = Hello::decode(&input).unwrap() else { continue };
+                if theirs.lane == Lane::Pulse && input.len() > length {
+                    return socket;
+                }
+            }
+        }
+    }
+
+    /// Whether a link's calls come on a new connection once the first loses all packets, before TCP gives that up.
+    async fn goes_round_lost_packets(pressure: Duration) -> bool {
+        const DEAF: SockFilter = SockFilter::new(0x06, 0, 0, 0);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let map = ClusterMap::new(1, vec![(address.clone(), String::new())], 1, 1, 600_000).unwrap().into();
+        let (dialer, own) = (Dialer::new(&crate::Client::builder()).unwrap(), crate::runtime::shared().unwrap());
+        dialer.pressure.keep_for(pressure);
+        let driver = Driver::start(Config::new(1), map, dialer.into(), Vec::new(), own, Default::default());
+        let mut link = Link::open(&driver, (1, Lane::Pulse, 0), address, 1);
+        let calls = async {
+            while !link.task.is_finished() {
+                link.push(&Call::new(1, 0, Request::Probe)).into_iter().for_each(Waker::wake);
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let node = async {
+            let first = accept(&listener).await;
+            SockRef::from(&first).attach_filter(&[DEAF]).unwrap();
+            accept(&listener).await
+        };
+        tokio::select! {
+            () = calls => false,
+            _ = node => true,
+        }
+    }
+
+    /// A round shows nothing if this process stands still until TCP has given up.
+    #[tokio::test]
+    async fn a_pressed_heartbeat_takes_a_new_connection_after_lost_packets() {
+        assert!(!goes_round_lost_packets(Duration::ZERO).await);
+        for _ in 0..10 {
+            if goes_round_lost_packets(Duration::from_secs(3_600)).await {
+                return;
+            }
+        }
+        panic!("it waits in TCP's back-off");
     }
 }

@@ -27,6 +27,41 @@ impl Socket {
     }
 }
 
+/// Tells whether TCP is backing off on a socket, for as long as that is open.
+#[derive(Clone, Copy)]
+pub(crate) struct Backoff {
+    #[cfg(target_os = "linux")]
+    socket: std::os::fd::RawFd,
+}
+
+#[cfg(target_os = "linux")]
+impl Backoff {
+    pub fn of(socket: &TcpStream) -> Backoff {
+        Backoff { socket: std::os::fd::AsRawFd::as_raw_fd(socket) }
+    }
+
+    /// What was sent has timed out twice in a row. That never comes of a process that is slow to read it.
+    #[allow(unsafe_code)]
+    pub fn has_begun(self) -> bool {
+        let mut info = [0u8; 4];
+        let (start, mut size) = (info.as_mut_ptr().cast(), info.len() as libc::socklen_t);
+        // SAFETY: the pointer and the size are those of `info`.
+        let failed = unsafe { libc::getsockopt(self.socket, libc::IPPROTO_TCP, libc::TCP_INFO, start, &mut size) };
+        failed == 0 && info[std::mem::offset_of!(libc::tcp_info, tcpi_retransmits)] >= 2
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+impl Backoff {
+    pub fn of(_: &TcpStream) -> Backoff {
+        Backoff {}
+    }
+
+    pub fn has_begun(self) -> bool {
+        false
+    }
+}
+
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_read(cx, buffer)

@@ -373,6 +373,12 @@ impl Coordinator {
         }
     }
 
+    /// For how much longer heartbeats cannot wait for a transport that backs off, since their shard is silent and a lease is
+    /// running out. It grows only when one is sent.
+    pub fn pressed_for(&self) -> Micros {
+        self.world.heartbeats.pressed_until.saturating_sub(self.world.now())
+    }
+
     /// The connection broke, or could not be made.
     pub fn disconnected(&mut self, now: Micros, node: NodeId, lane: wire::Lane) {
         self.set_time(now);

@@ -80,6 +80,11 @@ impl Member {
         self.noted = Some((Noted { from: from.max(noted.from), ..noted }, sent_at.max(beat.sent_at)));
     }
 
+    /// Whether a lease that counts from `from` is about to end, or may just have.
+    fn is_running_out(&self, from: Micros, now: Micros, interval: Micros) -> bool {
+        (now.saturating_sub(interval)..now + 3 * interval).contains(&(from + Micros::from(self.lease_ms) * MS))
+    }
+
     /// What has been noted, once the lease may need that.
     fn proof(&self, now: Micros) -> Option<Noted> {
         let end = self.since.max(self.renewed_from) + Micros::from(self.lease_ms) * MS;
@@ -211,11 +216,14 @@ pub(crate) struct Heartbeats {
     due: Option<Micros>,
     /// The application's last sign of life.
     alive_at: Option<Micros>,
+    /// See [`crate::Coordinator::pressed_for`].
+    pub pressed_until: Micros,
 }
 
 impl Heartbeats {
     pub fn new(coordinator: u64, shards: usize) -> Heartbeats {
-        Heartbeats { coordinator, shards: (0..shards).map(|_| Shard::default()).collect(), due: None, alive_at: None }
+        let shards = (0..shards).map(|_| Shard::default()).collect();
+        Heartbeats { coordinator, shards, due: None, alive_at: None, pressed_until: 0 }
     }
 
     /// Starts to renew a lease that counts from `since`. `alive_at` is as for [`Heartbeats::vouch`].
@@ -321,10 +329,7 @@ impl Heartbeats {
             let Shard { unanswered, members, interval, .. } = &mut self.shards[group];
             let Some(Unanswered { beat, nodes, .. }) = unanswered.back_mut() else { continue };
             let is_lost = nodes.extract_if(.., |it| *it == node).count() > 0 && nodes.is_empty();
-            let is_running_out = |member: &Member| {
-                let end = beat.reading.heard_at + Micros::from(member.lease_ms) * MS;
-                (now.saturating_sub(*interval)..now + 3 * *interval).contains(&end)
-            };
+            let is_running_out = |member: &Member| member.is_running_out(beat.reading.heard_at, now, *interval);
             if is_lost && members.values().any(is_running_out) {
                 let soon = now + *interval / 20;
                 self.beat_by(group as GroupId, soon);
@@ -417,6 +422,14 @@ impl Heartbeats {
             return;
         }
 
+        // While replicas only note its heartbeats, a lease counts from their last answer.
+        let is_running_out = |member: &Member| {
+            let starts = [member.since.max(member.renewed_from), reading.heard_at];
+            starts.into_iter().any(|from| member.is_running_out(from, now, interval))
+        };
+        if shard.silent && shard.members.values().any(is_running_out) {
+            self.pressed_until = self.pressed_until.max(now + interval * 3 / 2);
+        }
         let nodes = match router.heartbeat_way(group) {
             Some(node) if !shard.silent => vec![node],
             _ => {

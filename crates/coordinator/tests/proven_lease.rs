@@ -149,3 +149,36 @@ fn every_call_times_out_although_every_tick_is_late() {
     let ended = std::iter::from_fn(|| coordinator.poll()).filter(|output| matches!(output, Output::Done { .. }));
     assert_eq!(ended.count(), 1_000);
 }
+
+#[test]
+fn heartbeats_are_pressed_only_while_an_unanswered_lease_runs_out() {
+    for (lease_ms, interval) in [(2_000, SECOND * 4 / 10), (5_000, SECOND), (30_000, SECOND)] {
+        let (mut rig, lease) = (Rig::holding(Options { lease_ms, ..Options::default() }), lease_ms as Micros * 1_000);
+        rig.run_until(2 * lease, |rig| {
+            rig.renew();
+            assert_eq!(rig.coordinator.pressed_for(), 0);
+        });
+        rig.run_until(3 * lease - 2 * interval, |_| {});
+        rig.run_until(3 * lease, |rig| assert!(rig.coordinator.pressed_for() > 0));
+        rig.run_until(3 * lease + 3 * interval, |_| {});
+        rig.run_until(5 * lease, |rig| assert_eq!(rig.coordinator.pressed_for(), 0));
+    }
+}
+
+#[test]
+fn a_hung_applications_lease_counts_from_at_most_300_ms_after_its_last_sign_of_life() {
+    for hangs_at in (2 * SECOND..3 * SECOND).step_by(10_000) {
+        let mut rig = Rig::holding(Options::default());
+        rig.run_until(10 * SECOND, |rig| {
+            if rig.now <= hangs_at {
+                rig.coordinator.application_runs(rig.now, 0);
+            }
+            for (_, call) in &rig.asked {
+                let Request::Heartbeat(beat) = &call.request else { continue };
+                let counts_from = beat.listed().map(|(cap, _)| cap.min(rig.now / 1_000)).max().unwrap();
+                assert!(counts_from <= hangs_at / 1_000 + 300, "hung at {hangs_at}, renewed from {counts_from}");
+            }
+            rig.renew();
+        });
+    }
+}
