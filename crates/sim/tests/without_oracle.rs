@@ -11,9 +11,7 @@ fn a_commit_needs_no_oracle_after_an_election_at_a_primary_that_it_does_not_writ
     assert!(told.contains("ann: committed"), "{told}");
 }
 
-/// An open bug: journal/pins-in-a-long-cut.md.
 #[test]
-#[should_panic(expected = "her snapshot is gone")]
 fn a_paused_holder_keeps_her_snapshot_however_long_her_shard_has_been_cut_off() {
     let reads_after = |cut| {
         let script = format!(
@@ -26,4 +24,15 @@ fn a_paused_holder_keeps_her_snapshot_however_long_her_shard_has_been_cut_off() 
     };
     assert!(reads_after("5s"));
     assert!(reads_after("720s"), "her snapshot is gone");
+}
+
+/// The snapshot is older than the window by the time of the detach, so only a pin keeps it.
+#[test]
+fn a_hold_keeps_an_old_snapshot_however_long_its_shard_has_been_cut_off() {
+    let script = "own machines\nhistory 3s\ncat: put account/price 10\ncat: commit\ncut seat from meta order account\n\
+        ann: get order/7\nann: lock seat/A1\nadvance 2s\ncat: put account/price 20\ncat: commit\nadvance 720s\n\
+        ann: detach 5m\nadvance 2s\nann: begin\nadvance 30s\nkill meta.leader\nadvance 60s\n\
+        bob: resume ann\nbob: get account/price\nadvance 2s\n---\n";
+    let told = leasehold_sim::story::tell(script, false).script;
+    assert!(told.contains("bob: reads account/price=10"), "{told}");
 }

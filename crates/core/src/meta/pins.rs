@@ -1,6 +1,9 @@
 //! The snapshots that coordinators have pinned.
 //!
 //! Invariant: a pin lasts until its coordinator lets it go, or has been silent for longer than any lease, under any leader.
+//!
+//! A coordinator that has detached lets go, since the hold's primary takes over. One that is away cannot say so. So while a shard
+//! is away, what coordinators let go stays pinned for as long as a hold can last.
 
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
@@ -12,11 +15,21 @@ const MAX_COORDINATORS: usize = 10_000;
 /// An owner and a coordinator.
 type Id = (u64, u64);
 
+/// The owner of the pins that have been let go. Each period of [`RENEW_MS`] stands for one of its coordinators.
+pub const LET_GO: u64 = u64::MAX;
+
 /// Pins that stay the same are logged again this often.
 const RENEW_MS: u64 = 30_000;
 
 /// How long a coordinator or a shard may be silent, and still have an open transaction that it has told nobody of since.
 pub const SILENT_MS: u64 = limits::MAX_LEASE_MS as u64 + 2 * RENEW_MS;
+
+pub fn merge<'a>(all: impl Iterator<Item = &'a Pins>) -> Pins {
+    let all = Vec::from_iter(all);
+    let mut merged = Pins::of(all.iter().flat_map(|pins| &pins.snapshots).map(|&at| (at, 0, "")));
+    all.iter().filter_map(|pins| pins.from).for_each(|from| merged.keep_from(from));
+    merged
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pinned {
@@ -53,11 +66,17 @@ pub struct Coordinators {
     /// As its own log will leave them, but for the renewals.
     all: AllPinned,
     updates: Vec<Update>,
+    is_shard_away: bool,
 }
 
 impl Coordinators {
     pub fn new(all: AllPinned) -> Coordinators {
-        Coordinators { all, updates: Vec::new() }
+        Coordinators { all, updates: Vec::new(), is_shard_away: true }
+    }
+
+    /// Says for how long the shard that has been away longest has not been heard from.
+    pub fn set_absence(&mut self, unheard_ms: u64) {
+        self.is_shard_away = unheard_ms >= RENEW_MS;
     }
 
     /// To be logged before any answer leaves.
@@ -78,10 +97,27 @@ impl Coordinators {
         let is_logged = last.is_some_and(|Pinned { pins: last, heard_at }| {
             (&last.snapshots, last.from, heard_at / RENEW_MS) == (&pins.snapshots, pins.from, now_ms / RENEW_MS)
         });
+        if let Some(Pinned { pins: last, .. }) = last.filter(|_| self.is_shard_away) {
+            let snapshots = last.snapshots.iter().copied().filter(|at| pins.snapshots.binary_search(at).is_err());
+            let from = last.from.filter(|&from| pins.from != Some(from));
+            self.keep(Pins { snapshots: snapshots.collect(), from, ..Pins::default() }, now_ms);
+        }
         let update = Update(id, Some(Pinned { pins, heard_at: now_ms }));
         self.updates.extend((!is_logged).then(|| update.clone()));
         self.all.apply(update);
         Response::Done
+    }
+
+    fn keep(&mut self, let_go: Pins, now_ms: u64) {
+        if let_go != Pins::default() {
+            let id = (LET_GO, now_ms / RENEW_MS);
+            let earlier = self.all.0.get(&id).map(|pinned| &pinned.pins);
+            let pins = Pins { owner: LET_GO, ..merge(earlier.into_iter().chain([&let_go])) };
+            let update = Update(id, Some(Pinned { pins, heard_at: now_ms }));
+            self.updates.retain(|update| update.0 != id);
+            self.updates.push(update.clone());
+            self.all.apply(update);
+        }
     }
 
     fn has_room(&self, owner: u64) -> bool {
@@ -93,7 +129,8 @@ impl Coordinators {
     }
 
     pub fn forget_lapsed(&mut self, now_ms: u64) {
-        let lapsed = self.all.0.extract_if(.., |_, pinned| pinned.has_lapsed(now_ms));
+        let is_taken_over = |owner| owner == LET_GO && !self.is_shard_away;
+        let lapsed = self.all.0.extract_if(.., |&(owner, _), pinned| pinned.has_lapsed(now_ms) || is_taken_over(owner));
         self.updates.extend(lapsed.map(|(coordinator, _)| Update(coordinator, None)));
     }
 

@@ -6,10 +6,11 @@
 //! have one was last heard from: each shard, and each coordinator with a lease that still runs. A new leader waits until
 //! it has heard from all shards.
 //!
-//! A shard that has been away for longer than any lease or hold lasts is silent. It then holds back only verdicts, which its locks may
-//! need, and last deletions, which its transactions' commits are checked against. An absence is logged, so an election does not begin it anew.
+//! A shard that has been away for longer than any lease or hold lasts is silent. It may still be opening transactions, so the window
+//! then moves on, but stays a lease behind. The shard also holds back verdicts, which its locks may need, and last deletions, which
+//! its transactions' commits are checked against. An absence is logged, so an election does not begin it anew.
 
-use super::pins::{AllPinned, Coordinators, SILENT_MS};
+use super::pins::{AllPinned, Coordinators, LET_GO, SILENT_MS, merge};
 use super::timeline::Timeline;
 use crate::retention::Retention;
 use leasehold_proto::*;
@@ -17,6 +18,9 @@ use std::collections::BTreeMap;
 
 /// A report may be a late copy for this long after a newer one.
 const LATE_COPY_MS: u64 = 15_000;
+
+/// How far the window stays behind while a shard is silent: a little more than a lease or a hold lasts.
+const BEHIND_MS: u64 = limits::MAX_LEASE_MS as u64 + 30_000;
 
 /// The reports are gone through no more often than this, however many shards there are.
 const SUMMARY_MS: u64 = 250;
@@ -62,13 +66,6 @@ impl Report {
     }
 }
 
-fn merge<'a>(all: impl Iterator<Item = &'a Pins>) -> Pins {
-    let all = Vec::from_iter(all);
-    let mut merged = Pins::of(all.iter().flat_map(|pins| &pins.snapshots).map(|&at| (at, 0, "")));
-    all.iter().filter_map(|pins| pins.from).for_each(|from| merged.keep_from(from));
-    merged
-}
-
 impl SafePoint {
     /// All times are the timeline's.
     pub fn new(pinned: AllPinned, absences: Absences, now_ms: u64) -> SafePoint {
@@ -87,6 +84,7 @@ impl SafePoint {
 
     /// To be logged, if they have changed.
     pub fn changed_absences(&mut self, map: &ClusterMap, now_ms: u64) -> Option<Absences> {
+        self.coordinators.set_absence(self.longest_absence(map, now_ms));
         let all = (0..map.shards.len() as GroupId).map(|shard| (shard, self.heard_at(shard)));
         let absences = Absences::from_iter(all.filter(|(_, heard_at)| now_ms >= heard_at + PIN_MS));
         (absences != self.absences).then_some(absences).inspect(|new| self.absences.clone_from(new))
@@ -96,6 +94,10 @@ impl SafePoint {
     fn heard_at(&self, shard: GroupId) -> u64 {
         let logged = self.absences.get(&shard).copied();
         self.shards.get(&shard).map(|report| report.came_at).or(logged).unwrap_or(self.leading_since)
+    }
+
+    fn longest_absence(&self, map: &ClusterMap, now_ms: u64) -> u64 {
+        (0..map.shards.len() as GroupId).map(|shard| now_ms.saturating_sub(self.heard_at(shard))).max().unwrap_or(0)
     }
 
     pub fn report(&mut self, shard: GroupId, pins: Pins, unresolved: Vec<Txn>, unrenewed_ms: u64, now_ms: u64) {
@@ -130,7 +132,8 @@ impl SafePoint {
         let now_ms = time.now_ms();
         self.coordinators.forget_lapsed(now_ms);
         let of_shards = || self.shards.values().map(|report| &report.pins);
-        let open = of_shards().chain(self.coordinators.heard(now_ms.saturating_sub(PIN_MS)));
+        let open = self.coordinators.heard(now_ms.saturating_sub(PIN_MS)).filter(|pins| pins.owner != LET_GO);
+        let open = of_shards().chain(open);
         let oldest = open.filter_map(|pins| Some((*pins.snapshots.first()?, pins))).min_by_key(|&(at, _)| at);
         self.oldest = oldest.map(|(at, pins)| OldestSnapshot {
             age_ms: time.age_ms(at),
@@ -147,7 +150,8 @@ impl SafePoint {
             (self.rounds, self.round_began) = ([std::mem::take(&mut self.rounds[1]), Pins::default()], now_ms);
         }
         self.rounds[1] = merge(self.coordinators.heard(0).chain([&self.rounds[1]]));
-        let unheard_ms = live().map(|report| now_ms - report.came_at + report.unrenewed_ms).max().unwrap_or(0);
+        let away_ms = self.longest_absence(map, now_ms).min(BEHIND_MS);
+        let unheard_ms = live().map(|report| now_ms - report.came_at + report.unrenewed_ms).fold(away_ms, Ord::max);
         let window = time
             .before(window_end, map.history_ms)
             .min(time.before(time.latest(), map.history_ms.saturating_add(unheard_ms)));
