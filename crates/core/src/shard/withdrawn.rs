@@ -7,14 +7,19 @@
 //! the request would then be granted, and the lock would stay until somebody wants it or its lease is nearly over. So would
 //! a relay's copy of a first request, since no rollback follows its refusal. Such a copy goes to the same replica, which
 //! therefore remembers all this from term to term.
+//!
+//! Refusals come too fast to remember each until its copies are stale. Of those that it forgets, it keeps each coordinator's
+//! highest reading, and takes all up to that for stale. A new request has a later one, or gets one by being refused.
 
 use crate::timing::{MS, TICK};
-use leasehold_proto::{Lock, Prewrite, Request, Response, TxnId};
+use leasehold_proto::{LeaseTime, Lock, Prewrite, Request, Response, TxnId};
 use rustc_hash::FxHashMap;
 
 /// A transaction is remembered for one to two generations. Each ends after so many ticks, or transactions.
 const GENERATION_TICKS: u64 = 2_000 * MS / TICK;
 const GENERATION_TXNS: usize = 28_000;
+/// With more coordinators than this, one reading stands for them all.
+const MAX_COORDINATORS: usize = 7_000;
 
 const ALL: u32 = u32::MAX;
 
@@ -23,6 +28,15 @@ pub struct Withdrawn {
     taken_back: Recent,
     /// Apart from those, which an overload's refusals would soon push out.
     refused: Recent,
+    /// By coordinator, the highest reading in each generation of `refused`, and then in all earlier ones.
+    readings: [FxHashMap<u64, LeaseTime>; 3],
+    /// The highest that has been dropped from those.
+    floor: LeaseTime,
+}
+
+fn raise_reading(readings: &mut FxHashMap<u64, LeaseTime>, coordinator: u64, reading: LeaseTime) {
+    let highest = readings.entry(coordinator).or_default();
+    *highest = reading.max(*highest);
 }
 
 impl Withdrawn {
@@ -46,10 +60,11 @@ impl Withdrawn {
     }
 
     pub fn note_answer(&mut self, request: &Request, response: &Response) {
-        if let Request::Lock(Lock { txn, seq, open: Some(_), .. }) = request
+        if let Request::Lock(Lock { txn, seq, open: Some(open), .. }) = request
             && response.refuses_opening()
         {
             self.refused.raise(txn.id, seq + 1);
+            raise_reading(&mut self.readings[0], txn.id.coordinator, open.reading);
         }
     }
 
@@ -57,9 +72,24 @@ impl Withdrawn {
         matches!(request, Request::Lock(Lock { txn, seq, open: Some(_), .. }) if *seq < self.refused.lowest(txn.id))
     }
 
+    /// Whether an opening with this reading may be the copy of one whose refusal has been forgotten. A reading that is ahead of
+    /// the clock turns nobody away.
+    pub fn may_have_refused(&self, txn: TxnId, reading: LeaseTime, now: LeaseTime) -> bool {
+        let own = self.readings[2].get(&txn.coordinator);
+        own.into_iter().chain([&self.floor]).any(|highest| (reading..now).contains(highest))
+    }
+
     pub fn tick(&mut self) {
         self.taken_back.tick();
-        self.refused.tick();
+        if self.refused.tick() {
+            let [newer, older, forgotten] = &mut self.readings;
+            for (coordinator, reading) in std::mem::replace(older, std::mem::take(newer)) {
+                raise_reading(forgotten, coordinator, reading);
+            }
+            if forgotten.len() > MAX_COORDINATORS {
+                self.floor = std::mem::take(forgotten).into_values().fold(self.floor, Ord::max);
+            }
+        }
     }
 }
 
@@ -76,31 +106,17 @@ impl Recent {
         self.generations[0].insert(txn, seq);
     }
 
-    fn tick(&mut self) {
+    /// Returns whether it has forgotten a generation.
+    fn tick(&mut self) -> bool {
         self.ticks += 1;
-        if self.ticks >= GENERATION_TICKS || self.generations[0].len() >= GENERATION_TXNS {
+        let has_ended = self.ticks >= GENERATION_TICKS || self.generations[0].len() >= GENERATION_TXNS;
+        if has_ended {
             (self.generations[1], self.ticks) = (std::mem::take(&mut self.generations[0]), 0);
         }
+        has_ended
     }
 
     fn lowest(&self, txn: TxnId) -> u32 {
         self.generations.iter().find_map(|generation| generation.get(&txn)).copied().unwrap_or(0)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// An open bug: journal/copy-of-a-refused-lock.md.
-    #[test]
-    #[should_panic(expected = "the first refusal is forgotten")]
-    fn a_refusal_is_remembered_however_many_follow_it() {
-        let (mut refused, txn) = (Recent::default(), |number| TxnId { coordinator: 1, number });
-        for tick in 0..60 {
-            (0..1_000).for_each(|number| refused.raise(txn(tick * 1_000 + number), 2));
-            refused.tick();
-        }
-        assert_eq!(refused.lowest(txn(0)), 2, "the first refusal is forgotten");
     }
 }

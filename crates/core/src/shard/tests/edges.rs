@@ -203,3 +203,35 @@ fn a_refused_first_lock_stays_refused_in_the_replicas_next_term() {
     rig.send(1, copy);
     assert_eq!((only_reply(&mut rig), rig.shard.applied.table.totals().locks), (Response::LockLost, 0));
 }
+
+#[test]
+fn a_refusal_is_remembered_however_many_follow_it() {
+    for coordinators in [1, 60_000] {
+        let mut rig = Rig::new();
+        let first_lock = |rig: &Rig, coordinator, number| {
+            let txn = Txn { id: TxnId { coordinator, number }, ..txn(0, 0) };
+            Request::Lock(rig.lock_request(txn, vec![(SEAT, Expect::Equals("ann".into()))], Wait::Never))
+        };
+        let slow = first_lock(&rig, 2, 1);
+        let copy = first_lock(&rig, 1, 1);
+        rig.send(1, copy.clone());
+        assert_eq!(only_reply(&mut rig), Response::Unexpected { key: SEAT });
+        for round in 0..60 {
+            for number in round * 1_000..(round + 1) * 1_000 {
+                let other = first_lock(&rig, 10 + number % coordinators, number);
+                rig.send(1, other);
+            }
+            rig.settle();
+            rig.advance(10);
+        }
+        rig.commit(txn(2, 0), Some("ann"), true);
+        rig.advance(10);
+        rig.send(1, copy);
+        assert_eq!((only_reply(&mut rig), rig.shard.applied.table.totals().locks), (Response::Stale, 0));
+
+        // Another coordinator's request may be as old, unless there are too many to tell apart.
+        let next = if coordinators == 1 { slow } else { first_lock(&rig, 1, 3) };
+        rig.send(1, next);
+        assert!(matches!(only_reply(&mut rig), Response::Granted(_)));
+    }
+}
