@@ -1,12 +1,15 @@
 """A call that is open when a cut ends, while TCP still backs off."""
 
 import asyncio
+import contextlib
 
 import pytest
 from conftest import Cluster, eventually
 from proxy import Proxy
 
 import leasehold
+from leasehold._stream import Stream
+from leasehold.v1 import gateway_pb2
 
 TIMEOUT = 3
 
@@ -67,3 +70,49 @@ def test_a_stream_whose_own_pings_are_held_up_gets_shared_ones(cluster: Cluster,
         proxy.stick()
         eventually(lambda: app._inner._gateways._channels[0]._sharing)
         proxy.heal()
+
+
+@pytest.mark.parametrize("count", [2, 3])
+def test_a_first_lock_call_that_waits_in_line_fails_at_its_timeout_however_many_gateways_fall_silent(
+    cluster: Cluster, db: leasehold.Client, key: str, count: int
+) -> None:
+    async def main(proxies: list[Proxy]) -> None:
+        async with leasehold.aio.Client([one.address for one in proxies], lease=600, timeout=2 * TIMEOUT) as app:
+            lock = asyncio.create_task(app.transaction().lock([key], wait=600))
+            await asyncio.to_thread(eventually, lambda: cluster.locks(key)[0]["waiters"])
+            for proxy in proxies:
+                proxy.replies.clear()
+            await wait(2.5 * TIMEOUT)
+            assert lock.done()
+            with pytest.raises(leasehold.Unavailable, match="silent"):
+                await lock
+
+    with contextlib.ExitStack() as stack, db.transaction(lease=600) as holder:
+        holder.lock([key])
+        asyncio.run(main([stack.enter_context(Proxy(cluster.gateway)) for _ in range(count)]))
+
+
+def test_a_first_lock_call_goes_on_at_another_gateway_with_what_is_left_of_its_wait(
+    cluster: Cluster, db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    waits, send = [], Stream.send
+
+    def note(stream: Stream, request: gateway_pb2.Request) -> None:
+        waits.append(request.lock.wait_ms)
+        send(stream, request)
+
+    async def main(proxies: list[Proxy]) -> None:
+        async with leasehold.aio.Client([one.address for one in proxies], lease=600) as app, app.transaction() as txn:
+            lock = asyncio.create_task(txn.lock([key], wait=600))
+            await asyncio.to_thread(eventually, lambda: cluster.locks(key)[0]["waiters"])
+            await wait(2)
+            next(one for one in proxies if one.accepted).close()
+            await asyncio.to_thread(eventually, lambda: len(waits) > 1)
+            holder.rollback()
+            await lock
+            assert waits[0] == 600_000 and waits[1] < 599_500
+
+    with Proxy(cluster.gateway) as first, Proxy(cluster.gateway) as second, db.transaction(lease=600) as holder:
+        holder.lock([key])
+        monkeypatch.setattr(Stream, "send", note)
+        asyncio.run(main([first, second]))

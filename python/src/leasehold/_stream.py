@@ -98,6 +98,8 @@ class Stream:
         self._serial: float = 0
         self._heard_at = now()
         self._accepted = False
+        self.spoke_at = -math.inf
+        """When the gateway took it, or last sent it anything."""
         self._lease = lease_ms / 1000
         self._reached_at = now()
         """When the latest message left that is known to have reached the gateway on this connection."""
@@ -131,7 +133,7 @@ class Stream:
         self._outbox.send(request)
 
     def hear(self) -> None:
-        self._heard_at = self._channel.heard_at = now()
+        self.spoke_at = self._heard_at = self._channel.heard_at = now()
         self._channel.asked_at = None
 
     def note_lease(self, lease: pb.Lease, counts_from: float) -> None:
@@ -177,7 +179,7 @@ class Stream:
             await call.initial_metadata()
             self._accepted = True
             if not call.done():
-                self._channel.asked_at = None
+                self.spoke_at, self._channel.asked_at = now(), None
             async for response in call:
                 self.hear()
                 answered = True

@@ -11,6 +11,7 @@ the transaction back unless the commit got there first, and says which.
 import asyncio
 import contextlib
 import copy
+import math
 import operator
 import secrets
 import weakref
@@ -55,6 +56,13 @@ def _in_parts(items: Iterable[_Item], size_of: Callable[[_Item], int]) -> list[l
     return parts
 
 
+def _shorten_wait(request: pb.Request, seconds: float) -> None:
+    """A wait that has run out still ends as a timeout."""
+    for call in (request.lock, request.take):
+        if call.wait_ms:
+            call.wait_ms = max(call.wait_ms - milliseconds(seconds), 1)
+
+
 def _deliberate(outcome: pb.Outcome) -> errors.Error | None:
     """The error for a transaction that an operator or its `max_hold` has ended."""
     return errors._from_message(outcome.cause) if outcome.HasField("cause") and not outcome.cause.transient else None
@@ -76,13 +84,15 @@ class Transaction:
         if max_hold is not None:
             self._options.max_hold_ms = milliseconds(max_hold)
         self._options.lock_wait_ms = milliseconds(lock_wait)
-        self._options.ping_ms = milliseconds(gateways.timeout / 2)
+        self._options.ping_ms = milliseconds(gateways.timeout / (2 if len(gateways) == 1 else 4))
         # It sends nothing ahead of an answer.
         self._options.commit_despite_errors = True
         self._lock_wait = lock_wait
         self._channel: Channel | None = None
         self._stream: Stream | None = None
         self._answered = False
+        self._spoke_at = -math.inf
+        """The last word on a stream that has broken."""
         self._writes: list[pb.Write] = []
         self._writes_sent = 0
         self._wrote = False
@@ -498,15 +508,20 @@ class Transaction:
         self._busy = True
         try:
             # Until a gateway has answered, the application has seen nothing, so another can start afresh.
-            # They share the timeout: each has half of what is left to take the stream.
-            left, others = self._gateways.timeout, 0 if self._answered else len(self._gateways) - 1
+            # They share the timeout, from the last word of any: each may be silent for half of what is left.
+            left = timeout = self._gateways.timeout
+            others = 0 if self._answered else len(self._gateways) - 1
             while True:
-                began, share = now(), left / 2 if others > 0 else left
+                began = now()
+                share, patience = (left / 2, timeout / 2) if others > 0 else (left, timeout)
                 try:
-                    return await self._attempt(requests, share)
+                    return await self._attempt(requests, share, patience)
                 except errors.Unavailable as error:
                     if others <= 0 and not isinstance(error, Stuck):
                         raise
+                if self._spoke_at > began:
+                    _shorten_wait(requests[-1], self._spoke_at - began)
+                    began, left, share = self._spoke_at, timeout, timeout / 2
                 left, others = left - min(now() - began, share), others - 1
         except BaseException as error:
             self._failure = self._as_failure(error)
@@ -514,7 +529,7 @@ class Transaction:
         finally:
             self._busy = False
 
-    async def _attempt(self, requests: list[pb.Request], to_accept: float) -> list[pb.Response]:
+    async def _attempt(self, requests: list[pb.Request], to_accept: float, patience: float) -> list[pb.Response]:
         if self._stream is None or self._channel is None:
             self._channel = self._gateways.current()
             to_accept -= await self._check_channel(self._channel, to_accept)
@@ -529,12 +544,12 @@ class Transaction:
         try:
             for request in requests:
                 stream.send(request)
-            answers = [await stream.receive(self._gateways.timeout, to_accept)]
+            answers = [await stream.receive(patience, to_accept)]
             while answers[-1].rows.more:
-                answers.append(await stream.receive(self._gateways.timeout, to_accept))
+                answers.append(await stream.receive(patience, to_accept))
         except BaseException as error:
             self._on_drop()
-            self._stream = None
+            self._stream, self._spoke_at = None, stream.spoke_at
             if isinstance(error, errors.Unavailable):
                 self._check_not_ended_meanwhile()
                 self._gateways.failed(self._channel, error)
