@@ -11,5 +11,4 @@ It does not wait for room, since a stream that is left unread [holds up the othe
 
 **Cost.** One more allocation for each stream. Not timed.
 
-**Not counted** is what an open transaction keeps of the calls that it has made: the keys that it has read or locked, and gRPC's buffer, which stays as large as the stream's largest message.
-60 open transactions that had each read 8 MB of keys in one message took 699 MiB.
+What an open transaction keeps of its calls was [counted later](gateway-past-calls.md).

@@ -151,6 +151,26 @@ def test_buffered_writes_are_bounded_and_the_room_comes_back(
         db.run(write, attempts=1)
 
 
+@pytest.mark.parametrize(("call", "calls"), [("batch_get", 1), ("lock", 1), ("lock", 20)])
+def test_what_a_transaction_keeps_of_its_calls_is_bounded_and_the_room_comes_back(
+    cluster: Cluster, spawn: Spawn, key: str, call: str, calls: int
+) -> None:
+    def ask(txn: leasehold.Transaction, name: str) -> bool:
+        keys = [f"{key}{name}{row:04000}" for row in range(160)]
+        with contextlib.suppress(leasehold.Overloaded):
+            for part in range(calls):
+                getattr(txn, call)(keys[part::calls])
+            return True
+        txn.rollback()
+        return False
+
+    with leasehold.Client(Gateway(spawn, cluster.endpoints, "--memory-mib", "1").address, lease=60) as db:
+        with db.transaction() as first:
+            assert ask(first, "first")
+            assert not ask(db.transaction(), "second")
+        eventually(lambda: ask(db.transaction(), "third"))
+
+
 def test_health_and_reflection_and_the_generated_code_is_current(cluster: Cluster) -> None:
     with grpc.insecure_channel(cluster.gateway) as channel:
         health = health_pb2_grpc.HealthStub(channel).Check(health_pb2.HealthCheckRequest())

@@ -2,6 +2,7 @@
 
 use crate::api::response::Kind;
 use crate::api::{self, Empty, Response, Row, Rows, lock_key, request::Call};
+use crate::kept::Kept;
 use crate::link::Outbox;
 use leasehold::{Client, Error, Expect, Key, Range, Result, Transaction, Value};
 use std::time::Duration;
@@ -14,7 +15,13 @@ const PAGE_ROWS: u64 = 1_024;
 const GET_KEYS: usize = 128;
 
 /// The last message of the call's answer. Those before it go to `outbox`.
-pub async fn execute(db: &Client, txn: &mut Transaction, call: Call, outbox: &Outbox) -> Result<Response> {
+pub async fn execute(
+    db: &Client,
+    txn: &mut Transaction,
+    call: Call,
+    outbox: &Outbox,
+    kept: &mut Kept,
+) -> Result<Response> {
     let mut rows = Answer { outbox, rows: Vec::new(), bytes: 0 };
     Ok(match call {
         Call::Get(api::Get { keys }) => {
@@ -38,7 +45,10 @@ pub async fn execute(db: &Client, txn: &mut Transaction, call: Call, outbox: &Ou
             rows.finish()
         }
         Call::Lock(call) => {
-            let taken = lock(txn, call).await?;
+            kept.begin_lock(&call)?;
+            let taken = lock(txn, call).await;
+            kept.end_lock(taken.iter().flatten().map(|(key, _)| key));
+            let taken = taken?;
             // With a lock held, the token costs no round trip, and saves the application one.
             // It fails if the transaction was rolled back as the grant came.
             let token = if taken.is_empty() { String::new() } else { txn.token().await?.to_string() };

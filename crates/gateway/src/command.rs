@@ -35,7 +35,7 @@ pub struct Args {
     /// Threads, each with its share of the connections [default: the cores, up to 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
-    /// Memory for writes that wait for their commits. Past it, transactions that write are refused. Watches share
+    /// Memory for open transactions' writes and keys. Past it, writes and large calls are refused. Watches share
     /// a quarter as much
     #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = flags::size(flags::MIB, 1..=1 << 24))]
     pub memory_mib: u64,

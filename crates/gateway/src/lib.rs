@@ -10,6 +10,7 @@ pub mod command;
 mod connection;
 mod encoded;
 mod group;
+mod kept;
 mod lease;
 mod link;
 mod long_lock;

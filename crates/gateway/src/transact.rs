@@ -12,21 +12,20 @@
 
 use crate::api::response::Kind;
 use crate::api::{self, Empty, Request, Response, request::Call};
-use crate::backlog::{Backlog, ITEM_BYTES, Received};
+use crate::backlog::{Backlog, Received};
 use crate::calls;
 use crate::connection::Caller;
 use crate::encoded::Encoded;
+use crate::kept::Kept;
 use crate::lease::Lease;
 use crate::link::{Gone, Link, Outbox};
 use crate::long_lock::LongLock;
 use crate::service::Service;
-use leasehold::limits::{DEFAULT_LEASE_MS, MAX_COUNTERS, MAX_LOCKS, MAX_WRITE_BYTES, MIN_LEASE_MS};
+use leasehold::limits::{DEFAULT_LEASE_MS, MIN_LEASE_MS};
 use leasehold::{AbortReason, Client, Error, Transaction, TxnOptions};
-use prost::Message;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep_until, timeout, timeout_at};
 use tokio_stream::{Stream, StreamExt};
 use tonic::{Code, Status, Streaming};
@@ -117,7 +116,7 @@ async fn run(
     {
         return gone(why);
     }
-    let mut room = write_room.clone().try_acquire_many_owned(0).expect("it is never closed");
+    let mut kept = Kept::new(write_room.clone());
     let mut long_lock = LongLock::new(write_room.clone());
     // The latest error, and the ping in front of it.
     let mut failed: Option<(api::Error, u64)> = None;
@@ -134,7 +133,7 @@ async fn run(
             return ended(api::Error { message, ..error });
         }
         let after = request.after;
-        let call = match apply_writes(&mut txn, request, &mut room).and_then(|call| long_lock.join(call)) {
+        let call = match apply_writes(&mut txn, request, &mut kept).and_then(|call| long_lock.join(call)) {
             Ok(Some(call)) => call,
             Ok(None) => continue,
             Err(error) => return ended(error.into()),
@@ -159,7 +158,7 @@ async fn run(
             }
             _ => {
                 let is_lock = matches!(call, Call::Lock(_));
-                let result = match link.during(calls::execute(db, &mut txn, call, outbox)).await {
+                let result = match link.during(calls::execute(db, &mut txn, call, outbox, &mut kept)).await {
                     Ok(result) => result,
                     Err(why) => return gone(why),
                 };
@@ -233,19 +232,12 @@ fn changes_rows(request: &Request) -> bool {
     !request.writes.is_empty() || matches!(request.call, Some(Call::Commit(_) | Call::Detach(_)))
 }
 
-/// Returns the request's call. `room` is the transaction's share of the gateway's memory for writes.
-fn apply_writes(
-    txn: &mut Transaction,
-    request: Request,
-    room: &mut OwnedSemaphorePermit,
-) -> leasehold::Result<Option<Call>> {
+/// Returns the request's call.
+fn apply_writes(txn: &mut Transaction, request: Request, kept: &mut Kept) -> leasehold::Result<Option<Call>> {
     if request.options.is_some() {
         return Err(Error::Invalid("options belong in a stream's first message".into()));
     }
-    // Later writes may replace earlier ones, so no transaction needs more than its limits.
-    let most = MAX_WRITE_BYTES + (MAX_LOCKS + MAX_COUNTERS) * ITEM_BYTES - room.num_permits();
-    let bytes = request.writes.iter().map(|write| write.encoded_len() + ITEM_BYTES).sum::<usize>().min(most);
-    room.merge(room.semaphore().clone().try_acquire_many_owned(bytes as u32).map_err(|_| Error::Overloaded)?);
+    kept.receive(&request)?;
     for api::Write { key, value, add } in request.writes {
         match (value, add) {
             (Some(value), None) => txn.try_put(key, value)?,

@@ -1,0 +1,13 @@
+# What an open transaction kept of its calls did not count against a gateway's memory
+
+**Found by** reading. With `--memory-mib 64`, 60 open transactions that had each read 8 MB of keys in one message took 699 MiB.
+
+**Cause.** A request counted only until its turn came. But gRPC's buffer stays as large as the stream's largest message, and a transaction keeps the keys that it has locked, or waits for.
+
+**Fix.** An open transaction counts as the largest of its writes, its locked keys and its largest message. The last two count only beyond 64 KiB, so a full gateway still takes an ordinary lock call.
+
+Their sum would be closer to the truth, but would refuse a transaction that fitted before, since the same rows are mostly in all three. So real memory is bounded by a few times the flag, and not by the flag.
+
+**Tests.** `test_what_a_transaction_keeps_of_its_calls_is_bounded_and_the_room_comes_back` and `only_the_keys_that_were_taken_stay_counted_and_each_once`.
+
+**Cost.** Two hashes for each locked key, and one allocation for each transaction that locks. That is on the checkout's path, and was not timed. A gateway refuses sooner if many open transactions have made large calls.
