@@ -16,6 +16,18 @@ fn issue(dir: PathBuf) -> PathBuf {
     dir
 }
 
+/// As 0.2.0 did, whose authorities all have the same name.
+fn issue_as_before(dir: PathBuf) -> PathBuf {
+    let (mut params, key) = (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
+    params.distinguished_name.push(rcgen::DnType::CommonName, "Leasehold authority");
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    params.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign, rcgen::KeyUsagePurpose::CrlSign];
+    std::fs::create_dir_all(dir.join("authority")).unwrap();
+    std::fs::write(dir.join("authority/ca.pem"), params.self_signed(&key).unwrap().pem()).unwrap();
+    std::fs::write(dir.join("authority/key.pem"), key.serialize_pem()).unwrap();
+    issue(dir)
+}
+
 fn load(certs: &Path, name: &str) -> Tls {
     Tls::load(certs.join(name)).unwrap()
 }
@@ -147,6 +159,16 @@ fn the_authority_is_replaced_in_three_rounds() {
 
 #[test]
 fn revoked_certificates_stay_out_while_the_authority_changes() {
+    change_authority_with_lists(issue);
+}
+
+#[test]
+fn two_authorities_with_the_same_name_each_keep_their_own_list() {
+    change_authority_with_lists(issue_as_before);
+    replace_the_old_list(issue_as_before);
+}
+
+fn change_authority_with_lists(issue: fn(PathBuf) -> PathBuf) {
     let dir = tempfile::tempdir().unwrap();
     let [old, new] = ["old", "new"].map(|name| dir.path().join(name));
     let read = |certs: &PathBuf, file: &str| std::fs::read(certs.join(file)).unwrap();
@@ -235,6 +257,10 @@ fn every_list_in_the_file_of_revoked_certificates_counts() {
 
 #[test]
 fn a_new_authoritys_list_does_not_replace_the_old_ones_until_the_last_round() {
+    replace_the_old_list(issue);
+}
+
+fn replace_the_old_list(issue: fn(PathBuf) -> PathBuf) {
     let dir = tempfile::tempdir().unwrap();
     let [old, new] = ["old", "new"].map(|name| issue(dir.path().join(name)));
     let read = |certs: &Path, file: &str| std::fs::read(certs.join(file)).unwrap();

@@ -11,8 +11,10 @@ use std::path::Path;
 use x509_cert::Certificate;
 use x509_cert::crl::CertificateList;
 use x509_cert::der::Decode;
-use x509_cert::ext::pkix::BasicConstraints;
+use x509_cert::der::oid::AssociatedOid;
+use x509_cert::ext::pkix::{AuthorityKeyIdentifier, BasicConstraints, SubjectKeyIdentifier};
 use x509_cert::name::Name;
+use x509_cert::spki::SubjectPublicKeyInfoOwned;
 
 const BEGIN: &str = "-----BEGIN ";
 const END: &str = "-----END ";
@@ -42,7 +44,37 @@ impl Revoked {
     }
 }
 
+/// Two may have the same name, and one may be in `ca.pem` twice.
+struct Authority {
+    name: Name,
+    key: SubjectPublicKeyInfoOwned,
+    key_id: Option<SubjectKeyIdentifier>,
+}
+
+impl Authority {
+    fn read(certificate: &CertificateDer) -> Result<Authority> {
+        let certificate = Certificate::from_der(certificate)?;
+        let it = certificate.tbs_certificate();
+        let key_id = it.get_extension()?.map(|(_, id)| id);
+        Ok(Authority { name: it.subject().clone(), key: it.subject_public_key_info().clone(), key_id })
+    }
+
+    fn is(&self, other: &Authority) -> bool {
+        self.name == other.name && self.key == other.key
+    }
+}
+
 impl Files {
+    /// All but those of other authorities with the same name.
+    pub fn lists_for(&self, authority: &CertificateDer) -> Result<Vec<CertificateRevocationListDer<'static>>> {
+        let mut lists = Vec::new();
+        for revoked in &self.revoked {
+            let (own, signer) = (Authority::read(authority)?, Authority::read(&revoked.authority)?);
+            lists.extend((signer.is(&own) || signer.name != own.name).then(|| revoked.list.clone()));
+        }
+        Ok(lists)
+    }
+
     /// A certificate stays revoked for as long as its authority is trusted.
     pub fn check_keeps_revoked(&self, old: &Files) -> Result<(), &'static str> {
         let mut needed =
@@ -105,14 +137,15 @@ fn lists(text: &str, authorities: &Chain) -> Result<Vec<Revoked>> {
     if lists.len() != text.matches(BEGIN).count() {
         return Err("it holds something other than revocation lists".into());
     }
-    let mut names = Vec::new();
-    for authority in authorities {
-        names.push(Certificate::from_der(authority)?.tbs_certificate().subject().clone());
-    }
+    let known: Vec<_> = authorities.iter().map(Authority::read).collect::<Result<_>>()?;
     let mut by_authority = BTreeMap::<usize, Vec<_>>::new();
     for list in lists {
         let CertificateList { tbs_cert_list: parsed, .. }: CertificateList = CertificateList::from_der(&list)?;
-        let place = names.iter().position(|name| *name == parsed.issuer);
+        let signer = parsed.crl_extensions.iter().flatten().find(|it| it.extn_id == AuthorityKeyIdentifier::OID);
+        let signer = signer.map(|it| AuthorityKeyIdentifier::from_der(it.extn_value.as_bytes())).transpose()?;
+        let key_id = signer.and_then(|it| it.key_identifier).map(SubjectKeyIdentifier);
+        let named = (0..known.len()).filter(|&place| known[place].name == parsed.issuer);
+        let place = named.min_by_key(|&place| known[place].key_id != key_id);
         let place = place.ok_or("a list in revoked.pem is not from an authority in ca.pem")?;
         let serials = parsed.revoked_certificates.iter().flatten().map(|it| it.serial_number.as_bytes().to_vec());
         let revoked = Revoked { list, authority: authorities[place].clone(), serials: serials.collect() };
@@ -120,8 +153,8 @@ fn lists(text: &str, authorities: &Chain) -> Result<Vec<Revoked>> {
     }
     // A process that starts has no earlier files to compare with. But a new authority is appended to the old, so this is
     // how a folder looks when its list has been copied over the old one's.
-    let has_list = |name: &Name| by_authority.keys().any(|&place| names[place] == *name);
-    if !names.iter().take(by_authority.keys().last().copied().unwrap_or(0)).all(has_list) {
+    let has_list = |authority: &Authority| by_authority.keys().any(|&place| known[place].is(authority));
+    if !known.iter().take(by_authority.keys().last().copied().unwrap_or(0)).all(has_list) {
         return Err("it has no list from an earlier authority in ca.pem, whose revoked certificates would be let in: append to \
             that one's list. If it has revoked nothing, put it last in ca.pem"
             .into());

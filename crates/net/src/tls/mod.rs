@@ -9,6 +9,7 @@
 //! A certificate that merely expires keeps them, so that a missed renewal does not stop everything at one instant.
 
 mod files;
+mod verifier;
 
 use crate::provider::provider;
 use crate::{Credential, Role};
@@ -18,6 +19,7 @@ use leasehold_proto::wire::Refusal;
 use parking_lot::Mutex;
 use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
 use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::tls13::HkdfExpander;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
@@ -28,6 +30,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fmt, io};
+use verifier::InTurn;
 
 /// Names a folder for [`Tls::load`].
 pub const TLS_VARIABLE: &str = "LEASEHOLD_TLS";
@@ -208,12 +211,25 @@ impl Loaded {
         files.authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let (roots, provider) = (Arc::new(roots), provider()?);
 
-        // While the authority changes, one of the two may have no list.
-        let lists = || files.revoked.iter().map(|revoked| revoked.list.clone());
-        let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let servers = |roots| WebPkiServerVerifier::builder_with_provider(roots, provider.clone());
+        let clients = |roots| WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let mut of_servers: InTurn<dyn ServerCertVerifier> =
+            InTurn { all: servers(roots.clone()).build()?, each: Vec::new() };
+        let mut each = Vec::new();
+        for authority in &files.authorities {
+            let mut root = RootCertStore::empty();
+            root.add(authority.clone())?;
+            // While the authority changes, one of the two may have no list.
+            let (root, lists) = (Arc::new(root), files.lists_for(authority)?);
+            of_servers
+                .each
+                .push(servers(root.clone()).with_crls(lists.clone()).allow_unknown_revocation_status().build()?);
+            each.push(clients(root).with_crls(lists).allow_unknown_revocation_status().build()?);
+        }
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_webpki_verifier(servers.with_crls(lists()).allow_unknown_revocation_status().build()?)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(of_servers))
             .with_client_auth_cert(files.chain.clone(), files.key.clone_key())?;
         let server = |verifier| {
             let mut server = ServerConfig::builder_with_provider(provider.clone())
@@ -224,11 +240,10 @@ impl Loaded {
             server.send_tls13_tickets = 0;
             Ok::<_, rustls::Error>(Arc::new(server))
         };
-        let clients = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let (authorities, clients) =
-            (clients.clone().build()?, clients.with_crls(lists()).allow_unknown_revocation_status());
-        let verifier = clients.clone().build()?;
-        let (server, open_server) = (server(verifier.clone())?, server(clients.allow_unauthenticated().build()?)?);
+        let authorities = clients(roots.clone()).build()?;
+        let verifier: Arc<dyn ClientCertVerifier> = Arc::new(InTurn { all: authorities.clone(), each: each.clone() });
+        let open = Arc::new(InTurn { all: clients(roots).allow_unauthenticated().build()?, each });
+        let (server, open_server) = (server(verifier.clone())?, server(open)?);
         let suite = provider.cipher_suites.iter().find_map(|suite| suite.tls13()).ok_or("TLS 1.3 has no cipher")?;
         let seals = suite.hkdf_provider.extract_from_secret(Some(b"leasehold issued"), files.key.secret_der());
         Ok(Loaded {

@@ -1,0 +1,99 @@
+//! Checks a certificate against each authority in turn.
+//!
+//! Invariant: a certificate is accepted only by an authority that has its own revocation list at hand.
+//!
+//! rustls finds a list by its authority's name, and the authorities that 0.1.0 and 0.2.0 made all have the same one.
+
+use rustls::CertificateError::{BadSignature, UnknownIssuer};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+use std::sync::Arc;
+
+#[derive(Debug)]
+pub struct InTurn<V: ?Sized> {
+    /// Has all the authorities and no list. It does all but judge certificates.
+    pub all: Arc<V>,
+    pub each: Vec<Arc<V>>,
+}
+
+impl<V: ?Sized> InTurn<V> {
+    /// A refusal is that of the certificate's own authority, if that is among them.
+    fn verify<T>(&self, check: impl Fn(&V) -> Result<T, Error>) -> Result<T, Error> {
+        let mut refusal = Error::InvalidCertificate(UnknownIssuer);
+        for one in &self.each {
+            match check(one) {
+                Ok(verified) => return Ok(verified),
+                Err(error) if matches!(refusal, Error::InvalidCertificate(UnknownIssuer | BadSignature)) => {
+                    refusal = error
+                }
+                Err(_) => {}
+            }
+        }
+        Err(refusal)
+    }
+}
+
+/// The methods that both traits have.
+macro_rules! signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signed: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            self.all.verify_tls12_signature(message, certificate, signed)
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signed: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            self.all.verify_tls13_signature(message, certificate, signed)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            self.all.supported_verify_schemes()
+        }
+    };
+}
+
+impl ServerCertVerifier for InTurn<dyn ServerCertVerifier> {
+    signatures!();
+
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer<'_>,
+        issuers: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.verify(|one| one.verify_server_cert(own, issuers, name, ocsp, now))
+    }
+}
+
+impl ClientCertVerifier for InTurn<dyn ClientCertVerifier> {
+    signatures!();
+
+    fn client_auth_mandatory(&self) -> bool {
+        self.all.client_auth_mandatory()
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.all.root_hint_subjects()
+    }
+
+    fn verify_client_cert(
+        &self,
+        own: &CertificateDer<'_>,
+        issuers: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.verify(|one| one.verify_client_cert(own, issuers, now))
+    }
+}
