@@ -140,3 +140,20 @@ fn a_first_lock_call_that_keeps_starting_over_times_out() {
     assert!(ends("seat/A1"));
     assert!(ends("seat/A1 order/7"), "the call has not ended");
 }
+
+/// An open bug: journal/invalid-detach-rolls-back.md.
+#[test]
+#[should_panic(expected = "the seat has gone")]
+fn a_detach_that_is_refused_as_invalid_changes_nothing() {
+    let keeps_the_seat = |counter: &str| {
+        let script = format!(
+            "boss: put seat/left {counter}\nboss: commit\nann: lock seat/A1\nann: add 100 to seat/left\n\
+            ann: detach 30s\nlocks\n---\n"
+        );
+        let told = leasehold_sim::story::tell(&script, false).script;
+        assert!(told.contains("ann: fails (invalid)"), "{told}");
+        told.contains("seat/A1: held by ann")
+    };
+    assert!(keeps_the_seat("word"));
+    assert!(keeps_the_seat("9223372036854775800"), "the seat has gone");
+}
