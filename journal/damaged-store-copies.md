@@ -15,6 +15,6 @@ and `status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row`, which now 
 looks again. It knows that only in memory: once both have restarted, `status` names the damage only when a call or a snapshot reaches it.
 
 **A second bug.** Under load that test failed in 7 of 30 runs, since no copy arrived. The leader took any refusal of its files to mean that the replica had a store, and offered no more for a minute. By reading, an empty replica
-refuses a finished copy too, if its log has meanwhile been told to begin after it. Now only a refusal of the first chunk counts, and 30 of 30 runs passed. No test forces that race.
+refuses a finished copy too, if its log has meanwhile been told to begin after it. Now only a refusal of the first chunk counts, and 30 of 30 runs passed. `damaged_files_are_offered_again_to_an_empty_replica_that_refused_a_later_chunk` fails without that fix. It causes the late refusal by damaging the copy, so that race itself is still known only by reading.
 
 **Cost.** None without damage. With it, the sender keeps the files that compaction replaces until the copy ends.

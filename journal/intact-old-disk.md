@@ -13,3 +13,4 @@ the marker that the copy has written, and a peer that has recorded the copy's st
 **Tests.** `an_operator_cannot_vouch_for_a_disk_that_is_known_to_be_old`, `vouching_for_a_meta_disk_that_is_known_to_be_old_spares_no_name_and_turns_no_timestamp_back` and `an_old_disk_stays_old_after_a_repair_that_gave_nothing_up`.
 
 **Cost.** A repair from a true folder that was put back ends every hold and consumer, although it loses nothing. The fault `two-bad-disks` of `chaos` vouched for such a folder. It now puts the peers back too, so that none remembers the copy, and its checks are the same.
+Its first ending is the test `a_true_folder_that_is_put_back_after_an_old_image_has_every_commit`, since `chaos` would need an excuse for the holds that such a repair ends.

@@ -248,6 +248,19 @@ def test_a_reconnect_does_not_start_a_name_anew_past_an_unacknowledged_commit(
         assert next(commits).writes[0][1] == b"a"
 
 
+def test_a_reconnect_does_not_bring_back_a_name_whose_history_has_gone(forgetful: Cluster, key: str) -> None:
+    with leasehold.Client(forgetful.gateway) as db:
+        with db.watch(prefix=key, name=key, keep=3, manual_ack=True) as commits:
+            db.put(key, "a")
+            next(commits)
+            eventually(lambda: any(one["lost"] for one in consumers(forgetful)))
+            commits._inner._loop.call_soon_threadsafe(commits._inner._drop)
+            with pytest.raises(leasehold.TooOld):
+                commits.next_batch()
+        with pytest.raises(leasehold.TooOld):
+            db.watch(prefix=key, name=key, keep=3)
+
+
 def test_a_consumer_whose_acknowledgements_are_refused_is_told(
     cluster: Cluster, db: leasehold.Client, key: str
 ) -> None:

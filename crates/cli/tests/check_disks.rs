@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use leasehold::{Client, Range};
+use leasehold::{Client, Error, Range};
 use leasehold_check::chaos::disks;
-use leasehold_check::chaos::machines::{Machine, take_markers};
+use leasehold_check::chaos::machines::{Machine, asks_for_an_operator, take_markers};
 use leasehold_check::chaos::operator::Operator;
 use leasehold_local::{Cluster, Flow, Options, Process};
 use rand::SeedableRng;
@@ -184,6 +184,44 @@ fn an_empty_disk_and_an_unproven_one_wait_for_an_operator() {
     assert!(status["healthy"] == false && status["problems"].to_string().contains("waits for an operator"), "{status}");
     assert!(shop.operator.run(&["accept-risk", &shop.cluster.node(A).address, "--yes"]).unwrap());
     shop.assert_b_is_rebuilt();
+}
+
+/// C has heard of the image's start, so it takes the true folder for old. The repair loses no commit, and ends the holds.
+#[test]
+fn a_true_folder_that_is_put_back_after_an_old_image_has_every_commit() {
+    let mut shop = Shop::open();
+    let (image, folder) = (shop.dir.path().join("image"), shop.folder(B));
+    shop.cluster.kill(B);
+    disks::copy(&folder, &image).unwrap();
+    shop.cluster.restart(B).unwrap();
+    shop.assert_heals();
+    shop.cluster.kill(C);
+    shop.sell(3);
+    let handle = shop.runtime.block_on(async {
+        let mut txn = shop.connect(PATIENCE).await.unwrap().begin().await.unwrap();
+        txn.lock(["seat"]).await.unwrap();
+        txn.detach(10 * PATIENCE).await.unwrap()
+    });
+    [A, B].into_iter().for_each(|node| shop.cluster.kill(node));
+    disks::empty(&shop.folder(A)).unwrap();
+    let current = Machine::leave(&folder, &shop.dir.path().join("found")).unwrap();
+    disks::copy(&image, &folder).unwrap();
+    [A, B, C].into_iter().for_each(|node| shop.cluster.restart(node).unwrap());
+    let address = shop.cluster.node(B).address.clone();
+    let await_asking = |shop: &Shop| {
+        assert_eq!(shop.operator.wait_until(PATIENCE, |status| asks_for_an_operator(status, &address)).unwrap(), None);
+    };
+    await_asking(&shop);
+    assert!(!shop.audit(Duration::from_secs(2)), "it answered with two bad disks");
+
+    shop.cluster.kill(B);
+    current.come_back().unwrap();
+    shop.cluster.restart(B).unwrap();
+    await_asking(&shop);
+    assert!(shop.operator.run(&["accept-risk", &address, "--intact", "--yes"]).unwrap());
+    shop.assert_b_is_rebuilt();
+    let resumed = shop.runtime.block_on(async { shop.connect(PATIENCE).await.unwrap().resume(handle).await.map(drop) });
+    assert!(matches!(resumed, Err(Error::RolledBack(_))), "{resumed:?}");
 }
 
 #[test]

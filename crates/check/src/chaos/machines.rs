@@ -50,7 +50,7 @@ pub fn take_markers(folder: &Path) -> Result<Vec<(PathBuf, Vec<u8>)>> {
 }
 
 /// Whether all the node's replicas do, and each has a peer with proof.
-fn asks_for_an_operator(status: &Value, address: &str) -> bool {
+pub fn asks_for_an_operator(status: &Value, address: &str) -> bool {
     let asks =
         |it: &Value| it["address"] == address && it["waiting"].as_str().is_some_and(|why| why.ends_with("operator"));
     let is_ready = |it: &Value| it["state"] == "follower" || it["state"] == "candidate";

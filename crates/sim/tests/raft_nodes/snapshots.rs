@@ -1,6 +1,8 @@
 //! How a snapshot travels.
 
 use crate::cluster::{Cluster, SHARD};
+use crate::repairs::sell;
+use leasehold_proto::{Command, Response, Risk};
 
 /// Each fills a chunk, and so does its verdict with a few others.
 const ROWS: usize = 600;
@@ -102,4 +104,25 @@ fn a_snapshot_whose_last_answers_are_lost_is_not_sent_again() {
         assert_eq!((has_caught_up(&mut cluster), begun(&cluster)), (true, 1), "cut after {cut_after} ms");
     }
     assert!(installed_unheard > 0);
+}
+
+/// Only a refusal of the first chunk means that the replica has a store. This one fails to write its copy.
+#[test]
+fn damaged_files_are_offered_again_to_an_empty_replica_that_refused_a_later_chunk() {
+    let mut cluster = Cluster::new(1);
+    (0..100).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    cluster.host(1).disk.medium().damage_row(SHARD, &key(7));
+    [2, 3].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.pass(2_000);
+    assert_eq!(cluster.command(2, Command::AcceptRisk(Risk::default())), Some(Response::Done));
+    let offers = |cluster: &Cluster| cluster.said("shard 0: sending node 2 its damaged files");
+    cluster.wait_for(10_000, |cluster| offers(cluster) == 1);
+    // With a store it would take the group over, and make an offer of its own.
+    cluster.host(3).disk.medium().stores_stalled = true;
+    let term = cluster.replica(1, SHARD).unwrap().term;
+    cluster.step();
+    cluster.host(2).disk.medium().damage_store(SHARD);
+    cluster.wait_for(10_000, |cluster| cluster.replica(2, SHARD).is_some_and(|it| it.applied > 0));
+    assert_eq!((offers(&cluster), cluster.replica(1, SHARD).unwrap().term), (2, term));
 }

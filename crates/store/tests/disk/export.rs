@@ -136,13 +136,15 @@ fn a_copy_of_damaged_files_reads_like_the_original_and_fails_where_that_does() {
         let at = |at| (0..310).map(move |row| store.get(Space::Rows, &key(row), Timestamp(at)).ok());
         Vec::from_iter(at(1).chain(at(9)))
     };
-    for (kind, harm) in harms {
+    // These may get a table of their own, and a missing table costs its whole range.
+    let second_writes = [(100..186).step_by(2), (0..300).step_by(7)];
+    for ((kind, harm), rewritten) in harms.into_iter().flat_map(|harm| second_writes.clone().map(|rows| (harm, rows))) {
+        let spans_all_rows = rewritten.clone().next() == Some(0);
         let root = tempfile::tempdir().unwrap();
         let mut node = Node::open(root.path());
         let mut store = node.disk.open(STORE).unwrap().store;
         store.write(1, (0..300).map(|row| put(row, 1)).collect());
-        // These may get a table of their own, and a missing table costs its whole range.
-        store.write(2, (100..186).step_by(2).map(|row| put(row, 2)).collect());
+        store.write(2, rewritten.map(|row| put(row, 2)).collect());
         checkpoint(&mut *store, 2);
         drop((store, node));
         let paths = files(&root.path().join("data/stores")).into_iter().map(|(path, _)| path);
@@ -174,7 +176,8 @@ fn a_copy_of_damaged_files_reads_like_the_original_and_fails_where_that_does() {
             read = read_out(&mut *store);
         }
         let ((expected, batches), mut copy) = (read.unwrap(), node.disk.open(COPY).unwrap().store);
-        assert!(expected.contains(&None) && expected.iter().flatten().flatten().count() > 200, "{kind}");
+        assert!(expected.contains(&None), "{kind}");
+        assert!(expected.iter().flatten().flatten().count() > 200 || is_missing && spans_all_rows, "{kind}");
         batches.into_iter().for_each(|pieces| copy.ingest(Form::Files, pieces));
         checkpoint(&mut *copy, 3);
         assert!(reads(&*copy) == expected, "{kind}");
