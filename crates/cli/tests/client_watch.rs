@@ -167,3 +167,32 @@ async fn a_bound_or_a_name_that_no_frame_holds_is_refused_before_it_is_sent() {
     assert!(matches!(store.db.held(range(), 1).await, Err(Error::Invalid(_))));
     assert!(matches!(store.db.watch_with(.., WatchOptions::default().name(&long)).await, Err(Error::Invalid(_))));
 }
+
+#[tokio::test]
+async fn a_part_that_starts_late_has_the_commits_that_followed_the_first_parts_opening() {
+    let store = Store::replicated().await;
+    let feed = store.connect(leasehold::Client::builder()).await;
+    for round in 0..20 {
+        let (prefix, mut orders) = (format!("{round}/"), Vec::new());
+        for order in 0..6 {
+            let (key, mut txn) = (format!("{prefix}{order}"), store.db.begin().await.unwrap());
+            txn.lock([key.clone()]).await.unwrap();
+            txn.put(key, "paid");
+            orders.push(txn);
+        }
+        let part = async |index| {
+            let options = WatchOptions::default().name(&prefix).part(index, 2);
+            feed.watch_with(Range::prefix(prefix.clone()), options).await.unwrap()
+        };
+        let first = part(0).await;
+        let commits = tokio::task::JoinSet::from_iter(orders.into_iter().map(|txn| txn.commit()));
+        let last = commits.join_all().await.into_iter().map(Result::unwrap).max().unwrap();
+        let mut given = 0;
+        for mut watch in [first, part(1).await] {
+            while watch.cursor().complete_through() < last {
+                given += watch.next_batch().await.unwrap().len();
+            }
+        }
+        assert_eq!(given, 6);
+    }
+}

@@ -17,7 +17,8 @@ pub struct Subscription {
     who: Subscriber,
     cluster: u64,
     bookmark: Bookmark,
-    /// Where it began, if that was past its bookmark. It knows nothing of the commits in between.
+    began: FeedPlace,
+    /// It knows nothing of the commits between its bookmark and this: it began here, or another run has stepped back.
     skipped_to: Option<FeedPlace>,
     /// The bookmark once all that the application has been given is acknowledged.
     given: Option<Bookmark>,
@@ -43,10 +44,12 @@ fn check(map: &ClusterMap, who: &Subscriber) -> Result<(), Error> {
 impl Subscription {
     pub fn new(map: &ClusterMap, who: Subscriber, cursor: Cursor, now: Micros) -> Result<Subscription, Error> {
         check(map, &who)?;
+        let began = cursor.place_in(map.cluster)?;
         Ok(Subscription {
             who,
             cluster: map.cluster,
-            bookmark: Bookmark::at(cursor.place_in(map.cluster)?),
+            bookmark: Bookmark::at(began),
+            began,
             skipped_to: None,
             given: None,
             confirmed: None,
@@ -82,9 +85,11 @@ impl Subscription {
     ) -> Result<Subscription, Error> {
         let Response::Bookmark(bookmark, confirmed_at) = response else { return Err(refusal(response)) };
         let new = Subscription::new(map, who, Cursor { cluster: map.cluster, place: bookmark.place }, now)?;
-        let skipped_to = from.map(|from| from.place).filter(|&from| from > bookmark.place);
+        // Only a stretch without commits may be passed, however far other runs of the name have come.
+        let from = from.map(|from| from.place).filter(|from| !(bookmark.quiet_since..=bookmark.place).contains(from));
         Ok(Subscription {
-            skipped_to,
+            began: from.unwrap_or(bookmark.place),
+            skipped_to: from.filter(|&from| from > bookmark.place),
             confirmed: Some(*bookmark),
             confirmed_at,
             called_at: Some(now),
@@ -97,9 +102,14 @@ impl Subscription {
         &self.who
     }
 
-    /// Where the feed goes on.
+    /// Where the feed begins.
     pub fn cursor(&self) -> Cursor {
-        Cursor { cluster: self.cluster, place: self.skipped_to.into_iter().fold(self.bookmark.place, Ord::max) }
+        Cursor { cluster: self.cluster, place: self.began }
+    }
+
+    /// Whether this may be where its name begins, and so where the name's other parts will.
+    pub fn may_begin_other_parts(&self) -> bool {
+        self.who.named && self.who.part.1 > 1 && self.bookmark == Bookmark::at(self.began)
     }
 
     /// The application is done with everything up to `cursor`. If it has had commits since the last call, the
@@ -162,6 +172,11 @@ impl Subscription {
 
     pub fn answer(&mut self, response: Response) -> Result<(), Error> {
         let Response::Bookmark(bookmark, confirmed_at) = response else { return Err(refusal(response)) };
+        // Another run has stepped back. To repeat what this one has already reported would undo that.
+        if bookmark.place < self.bookmark.place && self.confirmed.is_some_and(|it| it.place >= self.bookmark.place) {
+            self.skipped_to = self.skipped_to.max(Some(self.bookmark.quiet_since));
+            self.bookmark = *bookmark;
+        }
         (self.confirmed, self.confirmed_at, self.has_failed) = (Some(*bookmark), confirmed_at, false);
         Ok(())
     }
@@ -171,19 +186,61 @@ impl Subscription {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_consumer_reports_what_others_have_acknowledged_for_it() {
+    fn place(tick: u64) -> FeedPlace {
+        FeedPlace::after(Timestamp::from_tick(tick))
+    }
+
+    fn cursor(tick: u64) -> Cursor {
+        Cursor { cluster: 1, place: place(tick) }
+    }
+
+    fn answer(quiet_since: u64, tick: u64) -> Response {
+        let bookmark = Bookmark { place: place(tick), quiet_since: place(quiet_since) };
+        Response::Bookmark(Box::new(bookmark), Timestamp::from_tick(100))
+    }
+
+    fn opened(from: Option<u64>, answer: Response) -> Subscription {
         let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 60_000).unwrap();
         let (name, start) = ("outbox".into(), Key::new());
         let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: 0, owner: 0 };
-        let at = |tick| Bookmark::at(FeedPlace::after(Timestamp::from_tick(tick)));
-        let answer = |tick| Response::Bookmark(Box::new(at(tick)), Timestamp::from_tick(100));
-        let mut stream = Subscription::opened(&map, who, None, answer(10), 0).unwrap();
-        // The second answer follows another run's step back.
-        for (confirmed, reported) in [(20, 20), (5, 10)] {
-            stream.answer(answer(confirmed)).unwrap();
-            let Request::Subscribe(_, Subscribe::Advance(bookmark, _)) = stream.advance() else { panic!() };
-            assert_eq!(bookmark, at(reported));
+        Subscription::opened(&map, who, from.map(cursor), answer, 0).unwrap()
+    }
+
+    fn reported(stream: &Subscription) -> Bookmark {
+        let Request::Subscribe(_, Subscribe::Advance(bookmark, _)) = stream.advance() else { panic!() };
+        bookmark
+    }
+
+    #[test]
+    fn a_consumer_reports_what_others_have_acknowledged_for_it() {
+        let mut stream = opened(None, answer(10, 10));
+        stream.answer(answer(20, 20)).unwrap();
+        assert_eq!(reported(&stream), Bookmark::at(place(20)));
+    }
+
+    #[test]
+    fn a_run_that_has_handled_nothing_more_does_not_undo_anothers_step_back() {
+        let mut stream = opened(None, answer(10, 10));
+        stream.answer(answer(20, 20)).unwrap();
+        stream.answer(answer(5, 5)).unwrap();
+        assert_eq!(reported(&stream), Bookmark::at(place(5)));
+        // It has seen no commit since it began, which says nothing of those before.
+        stream.given(cursor(30), None).unwrap();
+        assert_eq!(reported(&stream), Bookmark::at(place(5)));
+    }
+
+    #[test]
+    fn a_run_still_reports_what_it_has_newly_handled_after_anothers_step_back() {
+        let mut stream = opened(None, answer(10, 10));
+        stream.handled(cursor(30), Some(cursor(30))).unwrap();
+        stream.answer(answer(5, 5)).unwrap();
+        assert_eq!(reported(&stream), Bookmark::at(place(30)));
+    }
+
+    #[test]
+    fn a_stream_that_reopens_behind_its_bookmark_passes_only_a_quiet_stretch() {
+        for (from, begins) in [(5, 5), (10, 20), (15, 20), (25, 25)] {
+            assert_eq!(opened(Some(from), answer(10, 20)).cursor(), cursor(begins));
         }
     }
 }

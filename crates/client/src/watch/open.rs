@@ -157,13 +157,16 @@ impl Client {
         };
         let Subscriber { start, end, part, named, .. } = subscription.subscriber().clone();
         let (ranges, cursor) = (Ranges(vec![(start, end)]), subscription.cursor());
+        let mut all_parts = (subscription.may_begin_other_parts())
+            .then(|| Reader::new(self.clone(), ranges.clone(), (0, 1), cursor, 1, None))
+            .transpose()?;
         let reader = Reader::new(self.clone(), ranges, part, cursor, options.page, options.memory)?;
         let mut watch = Watch::new(reader, Consumer::new(self, subscription), options.manual_ack && named);
         if let None | Some(Since::Now) = options.since {
             // A primary that has not been read at the new timestamp could still commit below it.
             let limit = self.settings().timeout;
             let silent = |_| Error::Unavailable(format!("no answer within {} ms", limit.as_millis()));
-            timeout(limit, watch.reader.call_shards()).await.map_err(silent)??;
+            timeout(limit, all_parts.as_mut().unwrap_or(&mut watch.reader).call_shards()).await.map_err(silent)??;
         }
         Ok(watch)
     }
