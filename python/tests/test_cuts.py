@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 import pytest
-from conftest import Cluster, eventually
+from conftest import Cluster, eventually, reserved_address
 from proxy import Proxy
 
 import leasehold
@@ -61,6 +61,79 @@ def test_a_first_call_that_is_stuck_begins_again_once_a_new_connection_works(clu
         app.put(key, "ann")
         proxy.stick()
         assert app.get(key) == b"ann"
+
+
+def test_a_first_call_begins_again_though_other_streams_get_their_pings(cluster: Cluster, key: str) -> None:
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=60, timeout=20) as app:
+        other = app.transaction()
+        other.lock([key])
+        proxy.stick(only_requests=True)
+        assert app.get(key) is None
+
+
+@pytest.mark.parametrize("call", ["take", "lock", "skip_locked"])
+@pytest.mark.parametrize("copy_ends", [True, False])
+def test_a_first_call_that_begins_again_is_not_turned_away_by_its_own_copy(
+    cluster: Cluster, db: leasehold.Client, key: str, call: str, copy_ends: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    calls: list[gateway_pb2.Request] = []
+    send = Stream.send
+
+    def note(stream: Stream, request: gateway_pb2.Request) -> None:
+        calls.append(request)
+        send(stream, request)
+
+    async def buy(txn: leasehold.aio.Transaction) -> None:
+        if call == "skip_locked":
+            assert await txn.skip_locked([key], 1) == [(key.encode(), b"1")]
+        else:
+            await (txn.take(key, 1) if call == "take" else txn.lock([key], wait=0))
+
+    async def main(proxy: Proxy) -> None:
+        async with leasehold.aio.Client(proxy.address, lease=600, timeout=60) as app:
+            await app.get(key)
+            monkeypatch.setattr(Stream, "send", note)
+            proxy.replies.clear()
+            buying = asyncio.create_task(buy(app.transaction()))
+            await asyncio.to_thread(eventually, lambda: cluster.locks(key))
+            proxy.stick()
+            proxy.replies.set()
+            await asyncio.to_thread(eventually, lambda: buying.done() or len(calls) > 2)
+            if copy_ends:
+                proxy.heal()
+            else:
+                app._gateways.timeout = 1
+            with contextlib.nullcontext() if copy_ends else pytest.raises(leasehold.Unavailable):
+                await buying
+
+    db.put(key, "1")
+    with Proxy(cluster.gateway) as proxy:
+        asyncio.run(main(proxy))
+
+
+def test_a_call_whose_gateway_cannot_be_dialled_is_refused_by_the_next_at_once(
+    cluster: Cluster, db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("leasehold._gateways._shuffle", lambda _: None)
+    with reserved_address() as dead, leasehold.Client([dead, cluster.gateway], lease=600) as app:
+        txn = app.transaction()
+        with pytest.raises(leasehold.Insufficient):
+            txn.take(key, 1)
+
+
+def test_a_call_that_takes_long_gets_shared_pings_before_its_own_are_late(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client(cluster.gateway, lease=600) as app:
+            lock = asyncio.create_task(app.transaction().lock([key], wait=600))
+            await asyncio.to_thread(eventually, lambda: any(one._sharing for one in app._gateways._channels))
+            holder.rollback()
+            await lock
+
+    with db.transaction(lease=600) as holder:
+        holder.lock([key])
+        asyncio.run(main())
 
 
 def test_a_stream_whose_own_pings_are_held_up_gets_shared_ones(cluster: Cluster, key: str) -> None:

@@ -301,6 +301,41 @@ def test_a_resumers_rollback_returns_only_once_the_hold_has_ended(
         db.resume(handle)
 
 
+@pytest.mark.parametrize("lost", ["requests", "replies"])
+def test_a_resumers_rollback_after_an_unanswered_commit_ends_the_hold_or_raises(
+    cluster: Cluster, db: leasehold.Client, key: str, lost: str
+) -> None:
+    async def main(handle: str) -> None:
+        async with leasehold.aio.Client(proxy.address, lease=60, timeout=60) as webhook:
+            txn = await webhook.resume(handle)
+            proxy.stick(only_requests=True) if lost == "requests" else proxy.replies.clear()
+            commit = asyncio.create_task(txn.commit())
+            await asyncio.sleep(0)
+            with pytest.raises(leasehold.CommitUnknown):
+                await txn.rollback()
+            await asyncio.to_thread(eventually, lambda: lost == "requests" or db.get(key))
+            commit.cancel()
+            await asyncio.wait([commit])
+            if lost == "requests":
+                db.settle(await txn.token())
+            proxy.heal()
+            with pytest.raises(leasehold.AlreadyCommitted) if lost == "replies" else contextlib.nullcontext():
+                await txn.rollback()
+            with pytest.raises(leasehold.AlreadyCommitted if lost == "replies" else leasehold.RolledBack):
+                db.resume(handle)
+
+    with Proxy(cluster.gateway) as proxy:
+        asyncio.run(main(paid_hold(db, key)))
+
+
+def test_a_resumers_rollback_raises_once_it_has_detached_again(db: leasehold.Client, key: str) -> None:
+    txn = db.resume(paid_hold(db, key))
+    handle = txn.detach(60)
+    with pytest.raises(leasehold.Detached):
+        txn.rollback()
+    assert db.resume(handle).commit()
+
+
 def test_a_resumers_rollback_raises_once_its_client_is_closed(cluster: Cluster, db: leasehold.Client, key: str) -> None:
     with leasehold.Client(cluster.gateway) as webhook:
         txn = webhook.resume(paid_hold(db, key))

@@ -188,7 +188,7 @@ class Transaction:
     def rollback(self) -> None:
         """Frees the locks, through another gateway if need be. It does not undo a commit.
 
-        It also ends a hold that it has resumed. Only that can fail, and then the hold may still commit.
+        It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
         """
         (_finish if self._inner._handle else _clean_up)(self._inner.rollback())
 

@@ -54,8 +54,8 @@ class Detours:
         return {number: stream for number, stream in self._streams.items() if stream.is_stuck(at)}
 
     def _unheard(self) -> list[Stream]:
-        at = now()
-        return [stream for stream in self._streams.values() if stream.is_unheard(at)]
+        at, some_are_stuck = now(), bool(self._stuck())
+        return [stream for stream in self._streams.values() if stream.is_unheard(at, some_are_stuck)]
 
     def _look(self) -> None:
         self._timer = None
@@ -65,9 +65,10 @@ class Detours:
             # Its connection may only be slow, and for longer than a detour lasts.
             stuck[0].share_pings()
         is_due = any(now() > stream.detoured_at + 1.5 * stream.interval for stream in stuck)
-        if self._timer and (is_due or self._unheard()):
-            self._open.add(task := asyncio.create_task(self._dial(self._echo if is_due else self._probe)))
-            task.add_done_callback(self._open.discard)
+        for use, is_wanted in (self._echo, is_due), (self._probe, bool(self._unheard())):
+            if self._timer and is_wanted:
+                self._open.add(task := asyncio.create_task(self._dial(use)))
+                task.add_done_callback(self._open.discard)
 
     async def _dial(self, use: Callable[["Channel"], Awaitable[None]]) -> None:
         channel = self._new_channel()

@@ -48,6 +48,7 @@ class _Outbox(Generic[_Message]):
         self._news = asyncio.Event()
         self._left_at: collections.deque[float] = collections.deque()
         self._forgotten = 0
+        self.has_sent = False
 
     def send(self, message: _Message) -> None:
         self._waiting.append(message)
@@ -83,6 +84,7 @@ class _Outbox(Generic[_Message]):
                 continue
             self._left_at.append(now())
             yield message
+            self.has_sent = True
 
 
 class Stream:
@@ -110,6 +112,11 @@ class Stream:
         """The longest time between the gateway's pings."""
         return min(self._lease / 5, 1)
 
+    @property
+    def has_sent(self) -> bool:
+        """A gateway may have had its first message. Not so if no connection has come about."""
+        return self._outbox.has_sent or self.spoke_at > -math.inf
+
     def is_stuck(self, at: float) -> bool:
         """Its echoes do not seem to arrive, but it can still be saved.
 
@@ -118,9 +125,10 @@ class Stream:
         late = self._reached_at + 2.5 * self.interval + _SLICE_SECONDS
         return self._accepted and late < at < min(late + 2 * self._lease, max(late, self.detoured_at) + self._lease)
 
-    def is_unheard(self, at: float) -> bool:
-        """The gateway has not taken it, and has said nothing on its connection either."""
-        return not self._accepted and at > max(self._heard_at, self._channel.heard_at) + _UNHEARD_SECONDS
+    def is_unheard(self, at: float, others_are_stuck: bool) -> bool:
+        """The gateway has not taken it, and either says nothing on its connection or hears nothing there."""
+        since = self._heard_at if others_are_stuck else max(self._heard_at, self._channel.heard_at)
+        return not self._accepted and at > since + _UNHEARD_SECONDS
 
     def share_pings(self) -> None:
         self._channel.share_pings(least=1)
@@ -157,6 +165,9 @@ class Stream:
                 async with asyncio.timeout(seconds):
                     received = await self._inbox.get()
             except TimeoutError:
+                if self._accepted:
+                    # Its own pings may be behind a large message, and a little later so would the shared ones' start.
+                    self.share_pings()
                 silence = silence + seconds if self._heard_at == heard_at else min(now() - self._heard_at, seconds)
                 continue
             if isinstance(received, errors.Error):

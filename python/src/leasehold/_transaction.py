@@ -15,7 +15,7 @@ import math
 import operator
 import secrets
 import weakref
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from types import TracebackType
 from typing import Self, TypeVar
 
@@ -39,6 +39,9 @@ from leasehold._values import (
 from leasehold.v1 import gateway_pb2 as pb
 
 _CHUNK_BYTES = 1 << 20
+_HANDOFF_SECONDS = 2.0
+"""Locks come free within their lease and this."""
+_ASK_AGAIN_SECONDS = 0.25
 
 _Item = TypeVar("_Item")
 
@@ -93,6 +96,8 @@ class Transaction:
         self._answered = False
         self._spoke_at = -math.inf
         """The last word on a stream that has broken."""
+        self._copy_left_at = -math.inf
+        """When it last gave up a stream on which its first call may have run. That can hold rows for a lease more."""
         self._writes: list[pb.Write] = []
         self._writes_sent = 0
         self._wrote = False
@@ -169,7 +174,17 @@ class Transaction:
 
     async def skip_locked(self, keys: Mapping[Key, Data | Expect] | Iterable[Data], limit: int) -> list[Row]:
         """Locks the first `limit` keys that nobody holds and that are as expected, without waiting."""
-        return await self._rows(pb.Request(lock=pb.Lock(keys=lock_keys(keys), skip_locked=operator.index(limit))))
+        offers, limit, taken = lock_keys(keys), operator.index(limit), list[Row]()
+        while True:
+            asked_at = now()
+            rows = await self._rows(pb.Request(lock=pb.Lock(keys=offers, skip_locked=limit - len(taken))))
+            taken += rows
+            if len(taken) >= min(limit, len(offers)) or not await self._wait_for_copy(asked_at, has_rows=bool(taken)):
+                break
+        if len(rows) < len(taken):
+            places = {offer.key: place for place, offer in reversed(list(enumerate(offers)))}
+            taken.sort(key=lambda row: places[row[0]])
+        return taken
 
     def put(self, key: Data, value: Data) -> None:
         """Buffers a write. If it breaks a limit, the next call raises `Invalid` and nothing commits."""
@@ -189,7 +204,8 @@ class Transaction:
         """
         if int64(amount) < 0:
             raise errors.Invalid("a negative amount cannot be taken")
-        await self._call(pb.Request(take=pb.Take(key=encode(key), amount=amount, wait_ms=self._wait_ms(wait))))
+        take = pb.Take(key=encode(key), amount=amount, wait_ms=self._wait_ms(wait))
+        await self._despite_copy(lambda: self._call(pb.Request(take=take)))
         self._wrote = True
 
     async def start_ts(self) -> int:
@@ -281,9 +297,11 @@ class Transaction:
     async def rollback(self) -> None:
         """Frees the locks, through another gateway if need be. It does not undo a commit.
 
-        It also ends a hold that it has resumed. Only that can fail, and then the hold may still commit.
+        It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
         """
         self._given_up = True
+        if self._handle:
+            await self._check_hold_can_end()
         if self._may_have_committed or self._detached or self._hold_ended:
             return
         await self._end(pb.Request(rollback=pb.Empty()))
@@ -297,6 +315,18 @@ class Transaction:
         """
         self._given_up = True
         await self._give_back()
+
+    async def _check_hold_can_end(self) -> None:
+        if self._finished and self._in_doubt:
+            try:
+                await self._settle(errors.Unavailable("its commit was not answered"))
+            except errors.Error:
+                if self._in_doubt:
+                    raise
+        if self._detached or self._in_doubt:
+            self._check_open()
+        if self._may_have_committed:
+            raise errors.AlreadyCommitted("the hold has committed", transient=False)
 
     async def _end_hold(self) -> None:
         """This stream could not, so others take its place until the timeout."""
@@ -454,7 +484,34 @@ class Transaction:
 
     async def _lock(self, keys: list[pb.LockKey], wait: float | None) -> list[bytes | None]:
         lock = pb.Lock(keys=keys, wait_ms=self._wait_ms(wait))
-        return [value for _, value in await self._rows(pb.Request(lock=lock))]
+        return [value for _, value in await self._despite_copy(lambda: self._rows(pb.Request(lock=lock)))]
+
+    async def _despite_copy(self, call: Callable[[], Awaitable[_Item]]) -> _Item:
+        while True:
+            asked_at = now()
+            try:
+                return await call()
+            except (errors.Locked, errors.Insufficient):
+                if not await self._wait_for_copy(asked_at):
+                    raise
+
+    async def _wait_for_copy(self, asked_at: float, *, has_rows: bool = False) -> bool:
+        """Whether to ask again, since what was in the way may be an earlier copy of this transaction's first call."""
+        if asked_at > self._copy_left_at + self._options.lease_ms / 1000 + _HANDOFF_SECONDS:
+            return False
+        if now() > self._copy_left_at + self._gateways.timeout:
+            if has_rows:
+                return False
+            raise errors.Unavailable("the rows are taken, but perhaps by this transaction on a connection that failed")
+        self._busy = True
+        try:
+            await asyncio.sleep(_ASK_AGAIN_SECONDS)
+        except BaseException:
+            self._interrupt()
+            raise
+        finally:
+            self._busy = False
+        return True
 
     def _begin_scan(self, range_: pb.Scan) -> PagedScan:
         scan = PagedScan(range_, self._writes_sent + len(self._writes))
@@ -553,6 +610,8 @@ class Transaction:
             if isinstance(error, errors.Unavailable):
                 self._check_not_ended_meanwhile()
                 self._gateways.failed(self._channel, error)
+                if stream.has_sent and any(requests[-1].HasField(call) for call in ("lock", "take")):
+                    self._copy_left_at = now()
             raise
         self._answered = True
         return answers
