@@ -261,6 +261,33 @@ def test_a_reconnect_does_not_bring_back_a_name_whose_history_has_gone(forgetful
             db.watch(prefix=key, name=key, keep=3)
 
 
+def test_an_acknowledgement_that_is_repeated_opens_the_stream_again(
+    db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As after a repair, the name takes none until then."""
+    with db.watch(prefix=key) as probe:
+        since = probe.cursor
+    for value in "abc":
+        db.put(key, value)
+    with db.watch(prefix=key, name=key, since=since, manual_ack=True) as commits:
+        first, inner = next(commits), commits._inner
+        broken, acknowledge = inner._open, inner._gateways.acknowledge
+
+        async def in_doubt(*arguments: Any) -> float:
+            if inner._open is None or inner._open is broken:
+                raise leasehold.Unavailable("the name takes no acknowledgement")
+            return await acknowledge(*arguments)
+
+        monkeypatch.setattr(inner._gateways, "acknowledge", in_doubt)
+        with pytest.raises(leasehold.Unavailable):
+            commits.acknowledge(first.cursor)
+        commits.acknowledge(first.cursor)
+        db.put(key, "d")
+        assert [next(commits).writes[0][1] for _ in "bcd"] == [b"b", b"c", b"d"]
+    with db.watch(prefix=key, name=key) as commits:
+        assert next(commits).writes[0][1] == b"b"
+
+
 def test_a_consumer_whose_acknowledgements_are_refused_is_told(
     cluster: Cluster, db: leasehold.Client, key: str
 ) -> None:

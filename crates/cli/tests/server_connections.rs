@@ -189,6 +189,23 @@ async fn a_client_says_at_once_that_its_cluster_has_been_replaced() {
     let error = db.timestamp().await.unwrap_err();
     assert!(matches!(&error, leasehold::Error::Incompatible(why) if why.contains("another cluster")), "{error}");
     assert!(!error.is_transient());
+
+    // What the new cluster gives out is not at fault.
+    let new = leasehold::Client::connect([&place]).await.unwrap();
+    let mut txn = new.begin().await.unwrap();
+    txn.lock(["seat"]).await.unwrap();
+    let (token, handle) = (txn.token().await.unwrap(), txn.detach(PATIENCE).await.unwrap());
+    let cursor = new.watch(.., leasehold::Since::Now).await.unwrap().cursor();
+    let options = leasehold::WatchOptions::default().name("outbox");
+    for refusal in [
+        db.resume(handle).await.err(),
+        db.outcome(token).await.err(),
+        db.settle(token).await.err(),
+        db.watch(.., cursor).await.err(),
+        db.acknowledge((..).into(), options, None, cursor, cursor).await.err(),
+    ] {
+        assert!(matches!(refusal, Some(leasehold::Error::Incompatible(_))), "{refusal:?}");
+    }
 }
 
 #[test]

@@ -4,7 +4,9 @@ use crate::driver::{Driver, LINGER};
 use crate::pool::Pool;
 use crate::session::{Session, ask};
 use crate::watch::Hubs;
-use crate::{ClientBuilder, HoldHandle, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions};
+use crate::{
+    ClientBuilder, Error, HoldHandle, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions,
+};
 use leasehold_coordinator::{Handle, Op, Options};
 use leasehold_proto::{ClusterMap, GroupId, META, Permissions, Reply, Request};
 use std::fmt;
@@ -96,6 +98,7 @@ impl Client {
 
     /// The transaction keeps its name, its lease and its `max_hold`, whatever the options say.
     pub async fn resume_with(&self, handle: HoldHandle, options: TxnOptions) -> Result<Transaction> {
+        self.before_refusing(Some(handle.cluster)).await?;
         Transaction::resume(self, handle, options).await
     }
 
@@ -112,12 +115,26 @@ impl Client {
     /// What became of a transaction, whichever client of this cluster ran it. Without an answer this fails with
     /// [`Error::Unknown`](crate::Error::Unknown).
     pub async fn outcome(&self, token: Token) -> Result<Outcome> {
-        ask!(self.session()?, Op::Outcome(token), Outcome)
+        self.ask_about(token, Op::Outcome(token)).await
     }
 
     /// Like [`Client::outcome`], but rolls an undecided transaction back, so the answer is final.
     pub async fn settle(&self, token: Token) -> Result<Outcome> {
-        ask!(self.session()?, Op::Settle(token), Outcome)
+        self.ask_about(token, Op::Settle(token)).await
+    }
+
+    async fn ask_about(&self, token: Token, op: Op) -> Result<Outcome> {
+        let unanswered = |error: Error| if error.is_transient() { Error::Unknown { token } } else { error };
+        self.before_refusing(token.cluster).await.map_err(unanswered)?;
+        ask!(self.session()?, op, Outcome)
+    }
+
+    /// A handle, token or cursor of another cluster is at fault only if this client's own is still there.
+    pub(crate) async fn before_refusing(&self, cluster: Option<u64>) -> Result<()> {
+        if cluster.is_some_and(|cluster| cluster != self.map().cluster) {
+            self.timestamp().await?;
+        }
+        Ok(())
     }
 
     /// Connects to every shard's leader, so that the first transactions need not. Shards that do not

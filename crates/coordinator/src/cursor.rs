@@ -9,7 +9,8 @@ use std::str::FromStr;
 /// Where a consumer of the feed goes on. It fits any range and any part of its cluster's feed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Cursor {
-    pub(crate) cluster: u64,
+    #[doc(hidden)]
+    pub cluster: u64,
     pub(crate) place: FeedPlace,
 }
 

@@ -8,7 +8,8 @@ use std::str::FromStr;
 /// Prints as one word, and parses back. Whoever has it can commit the transaction, so keep it as a session cookie is kept.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct HoldHandle {
-    pub(crate) cluster: u64,
+    #[doc(hidden)]
+    pub cluster: u64,
     pub txn: TxnId,
     pub primary: GroupId,
     pub(crate) secret: u128,

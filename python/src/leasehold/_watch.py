@@ -115,7 +115,29 @@ class Watch:
         if not cursor or cursor in (self._last_commit, self.cursor):
             self._owes_ack = False
         request = self._acknowledgement(cursor or self.cursor, cursor or self._last_commit)
-        await self._gateways.acknowledge(request, math.inf)
+        # After a repair a name takes no acknowledgement until a stream has said where it is. The stream may have broken
+        # unnoticed, and the application need not read on before it tries again.
+        try:
+            if self._open is None and self._is_idle():
+                await self._reopen()
+            await self._gateways.acknowledge(request, math.inf)
+        except errors.Unavailable:
+            if self._is_idle():
+                self._drop()
+            raise
+
+    async def _reopen(self) -> None:
+        self._gateways.enter()
+        async with self._turn:
+            channel = self._gateways.current()
+            try:
+                await self._connect(channel, self._handled)
+            except MAY_BE_THE_GATEWAYS as error:
+                self._gateways.failed(channel, error)
+                raise
+
+    def _is_idle(self) -> bool:
+        return not self._closed and not self._turn.locked()
 
     async def __aenter__(self) -> Self:
         return self
@@ -203,17 +225,20 @@ class Watch:
             if stall is not None:
                 raise stall
 
+    async def _connect(self, channel: Channel, acknowledged: str) -> tuple[Channel, WatchCall]:
+        await channel.check(max(self._gateways.timeout, 1))
+        if self._closed:
+            raise errors.Invalid("the watch is closed")
+        self._request.patient, self._stalled_for = len(self._gateways) == 1, 0
+        self._request.acknowledged = acknowledged
+        self._open = (channel, channel.watch(self._request))
+        return self._open
+
     async def _receive(self, channel: Channel) -> pb.Commits:
         patience = max(self._gateways.timeout, 1)
-        if self._open is None:
-            await channel.check(patience)
-            if self._closed:
-                raise errors.Invalid("the watch is closed")
-            self._request.patient, self._stalled_for = len(self._gateways) == 1, 0
-            self._request.acknowledged = self._handled if self._owes_ack else ""
-            self._open = (channel, channel.watch(self._request))
+        stream = self._open or await self._connect(channel, self._handled if self._owes_ack else "")
         if self._reading is None:
-            self._reading = asyncio.create_task(_read(*self._open, patience, 0 if self._request.cursor else 1))
+            self._reading = asyncio.create_task(_read(*stream, patience, 0 if self._request.cursor else 1))
         await asyncio.wait([reading := self._reading])
         if reading is not self._reading:
             raise errors.Unavailable("the stream was closed")

@@ -144,6 +144,7 @@ impl Client {
             Some(Since::After(at)) => Some(Cursor::after(map.cluster, at)),
             Some(Since::Cursor(cursor)) => Some(cursor),
         };
+        self.before_refusing(from.map(|cursor| cursor.cluster)).await?;
         let subscription = match from.filter(|_| !who.named) {
             Some(cursor) => Subscription::new(&map, who, cursor, 0)?,
             None => {
@@ -182,6 +183,7 @@ impl Client {
         quiet_since: Cursor,
         cursor: Cursor,
     ) -> Result<Duration> {
+        self.before_refusing(Some(cursor.cluster)).await?;
         let who = options.subscriber(self, range);
         let who = Subscriber { name: id.map_or(who.name, |id| format!("watch-{id:016x}")), ..who };
         let mut subscription = Subscription::new(&self.map(), who, quiet_since, 0)?;
