@@ -136,6 +136,20 @@ def test_a_call_that_takes_long_gets_shared_pings_before_its_own_are_late(
         asyncio.run(main())
 
 
+def test_a_large_first_write_gets_pings_while_it_is_on_its_way(
+    cluster: Cluster, db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send = Stream.send
+
+    def slowly(stream: Stream, request: gateway_pb2.Request) -> None:
+        asyncio.get_running_loop().call_later(TIMEOUT + 3 if request.writes else 0, send, stream, request)
+
+    monkeypatch.setattr(Stream, "send", slowly)
+    with leasehold.Client(cluster.gateway, lease=600, timeout=TIMEOUT + 2) as app:
+        app.put(key, bytes(2**20))
+    assert db.get(key) == bytes(2**20)
+
+
 def test_a_stream_whose_own_pings_are_held_up_gets_shared_ones(cluster: Cluster, key: str) -> None:
     """They pass the large messages that its own wait behind."""
     with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=60) as app, app.transaction() as txn:

@@ -39,6 +39,8 @@ from leasehold._values import (
 from leasehold.v1 import gateway_pb2 as pb
 
 _CHUNK_BYTES = 1 << 20
+_FIRST_BYTES = 1 << 12
+"""A gateway sends no ping until a stream's first message is whole, so a larger one goes behind the options."""
 _HANDOFF_SECONDS = 2.0
 """Locks come free within their lease and this."""
 _ASK_AGAIN_SECONDS = 0.25
@@ -596,6 +598,8 @@ class Transaction:
             self._on_drop.atexit = False
             self._options.resume_attempt += bool(self._handle)
             self._options.member.CopyFrom(self._stream.member)
+            if requests[0].ByteSize() > _FIRST_BYTES and not requests[0].HasField("options"):
+                requests.insert(0, pb.Request())
             requests[0].options.CopyFrom(self._options)
         stream = self._stream
         try:
