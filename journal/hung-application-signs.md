@@ -18,7 +18,10 @@ Its docs do not promise this, so two tests hold it to it.
 `a_sign_of_life_is_no_newer_for_having_waited_behind_a_backlog`.
 
 **A gap,** found by a tester of this fix: every worker spun on `stats` without yielding. Such calls are often held up for 5 ms, by each other or by the machine, so the locks were kept.
-A worker's calls now stop counting once it has made 2,000 with no break between tasks: `a_task_that_keeps_calling_is_no_sign_of_life_until_it_yields`. A slow loop can still put off the lease's end while it makes those, if they are held up.
+A worker's calls now stop counting once it has made 2,000 with no break between tasks: `a_task_that_keeps_calling_is_no_sign_of_life_until_it_yields`.
 I rejected counting only waits behind a backlog, since a starved application also waits long for the coordinator itself.
 
-**Cost.** None that is known.
+**Another,** found by an independent tester of the clients: workers that spun on `put` or `begin` kept their locks for all of 12 s. Only calls that wait for the coordinator were counted, and a `put` does so once in 4,096.
+Now every call counts, and for each task apart. Beside the 2,000, 16 calls that take over 50 ms without a break are a loop too, so a slow one no longer puts off the lease's end for long: `a_loop_of_calls_that_need_no_answer_is_no_sign_of_life_however_slow`.
+
+**Cost.** Each call reads the clock once more. That is on the checkout's path, and was not timed.

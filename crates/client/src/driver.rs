@@ -194,6 +194,8 @@ impl Driver {
 
     /// Gives the coordinator input without waiting for it. Any later call on any thread comes after this one.
     pub fn post(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) + Send + 'static) {
+        // It may be one of a loop that fills the inbox.
+        is_spinning();
         if self.enqueue(Box::new(input)) {
             self.update(|_, _| {});
         }
@@ -549,15 +551,37 @@ mod tests {
         assert_eq!(messages, 0, "it begins a lease for an owner that has been silent");
     }
 
+    fn counts_as_held_up(driver: &Arc<Driver>) -> bool {
+        driver.post(|_, _| std::thread::sleep(Duration::from_micros(2 * SLICE)));
+        driver.post(|_, _| {});
+        driver.update(|_, _| !driver.inbox.lock().held_up.is_empty())
+    }
+
+    #[test]
+    fn a_loop_of_calls_that_need_no_answer_is_no_sign_of_life_however_slow() {
+        for (calls, pause) in [(10_000, 0), (20, 4)] {
+            let [idle, application] = [(); 2].map(|()| Builder::new_current_thread().build().unwrap());
+            let driver = unserved(&idle);
+            let other = driver.clone();
+            let spins = application.spawn(async move {
+                assert!(counts_as_held_up(&driver));
+                for _ in 0..calls {
+                    driver.post(|_, _| {});
+                    std::thread::sleep(Duration::from_millis(pause));
+                }
+                assert!(!counts_as_held_up(&driver));
+            });
+            let next = application.spawn(async move { counts_as_held_up(&other) });
+            application.block_on(spins).unwrap();
+            assert!(application.block_on(next).unwrap(), "the next task is taken for the loop");
+        }
+    }
+
     #[test]
     fn a_task_that_keeps_calling_is_no_sign_of_life_until_it_yields() {
         let [idle, application] = [(); 2].map(|()| Builder::new_current_thread().build().unwrap());
         let driver = unserved(&idle);
-        let counts_as_held_up = || {
-            driver.post(|_, _| std::thread::sleep(Duration::from_micros(2 * SLICE)));
-            driver.post(|_, _| {});
-            driver.update(|_, _| !driver.inbox.lock().held_up.is_empty())
-        };
+        let counts_as_held_up = || counts_as_held_up(&driver);
         application.block_on(async {
             assert!(counts_as_held_up());
             (0..10_000).for_each(|_| driver.update(|_, _| {}));

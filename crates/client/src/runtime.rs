@@ -15,8 +15,9 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
 use std::task::{Context, Wake};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Handle, Id, Runtime};
+use tokio::task;
 use tokio_util::task::AbortOnDropHandle;
 
 #[derive(Clone)]
@@ -97,24 +98,40 @@ pub(crate) fn worked_for() -> Option<Id> {
     (!Yield::begin().is_over.load(Relaxed)).then(|| runtime.id())
 }
 
-/// Counts a call, and returns whether this worker has made so many without a break that it hangs in a loop of them.
-pub(crate) fn is_spinning() -> bool {
-    const CALLS: u32 = 1_000;
-    thread_local! {
-        /// The calls since the last [`Yield`] was over. The next begins after [`CALLS`], since it costs the worker a poll for I/O.
-        static STREAK: RefCell<(u32, Option<Arc<Yield>>)> = const { RefCell::new((0, None)) };
-    }
-    let count = |streak: &RefCell<(u32, Option<Arc<Yield>>)>| {
-        let (calls, begun) = &mut *streak.borrow_mut();
-        let is_over = begun.take_if(|it| it.is_over.load(Relaxed)).is_some();
-        *calls = if is_over { 0 } else { calls.saturating_add(1) };
-        if *calls == CALLS {
-            *begun = Some(Yield::begin());
+/// The calls that one task has made on this thread, with no other's between them.
+struct Streak {
+    task: Option<task::Id>,
+    since: Instant,
+    calls: u32,
+    /// While it lasts, there has been no break since before `since`.
+    begun: Option<Arc<Yield>>,
+}
+
+impl Streak {
+    /// A [`Yield`] begins no sooner, since it costs the worker a poll for I/O.
+    const UNWATCHED: Duration = Duration::from_millis(10);
+
+    /// Counts a call, and returns whether the task hangs in a loop of them.
+    fn count(&mut self, task: Option<task::Id>, now: Instant) -> bool {
+        self.begun.take_if(|it| it.is_over.load(Relaxed));
+        if std::mem::replace(&mut self.task, task) != task {
+            (self.since, self.calls) = (now, 0);
+        } else if self.begun.is_none() && now > self.since + Self::UNWATCHED {
+            (self.since, self.calls, self.begun) = (now, 0, Some(Yield::begin()));
         }
-        *calls > 2 * CALLS
-    };
+        self.calls = self.calls.saturating_add(1);
+        // On a starved machine even a few calls take long.
+        self.begun.is_some() && (self.calls > 2_000 || self.calls > 16 && now > self.since + 5 * Self::UNWATCHED)
+    }
+}
+
+/// Counts a call, and returns whether this worker has been making them without a break for so long that it hangs.
+pub(crate) fn is_spinning() -> bool {
+    thread_local! {
+        static STREAK: RefCell<Streak> = RefCell::new(Streak { task: None, since: Instant::now(), calls: 0, begun: None });
+    }
     // A thread that is ending may still drop a transaction.
-    STREAK.try_with(count).unwrap_or(false)
+    STREAK.try_with(|streak| streak.borrow_mut().count(task::try_id(), Instant::now())).unwrap_or(false)
 }
 
 #[derive(Clone, Copy)]
