@@ -6,13 +6,13 @@ use crate::pool::Pool;
 use crate::{Client, Error, Result, TxnOptions};
 use leasehold_coordinator::Config;
 use leasehold_net::parse_address;
-use leasehold_proto::wire::Purpose;
+use leasehold_proto::wire::{Purpose, STALL};
 use leasehold_proto::{ClusterMap, META, Request, Response, limits};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 
@@ -111,19 +111,26 @@ async fn first_map(dialer: &Arc<Dialer>, endpoints: &[String], limit: Duration) 
         let (dialer, address) = (dialer.clone(), endpoints[index].clone());
         asking.spawn(async move {
             sleep(delay).await;
-            (index, dialer.call(&address, META, Request::Map).await)
+            let began = Instant::now();
+            (index, dialer.call(&address, META, Request::Map).await, began.elapsed())
         });
     };
     (0..endpoints.len()).for_each(|index| ask(&mut asking, index, Duration::ZERO));
     let search = async {
-        while let Some(Ok((index, answer))) = asking.join_next().await {
+        while let Some(Ok((index, answer, took))) = asking.join_next().await {
             match answer {
                 Ok(Response::Map(Some(map))) => return Some(map),
                 Ok(_) => {
                     failures[index] = format!("{}: the node is in no cluster yet", endpoints[index]);
                     ask(&mut asking, index, ASK_AGAIN);
                 }
-                Err(Error::Unavailable(why)) => failures[index] = why,
+                Err(Error::Unavailable(why)) => {
+                    failures[index] = why;
+                    // The link may only be slow, and the next dial takes over what this one has begun.
+                    if took >= STALL && lasting.is_none() {
+                        ask(&mut asking, index, Duration::ZERO);
+                    }
+                }
                 Err(error) => lasting = Some(error),
             }
         }
@@ -131,4 +138,35 @@ async fn first_map(dialer: &Arc<Dialer>, endpoints: &[String], limit: Duration) 
     };
     let found = timeout(limit, search).await.ok().flatten();
     found.ok_or_else(|| lasting.unwrap_or_else(|| Error::Unavailable(failures.join("; "))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use leasehold_proto::wire::{self, Hello, Lane};
+    use leasehold_proto::{Issued, Notice, Reply};
+    use tokio::io::AsyncWriteExt;
+
+    /// Each connection is answered only once the next has come.
+    #[tokio::test]
+    async fn the_first_contact_waits_for_a_slow_link() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let map = ClusterMap::new(1, vec![(address.clone(), String::new())], 1, 1, 600_000).unwrap();
+        let (response, mut answer) = (Response::Map(Some(map)), Vec::new());
+        let reply = Reply { id: 1, group: META, term: 1, clock: 1, issued: Issued::default(), ways: None, response };
+        wire::encode(&Hello::new(1, Some(1), Lane::Work), &mut answer);
+        wire::encode(&Notice::Reply(reply), &mut answer);
+        tokio::spawn(async move {
+            let mut sockets = Vec::<tokio::net::TcpStream>::new();
+            while let Ok((next, _)) = listener.accept().await {
+                if let Some(earlier) = sockets.last_mut() {
+                    _ = earlier.write_all(&answer).await;
+                }
+                sockets.push(next);
+            }
+        });
+        let dialer = Arc::new(Dialer::new(&Client::builder()).unwrap());
+        first_map(&dialer, &[address], Duration::from_secs(600)).await.unwrap();
+    }
 }

@@ -165,11 +165,14 @@ impl Shard {
     fn note_renewal(&mut self, beat: Beat, members: Vec<(TxnId, Option<Micros>)>, clock: LeaseTime) {
         // A reading that was delayed has made each sign of life look older. Half an interval of that is allowed for anyway.
         let delay = (clock.saturating_sub(beat.clock) * MS).saturating_sub(self.interval / 2);
+        // A stale one has bought that much less, and may not have got as far as the notes.
+        let late = clock.saturating_sub(beat.stale_after) * MS;
+        let latest = beat.counts_from.saturating_sub(late);
         for (txn, alive_at) in members {
-            let from = alive_at.map_or(beat.counts_from, |at| at.saturating_sub(delay).min(beat.counts_from));
+            let from = alive_at.map_or(latest, |at| at.saturating_sub(delay).min(latest));
             if let Some(member) = self.members.get_mut(&txn) {
                 member.renewed_from = member.renewed_from.max(from);
-                member.noted.take_if(|(_, sent_at)| *sent_at <= beat.sent_at);
+                member.noted.take_if(|(_, sent_at)| late == 0 && *sent_at <= beat.sent_at);
             }
         }
         self.renewed = beat;
@@ -481,8 +484,8 @@ impl Heartbeats {
             let members = std::mem::take(members);
             shard.unanswered.drain(..=index);
             (shard.silent, shard.repeat_at) = (false, None);
+            shard.note_renewal(beat, members, reply.clock);
             if !stale {
-                shard.note_renewal(beat, members, reply.clock);
                 router.check_map(reply.group);
             }
         } else {

@@ -182,3 +182,28 @@ fn a_hung_applications_lease_counts_from_at_most_300_ms_after_its_last_sign_of_l
         });
     }
 }
+
+#[test]
+fn a_long_leases_opening_may_have_counted_from_a_fifth_of_it_before_it_was_sent() {
+    let rig = Rig::holding(Options { lease_ms: 30_000, ..Options::default() });
+    assert_eq!(rig.coordinator.status(0, rig.handle).unwrap().lease_left, 24 * SECOND);
+}
+
+#[test]
+fn slow_answers_prove_a_lease_for_no_longer_than_the_shard_counts_it() {
+    let mut rig = Rig::holding(Options { lease_ms: 30_000, ..Options::default() });
+    // By the latest reading that has been echoed, on the shard's clock.
+    let mut ends_at = 30 * SECOND;
+    for _ in 0..30 {
+        let asked = rig.take(|request| matches!(request, Request::Heartbeat(_)));
+        rig.run_until(rig.now + 3 * SECOND, |_| {});
+        for (node, call) in asked {
+            let Request::Heartbeat(beat) = &call.request else { unreachable!() };
+            ends_at = ends_at.max(beat.reading * 1_000 + 31 * SECOND);
+            rig.answer(node, &call, Response::Renewed { ended: Vec::new() });
+        }
+        let status = rig.coordinator.status(rig.now, rig.handle).unwrap();
+        assert_eq!(status.lease, Lease::Held);
+        assert!(rig.now + status.lease_left <= ends_at);
+    }
+}

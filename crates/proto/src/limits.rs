@@ -45,6 +45,11 @@ pub fn heartbeat_interval_ms(lease_ms: u32) -> u64 {
     u64::from(lease_ms / 5).min(1_000)
 }
 
+/// The longest round trip with which a lease of this length is promised to be kept.
+pub fn longest_round_trip_ms(lease_ms: u32) -> u64 {
+    u64::from(lease_ms / 5)
+}
+
 /// When a lease starts for a message that echoed `reading`. Being delayed buys it no time.
 pub fn counts_from(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> LeaseTime {
     arrived.min(reading.saturating_add(heartbeat_interval_ms(lease_ms)))

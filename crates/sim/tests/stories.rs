@@ -112,9 +112,7 @@ fn starved_nodes_hand_a_row_on_within_two_seconds_of_the_lease() {
     assert!(told.contains("bob: holds"), "the handoff is late");
 }
 
-/// An open bug: journal/slow-round-trips.md.
 #[test]
-#[should_panic(expected = "she gets no lock")]
 fn a_long_lease_allows_slow_round_trips() {
     let holds = |round_trip| {
         let script = format!(

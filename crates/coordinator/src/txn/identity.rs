@@ -285,7 +285,7 @@ impl Transaction {
         let Some(&Identity { txn, since, hold_until, .. }) = self.identity.as_ref() else { return 0 };
         let (from, interval) = (world.heartbeats.counts_from(txn).unwrap_or(since), heartbeats::interval(txn.lease_ms));
         // The shard counts from the reading that it was sent, and takes an older one for an opening than a renewal does.
-        let slack = if from == since { interval } else { interval / 2 };
+        let slack = if from == since { limits::longest_round_trip_ms(txn.lease_ms) * MS } else { interval / 2 };
         (from + Micros::from(txn.lease_ms) * MS - slack).min(hold_until)
     }
 

@@ -16,14 +16,15 @@ use super::timestamps::Timestamps;
 use crate::machine::{Context, GroupMessage};
 use leasehold_proto::*;
 
-/// Longer than any request that opens a record stays fresh.
-const REPORT_MS: u64 = 2_500;
+/// A reading that is no older than this is newer than every verdict that has been collected.
+pub const RECENT_MS: u64 = 2_000;
+
+const REPORT_MS: u64 = RECENT_MS + 500;
 
 #[derive(Default)]
 pub struct Reports {
     next: LeaseTime,
-    /// `max_read_ts` one period ago. Holding the safe point under it keeps each new verdict until a delayed
-    /// request could no longer open its transaction.
+    /// `max_read_ts` one period ago. Holding the safe point under it keeps each new verdict for over [`RECENT_MS`].
     earlier_read_ts: Timestamp,
     sweep: Sweep,
     holders: OldestHolders,

@@ -17,7 +17,7 @@ use super::table::sweep::Sweep;
 use super::table::{Lease, LockTable, Slot};
 use crate::machine::{Context, ReplyTo};
 use crate::timing::{FAILOVER, FREED_WITHIN, GRACE, MS, OUTAGE, OUTAGE_GRACE};
-use leasehold_proto::limits::heartbeat_interval_ms;
+use leasehold_proto::limits::{heartbeat_interval_ms, longest_round_trip_ms};
 use leasehold_proto::*;
 use std::collections::BTreeMap;
 
@@ -56,9 +56,10 @@ pub struct Leases {
     last_turn: Option<u64>,
 }
 
-/// Whether a request that would start a lease from `reading` is too late for that.
+/// Whether a request that would start a lease from `reading` is too late for that. A coordinator may have had the reading
+/// for an interval, and it has made a round trip.
 pub fn is_stale(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> bool {
-    arrived.saturating_sub(reading) > 2 * heartbeat_interval_ms(lease_ms)
+    arrived.saturating_sub(reading) > heartbeat_interval_ms(lease_ms) + longest_round_trip_ms(lease_ms)
 }
 
 impl Leases {

@@ -11,7 +11,9 @@
 
 use super::table::state::Header;
 use crate::machine::Context;
-use leasehold_proto::Timestamp;
+use leasehold_proto::limits::{MAX_LEASE_MS, longest_round_trip_ms};
+use leasehold_proto::{LeaseTime, Timestamp};
+use std::collections::VecDeque;
 
 /// How far ahead of the oracle a new ceiling is, and so about the most that an election makes the oracle skip.
 /// It is renewed when half is left.
@@ -23,6 +25,9 @@ const LONGEST_GUESS_MICROS: u64 = 3_000_000;
 /// The ceiling is kept ahead for this long after a read. An idle shard logs none.
 const KEEP_AHEAD_MICROS: u64 = 10_000_000;
 
+/// How often `max_read_ts` is sampled.
+const SAMPLE_MS: u64 = 500;
+
 pub struct Timestamps {
     /// The highest timestamp that has been read at here, or seen in a verdict.
     max_read_ts: Timestamp,
@@ -33,12 +38,14 @@ pub struct Timestamps {
     /// The last two ceilings, each with the number of the entry that it needs.
     logged: [(Timestamp, u64); 2],
     keep_ahead_until: u64,
+    /// Of `max_read_ts`, the newest first, for as long as a reading can be fresh.
+    samples: VecDeque<(LeaseTime, Timestamp)>,
 }
 
 impl Timestamps {
     pub fn new(&Header { high, read_ceiling, .. }: &Header) -> Timestamps {
         let (inherited, logged) = (read_ceiling.max(high), [(read_ceiling, 0); 2]);
-        Timestamps { max_read_ts: high, inherited, passed: None, logged, keep_ahead_until: 0 }
+        Timestamps { max_read_ts: high, inherited, passed: None, logged, keep_ahead_until: 0, samples: VecDeque::new() }
     }
 
     pub fn max_read_ts(&self) -> Timestamp {
@@ -47,6 +54,18 @@ impl Timestamps {
 
     pub fn raise(&mut self, to: Timestamp) {
         self.max_read_ts = self.max_read_ts.max(to);
+    }
+
+    pub fn sample(&mut self, now: LeaseTime) {
+        if self.samples.front().is_none_or(|&(at, _)| now >= at + SAMPLE_MS) {
+            self.samples.truncate((longest_round_trip_ms(MAX_LEASE_MS) / SAMPLE_MS) as usize + 8);
+            self.samples.push_front((now, self.max_read_ts));
+        }
+    }
+
+    /// No verdict that was reached after a replica gave this reading is lower. That replica's clock may have been a little ahead.
+    pub fn lowest_verdict_since(&self, reading: LeaseTime) -> Timestamp {
+        self.samples.iter().find(|(at, _)| at + SAMPLE_MS <= reading).map_or(Timestamp::NONE, |&(_, lowest)| lowest)
     }
 
     /// Whether the oracle's next timestamp is known to be above `at`. Only then may a caller raise `max_read_ts` to it.

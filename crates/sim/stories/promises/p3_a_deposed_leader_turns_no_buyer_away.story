@@ -22,5 +22,4 @@ bob: reads order/7=free
 heal bob
 advance 2s
 ---
-verdict: bob rolled back (it had no record)
 bob: holds seat/A1=free

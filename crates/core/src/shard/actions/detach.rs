@@ -117,7 +117,7 @@ pub fn resume(s: &Snapshot, resume: &Resume, fx: &mut Effects) -> Act {
             return Err(Response::NotDetached.into());
         } else if s.state.table.get(txn).is_some() || s.rows.verdict(txn)?.is_some() {
             return Err(Response::LockLost.into());
-        } else if is_stale(lease_ms, reading, s.cx.now) {
+        } else if verdict::is_too_late_to_open(s, lease_ms, reading) {
             return Err(Response::Stale.into());
         } else if let Some(earlier) = resumer {
             verdict::roll_back(s, earlier, AbortReason::Requested, Timestamp::NONE, fx);

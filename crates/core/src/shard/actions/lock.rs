@@ -172,7 +172,7 @@ fn begin(
         TxnStatus::Decided(verdict) => return Err(Response::Decided(verdict).into()),
         TxnStatus::Unknown => {
             let open = lock.open.as_ref().ok_or(Response::TooOld)?;
-            if lease::is_stale(txn.lease_ms, open.reading, s.cx.now)
+            if verdict::is_too_late_to_open(s, txn.lease_ms, open.reading)
                 || open.reading < s.state.repairs.fenced_at
                 || s.withdrawn.may_have_refused(txn.id, open.reading, s.cx.now)
             {

@@ -10,6 +10,8 @@
 use super::resolve::decide;
 use super::{Act, Effects, OVERLOADED, Snapshot, invalid};
 use crate::shard::Result;
+use crate::shard::history::RECENT_MS;
+use crate::shard::lease::is_stale;
 use crate::shard::table::Slot;
 use crate::shard::table::effect::{Change, Record, Values};
 use crate::shard::waits::Until;
@@ -64,6 +66,13 @@ impl TxnStatus {
             TxnStatus::Decided(_) | TxnStatus::Unknown => Response::TooOld,
         }
     }
+}
+
+/// Whether a request that echoes `reading` may no longer open a record: it is stale, or its transaction may have had a
+/// verdict that is gone.
+pub(super) fn is_too_late_to_open(s: &Snapshot, lease_ms: u32, reading: LeaseTime) -> bool {
+    let may_be_collected = || s.timestamps.lowest_verdict_since(reading) < s.state.header.retention.verdicts;
+    is_stale(lease_ms, reading, s.cx.now) || s.cx.now.saturating_sub(reading) > RECENT_MS && may_be_collected()
 }
 
 /// Creates the record of a transaction whose primary this is. Returns what history it holds back.

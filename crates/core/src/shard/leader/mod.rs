@@ -569,6 +569,7 @@ impl Leader {
         if self.timestamps.keeps_ahead(cx) {
             self.renew_ceiling(cx);
         }
+        self.timestamps.sample(cx.now);
         if self.reports.tick(cx.now, self.timestamps.max_read_ts()) {
             self.oracle.ask();
         }

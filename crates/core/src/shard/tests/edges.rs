@@ -235,3 +235,21 @@ fn a_refusal_is_remembered_however_many_follow_it() {
         assert!(matches!(only_reply(&mut rig), Response::Granted(_)));
     }
 }
+
+#[test]
+fn a_slow_request_opens_a_record_only_if_no_verdict_of_its_own_can_have_been_collected() {
+    let opens = |takes_ms, collected_until_ms: u64| {
+        let mut rig = Rig::new();
+        rig.advance(20_000);
+        let (ann, sent_at) = (Txn { lease_ms: 60_000, ..txn(1, 0) }, rig.now);
+        let lock = Lock { start_ts: Timestamp::NONE, ..rig.lock_request(ann, vec![(SEAT, Expect::Any)], Wait::No) };
+        rig.advance(takes_ms);
+        let safe_point = Timestamp::from_tick((sent_at - 10_000 + collected_until_ms) * 1_000);
+        let retain = GroupMessage::Retain(crate::retention::Retention::at(safe_point), Vec::new());
+        rig.with(|shard, cx| shard.message(cx, retain)).unwrap();
+        rig.settle();
+        rig.send(1, Request::Lock(lock));
+        only_reply(&mut rig) != Response::Stale
+    };
+    assert_eq!([opens(12_000, 0), opens(14_000, 0), opens(12_000, 11_000)], [true, false, false]);
+}
