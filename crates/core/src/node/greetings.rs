@@ -112,6 +112,7 @@ impl Node {
             return;
         }
         let health = self.greetings.survey(self.io.tuning.dead_after_ms);
+        self.io.dead.lock().unwrap().clone_from(&health.dead);
         if let Some(meta) = self.wake(META).and_then(|(replica, _)| replica.exec.serving_meta()) {
             meta.plan(&health);
         }

@@ -62,6 +62,8 @@ impl Node {
             Node::empty(config, number, start, micros, rng, disk.clone(), throttle.clone())
         };
         let mut reactors: Vec<_> = (0..config.reactors).map(empty).collect();
+        let dead = reactors[0].io.dead.clone();
+        reactors.iter_mut().for_each(|reactor| reactor.io.dead = dead.clone());
         let first = &mut reactors[0];
         (first.io.id, first.io.map, first.io.founding) = (id, map.into(), founding);
         first.greetings.follow_map(id, &first.io.map, &first.io.map);
@@ -96,6 +98,7 @@ impl Node {
             wal: Wal::new(),
             oracle: OracleClient::new(rng.random::<u64>() >> 8),
             issued: Default::default(),
+            dead: Default::default(),
             rng,
             transport: Transport::new(start, number),
             local: Default::default(),

@@ -17,7 +17,7 @@ use leasehold_proto::*;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// What any message is taken to cost a link. One may be full of packets as well as of bytes.
 const PACKET_BYTES: usize = 1_500;
@@ -54,6 +54,8 @@ pub(super) struct Io {
     pub reservations: Reservations,
     pub oracle: OracleClient,
     pub issued: KnownIssued,
+    /// The peers that have been silent for `dead_after_ms`. The first reactor keeps it for all.
+    pub dead: Arc<Mutex<Vec<NodeId>>>,
 
     /// Parts that the node has sent to itself.
     pub local: VecDeque<Part>,

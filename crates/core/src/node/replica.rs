@@ -156,13 +156,15 @@ impl Replica {
     }
 
     fn call_failed(&mut self, io: &mut Io, why: String) {
-        if !self.keeps_damaged_store(io.now) {
+        // The others have had their turns, and the next leader would begin the copy anew.
+        let is_copying = self.sender.is_sending_files(io.now);
+        if !self.keeps_damaged_store(io.now) && !is_copying {
             return self.exec.fail(io, &mut self.raft, StoreError::Damaged(why));
         }
         if self.gave_way_at.is_none_or(|at| io.now >= at + BETWEEN_TURNS) {
             self.gave_way_at = Some(io.now);
             self.log_damage(io, &why);
-            if self.raft.has_follower_with_store(io.now) {
+            if self.raft.has_follower_with_store(io.now) && !is_copying {
                 self.raft.resign(io, "its store is damaged");
                 self.react(io);
             }
@@ -174,7 +176,7 @@ impl Replica {
         match error {
             StoreError::Damaged(why) if self.keeps_damaged_store(io.now) => {
                 self.log_damage(io, &why);
-                self.sender.rest(io.now, self.raft.has_last_store(io.now));
+                self.sender.rest(io, &self.raft);
                 self.damage = Some(why);
             }
             error => self.exec.fail(io, &mut self.raft, error),

@@ -2,6 +2,7 @@
 
 use crate::cluster::{Cluster, SHARD};
 use crate::repairs::sell;
+use leasehold_core::node::Tuning;
 use leasehold_core::rows::verdict_key;
 use leasehold_proto::*;
 use leasehold_sim::disk::Medium;
@@ -367,9 +368,40 @@ fn a_repair_ends_though_a_carried_value_is_for_a_damaged_row() {
     assert_eq!((read(&mut cluster, &free), read(&mut cluster, &seat)), (Some(None), None));
 }
 
-/// An open bug: journal/dead-machine-of-a-damaged-shard.md.
+/// Row 7 is damaged on these nodes. Node 1 has died, node 4 has been added, and a copy takes half a minute.
+fn with_spare(seed: u64, dead_after_ms: u64, damaged: &[NodeId]) -> Cluster {
+    let mut cluster = Cluster::new(seed);
+    cluster.tuning = Tuning { dead_after_ms, retained_bytes: 20_000, snapshot_bytes_per_sec: 1_000, ..cluster.tuning };
+    for id in 1..=3 {
+        cluster.kill(id);
+        cluster.start(id);
+    }
+    (0..100).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    damaged.iter().for_each(|&id| cluster.host(id).disk.medium().damage_row(SHARD, &key(7)));
+    cluster.kill(1);
+    cluster.pass(2_000);
+    cluster.add_node();
+    cluster
+}
+
+fn drain(cluster: &mut Cluster) {
+    assert_eq!(cluster.command(3, Command::Drain { node: 1 }), Some(Response::Done));
+}
+
+fn has_copy(cluster: &mut Cluster) -> bool {
+    cluster.replica(4, SHARD).is_some_and(|it| it.applied > 0)
+}
+
+fn await_removal(cluster: &mut Cluster) {
+    let is_removed = |_: &u64| {
+        cluster.pass(1_000);
+        cluster.command(3, Command::RemoveNode { node: 1 }) == Some(Response::Done)
+    };
+    assert!((0..150).find(is_removed).is_some(), "it has not been replaced");
+}
+
 #[test]
-#[should_panic(expected = "the new node has no copy")]
 fn a_dead_machine_of_a_damaged_shard_is_replaced() {
     let is_replaced = |is_dead| {
         let mut cluster = Cluster::new(13);
@@ -381,12 +413,57 @@ fn a_dead_machine_of_a_damaged_shard_is_replaced() {
             cluster.kill(1);
         }
         cluster.pass(2_000);
-        assert_eq!(cluster.command(3, Command::Drain { node: 1 }), Some(Response::Done));
-        cluster.pass(150_000);
-        cluster.replica(4, SHARD).is_some_and(|it| it.applied > 0)
+        drain(&mut cluster);
+        await_removal(&mut cluster);
+        cluster.kill(2);
+        has_copy(&mut cluster) && (0..100).all(|row| row == 7 || cluster.has(4, &key(row)))
     };
     assert!(is_replaced(false));
     assert!(is_replaced(true), "the new node has no copy");
+}
+
+#[test]
+fn damaged_files_replace_no_machine_that_is_only_dead_or_only_drained() {
+    for (dead_after_ms, is_drained) in [(5_000, false), (300_000, true)] {
+        let mut cluster = with_spare(19, dead_after_ms, &[2, 3]);
+        if is_drained {
+            drain(&mut cluster);
+        }
+        cluster.pass(150_000);
+        assert!(cluster.said("shard 0: sending node 4 a snapshot") > 0 && !has_copy(&mut cluster));
+        cluster.start(1);
+        drain(&mut cluster);
+        await_removal(&mut cluster);
+        assert!(reads(&mut cluster, 7), "the sound copy is lost");
+    }
+}
+
+fn copying(seed: u64, damaged: &[NodeId]) -> Cluster {
+    let mut cluster = with_spare(seed, 5_000, damaged);
+    drain(&mut cluster);
+    cluster.wait_for(150_000, |cluster| cluster.said("shard 0: sending node 4 its damaged files") > 0);
+    cluster
+}
+
+#[test]
+fn a_copy_of_damaged_files_is_called_off_if_the_dead_machine_comes_back() {
+    let mut cluster = copying(20, &[2, 3]);
+    cluster.pass(10_000);
+    cluster.start(1);
+    await_removal(&mut cluster);
+    assert!(reads(&mut cluster, 7), "the sound copy is lost");
+}
+
+#[test]
+fn calls_that_reach_damage_do_not_interrupt_a_copy_of_its_files() {
+    let mut cluster = copying(21, &[1, 2, 3]);
+    let get = Request::Get(Get { at: Timestamp::NONE, keys: vec![key(7).into()] });
+    let has_arrived = |_| {
+        ask(&mut cluster, SHARD, get.clone());
+        cluster.pass(100);
+        has_copy(&mut cluster)
+    };
+    assert!((0..1_000).any(has_arrived), "the new node has no copy");
 }
 
 /// Asks for a row every 100 ms for 12 s. Returns whether there was any answer about it.

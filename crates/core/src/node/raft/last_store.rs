@@ -13,14 +13,23 @@ use crate::node::transport::message::Body;
 use leasehold_proto::NodeId;
 
 impl Consensus {
-    /// Only while every voter answers. One that is away may have a sound store, which would fall behind the log for good.
-    pub fn has_last_store(&self, now: u64) -> bool {
-        self.voting_followers().all(|it| it.is_live(now) && self.needs_snapshot(it))
+    /// Only while every voter answers, or has been given up. One that is away may have a sound store, which would fall behind
+    /// the log for good, or be deleted once a damaged copy has replaced it.
+    pub fn has_last_store(&self, io: &Io) -> bool {
+        let given_up = self.given_up(io);
+        self.voting_followers().all(|it| it.is_live(io.now) && self.needs_snapshot(it) || given_up.contains(&it.id))
+    }
+
+    /// The voters that are dead, and that an operator has drained. Either alone may just be restarting.
+    pub fn given_up(&self, io: &Io) -> Vec<NodeId> {
+        let is_drained = |id: &NodeId| io.map.node(*id).is_some_and(|node| node.draining);
+        let drained = self.voting_followers().map(|it| it.id).filter(is_drained);
+        drained.filter(|id| io.dead.lock().unwrap().contains(id)).collect()
     }
 
     pub fn send_log_start(&mut self, io: &Io) {
         let index = self.log().base().index.max(self.members().index);
-        if let Some(at) = self.log().at(index).filter(|_| self.has_last_store(io.now) && index <= self.persisted()) {
+        if let Some(at) = self.log().at(index).filter(|_| self.has_last_store(io) && index <= self.persisted()) {
             for to in Vec::from_iter(self.voting_followers().map(|follower| follower.id)) {
                 self.send(to, Body::LogStart { at, members: self.members().clone() });
             }

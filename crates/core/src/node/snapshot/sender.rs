@@ -129,6 +129,8 @@ pub struct Sender {
     /// Until then it offers no rows.
     resting_until: u64,
     offers_files: bool,
+    /// The voters that it has not waited for with those.
+    given_up: Vec<NodeId>,
 }
 
 impl Sender {
@@ -137,12 +139,18 @@ impl Sender {
         streams.map(move |(to, stream)| Slot { to, is_stuck: stream.window.is_stuck(now) })
     }
 
-    /// Its store has failed to give a whole snapshot, and it tries no other for a while. `is_last`: no replica has a
-    /// better store, so its files are worth having, unless it is they that could not be read.
-    pub fn rest(&mut self, now: u64, is_last: bool) {
+    /// Its store has failed to give a whole snapshot, and it tries no other for a while. If no replica has a
+    /// better store, its files are worth having, unless it is they that could not be read.
+    pub fn rest(&mut self, io: &Io, raft: &Consensus) {
         self.rebuilds.retain(|_, rebuild| rebuild.stream.as_ref().is_some_and(|stream| stream.form == Form::Files));
-        self.offers_files = is_last && !self.is_resting(now);
-        self.resting_until = now + REST;
+        self.offers_files = raft.has_last_store(io) && !self.is_resting(io.now);
+        self.resting_until = io.now + REST;
+        self.given_up = raft.given_up(io);
+    }
+
+    pub fn is_sending_files(&self, now: u64) -> bool {
+        let mut streams = self.rebuilds.values().filter_map(|rebuild| rebuild.stream.as_ref());
+        streams.any(|stream| stream.form == Form::Files && !stream.window.is_stuck(now))
     }
 
     pub fn is_resting(&self, now: u64) -> bool {
@@ -162,6 +170,10 @@ impl Sender {
 
     pub fn send(&mut self, io: &mut Io, raft: &mut Consensus, state: Option<&mut State>) -> Result<(), StoreError> {
         let Some(state) = state.filter(|state| state.has_replayed()) else { return Ok(()) };
+        // It has come back, perhaps with a sound store.
+        if !self.given_up.is_empty() && raft.given_up(io) != self.given_up {
+            *self = Sender::default();
+        }
         let offers_rows = !self.is_resting(io.now);
         self.rebuilds.retain(|id, _| raft.followers().iter().any(|follower| follower.id == *id));
         for follower in raft.followers() {
