@@ -12,7 +12,7 @@
 and `status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row`, which now takes the backup from the copies.
 
 **A bug of this fix.** That test had stopped looking at `status`, and a review of the change found it calling the cluster healthy once the copies had arrived. A replica that has taken such files now reports the damage, and the test
-looks again. It knows that only in memory: once both have restarted, `status` names the damage only when a call or a snapshot reaches it.
+looks again. At first it [forgot that at a restart](forgotten-damage.md).
 
 **A second bug.** Under load that test failed in 7 of 30 runs, since no copy arrived. The leader took any refusal of its files to mean that the replica had a store, and offered no more for a minute. By reading, an empty replica
 refuses a finished copy too, if its log has meanwhile been told to begin after it. Now only a refusal of the first chunk counts, and 30 of 30 runs passed. `damaged_files_are_offered_again_to_an_empty_replica_that_refused_a_later_chunk` fails without that fix. It causes the late refusal by damaging the copy, so that race itself is still known only by reading.

@@ -64,6 +64,9 @@ fn status_and_the_log_lead_to_a_backup_of_all_but_the_damaged_row() {
         assert!(!status.out.contains("order/07"), "{status:?}");
     };
     await_advice(&site);
+    (0..3).for_each(|node| site.cluster.kill(node));
+    (0..3).for_each(|node| site.cluster.restart(node).unwrap());
+    await_advice(&site);
     site.cluster.kill(0);
     await_advice(&site);
 

@@ -184,6 +184,9 @@ pub trait Store: Rows + Send {
         false
     }
 
+    /// Whether it was filled with [`Form::Files`], and has not been found sound since.
+    fn has_copied_damage(&self) -> bool;
+
     /// Called at every tick. The store may drop what this does not keep.
     fn set_retention(&mut self, retention: &Retention);
 

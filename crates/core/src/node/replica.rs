@@ -242,7 +242,8 @@ impl Replica {
             role => role,
         };
         let damage = self.damage.clone().filter(|_| raft.is_leader() || self.reached_at.is_some());
-        let damage = damage.or_else(|| self.receiver.copied_damage().filter(|_| waiting.is_none()));
+        let is_copy = waiting.is_none() && self.exec.has_copied_damage();
+        let damage = damage.or_else(|| is_copy.then(|| "its store is a copy of damaged files".into()));
         let (checkpointed, activity) = self.exec.activity(io.now);
         ReplicaStatus {
             group: raft.group,

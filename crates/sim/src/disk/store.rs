@@ -48,6 +48,7 @@ pub struct Files {
     pub(super) logged: Option<LogEnd>,
     pub(super) damaged: bool,
     pub(super) damaged_row: Option<Bytes>,
+    is_copy: bool,
     open: Memory,
 }
 
@@ -193,6 +194,7 @@ impl Store for MemoryStore {
     }
 
     fn ingest(&mut self, form: Form, mut puts: Vec<Put>) {
+        self.with(|files, _| files.is_copy = form == Form::Files);
         if let Some(damaged) = puts.pop_if(|put| form == Form::Files && put.value.is_empty()) {
             self.with(|files, _| files.damaged_row = Some(damaged.key));
         }
@@ -229,6 +231,10 @@ impl Store for MemoryStore {
 
     fn checkpointed(&self) -> Result<u64, StoreError> {
         self.with(|files, _| files.sound().map(|()| files.open.checkpointed))
+    }
+
+    fn has_copied_damage(&self) -> bool {
+        self.with(|files, _| files.is_copy)
     }
 
     fn set_retention(&mut self, retention: &Retention) {

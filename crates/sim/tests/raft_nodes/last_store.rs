@@ -109,6 +109,17 @@ fn the_sound_rows_of_a_damaged_last_store_are_copied_to_the_other_replicas() {
 }
 
 #[test]
+fn copied_damage_is_still_named_after_restarts() {
+    let mut cluster = repaired_with(22, |disk| disk.damage_row(SHARD, &key(7)));
+    await_copies(&mut cluster);
+    cluster.pass(1_000);
+    (1..=3).for_each(|id| cluster.kill(id));
+    (1..=3).for_each(|id| cluster.start(id));
+    sell(&mut cluster, "seat");
+    assert!([2, 3].iter().all(|&id| cluster.replica(id, SHARD).unwrap().damage.is_some()));
+}
+
+#[test]
 fn a_replica_takes_no_damaged_files_in_place_of_its_own_store() {
     let mut cluster = Cluster::new(7);
     sell(&mut cluster, &key(7));

@@ -30,6 +30,11 @@ enum Name {
     Manifest,
 }
 
+/// An empty file, which says that the store is such a copy.
+pub fn mark(folder: &Path) -> PathBuf {
+    folder.join("damaged-copy")
+}
+
 fn open(path: &Path) -> Result<Box<dyn Read>> {
     match File::open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Box::new(io::empty())),
@@ -69,6 +74,7 @@ fn senseless(_: postcard::Error) -> StoreError {
 /// Makes the files durable, in a store that has none.
 pub fn write(site: &Site, pieces: impl Iterator<Item = Put>) -> Result<Filled> {
     let (mut manifest, mut open) = (Vec::new(), None::<(PathBuf, File)>);
+    file::replace(&mark(&site.folder), &[])?;
     let finish = |(path, file): (PathBuf, File)| file.sync_data().writing(&path);
     for Put { key, value, .. } in pieces {
         let path = match postcard::from_bytes(&key).map_err(senseless)? {

@@ -128,12 +128,20 @@ impl Stores {
         let checkpoint = if exists { tree.load()? } else { None };
         let logged = tree.version().logged;
         let queues = Queues { flushes: self.flushers.queue.clone(), compactions: self.compactors.queue.clone() };
+        let is_first_time = !self.met_damage.contains_key(&id);
         let met_damage = self.met_damage.entry(id).or_default().clone();
         let scheduler = Arc::new(Scheduler::new(tree, queues, self.reporter.clone(), met_damage));
         if exists {
             scheduler.compact()
         } else {
             scheduler.submit(Task::Create)
+        }
+        let mark = file_copy::mark(&self.path(id));
+        if mark.try_exists().reading(&mark)? {
+            scheduler.has_copied_damage.store(true, Ordering::SeqCst);
+            if is_first_time {
+                export::check_copy(scheduler.clone())?;
+            }
         }
         self.schedulers.lock().unwrap().insert(id, Arc::downgrade(&scheduler));
         self.share_memory();

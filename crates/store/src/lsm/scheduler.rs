@@ -73,6 +73,8 @@ pub struct Scheduler {
     pub fault: OnceLock<StoreError>,
     /// Whether the compactors have met damage. It outlasts a reopening.
     met_damage: Arc<AtomicBool>,
+    /// Whether its folder has [`super::file_copy::mark`].
+    pub has_copied_damage: AtomicBool,
 }
 
 impl Scheduler {
@@ -96,6 +98,7 @@ impl Scheduler {
             closed: AtomicBool::new(false),
             fault: OnceLock::new(),
             met_damage,
+            has_copied_damage: AtomicBool::new(false),
         }
     }
 
@@ -170,6 +173,7 @@ impl Scheduler {
             Task::Ingest(form, batches) => {
                 // No peer had a better store.
                 self.met_damage.fetch_or(form == Form::Files, SeqCst);
+                self.has_copied_damage.store(form == Form::Files, SeqCst);
                 flusher.ingesting = Some(ingest::start(self.clone(), form, batches)?);
             }
             Task::FindGaps(starts) => self.holding_files(|| flusher.find_gaps(&self.tree, starts))?,

@@ -288,6 +288,10 @@ impl Store for TableStore {
         self.flush(Some((index, blob)));
     }
 
+    fn has_copied_damage(&self) -> bool {
+        self.scheduler.has_copied_damage.load(SeqCst)
+    }
+
     fn checkpointed(&self) -> Result<u64> {
         self.free_flushed();
         match self.scheduler.fault.get() {

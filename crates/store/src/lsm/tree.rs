@@ -3,6 +3,7 @@
 //! Invariant: the manifest names only durable files, and a file is removed or reused only after a manifest
 //! without it is durable. So after a crash the folder holds the last manifest's state, and litter.
 
+use super::file_copy;
 use super::manifest::{self, Manifest};
 use super::migrate;
 use super::table::Table;
@@ -149,7 +150,7 @@ impl Tree {
     }
 
     fn remove_litter(&self, files: &Files) -> Result<()> {
-        let mut wanted = BTreeSet::from([manifest::path(&self.site.folder)]);
+        let mut wanted = BTreeSet::from([manifest::path(&self.site.folder), file_copy::mark(&self.site.folder)]);
         wanted.extend(files.tables.values().map(|table| table.path().into()));
         wanted.extend(files.values.values().map(|file| file.path.clone()));
         wanted.extend(files.checkpoint.map(|number| self.checkpoint_path(number)));

@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 use crate::model::*;
-use leasehold_core::node::disk::{Change, Disk, Entry, Store};
+use leasehold_core::node::disk::{Change, Disk, Entry, Form, Store, StoreId};
 use leasehold_core::rows::{NEWEST, Put, Space};
 use rand::prelude::*;
 use std::fs;
@@ -214,4 +214,36 @@ fn entries_harmed_while_the_node_runs_are_refused() {
     flip_every_hundredth_byte(&root.path().join("data/log"));
     assert!(log.check_entries(&node.disk).unwrap_err().to_string().contains("checksum"));
     assert!(node.disk.entries(99, 1, 2, 100).is_err());
+}
+
+#[test]
+fn a_copy_of_files_stays_marked_until_a_start_finds_it_sound() {
+    const COPY: StoreId = StoreId { generation: 2, ..STORE };
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let (mut store, mut copy) = (node.disk.open(STORE).unwrap().store, node.disk.open(COPY).unwrap().store);
+    store.write(1, vec![Put { space: Space::Rows, key: "seat".into(), value: value(false, 1, &[7; 200]) }]);
+    let mut export = store.export(Form::Files, 1_000);
+    while let Some(pieces) = next_batch(&mut *export).unwrap() {
+        copy.ingest(Form::Files, pieces);
+    }
+    checkpoint(&mut *copy, 1);
+    assert!(copy.has_copied_damage() && !store.has_copied_damage());
+    drop((export, copy, store, node));
+
+    let folder = root.path().join(format!("data/stores/{}-2", COPY.group));
+    let (values, _) = files(&folder).into_iter().find(|(path, _)| path.extension() == Some("values".as_ref())).unwrap();
+    let sound = fs::read(&values).unwrap();
+    fs::write(&values, Vec::from_iter(sound.iter().map(|&byte| if byte == 7 { 6 } else { byte }))).unwrap();
+    for _ in 0..2 {
+        let mut node = Node::open(root.path());
+        let mut copy = node.disk.open(COPY).unwrap().store;
+        assert!(next_batch(&mut *copy.export(Form::Rows, 1_000)).is_err() && copy.has_copied_damage());
+    }
+
+    fs::write(&values, sound).unwrap();
+    let mut node = Node::open(root.path());
+    let copy = node.disk.open(COPY).unwrap().store;
+    eventually("it is found sound", || !copy.has_copied_damage());
+    assert!(!folder.join("damaged-copy").exists());
 }

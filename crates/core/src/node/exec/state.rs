@@ -224,3 +224,9 @@ impl State {
         self.checkpoints.iter().rev().find(|(_, then)| self.bytes - then >= bytes).map_or(0, |(index, _)| *index)
     }
 }
+
+impl super::Executor {
+    pub fn has_copied_damage(&self) -> bool {
+        self.state.as_ref().is_ok_and(|state| state.store.has_copied_damage())
+    }
+}

@@ -53,15 +53,9 @@ pub struct Receiver {
     receiving: Option<Receiving>,
     /// The transfer of the last snapshot that was installed.
     installed: Option<u64>,
-    took_files: bool,
 }
 
 impl Receiver {
-    /// Only a store that is damaged gives its files.
-    pub fn copied_damage(&self) -> Option<String> {
-        self.took_files.then(|| "its store is a copy of damaged files".into())
-    }
-
     pub fn is_receiving(&self) -> bool {
         self.receiving.is_some()
     }
@@ -165,10 +159,10 @@ impl Receiver {
             _ => (ChunkAck::Refused, false),
         };
         raft.send(*from, Body::ChunkAck { transfer: *transfer, number: *number, ack });
-        if let Some(Receiving { stage: Stage::Syncing(state), transfer, at, members, id, form, .. }) =
+        if let Some(Receiving { stage: Stage::Syncing(state), transfer, at, members, id, .. }) =
             self.receiving.take_if(|_| install)
         {
-            (self.installed, self.took_files) = (Some(transfer), form == Form::Files);
+            self.installed = Some(transfer);
             return Some(Snapshot { state: *state, store: id, at, members });
         }
         self.abandon(io);
