@@ -10,7 +10,7 @@ use server_support::*;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -149,7 +149,7 @@ fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[test]
 fn a_folder_is_not_upgraded_while_a_peer_runs_the_old_build() {
-    refuses_to_upgrade(unpack("format-3.tar.gz"));
+    refuses_to_upgrade(unpack("format-3.tar.gz"), "c.invalid:7400");
 }
 
 #[test]
@@ -159,18 +159,17 @@ fn a_folder_with_a_damaged_log_is_not_upgraded_early_either() {
     let middle = bytes.iter().rposition(|&byte| byte != 0).unwrap() / 2;
     bytes[middle..][..4_096].iter_mut().for_each(|byte| *byte ^= 1);
     fs::write(segment, bytes).unwrap();
-    refuses_to_upgrade(dir);
+    refuses_to_upgrade(dir, "c.invalid:7400");
 }
 
 #[test]
-#[should_panic(expected = "it has upgraded its folder")]
 fn a_folder_whose_log_is_damaged_from_its_start_is_not_upgraded_early() {
     let dir = unpack("format-3.tar.gz");
     for (segment, mut bytes) in contents(&dir.path().join("a/log")) {
         bytes.iter_mut().for_each(|byte| *byte ^= 1);
         fs::write(segment, bytes).unwrap();
     }
-    refuses_to_upgrade(dir);
+    refuses_to_upgrade(dir, "node 3 at 127.0.0.1");
 }
 
 #[test]
@@ -178,36 +177,49 @@ fn an_old_folder_that_has_lost_its_log_knows_no_peer_and_opens() {
     let dir = unpack("format-3.tar.gz");
     let folder = dir.path().join("a");
     fs::remove_dir_all(folder.join("log")).unwrap();
-    let mut command = Command::new(BINARY);
-    command.arg("node").arg("--dir").arg(&folder).args(["--listen", "127.0.0.1:0"]);
+    let (mut command, address) = (Command::new(BINARY), free_address());
+    command.arg("node").arg("--dir").arg(&folder).args(["--listen", &address]);
     command.stdout(Stdio::null()).stderr(Stdio::null());
     let mut node = Process::spawn(command).unwrap();
     eventually("it is upgraded", || {
         assert_eq!(node.exit_status(), None);
+        // Neither an old client nor a new node holds it up.
+        dial(&address, &old_hello(None));
+        dial(&address, &frame(&Hello::new(0, Some(2), Lane::Work)));
         folder.join("leasehold-format-4").exists()
     });
 }
 
-fn refuses_to_upgrade(dir: TempDir) {
+fn old_hello(node: Option<u64>) -> Vec<u8> {
+    frame(&Hello { version: 4, ..Hello::new(0, node, Lane::Work) })
+}
+
+fn dial(address: &str, hello: &[u8]) {
+    let _ = TcpStream::connect(address).and_then(|mut socket| socket.write_all(hello));
+}
+
+/// Like a node of the old build, the peer both answers and dials.
+fn refuses_to_upgrade(dir: TempDir, peer: &str) {
     let old_peer = TcpListener::bind("127.0.0.1:0").unwrap();
     let (folder, log) = (dir.path().join("a"), dir.path().join("a.log"));
     let before = contents(&folder);
-    let mut command = Command::new(BINARY);
-    command.args(["node", "--listen", &free_address(), "--advertise", "a.invalid:7400", "--dir"]).arg(&folder);
+    let (mut command, address) = (Command::new(BINARY), free_address());
+    command.args(["node", "--listen", &address, "--advertise", "a.invalid:7400", "--dir"]).arg(&folder);
     let routes = format!("b.invalid:7400={},c.invalid:7400={}", free_address(), old_peer.local_addr().unwrap());
     command.env("LEASEHOLD_ROUTES", routes).stderr(File::create(&log).unwrap());
     let _node = Process::spawn(command).unwrap();
     let _greeter = std::thread::spawn(move || {
         let (mut socket, _) = old_peer.accept().unwrap();
-        socket.write_all(&frame(&Hello { version: 4, ..Hello::new(0, Some(3), Lane::Work) })).unwrap();
+        socket.write_all(&old_hello(Some(3))).unwrap();
         socket
     });
 
     let said = || fs::read_to_string(&log).unwrap();
     eventually("it says what to do", || {
         assert!(!folder.join("leasehold-format-4").exists(), "it has upgraded its folder");
+        dial(&address, &old_hello(Some(3)));
         said().contains("stop every node")
     });
-    assert!(said().contains("c.invalid:7400") && said().contains("version 4"), "{}", said());
+    assert!(said().contains(peer) && said().contains("version 4"), "{}", said());
     assert!(contents(&folder) == before);
 }

@@ -3,11 +3,14 @@
 //! Invariant: a folder stays as the old build left it while a peer answers that this build cannot join. Upgraded, the
 //! node could neither serve nor go back.
 
-use anyhow::{Result, bail};
+use anyhow::{Error, Result, anyhow};
 use leasehold_core::node::recorded_peers;
-use leasehold_net::{Routes, Session, Tls};
-use leasehold_proto::wire::Refusal;
+use leasehold_net::{Routes, Session, Tls, rustls};
+use leasehold_proto::NodeId;
+use leasehold_proto::wire::{self, Hello, Refusal};
 use leasehold_store::DataFolder;
+use std::io::Read;
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
@@ -15,9 +18,10 @@ use std::time::{Duration, Instant};
 /// A peer that is silent for this long counts as stopped.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// It comes before the node listens, so that nodes which start together do not wait for each other.
-pub fn check_peers(dir: &Path, tls: Option<&Tls>) -> Result<()> {
-    let Some(record) = DataFolder::record_before_upgrade(dir)? else { return Ok(()) };
+/// It comes before the node listens, so that nodes which start together do not wait for each other. Returns whether the
+/// folder is old and has no record of its peers, so that [`await_peers`] must follow.
+pub fn check_peers(dir: &Path, tls: Option<&Tls>) -> Result<bool> {
+    let Some(record) = DataFolder::record_before_upgrade(dir)? else { return Ok(DataFolder::is_old(dir)) };
     let (routes, (report, answers)) = (Routes::from_env()?, channel());
     for peer in recorded_peers(&record)? {
         let (address, tls, report) = (routes.resolve(&peer).to_owned(), tls.cloned(), report.clone());
@@ -25,7 +29,7 @@ pub fn check_peers(dir: &Path, tls: Option<&Tls>) -> Result<()> {
             .spawn(move || report.send((peer, Session::open(&address, tls.as_ref(), PATIENCE).err())).is_ok())?;
     }
     drop(report);
-    let (dir, deadline) = (dir.display(), Instant::now() + PATIENCE);
+    let deadline = Instant::now() + PATIENCE;
     while let Ok((peer, error)) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
         let (why, remedy) = match error.as_ref().and_then(Refusal::of) {
             Some(why @ Refusal::Version(_)) => (why, "To upgrade"),
@@ -33,10 +37,58 @@ pub fn check_peers(dir: &Path, tls: Option<&Tls>) -> Result<()> {
             Some(why @ (Refusal::Tls | Refusal::NoTls | Refusal::Certificate(_))) => (why, "Check --tls. To upgrade"),
             _ => continue,
         };
-        bail!(
-            "this build cannot join {peer}: {why}. {dir} has not been upgraded, so the old build still starts on it. \
-             {remedy}, stop every node of the cluster, and only then start them with the new build"
-        );
+        return Err(too_early(dir, &peer, why, remedy));
+    }
+    Ok(false)
+}
+
+/// A node whose WAL is lost knows no peer. But those that run know this node, and dial it at least twice a second.
+pub fn await_peers(dir: &Path, listener: &TcpListener, tls: Option<&Tls>) -> Result<()> {
+    let (deadline, (report, old_peers)) = (Instant::now() + PATIENCE, channel());
+    while Instant::now() < deadline {
+        let mut pause = Duration::from_millis(10);
+        if let Ok((socket, from)) = listener.accept() {
+            let (tls, report) = (tls.cloned(), report.clone());
+            std::thread::Builder::new()
+                .spawn(move || old_peer(socket, tls).map(|it| report.send((from, it)).is_ok()))?;
+            pause = Duration::ZERO;
+        }
+        if let Ok((from, (node, why))) = old_peers.recv_timeout(pause) {
+            return Err(too_early(dir, &format!("node {node} at {}", from.ip()), &why, "To upgrade"));
+        }
     }
     Ok(())
+}
+
+/// The caller's number, if it is a node of another version. Any other caller dials again.
+fn old_peer(socket: TcpStream, tls: Option<Tls>) -> Option<(NodeId, Refusal)> {
+    socket.set_read_timeout(Some(PATIENCE)).ok()?;
+    let mut stream: Box<dyn Read> = match tls {
+        Some(tls) => {
+            Box::new(rustls::StreamOwned::new(rustls::ServerConnection::new(tls.server_config()).ok()?, socket))
+        }
+        None => Box::new(socket),
+    };
+    let (mut hello, mut chunk) = (Vec::new(), [0; 256]);
+    loop {
+        let count = stream.read(&mut chunk).ok().filter(|&count| count > 0)?;
+        hello.extend_from_slice(&chunk[..count]);
+        match Hello::decode(&hello) {
+            Ok(None) => {}
+            Err(why @ Refusal::Version(_)) => {
+                // The magic, the version, the cluster and the node come first in every release.
+                let ((.., node), _) = wire::decode::<([u8; 4], u16, u64, Option<NodeId>)>(&hello).ok()??;
+                return Some((node?, why));
+            }
+            _ => return None,
+        }
+    }
+}
+
+fn too_early(dir: &Path, peer: &str, why: &Refusal, remedy: &str) -> Error {
+    anyhow!(
+        "this build cannot join {peer}: {why}. {} has not been upgraded, so the old build still starts on it. \
+         {remedy}, stop every node of the cluster, and only then start them with the new build",
+        dir.display()
+    )
 }

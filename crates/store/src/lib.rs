@@ -91,6 +91,11 @@ impl DataFolder {
         Ok(DataFolder { wal, stores, markers, recovered, reporter, folder })
     }
 
+    /// Whether [`DataFolder::open`] would upgrade the folder.
+    pub fn is_old(path: &Path) -> bool {
+        folder::is_old(path)
+    }
+
     /// The node's record, if [`DataFolder::open`] would upgrade the folder. No file changes.
     pub fn record_before_upgrade(path: &Path) -> Result<Option<Bytes>, OpenError> {
         if !folder::is_old(path) {

@@ -75,8 +75,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     );
     ensure!(*args.dead_after >= Duration::from_secs(1), "--dead-after must be at least a second");
 
-    upgrade::check_peers(&args.dir, tls.as_ref())?;
+    let knows_no_peer = upgrade::check_peers(&args.dir, tls.as_ref())?;
     let listener = listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
+    if knows_no_peer {
+        upgrade::await_peers(&args.dir, &listener, tls.as_ref())?;
+    }
     let bound = listener.local_addr()?;
     let address = args.advertise.clone().unwrap_or_else(|| bound.to_string());
     let memory_bytes = (args.memory_mib << 20) as usize;
