@@ -184,6 +184,35 @@ fn stores_that_are_damaged_in_different_rows_take_turns_and_stay_open() {
     assert!(closed <= 3, "stores were given up {closed} times");
 }
 
+/// Pages through the shard, and asks for each page for 20 s. Returns the keys, and where it could not go on.
+fn scan_all(cluster: &mut Cluster) -> (Vec<Key>, Option<Key>) {
+    let Some(Response::Timestamp(at)) = ask(cluster, META, Request::Timestamp) else { panic!() };
+    let (mut keys, mut next) = (Vec::new(), Some(Key::new()));
+    while let Some(start) = next.clone() {
+        let page = (0..200).find_map(|_| {
+            cluster.pass(u64::from(cluster.leader(SHARD).is_none()) * 100);
+            ask(cluster, SHARD, Request::Scan(Scan { at, start: start.clone(), end: None, limit: 250 }))
+        });
+        let Some(Response::Rows { rows, resume, .. }) = page else { break };
+        keys.extend(rows.into_iter().map(|(key, _)| key));
+        next = resume;
+    }
+    (keys, next)
+}
+
+#[test]
+fn a_scan_gets_every_row_up_to_one_that_no_replica_can_read() {
+    for (damaged, readable) in [([10, 20, 30], 100), ([12, 11, 10], 100), ([0, 1, 99], 100), ([20; 3], 20)] {
+        let mut cluster = Cluster::new(23);
+        (0..100).for_each(|row| sell(&mut cluster, &key(row)));
+        cluster.pass(100);
+        (1..).zip(damaged).for_each(|(id, row)| cluster.host(id).disk.medium().damage_row(SHARD, &key(row)));
+        let (keys, stopped_at) = scan_all(&mut cluster);
+        assert_eq!((keys.len(), stopped_at.is_some()), (readable, readable < 100), "{damaged:?}");
+        assert!(keys.into_iter().eq((0..readable).map(key)));
+    }
+}
+
 /// An open bug: journal/last-store-does-not-open.md.
 #[test]
 #[should_panic(expected = "the sound shard is down")]

@@ -11,9 +11,12 @@
 //! write the rows which it read.
 //!
 //! A long read fills its reply in slices. Each is a whole read of its own rows, at the one timestamp.
+//!
+//! A scan's page ends where it meets damage, unless that is at its start. The next page may then come from another replica,
+//! which could be damaged in this one's rows.
 
 use super::{Act, Effects, OVERLOADED, Outcome, Snapshot, Unfinished};
-use crate::rows::{ROWS_PER_STEP, Space};
+use crate::rows::{ROWS_PER_STEP, Space, StoreError};
 use crate::shard::Result;
 use crate::shard::mvcc::overlay::{LOOKUP_ROWS, bounds};
 use crate::shard::mvcc::versions::{Row, may_show};
@@ -69,7 +72,12 @@ pub fn scan(s: &Snapshot, call: &Call, scan: &Scan, waited: Option<Until>, fx: &
         _ => ScanPage { rows: Vec::new(), next: Some(scan.start.clone()), looked_at: 0, bytes: 0 },
     };
     let (first, start) = (page.rows.len(), page.next.take().unwrap_or_default());
-    page.read_slice(s, &start, scan, at)?;
+    match page.read_slice(s, &start, scan, at) {
+        Err(StoreError::Damaged(_)) if start != scan.start => {
+            return Ok(Outcome::Read(at, Response::Rows { at, rows: page.rows, resume: Some(start) }));
+        }
+        read => read?,
+    }
     let covered = bounds(&start, page.next.as_deref().or(scan.end.as_deref()));
     let adders = s.state.counters.range(covered).flat_map(|(_, counter)| counter.in_doubt(at));
     match await_writers(s, s.state.table.holders(in_doubt, covered), adders, at) {
@@ -138,7 +146,7 @@ impl ScanPage {
     fn read_slice(&mut self, s: &Snapshot, start: &[u8], scan: &Scan, at: Timestamp) -> Result {
         // One buffer for the whole slice, cut up afterwards.
         let (mut buffer, mut lengths, mut live) = (Vec::new(), Vec::new(), 0);
-        s.rows.scan(start, scan.end.as_deref(), at, &mut |key, stored| {
+        let scanned = s.rows.scan(start, scan.end.as_deref(), at, &mut |key, stored| {
             if !self.has_room(s, scan, live, buffer.len()) || s.is_slice_spent() && !lengths.is_empty() {
                 self.next = Some(Key::copy_from_slice(key));
                 return false;
@@ -151,7 +159,14 @@ impl ScanPage {
             buffer.extend_from_slice(stored);
             lengths.push((key.len(), stored.len()));
             true
-        })?;
+        });
+        match (scanned, lengths.last()) {
+            (Err(StoreError::Damaged(_)), Some((key_length, stored_length))) => {
+                let last = &buffer[buffer.len() - stored_length - key_length..][..*key_length];
+                self.next = Some([last, &[0]].concat().into()).filter(|next| Some(next) != scan.end.as_ref());
+            }
+            (scanned, _) => scanned?,
+        }
         let mut buffer = Bytes::from(buffer);
         self.rows.reserve(live);
         for (key_length, stored_length) in lengths {
@@ -161,7 +176,12 @@ impl ScanPage {
                 self.next = Some(key);
                 break;
             }
-            if let Some(value) = s.rows.value_at(&key, &Row::parse(buffer.split_to(stored_length))?, at)? {
+            let value = s.rows.value_at(&key, &Row::parse(buffer.split_to(stored_length))?, at);
+            if matches!(value, Err(StoreError::Damaged(_))) && key != start {
+                self.next = Some(key);
+                break;
+            }
+            if let Some(value) = value? {
                 self.bytes += key.len() + value.len();
                 self.rows.push((key, value));
             }
