@@ -10,6 +10,6 @@ dead may come back, and one that is only drained may be rebooting. If it returns
 **A second cause.** Calls that reached the damage made the leader give way every 5 s, and the next one began the copy anew. A leader that is sending its files now stays.
 
 **Tests.** `a_dead_machine_of_a_damaged_shard_is_replaced`, `damaged_files_replace_no_machine_that_is_only_dead_or_only_drained`, `a_copy_of_damaged_files_is_called_off_if_the_dead_machine_comes_back` and
-`calls_that_reach_damage_do_not_interrupt_a_copy_of_its_files`.
+`calls_that_reach_damage_do_not_interrupt_a_copy_of_its_files`. On real processes with `--dead-after 10s` the machine was removed after a minute, and without the fix not in 170 s.
 
 **Cost.** None without damage. During such a copy, a row that only another replica can read is unavailable.
