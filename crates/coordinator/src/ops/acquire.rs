@@ -149,7 +149,8 @@ impl Acquire {
         keys.sort();
         let expect = |key: &Key| txn.delta(key).map_or(Expect::Any, |_| Expect::Share(0));
         let keys = keys.iter().map(|key| (key.clone(), expect(key))).collect();
-        let plan = InOrder::new(world, keys, wait, txn.identity.is_some());
+        // A commit that has prewritten anything holds rows too, or it would have locked all its keys first.
+        let plan = InOrder::new(world, keys, wait, txn.holds_any());
         Acquire { wants_values: false, ..Acquire::new(txn, world, Plan::InOrder(plan), pinned) }
     }
 
