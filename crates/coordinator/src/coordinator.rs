@@ -220,6 +220,7 @@ impl Coordinator {
             if let Op::Commit { .. } = op {
                 entry.txn.start_ending();
                 entry.txn.abort(&mut self.world);
+                entry.txn.shrink_if_ended(&mut self.world);
             }
             return self.world.router.outputs.push_back(Output::Done { handle, result: Err(Error::clone(error)) });
         }
@@ -430,6 +431,7 @@ impl Coordinator {
             }
             if let (Some(verdict), None) = (txn.verdict(), &entry.running) {
                 txn.resolve(world, verdict);
+                txn.shrink_if_ended(world);
             }
         }
         match result {

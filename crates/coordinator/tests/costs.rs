@@ -169,6 +169,34 @@ fn a_transaction_that_has_ended_takes_no_room_although_it_is_not_dropped() {
 }
 
 #[test]
+fn a_transaction_takes_no_room_after_a_refused_write_has_failed_its_commit() {
+    let mut rig = Rig::new();
+    let full: Vec<_> = (0..MAX_CLIENT_LOCKED_BYTES / MAX_LOCKED_BYTES).map(|_| rig.begin()).collect();
+    full.iter().for_each(|&txn| rig.lock(txn, 0..MOST_ROWS).unwrap());
+    rig.coordinator.write_or_fail_commit(full[0], vec![0; MAX_KEY_BYTES + 1].into(), None);
+    rig.run(full[0], Op::Commit { wait: 0 }).unwrap_err();
+    let late = rig.begin();
+    rig.lock(late, 0..MOST_ROWS).unwrap();
+}
+
+#[test]
+fn a_transaction_takes_no_room_once_it_has_heard_that_another_has_rolled_it_back() {
+    let mut rig = Rig::new();
+    let full: Vec<_> = (0..MAX_CLIENT_LOCKED_BYTES / MAX_LOCKED_BYTES).map(|_| rig.begin()).collect();
+    full.iter().for_each(|&txn| rig.lock(txn, 0..MOST_ROWS).unwrap());
+    rig.coordinator.submit(rig.now, full[0], Op::Lock { keys: vec![("more".into(), Expect::Any)], wait: 0 });
+    rig.collect();
+    let (node, Call { id, group, .. }) = rig.unread.pop().unwrap();
+    let response = Response::Decided(Verdict::RolledBack { reason: AbortReason::Aborted, floor: Timestamp(1) });
+    let reply = Reply { id, group, term: 1, clock: 1, issued: Issued::default(), ways: None, response };
+    rig.coordinator.receive(rig.now, node, Notice::Reply(reply));
+    rig.collect();
+    assert_eq!(rig.done.take().unwrap().unwrap_err(), Error::RolledBack(AbortReason::Aborted));
+    let late = rig.begin();
+    rig.lock(late, 0..MOST_ROWS).unwrap();
+}
+
+#[test]
 fn the_coordinators_of_one_client_share_its_limit_on_locked_values() {
     let config = Config::new(1);
     let (mut first, mut second) = (Rig::with(config.clone()), Rig::with(Config { id: 2, ..config }));

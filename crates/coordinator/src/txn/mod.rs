@@ -177,7 +177,7 @@ impl Transaction {
 
     /// Between operations. The application may keep an ended transaction for long, and it reads nothing more.
     pub fn shrink_if_ended(&mut self, world: &mut World) {
-        if self.check_usable().is_err() {
+        if self.check_usable().is_err() || self.verdict().is_some() {
             self.held.values_mut().for_each(|value| *value = None);
             self.set_locked_bytes(world, 0);
             self.pin(world);
