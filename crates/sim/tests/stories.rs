@@ -155,3 +155,22 @@ fn a_detach_that_is_refused_as_invalid_changes_nothing() {
     assert!(keeps_the_seat("word"));
     assert!(keeps_the_seat("9223372036854775800"), "the seat has gone");
 }
+
+/// An open bug: journal/lock-if-waited.md.
+#[test]
+#[should_panic(expected = "she still waits")]
+fn a_waiter_hears_at_once_that_a_row_on_another_shard_is_sold() {
+    let hears_within = |time: &str| {
+        // Each row is on the shard at which she waits once.
+        ["order/1", "seat/A1"].iter().all(|sold| {
+            let other = if *sold == "order/1" { "seat/A1" } else { "order/1" };
+            let script = format!(
+                "ann: lock {other}\nbob: lock {sold}\ncat: lock account/cat\ncat: lock seat/A1=free order/1=free\n\
+                bob: put {sold} bob\nbob: commit\nadvance {time}\n---\n"
+            );
+            leasehold_sim::story::tell(&script, false).script.contains("is not as expected")
+        })
+    };
+    assert!(hears_within("1100ms"));
+    assert!(hears_within("100ms"), "she still waits");
+}
