@@ -82,3 +82,17 @@ fn a_line_that_forms_again_keeps_no_free_row_for_a_blocked_waiter() {
         assert!(matches!(replies(&rig.advance(50))[..], [(3, Response::Granted(_))]), "{order:?}");
     }
 }
+
+/// Each try and each search looks at all of a request's keys.
+#[test]
+fn a_wide_request_is_tried_and_searched_from_once_however_many_of_its_rows_come_free_together() {
+    let keys = Vec::from_iter((0..900).map(|seat| Key::from(format!("seat/{seat:03}"))));
+    let (buyer, wanted) = (txn(1, 0), keys.iter().map(|key| (key.clone(), Expect::Any)).collect());
+    let mut queues = waits::queues::WaitQueues::default();
+    queues.join(Rig::new().lock_request(buyer, wanted, in_line(Holding::Nothing)), reply_to(1), 1);
+    for freed in [&keys[..899], &keys[899..]] {
+        freed.iter().for_each(|key| queues.released(key));
+        assert_eq!(std::iter::from_fn(|| queues.next_candidate(1)).count(), 1);
+        assert_eq!(std::iter::from_fn(|| queues.next_changed(1)).count(), 1);
+    }
+}

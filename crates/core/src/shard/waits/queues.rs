@@ -63,6 +63,9 @@ pub struct Waiter {
     pub ahead: u32,
     /// When a search last set out from it.
     changed: LeaseTime,
+    is_search_due: bool,
+    /// How many offers had been made when it was last tried. A try looks at all its keys, so it answers them all.
+    tried_after: u64,
     place: Turn,
 }
 
@@ -108,6 +111,7 @@ pub struct WaitQueues {
     memory: Shares,
     /// Kept keys whose head has not been tried since it became the head.
     offers: VecDeque<Blob>,
+    past_offers: u64,
     /// Waiters that may have closed a cycle.
     changed: VecDeque<TxnId>,
     next_review: LeaseTime,
@@ -195,17 +199,19 @@ impl WaitQueues {
             }
         }
         self.memory.change(txn, 0, memory(&request));
-        self.waiters.insert(txn, Waiter { request, reply, since, ahead, changed: since, place });
+        let (changed, is_search_due, tried_after) = (since, false, 0);
+        self.waiters.insert(txn, Waiter { request, reply, since, ahead, changed, is_search_due, tried_after, place });
         self.note_change(txn);
     }
 
     /// Swaps a waiting request for one with the same keys, which keeps its place.
     pub fn replace(&mut self, request: Lock, reply: ReplyTo) {
-        if let Some(waiter) = self.waiters.get_mut(&request.txn.id) {
-            if request.seq > waiter.request.seq {
-                self.changed.push_back(request.txn.id);
-            }
-            (waiter.request, waiter.reply) = (request, reply);
+        let txn = request.txn.id;
+        let Some(waiter) = self.waiters.get_mut(&txn) else { return };
+        let is_new = request.seq > waiter.request.seq;
+        (waiter.request, waiter.reply) = (request, reply);
+        if is_new {
+            self.note_change(txn);
         }
     }
 
@@ -275,7 +281,9 @@ impl WaitQueues {
     }
 
     fn note_change(&mut self, txn: TxnId) {
-        self.changed.push_back(txn);
+        if self.waiters.get_mut(&txn).is_some_and(|waiter| !std::mem::replace(&mut waiter.is_search_due, true)) {
+            self.changed.push_back(txn);
+        }
     }
 
     /// Samples each line's pace. Returns the waiters whose searches to repeat, in case a message was lost: for each line
@@ -310,12 +318,12 @@ impl WaitQueues {
 
     pub fn note_all_of(&mut self, primary: GroupId) {
         let txns = self.waiters.values().map(|waiter| waiter.request.txn);
-        self.changed.extend(txns.filter(|txn| txn.primary == primary).map(|txn| txn.id));
+        Vec::from_iter(txns.filter(|txn| txn.primary == primary)).into_iter().for_each(|txn| self.note_change(txn.id));
     }
 
     pub fn next_changed(&mut self, now: LeaseTime) -> Option<TxnId> {
         let txn = self.changed.pop_front()?;
-        self.waiters.entry(txn).and_modify(|waiter| waiter.changed = now);
+        self.waiters.entry(txn).and_modify(|waiter| (waiter.changed, waiter.is_search_due) = (now, false));
         Some(txn)
     }
 
@@ -325,7 +333,11 @@ impl WaitQueues {
             return None;
         }
         while let Some(key) = self.offers.pop_front() {
-            if let Some(head) = self.kept_for(&key) {
+            self.past_offers += 1;
+            if let Some(head) = self.kept_for(&key)
+                && let Some(waiter) = self.waiters.get_mut(&head).filter(|it| it.tried_after < self.past_offers)
+            {
+                waiter.tried_after = self.past_offers + self.offers.len() as u64;
                 self.note_change(head);
                 return Some(head);
             }
