@@ -11,3 +11,6 @@
 **Test.** The story `a_one_shot_commit_from_before_is_refused_for_certain`.
 
 **Cost.** One log entry for each such refusal.
+
+**The same mistake elsewhere.** A later independent tester of the core found that `outcome` and `settle` went by the safe point too. So a commit that had ended as unknown in the outage, without arriving, was `TooOld` after the repair.
+Both now go by the verdicts that are kept, as the story `a_commit_that_never_arrived_can_be_settled` shows. A transaction that had a record, and whose record the repair has lost, is still `TooOld`: it may have committed, and show on other shards.

@@ -4,8 +4,8 @@
 //!
 //! Verdicts are written only for a transaction that has none, in the primary's log. A rollback leaves
 //! one even where there was no record, or a delayed request could open the transaction afterwards.
-//! A verdict is collected only once the safe point has passed its timestamp, so a caller whose start
-//! timestamp is below the safe point is told "too old" rather than given a guess.
+//! A verdict is collected only once `Retention::verdicts` has passed its timestamp, so a caller whose start
+//! timestamp is below that is told "too old" rather than given a guess.
 
 use super::resolve::decide;
 use super::{Act, Effects, OVERLOADED, Snapshot, invalid};
@@ -118,7 +118,7 @@ pub(super) fn question(s: &Snapshot, txn: TxnId, shard: GroupId, fx: &mut Effect
 }
 
 pub(super) fn outcome(s: &Snapshot, txn: TxnId, unopened: Option<Timestamp>) -> Act {
-    let is_recent = unopened.is_some_and(|start_ts| start_ts >= s.state.header.retention.safe_point);
+    let is_recent = unopened.is_some_and(|start_ts| start_ts >= s.state.header.retention.verdicts);
     let response = match status(s, txn)? {
         TxnStatus::Decided(verdict) if is_recent => Response::Decided(verdict),
         // Its commit may be on its way.
@@ -137,7 +137,7 @@ pub(super) fn abort(s: &Snapshot, txn: TxnId, fx: &mut Effects) -> Act {
 }
 
 pub(super) fn rollback(s: &Snapshot, txn: TxnId, start_ts: Timestamp, fx: &mut Effects) -> Act {
-    let may_be_collected = start_ts != Timestamp::NONE && start_ts < s.state.header.retention.safe_point;
+    let may_be_collected = start_ts != Timestamp::NONE && start_ts < s.state.header.retention.verdicts;
     let slot = s.state.table.slot(txn);
     let verdict = match status_of(s, txn, slot)? {
         TxnStatus::Decided(verdict) if !(is_stand_in(verdict) && may_be_collected) => verdict,
