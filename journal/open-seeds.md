@@ -5,5 +5,3 @@
 | Seeds | What shows | Cause | Expected to fail |
 |---|---|---|---|
 | `sick` 3602809 | A failover takes 0.73 s | [A congested leader](congested-failovers.md) | |
-
-`sick` 3600872 once made the checker's arithmetic overflow, in `check/leases.rs`. It passes on later code, and the cause was not found.

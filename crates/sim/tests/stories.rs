@@ -87,6 +87,18 @@ fn a_resumer_that_dies_as_it_detaches_leaves_the_hold_as_it_was() {
     assert!(!told.contains("seat/A2: held"), "the hold keeps a dead resumer's row");
 }
 
+/// The hold comes in two parts. The first gives Bob a lease, and his call never ends.
+#[test]
+fn a_resumer_that_falls_silent_before_its_answer_is_judged() {
+    let pages = String::from_iter((0..600).map(|row| format!("ann: put seat/{row} a page &\n")));
+    let script = format!(
+        "ann: lock seat/A1\n{pages}ann: detach 3s\nbob: get seat/A2\nadvance 500ms\nhold replies to bob\nbob: resume ann\n\
+        deliver &\nhold replies to bob\npause bob\nadvance 8s\n---\n"
+    );
+    let told = leasehold_sim::story::tell(&script, false);
+    assert!(told.violations.is_empty(), "{:?}", told.violations);
+}
+
 #[test]
 fn a_row_that_nobody_wanted_is_free_although_its_shard_is_cut_off_from_the_primary() {
     let script = "ann: lock order/7\nann: lock seat/A1\ncut seat from order\nkill ann\nadvance 8s\nlocks\n---\n";

@@ -57,7 +57,8 @@ impl Run<'_> {
         // P6 demands this expiry, however long leaders that follow an outage have put it off.
         let owned = txn.resumed.unwrap_or(txn.began).max(txn.first_grant().unwrap_or(decided));
         let mut silences = self.timeline.spells(Trouble::Silent(txn.app)).iter();
-        let lapsed = silences.any(|silence| silence.from.max(owned) + lease(txn) < silence.until.min(decided));
+        // A resumer that never had its answer has owned it from `NEVER`.
+        let lapsed = silences.any(|it| it.from.max(owned).saturating_add(lease(txn)) < it.until.min(decided));
         if abandoned || !reached || (expired && lapsed) {
             return;
         }
