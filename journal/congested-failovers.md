@@ -27,5 +27,5 @@ The test is `a_leader_that_gets_only_its_read_rounds_through_is_replaced`.
 **Still left.** The `sick` seed 200203 missed the 0.7 s by 70 ms. Its leader's queue grew to 0.15 s, from which the simulator counts, drained, and filled for good 0.25 s later. The leader was replaced 0.52 s after that.
 No story shows it, since a story's second congestion counts as a second failure.
 
-The `small` seed 770260 had no leader for 0.3 s after a congested one stepped down, while a replica was being rebuilt. If that replica's later term deposes the leader, the others wait out their timeouts.
-`a_rejoining_replica_costs_no_election_timeout_after_congestion` shows it, and is expected to fail. The leader could tell them that it has resigned. That was drafted, and not tested.
+**A rejoining replica.** The `small` seed 770260 had no leader for 0.3 s after a congested one stepped down, while a replica was being rebuilt. If that replica's later term deposes the leader, the others waited out their timeouts.
+A leader that is deposed, knows no successor and may not stand now tells them that it has resigned. The test is `a_rejoining_replica_costs_no_election_timeout_after_congestion`.

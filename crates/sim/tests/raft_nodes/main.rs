@@ -102,9 +102,8 @@ fn a_leader_that_fails_after_short_pauses_is_replaced_in_time() {
     assert!(failover_ms(200_000) <= 700, "the failover is late");
 }
 
-/// An open bug: journal/congested-failovers.md. The leader has just complained of its link, and nobody stands.
+/// The leader has just complained of its link, and nobody stands.
 #[test]
-#[should_panic(expected = "nothing came of 200 ms")]
 fn a_rejoining_replica_costs_no_election_timeout_after_congestion() {
     let mut cluster = Cluster::new(0);
     cluster.pass(2_000);

@@ -5,7 +5,7 @@ use super::election::{Ballot, Turn, Voter, lost_to, slack};
 use super::followers::Follower;
 use super::read_index::ReadIndex;
 use super::transfer::Reason;
-use super::{Action, Consensus};
+use super::{Action, Consensus, Outgoing};
 use crate::node::Event;
 use crate::node::io::Io;
 use crate::node::record::{LogEnd, Members};
@@ -213,6 +213,11 @@ impl Consensus {
                 suspect_link(io);
                 "its link is congested"
             });
+            // Whoever has deposed it may be unable to stand, and the others still wait for its heartbeats.
+            if why.is_none() && leader == 0 && !self.may_lead(io) {
+                let resigned = |to| Outgoing { to, term: old_term, body: Body::Resigned };
+                self.outbox.extend(self.others(io).into_iter().map(resigned));
+            }
             let why = why.or(congested).unwrap_or("a later term has begun");
             io.outputs.events.push(Event::SteppedDown { group, term: old_term, why });
             self.election.stand_after(io.now, self.forbearance(io));
