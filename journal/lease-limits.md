@@ -7,7 +7,7 @@
 | A standstill of all replicas that outlasts a lease ends it | Nobody answers meanwhile, so every heartbeat that waits in a socket echoes the same old reading. A coordinator that lived throughout then looks like one that sent them all at once and was paused, and that one must not commit. |
 | After a machine boots, its lease clocks can be 0.4 s behind until they hear a peer promptly | All that it knows is a reading and the longest that this can have travelled. Adding that time would put the clock ahead instead, and since clocks only go forward, every boot would take it from every lease of the shard for good. A restart of a process loses nothing. |
 | Each shard may lose its leader only once in the 2 s | A rollback and a grant must each be logged, and each election takes time. Leaders that keep failing can take any amount. |
-| P4 has no time for an election on disks that take 0.2 s to sync | The candidate's vote, a voter's, the term's first entry and the rollback are synced one after another, and then the row's shard logs the grant. That is 1 s, after the 0.3 s in which a leader must be allowed to be silent, and a vote that is so slow is often split. The simulator judges P4 there while no leader changes. |
+| P4 has no time for an election on disks that take 0.2 s to sync | The candidate's vote, a voter's, the term's first entry and the rollback are synced one after another, and then the row's shard logs the grant. That is 1 s, after the 0.3 s in which a leader must be allowed to be silent. The simulator judges P4 there while no leader changes. |
 | A lock request that arrives late takes a new lock | The row's shard could tell that it is late only by asking the primary before every grant. It asks 50 ms after the row is in somebody's way. |
 | A shard that misses an `abort` lists the lock for up to a lease | It cannot know of a verdict that no message has brought, and it asks as soon as anybody wants the row. To find out sooner it would have to ask about every lock every 2 s, which is the load that heartbeats are batched to avoid. |
 | `check` and `chaos` do not blame an expiry that follows an `Unknown` commit | The client has given up and sent a rollback by then, and a history does not show which reached the primary first. They do blame a rival's grant up to the commit call. The simulator sees the rollback leave, and excuses nothing before that. |

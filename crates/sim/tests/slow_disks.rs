@@ -1,5 +1,19 @@
 //! P4 on disks that take 0.2 s to sync, where the simulator's checks do not judge it across an election.
 
+/// The story ends at Ann's lease plus 2 s.
+#[test]
+fn a_handoff_is_on_time_although_the_primarys_leader_fails_on_slow_disks() {
+    for fails_at in (4_400..=5_200).step_by(100) {
+        let script = format!(
+            "sluggish disks\nann: lock order/7\nadvance 2s\nann: lock seat/A1\nadvance 2s\nbob: lock seat/A1\n\
+            advance 2s\npower off ann &\nadvance {fails_at}ms\npower off order.leader &\nadvance {}ms\n---\n",
+            7_000 - fails_at
+        );
+        let told = leasehold_sim::story::tell(&script, false).script;
+        assert!(told.contains("ann: holds seat/A1") && told.contains("bob: holds"), "{told}");
+    }
+}
+
 /// An open bug: journal/handoff-on-slow-disks.md. The story ends at Ann's lease plus 2 s.
 #[test]
 #[should_panic(expected = "the handoff is late")]

@@ -183,9 +183,11 @@ impl Election {
     }
 
     /// An election has not had its chance while this replica's vote is on its way to the disk, unless it is known to be lost.
-    pub fn await_vote(&mut self, now: u64) {
+    /// If that takes as long as the node's `usual_sync`, so may a voter's, behind one that is under way.
+    pub fn await_vote(&mut self, now: u64, usual_sync: u64) {
         if !self.invited {
-            self.campaign_at = self.campaign_at.max(now + self.patience());
+            let sync = usual_sync.min(now - self.voted_at);
+            self.campaign_at = self.campaign_at.max(now + self.patience().max(RETRY + 2 * sync));
         }
     }
 

@@ -43,7 +43,7 @@ impl Consensus {
         if self.is_leader() {
             self.election.reset(io.now, ELECTION_TIMEOUT);
         } else if self.leader().is_none() && self.raft.vote != 0 && !io.wal.is_synced(self.stable.vote_write()) {
-            self.election.await_vote(io.now);
+            self.election.await_vote(io.now, io.transport.health.sync());
         }
     }
 

@@ -83,6 +83,11 @@ impl Health {
         self.hold_ups.median()
     }
 
+    /// How long a sync usually takes.
+    pub fn sync(&self) -> u64 {
+        self.syncs.median()
+    }
+
     pub fn delay_without_disk(&self) -> Delay {
         Delay(u64::from(self.delay.0).saturating_sub(self.syncs.median()) as u32)
     }
