@@ -83,9 +83,7 @@ fn a_leader_that_gets_only_its_read_rounds_through_is_replaced() {
     });
 }
 
-/// An open bug: journal/stuttering-nodes.md.
 #[test]
-#[should_panic(expected = "the failover is late")]
 fn a_leader_that_fails_after_short_pauses_is_replaced_in_time() {
     let failover_ms = |hold_up| {
         let mut cluster = Cluster::new(0);

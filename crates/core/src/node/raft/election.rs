@@ -43,8 +43,12 @@ pub(super) fn lost_to(hold_up: u64) -> u64 {
 
 /// How much longer than usual such a node lets a peer be silent. Its own stalls look like silence, and where all have them, an
 /// election timeout would depose each leader before it had done anything. None for hold-ups that fit into that timeout.
+///
+/// While no stall lasts that long, a silence needs room only for the peer's, its own and one to spare.
 pub(super) fn slack(io: &Io) -> u64 {
-    lost_to(io.transport.health.hold_up()).saturating_sub(ELECTION_TIMEOUT)
+    let health = &io.transport.health;
+    let timeout = if health.has_stalled() { lost_to(health.hold_up()) } else { 3 * health.hold_up() };
+    timeout.saturating_sub(ELECTION_TIMEOUT)
 }
 
 /// A request for a vote.

@@ -6,12 +6,15 @@
 //! could not run, its quickest sync, and its quickest round trip with any peer. A healthy node has one slow link to a sick
 //! peer, and a sick one has only slow links. Every message carries its sender's delay, and leaders compare it with theirs.
 
-use crate::timing::MS;
+use crate::timing::{ELECTION_TIMEOUT, MS};
 
 const WINDOW: u64 = 250 * MS;
 
 /// A delay counts once most of these have had it.
 const WINDOWS: usize = 7;
+
+/// A stall is remembered for so many.
+const WARY_WINDOWS: u8 = 40;
 
 /// A round trip that is too short to tell one node from another.
 const NEARBY: u64 = 2 * MS;
@@ -40,6 +43,7 @@ impl Recent {
 pub struct Health {
     window_ends_at: u64,
     longest_hold_up: u64,
+    wary_windows: u8,
     quickest_sync: Option<u64>,
     quickest_round_trip: Option<u64>,
     has_distant_peer: bool,
@@ -83,6 +87,11 @@ impl Health {
         self.hold_ups.median()
     }
 
+    /// Whether it has lately been held up for a whole election timeout.
+    pub fn has_stalled(&self) -> bool {
+        self.wary_windows > 0
+    }
+
     /// How long a sync usually takes.
     pub fn sync(&self) -> u64 {
         self.syncs.median()
@@ -104,6 +113,9 @@ impl Health {
 
     pub fn held_up(&mut self, micros: u64) {
         self.longest_hold_up = self.longest_hold_up.max(micros);
+        if micros >= ELECTION_TIMEOUT {
+            self.wary_windows = WARY_WINDOWS;
+        }
     }
 
     pub fn synced(&mut self, took: u64) {
@@ -122,6 +134,7 @@ impl Health {
             return false;
         }
         self.window_ends_at = now + WINDOW;
+        self.wary_windows = self.wary_windows.saturating_sub(1);
         self.hold_ups.push(std::mem::take(&mut self.longest_hold_up));
         self.quickest_sync.take().into_iter().for_each(|took| self.syncs.push(took));
         self.round_trips.push(self.quickest_round_trip.take().unwrap_or(u64::MAX));
@@ -152,6 +165,18 @@ mod tests {
     fn one_long_stall_is_no_sickness_and_many_short_ones_are() {
         assert_eq!(delays(5, |health, window| health.held_up(if window == 1 { 900 * MS } else { 0 })), [0; 5]);
         assert_eq!(delays(5, |health, _| health.held_up(20 * MS)), [0, 0, 0, 20, 20]);
+    }
+
+    #[test]
+    fn a_stall_is_remembered_for_ten_seconds() {
+        let mut health = Health::default();
+        health.held_up(ELECTION_TIMEOUT);
+        let windows = (0..100).take_while(|window| {
+            health.held_up(200 * MS);
+            health.tick(window * WINDOW);
+            health.has_stalled()
+        });
+        assert_eq!(windows.count(), 39);
     }
 
     #[test]
