@@ -18,4 +18,19 @@ The same happened in four runs of eight at a lower priority, where three nodes' 
 **Tried.** A holder's commit waits in its coordinator behind newcomers' calls for the leader's window. Letting it go first left two runs of five collapsed. Letting all calls of admitted transactions go first
 left one of three. Neither can be told from no change, so neither is in. Not tried: keeping the lead while a long line stands.
 
-**Test.** `a_hot_row_goes_on_after_a_burst_and_a_change_of_leader` is expected to fail. It shows a collapse behind a narrow link, which may not have the same cause as on starved cores.
+## Behind a narrow link
+
+**Test.** `a_hot_row_goes_on_after_a_burst_and_a_change_of_leader` is expected to fail. It shows a collapse on machines that carry 300 kB/s, whose cause may not be that on starved cores.
+
+**Cause.** Work for the paused leader is overdue, so the others pad each small message to it to 9 kB, as a test for a link that loses large packets. That fills their own links, on which work is then overdue too.
+The new leader hears no majority, and thousands of waiters' heartbeats go to every replica. The shard had no leader in the 200 s that followed, although the waiters gave up after 30 s. The simulator's queue has no bound, and this was not tried on real links.
+At 600 kB/s and more the row recovered within 8 s.
+
+| Tried | At 300 kB/s | At 400 kB/s |
+|---|---|---|
+| No padding, which leaves a leader that loses large packets in office | Goes on | Recovers |
+| Padding of 1,500 bytes, which tests no jumbo frame | Stays down | Recovers |
+| Padding one small message in 40 ms | Stays down | Down after 8 s |
+| One in 0.2 s, or in 1 s | Recovers | Down after 8 s |
+
+None is in. Rarer padding only moves the collapse, and lets a small message pass the test on a new connection.

@@ -42,3 +42,8 @@ The story then showed a second way to expire nothing: each stall of over 0.7 s e
 **Left.** Handoffs on such nodes are still seconds late. Each message waits for a stall to end, a rollback and a grant take several, and a leader that has just stood still must first wait for notes.
 With the clients on that core too, one run had handoffs of up to 55 s, which I did not trace, and one lost 22 leases. A client's round trips then take more than a fifth of its lease, which P5 does not cover.
 `starved_nodes_hand_a_row_on_within_two_seconds_of_the_lease` is expected to fail.
+
+**Tried, and not kept.** In that test the handoff comes 12 s after the lease. Each of the leader's stalls of 0.7 s earns a grace, which spares the leases of its last 15 moments in touch, and each moment is a whole stall.
+Without that grace the test passes. But [it keeps live leases](grace-after-outage.md) whose heartbeats lie with a follower, so it stays.
+
+No rule can be on time for every stall. A follower must wake to pass its notes on, the leader to read them, a follower to log the rollback, and the leader to hear that. Four stalls of over 0.5 s are more than 2 s.
