@@ -19,6 +19,14 @@ pub(crate) fn unknown(path: &Path, why: impl Display) -> StoreError {
     StoreError::Fatal(format!("{} holds data that this release does not understand: {why}", path.display()))
 }
 
+/// For a file of a store that may have been lost, and that is not needed here.
+pub(crate) fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 /// Names the file in an error, and decides what kind it is.
 pub(crate) trait At<T> {
     fn reading(self, path: &Path) -> Result<T>;

@@ -190,6 +190,7 @@ impl Scheduler {
 
     /// Returns whether there may be more to do.
     fn compact_once(&self, compactors: &mut [Compactor; 3]) -> Result<bool> {
+        self.unless_damaged(self.tree.version().check_values())?;
         if self.unless_damaged(self.tree.version().open_next_table())? == Some(true) {
             return Ok(true);
         }

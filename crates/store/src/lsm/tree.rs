@@ -10,7 +10,7 @@ use super::table::Table;
 use super::values::ValueFile;
 use super::version::Version;
 use super::writer::Site;
-use crate::error::{At, Result};
+use crate::error::{At, Result, unless_missing};
 use crate::file;
 use bytes::Bytes;
 use leasehold_core::rows::StoreError;
@@ -159,5 +159,5 @@ impl Tree {
 }
 
 fn remove(path: PathBuf) -> Result<()> {
-    std::fs::remove_file(&path).writing(&path)
+    unless_missing(std::fs::remove_file(&path)).writing(&path).map(drop)
 }

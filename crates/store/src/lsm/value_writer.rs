@@ -9,7 +9,7 @@
 use super::table::{Entry, PIECE_BYTES};
 use super::values::{Extent, Pointer, SUM_BYTES, ValueFile, ValueFiles, checksum};
 use super::writer::Site;
-use crate::error::{At, Result};
+use crate::error::{At, Result, unless_missing};
 use crate::{file, os};
 use leasehold_core::rows::HEADER_BYTES;
 use std::fs::{self, File};
@@ -34,10 +34,11 @@ pub struct Spares(Mutex<Vec<(PathBuf, u64)>>);
 impl Spares {
     /// Takes the `emptied` ones, and removes those that are too many beside the files `in_use`.
     pub fn keep(&self, emptied: Vec<PathBuf>, in_use: &ValueFiles) -> Result<()> {
-        let measure = |path: PathBuf| Ok((fs::metadata(&path).writing(&path)?.len(), path));
+        let measure =
+            |path: PathBuf| Ok(unless_missing(fs::metadata(&path)).writing(&path)?.map(|it| (it.len(), path)));
         let emptied = emptied.into_iter().map(measure).collect::<Result<Vec<_>>>()?;
         let (mut spares, mut room) = (self.0.lock().unwrap(), total_bytes(in_use) / SPARE_SHARE);
-        spares.extend(emptied.into_iter().map(|(bytes, path)| (path, bytes)));
+        spares.extend(emptied.into_iter().flatten().map(|(bytes, path)| (path, bytes)));
         let surplus: Vec<_> = spares
             .extract_if(.., |(_, bytes)| room.checked_sub(*bytes).inspect(|left| room = *left).is_none())
             .collect();

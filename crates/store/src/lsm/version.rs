@@ -7,7 +7,7 @@ use super::run::{self, Merge, Run};
 use super::table::{Caches, Entry, Table};
 use super::values::{self, Extent, ValueFile, ValueFiles};
 use super::writer::Site;
-use crate::error::{At, Result};
+use crate::error::{At, Result, damaged, unless_missing};
 use bytes::Bytes;
 use leasehold_core::node::disk::LogEnd;
 use leasehold_core::rows::{NEWEST, Space, expired};
@@ -64,9 +64,16 @@ impl Version {
     pub fn find_values(&mut self, site: &Site) -> Result<()> {
         for number in self.value_numbers() {
             let file = Arc::new(ValueFile::new(site, number));
-            self.add_values(Extent { bytes: file.path.metadata().reading(&file.path)?.len(), file });
+            let found = unless_missing(file.path.metadata()).reading(&file.path)?;
+            self.add_values(Extent { bytes: found.map_or(0, |it| it.len()), file });
         }
         Ok(())
+    }
+
+    /// Fails if a value file has been lost. The rows of the others can still be read.
+    pub fn check_values(&self) -> Result<()> {
+        let lost = self.values.values().find(|extent| extent.bytes == 0);
+        lost.map_or(Ok(()), |extent| Err(damaged(&extent.file.path, "it is missing or empty")))
     }
 
     pub fn add_values(&mut self, extent: Extent) {

@@ -3,7 +3,9 @@
 use crate::harness::*;
 use crate::model::*;
 use leasehold_core::node::disk::{Change, Disk, Entry, Form, Store, StoreId};
-use leasehold_core::rows::{NEWEST, Put, Space};
+use leasehold_core::retention::Retention;
+use leasehold_core::rows::{NEWEST, Put, Space, StoreError};
+use leasehold_proto::Timestamp;
 use rand::prelude::*;
 use std::fs;
 use std::io::Write;
@@ -246,4 +248,63 @@ fn a_copy_of_files_stays_marked_until_a_start_finds_it_sound() {
     let copy = node.disk.open(COPY).unwrap().store;
     eventually("it is found sound", || !copy.has_copied_damage());
     assert!(!folder.join("damaged-copy").exists());
+}
+
+/// A store that has lost the value file of a large row, or the table of a verdict, and has been opened again.
+fn store_without(kind: &str) -> (tempfile::TempDir, Node, Box<dyn Store>) {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let (mut store, _) = node.open_store().unwrap();
+    store.write(
+        1,
+        vec![match kind {
+            "values" => Put { space: Space::Rows, key: "large".into(), value: value(false, 1, &[7; 200]) },
+            _ => Put { space: Space::Verdicts, key: "verdict".into(), value: value(true, 1, &[7]) },
+        }],
+    );
+    checkpoint(&mut *store, 1);
+    let paths = files(&root.path().join("data/stores")).into_iter().map(|(path, _)| path);
+    let lost = Vec::from_iter(paths.filter(|path| path.extension() == Some(kind.as_ref())));
+    store.write(2, vec![Put { space: Space::Rows, key: "{small}".into(), value: value(false, 2, &[7]) }]);
+    checkpoint(&mut *store, 2);
+    drop((store, node));
+    lost.iter().for_each(|path| fs::remove_file(path).unwrap());
+
+    let mut node = Node::open(root.path());
+    let (store, _) = node.open_store().unwrap();
+    eventually("it fails once, so that a peer rebuilds it", || store.checkpointed().is_err());
+    drop(store);
+    let (store, _) = node.open_store().unwrap();
+    assert!(store.get(Space::Rows, b"{small}", NEWEST).unwrap().is_some());
+    (root, node, store)
+}
+
+/// Until the manifest has not named the lost file for a while. No file may then have stopped the node.
+fn await_collection(node: Node, mut store: Box<dyn Store>, is_gone: impl Fn(&dyn Store) -> bool) {
+    let mut index = 2;
+    let mut step = |store: &mut dyn Store| {
+        index += 1;
+        store.set_retention(&Retention::at(Timestamp(1_000 + index)));
+        store.checkpoint(index, index.to_le_bytes().into());
+        eventually("the flush ends", || !store.checkpointed().is_ok_and(|done| done < index));
+        assert_eq!(store.checkpointed(), Ok(index));
+    };
+    eventually("it is collected", || (step(&mut *store), is_gone(&*store)).1);
+    (0..20).for_each(|_| step(&mut *store));
+    assert!(node.events.try_recv().is_err(), "damage must not stop the node");
+}
+
+#[test]
+fn a_missing_value_file_costs_only_its_rows_and_can_be_collected() {
+    let (_root, node, mut store) = store_without("values");
+    assert!(matches!(store.get(Space::Rows, b"large", NEWEST), Err(StoreError::Damaged(_))));
+    store.write(3, vec![Put { space: Space::Rows, key: "large".into(), value: value(true, 3, &[]) }]);
+    await_collection(node, store, |store| store.get(Space::Rows, b"large", Timestamp(1)).is_ok());
+}
+
+#[test]
+fn a_missing_table_that_expires_does_not_stop_the_node() {
+    let (_root, node, store) = store_without("table");
+    assert!(store.get(Space::Verdicts, b"verdict", NEWEST).is_err());
+    await_collection(node, store, |store| store.get(Space::Verdicts, b"verdict", NEWEST).is_ok());
 }
