@@ -216,7 +216,8 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
     let why = |replica: &Replica| {
         format!("{} is recovering ({})", replica.address, replica.waiting.as_deref().unwrap_or("it is being rebuilt"))
     };
-    let damaged = group.replicas.iter().find_map(|replica| Some((&replica.address, replica.damage.as_ref()?)));
+    let leader_first = || group.having(State::Leader).chain(&group.replicas);
+    let damaged = leader_first().find_map(|replica| Some((&replica.address, replica.damage.as_ref()?)));
     let others_recover =
         |address| group.replicas.iter().all(|it| it.address == address || it.state == State::Recovering);
     let has_no_store = group.replicas.iter().all(|it| it.state == State::Recovering && !it.has_store);
@@ -240,14 +241,26 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
                     .into(),
             )
         }
-        (leader, _) if let Some((address, damage)) = damaged => (
-            format!(
+        (leader, _) if let Some((address, damage)) = damaged => {
+            let is_alone = group.ready() <= 1 && leader.as_ref().is_none_or(|leader| leader == address);
+            let what = format!(
                 "{} {address} {}cannot rebuild another replica ({damage}).",
                 if leader.is_some() { "serving, but" } else { "not serving, and" },
-                if group.ready() > 1 { "" } else { "has the only current copy of its rows, and " }
-            ),
-            CURE_FOR_DAMAGE.into(),
-        ),
+                if is_alone { "has the only current copy of its rows, and " } else { "" }
+            );
+            let is_behind =
+                |it: &&Replica| it.waiting.as_ref().is_some_and(|why| why.contains("leader's log; it waits"));
+            match group.replicas.iter().filter(|it| it.has_store).find(is_behind) {
+                Some(old) => (
+                    format!("{what} {} is too far behind to catch up, and keeps its old store.", old.address),
+                    format!(
+                        "If this lasts, set the folder of {} aside, and start its node on an empty one. {CURE_FOR_DAMAGE}",
+                        old.address
+                    ),
+                ),
+                None => (what, CURE_FOR_DAMAGE.into()),
+            }
+        }
         (Some(_), Some(replica)) => {
             (format!("serving, but {}.", why(replica)), "Wait: it catches up by itself.".into())
         }
@@ -369,6 +382,23 @@ mod tests {
         let damage = Some("a block fails its checksum".into());
         let first = Replica { state: State::Candidate, waiting: None, damage, has_store: true, ..recovering("a", "") };
         assert!(advice(first, true).contains("an empty one"));
+    }
+
+    #[test]
+    fn a_damaged_shard_that_serves_names_its_only_copy_and_the_replica_that_cannot_catch_up() {
+        let copy = |address, state| Replica {
+            state,
+            damage: Some("damage".into()),
+            has_store: true,
+            ..recovering(address, "")
+        };
+        let old =
+            Replica { has_store: true, ..recovering("c", "it is behind its leader's log; it waits for a snapshot") };
+        let replicas = vec![copy("a", State::CatchingUp), copy("b", State::Leader), old];
+        let group = Group { id: Some(0), leader: Some("b".into()), term: 0, replicas, open: 0, locks: 0, waiters: 0 };
+        let (what, advice) = group_problem(&group).unwrap();
+        assert!(what.contains("b has the only current copy") && what.contains("c is too far behind"), "{what}");
+        assert!(advice.contains("the folder of c aside") && advice.contains("backup"), "{advice}");
     }
 
     #[test]
