@@ -17,7 +17,7 @@ use session::{Answer, Session};
 use std::io::{IsTerminal, stdin};
 use std::process::ExitCode;
 use std::time::Duration;
-use syntax::{Statement, word};
+use syntax::{Statement, row, word};
 use tokio::time::timeout;
 
 /// How long an interrupted commit or detach may still take to give its outcome.
@@ -180,9 +180,7 @@ fn as_text(answer: &Answer) -> String {
         Answer::Committed(_) => "committed".into(),
         Answer::Value(value) => shown(value),
         Answer::Rows(rows) if rows.is_empty() => "(no rows)".into(),
-        Answer::Rows(rows) => {
-            rows.iter().map(|(key, value)| format!("{} {}", word(key), shown(value))).collect::<Vec<_>>().join("\n")
-        }
+        Answer::Rows(rows) => rows.iter().map(|(key, value)| row(key, &shown(value))).collect::<Vec<_>>().join("\n"),
         Answer::Keys(keys) if keys.is_empty() => "(no keys)".into(),
         Answer::Keys(keys) => keys.iter().map(|key| word(key)).collect::<Vec<_>>().join("\n"),
         Answer::Detached(handle) => handle.to_string(),

@@ -29,6 +29,8 @@ Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslas
 const OPENING_VERBS: [&str; 3] = ["begin", "start", "resume"];
 const OTHER_VERBS: [&str; 12] =
     ["lock", "get", "put", "delete", "add", "take", "scan", "held", "detach", "commit", "rollback", "help"];
+/// An editor may show these as the end of a line.
+const OTHER_BREAKS: [char; 5] = ['\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}'];
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
@@ -83,9 +85,8 @@ pub fn is_other_than_begin(line: &str) -> bool {
 pub fn parse(line: &str) -> Result<Option<Statement>> {
     let line = line.trim_start_matches('\u{feff}').trim_ascii();
     if line.starts_with('#') {
-        let breaks = ['\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}'];
         ensure!(
-            !line.contains(breaks),
+            !line.contains(OTHER_BREAKS),
             "the comment holds a line break other than LF or CR, so it may hide statements"
         );
         return Ok(None);
@@ -99,6 +100,11 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("begin", [option]) if option.eq_ignore_ascii_case(b"pinned") => Statement::Begin { pinned: true },
         ("lock", _) if line.split_ascii_whitespace().any(|word| word == "#") => {
             bail!("a comment needs a line of its own (write the key # as \\x23)")
+        }
+        ("lock", _) if line.contains(OTHER_BREAKS) => {
+            bail!(
+                "the line holds a line break other than LF or CR, so it may hide statements (write its bytes as \\xNN)"
+            )
         }
         ("lock", [_, ..]) => Statement::Lock(arguments.to_vec()),
         ("get", [key]) => Statement::Get(key.clone()),
@@ -176,10 +182,21 @@ fn split(mut line: &str) -> Result<Vec<Bytes>> {
 pub fn word(bytes: &[u8]) -> String {
     let text = spell(bytes);
     if text.is_empty() || text.contains(' ') || hides_statement(&text, false) || text.starts_with(['"', '\'', '(']) {
-        format!("\"{}\"", text.replace('"', "\\\""))
+        quoted(&text)
     } else {
         text
     }
+}
+
+/// Two words that [`parse`] reads back side by side.
+pub fn row(key: &[u8], value: &str) -> String {
+    let key = word(key);
+    let is_unclear = key.ends_with(';') && hides_statement(value, true);
+    format!("{} {value}", if is_unclear { quoted(&key) } else { key })
+}
+
+fn quoted(text: &str) -> String {
+    format!("\"{}\"", text.replace('"', "\\\""))
 }
 
 #[cfg(test)]
@@ -221,10 +238,25 @@ mod tests {
         for line in ["# load\u{2028}put k v", "# load\u{85}put k v", "help\u{c}put k v", "lock seat # the best"] {
             assert!(parse(line).is_err(), "{line}");
         }
+        for end in OTHER_BREAKS {
+            assert!(parse(&format!("lock a{end}put b 1")).is_err());
+            let key = Bytes::from(format!("a{end}put"));
+            assert_eq!(parse(&format!("lock {}", word(&key))).unwrap(), Some(Statement::Lock(vec![key])));
+        }
         assert_eq!(parse("put k 'a;begin'").unwrap(), put(b"k", b"a;begin"));
         assert_eq!(parse("put k; 'begin'").unwrap(), put(b"k;", b"begin"));
         assert_eq!(parse("put begin; a;beginner").unwrap(), put(b"begin;", b"a;beginner"));
         assert_eq!(parse("put colour #fff").unwrap(), put(b"colour", b"#fff"));
+    }
+
+    #[test]
+    fn a_printed_row_reads_back() {
+        for key in [&b"k"[..], b"k;", b"\"k;", b"k\";", b"a;get;", b";"] {
+            for value in [&b"v"[..], b"put", b"Begin;x", b"a;put", b""] {
+                assert_eq!(parse(&format!("put {}", row(key, &word(value)))).unwrap(), put(key, value));
+            }
+        }
+        assert_eq!(row(b"k;", "v;"), "k; v;");
     }
 
     #[test]
