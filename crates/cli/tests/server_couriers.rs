@@ -5,7 +5,6 @@ mod server_support;
 use leasehold::Client;
 use leasehold::testing::Step;
 use leasehold_local::{Cluster, Flow, Options};
-use leasehold_net::Tls;
 use leasehold_proto::{GroupId, META};
 use server_support::*;
 use std::path::Path;
@@ -19,14 +18,34 @@ async fn connect(certs: &Path, name: &str, endpoints: &[String]) -> Client {
     builder.connect(endpoints.to_vec()).await.unwrap()
 }
 
+/// Gives the node another private key than the rest have.
+fn renew(cluster: &mut Cluster, certs: &Path, node: usize) {
+    issue(certs, &["--role", "node", "--name", "renewed"]);
+    cluster.restart_with_tls(node, &certs.join("renewed")).unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rival_with_other_prefixes_brings_the_verdict_and_values_that_it_may_not_read() {
+    a_rival_brings_the_verdict(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_open_each_others_envelopes_while_their_certificate_is_being_renewed() {
+    a_rival_brings_the_verdict(true).await;
+}
+
+async fn a_rival_brings_the_verdict(is_being_renewed: bool) {
     let dir = tempfile::tempdir().unwrap();
     let (certs, data) = (dir.path().join("certs"), dir.path().join("data"));
     issue(&certs, &[]);
     issue(&certs, &["--role", "client", "--name", "seats", "--prefix", "seat/"]);
     let options = Options { certs: Some(certs.clone()), shards: 2, replicas: 1, proxied: true, ..options(&data, 5) };
-    let cluster = Cluster::start(options).unwrap();
+    let mut cluster = Cluster::start(options).unwrap();
+    if is_being_renewed {
+        let node = cluster.leader(PRIMARY).unwrap();
+        renew(&mut cluster, &certs, node);
+        cluster.wait_until_serving(PATIENCE).unwrap();
+    }
     let connect = async |name| connect(&certs, name, &cluster.endpoints()).await;
     let (db, rival) = (connect("client").await, connect("seats").await);
     let map = db.map();
@@ -74,8 +93,8 @@ async fn a_limited_certificate_reads_and_writes_on_a_shard_that_is_cut_off_from_
     let (seats, reader) = (connect(&certs, "seats", &endpoints).await, connect(&certs, "reader", &endpoints).await);
     cluster.cut(0, 1, Flow::Hold);
     cluster.cut(1, 0, Flow::Hold);
-    // Its new leader has never heard from the oracle.
-    cluster.restart(rows).unwrap();
+    // Its new leader has never heard from the oracle, and knows no other node's seal.
+    renew(&mut cluster, &certs, rows);
 
     for buyer in ["ann", "bob"] {
         let mut txn = seats.begin().await.unwrap();
@@ -83,15 +102,4 @@ async fn a_limited_certificate_reads_and_writes_on_a_shard_that_is_cut_off_from_
         txn.commit().await.unwrap();
         assert_eq!(reader.begin().await.unwrap().get("seat/A1").await.unwrap(), Some(buyer.into()));
     }
-}
-
-#[test]
-#[should_panic(expected = "they have no key for envelopes in common")]
-fn nodes_open_each_others_envelopes_while_their_certificate_is_being_renewed() {
-    let dir = tempfile::tempdir().unwrap();
-    let certs = dir.path().join("certs");
-    issue(&certs, &[]);
-    issue(&certs, &["--role", "node", "--name", "renewed"]);
-    let [old, new] = ["node", "renewed"].map(|name| Tls::load(certs.join(name)).unwrap().envelope_key());
-    assert!(old == new, "they have no key for envelopes in common");
 }

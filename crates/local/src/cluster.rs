@@ -153,6 +153,13 @@ impl Cluster {
         }
     }
 
+    /// Restarts a node that uses TLS, with a folder of its own for that.
+    pub fn restart_with_tls(&mut self, node: usize, folder: &Path) -> Result<()> {
+        let mut flags = self.nodes[node].entry.argv.iter_mut().skip_while(|word| *word != "--tls");
+        *flags.nth(1).context("the node does not use TLS")? = text(folder)?.to_owned();
+        self.restart(node)
+    }
+
     /// Kills the node if it runs, and starts it on whatever its folder now holds. Returns once it listens.
     pub fn restart(&mut self, node: usize) -> Result<()> {
         self.kill(node);

@@ -9,6 +9,7 @@
 //! A certificate that merely expires keeps them, so that a missed renewal does not stop everything at one instant.
 
 mod files;
+mod signing;
 mod verifier;
 
 use crate::provider::provider;

@@ -4,13 +4,15 @@
 //! a client's call only if its certificate allows it.
 
 use super::PAUSE_BYTES;
+use super::envelopes::{Opened, Opener};
+use super::pairs::Pairs;
 use crate::frames::Limit;
 use crate::intake::Intake;
 use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::stopwatch::Stopwatch;
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{Call, NodeId, Notice, Reply, Request, Response};
+use leasehold_proto::{Call, Issued, NodeId, Notice, Reply, Request, Response};
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
@@ -69,6 +71,8 @@ pub struct Connection {
     pub heard: bool,
     /// Its share of `Callers::buffered`.
     pub counted: usize,
+    /// The highest in its replies.
+    pub issued: Issued,
 }
 
 impl Connection {
@@ -89,11 +93,19 @@ impl Connection {
             paused: false,
             heard: false,
             counted: 0,
+            issued: Issued::default(),
         }
     }
 
     /// Hands the node the next frame that has been read, if there is a whole one.
-    pub fn deliver(&mut self, id: u64, now: u64, intake: &mut Intake, stopwatch: &mut Stopwatch) -> io::Result<bool> {
+    pub fn deliver(
+        &mut self,
+        id: u64,
+        now: u64,
+        intake: &mut Intake,
+        stopwatch: &mut Stopwatch,
+        pairs: &mut Pairs,
+    ) -> io::Result<bool> {
         match self.kind {
             Kind::Stranger { .. } => return Ok(false),
             Kind::Peer(_) => {
@@ -102,17 +114,21 @@ impl Connection {
             }
             Kind::Client => {
                 let Some(mut call) = self.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
-                if let (Request::Sealed(bytes), Some(tls)) = (&call.request, self.link.sealer())
-                    && let Some(request) = super::envelopes::open(&tls.envelope_key(), call.group, bytes)
-                {
-                    call.request = request;
-                } else if let Err(why) = self.link.access().admit(&mut call.request) {
-                    self.forbid(&call, why);
-                    return Ok(true);
-                }
                 if call.issued != self.link.sealed(call.issued) {
                     // It may be made up. The node asks the oracle instead.
                     call.issued = Default::default();
+                }
+                let refusal = match self.open_envelope(&call, now, intake, pairs) {
+                    Some(Opened::Request(request, issued)) => {
+                        (call.request, call.issued) = (*request, issued.max(call.issued));
+                        None
+                    }
+                    Some(Opened::Onward(envelope)) => Some(Response::Sealed(envelope)),
+                    None => self.link.access().admit(&mut call.request).err().map(Response::Invalid),
+                };
+                if let Some(response) = refusal {
+                    self.answer(&call, response);
+                    return Ok(true);
                 }
                 call.request.sent_from(self.from);
                 stopwatch.start(id, &call, now);
@@ -123,8 +139,13 @@ impl Connection {
         Ok(true)
     }
 
-    fn forbid(&mut self, call: &Call, why: String) {
-        let response = Response::Invalid(why);
+    fn open_envelope(&self, call: &Call, now: u64, intake: &Intake, pairs: &mut Pairs) -> Option<Opened> {
+        let Request::Sealed(bytes) = &call.request else { return None };
+        let (tls, cluster) = (self.link.sealer()?, intake.node.map().map_or(0, |map| map.cluster));
+        Opener { tls, pairs, cluster, issued: self.issued, now }.open(call.group, bytes)
+    }
+
+    fn answer(&mut self, call: &Call, response: Response) {
         self.link.push(&Notice::Reply(Reply {
             id: call.id,
             group: call.group,

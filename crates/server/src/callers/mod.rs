@@ -9,6 +9,7 @@
 mod connection;
 mod envelopes;
 mod greeting;
+mod pairs;
 mod peer_links;
 mod room;
 
@@ -76,6 +77,7 @@ pub struct Callers {
     /// For reactors, this one too. Its reactor posts them at the end of the round.
     pub letters: Vec<(usize, Letter)>,
     stopwatch: Stopwatch,
+    pairs: pairs::Pairs,
 }
 
 impl Callers {
@@ -95,6 +97,7 @@ impl Callers {
             scratch: vec![0; READ_BYTES],
             letters: Vec::new(),
             stopwatch: Stopwatch::new(shared.histograms.clone()),
+            pairs: Default::default(),
             shared,
         }
     }
@@ -195,6 +198,7 @@ impl Callers {
         if let Notice::Reply(Reply { id: call, issued, response, .. }) = &mut notice {
             self.stopwatch.stop(id, *call, response, now);
             connection.link.access().redact(response);
+            connection.issued = connection.issued.max(*issued);
             *issued = connection.link.sealed(*issued);
             if let Response::Status(status) = response {
                 status.commit_latency = self.stopwatch.commit_latency();
@@ -353,7 +357,7 @@ impl Callers {
         let (start, mut filled, mut served) = (self.clock.now(), false, false);
         let mut now = start;
         let unfinished = loop {
-            if connection.deliver(id, now, intake, &mut self.stopwatch)? {
+            if connection.deliver(id, now, intake, &mut self.stopwatch, &mut self.pairs)? {
                 (served, now) = (true, self.clock.now());
                 if now > start + TURN_MICROS {
                     break true;
