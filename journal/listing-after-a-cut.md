@@ -6,7 +6,8 @@
 
 **Fix.** `held` waits if it would show a holder whose primary does not answer, unless a courier has lately said that it is open. The caller is sent to ask.
 
-The operator's `locks` waited too at first. But it is there to show what a shard has at this moment, above all during a fault, so it answers at once as before.
+The operator's `locks` waited too at first. But it is there to show what a shard has at this moment, above all during a fault, so it answers at once as before. It carries no verdict either, so in such a cut it lists a dead holder, with no lease,
+until a client has called. That was judged to break no promise: the lock is still in the shard, and whoever wants the row gets it. And `locks` is how P4 is checked from outside, so one that waited, carried or filtered would hide a late or leaked lock.
 
 **Test.** The story `p4_the_first_listing_after_a_cut_that_nobody_bridged_shows_no_dead_holder`, `a_listing_shows_the_live_holders_of_a_cut_off_primary_and_no_dead_one`
 and `a_primary_that_nobody_reaches_delays_a_listing_only_for_a_moment`.
