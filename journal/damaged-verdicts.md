@@ -22,7 +22,8 @@ logged the values, which are usually dropped within 5 s.
 `a_repair_ends_though_its_fence_reaches_a_damaged_verdict` and `a_repair_ends_though_a_carried_value_is_for_a_damaged_row` fail without the fix.
 
 On real processes eight clients were killed as their commits on two shards returned, and two disks were lost. With one verdict table's footer damaged on the third, neither shard served for 90 s. With the fix both served throughout, with
-all 48 rows.
+all 48 rows. In another trial 24 clients were killed under load, and all of one shard's verdict tables were damaged on every replica. That shard had no leader in 100 s. With the fix it had one in 93% of the samples, counted from the
+start of its nodes. Long after the history window, 8 of 96 rows were still unavailable, and no commit showed in part.
 
 **Cost.** Up to 10 bytes in a commit's log entry for each shard that it carries values for. That is on the checkout's path, and was not timed. While a lock waits for a verdict that no replica can read, its primary keeps all
 verdicts, and its replicas take turns to lead: in the simulator that shard was without a leader for 4 s of 200, where it had been for 196.
