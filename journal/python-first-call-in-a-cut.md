@@ -12,4 +12,4 @@ Moving without that proof would repeat work at a gateway that is only slow.
 **Cost.** Those dials, while a gateway is silent.
 
 **A gap in that fix,** found by another tester of the clients. Other streams' pings made the connection look well, although the call itself waited for TCP. Now it also begins again if their echoes do not arrive.
-The test is `test_a_first_call_begins_again_though_other_streams_get_their_pings`. Of 13 runs of the tester's script with a cut of 3.8 s, 12 passed. One, on an overloaded machine, never ended and left no output.
+The test is `test_a_first_call_begins_again_though_other_streams_get_their_pings`. Of 53 runs of the tester's script with a cut of 3.8 s, 52 passed. One, on an overloaded machine, never ended and left no output.

@@ -151,7 +151,7 @@ def test_buffered_writes_are_bounded_and_the_room_comes_back(
         db.run(write, attempts=1)
 
 
-@pytest.mark.parametrize(("call", "calls"), [("batch_get", 1), ("lock", 1), ("lock", 20)])
+@pytest.mark.parametrize(("call", "calls"), [("batch_get", 1), ("lock", 1), ("lock", 20), ("take", 160)])
 def test_what_a_transaction_keeps_of_its_calls_is_bounded_and_the_room_comes_back(
     cluster: Cluster, spawn: Spawn, key: str, call: str, calls: int
 ) -> None:
@@ -159,7 +159,7 @@ def test_what_a_transaction_keeps_of_its_calls_is_bounded_and_the_room_comes_bac
         keys = [f"{key}{name}{row:04000}" for row in range(160)]
         with contextlib.suppress(leasehold.Overloaded):
             for part in range(calls):
-                getattr(txn, call)(keys[part::calls])
+                txn.take(keys[part], 0) if call == "take" else getattr(txn, call)(keys[part::calls])
             return True
         txn.rollback()
         return False

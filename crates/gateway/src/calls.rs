@@ -45,7 +45,7 @@ pub async fn execute(
             rows.finish()
         }
         Call::Lock(call) => {
-            kept.begin_lock(&call)?;
+            kept.begin_lock(&call.keys)?;
             let taken = lock(txn, call).await;
             kept.end_lock(taken.iter().flatten().map(|(key, _)| key));
             let taken = taken?;
@@ -56,10 +56,13 @@ pub async fn execute(
             Response { token, ..rows.finish() }
         }
         Call::Take(api::Take { key, amount, wait_ms }) => {
-            match wait_ms {
-                Some(wait) => txn.take_within(key, amount, Duration::from_millis(wait.into())).await?,
-                None => txn.take(key, amount).await?,
-            }
+            kept.begin_lock(&[api::LockKey { key: key.clone(), expect: None }])?;
+            let taken = match wait_ms {
+                Some(wait) => txn.take_within(&key, amount, Duration::from_millis(wait.into())).await,
+                None => txn.take(&key, amount).await,
+            };
+            kept.end_lock(taken.iter().map(|()| &key));
+            taken?;
             // A take from the transaction's own write asks no shard, so its token may have to. The take stands if that fails.
             let token = match txn.token().await {
                 Err(Error::Unavailable(_) | Error::Overloaded) => String::new(),

@@ -1,9 +1,9 @@
 //! An open transaction's share of the gateway's memory.
 //!
-//! It keeps its writes, the keys that it has locked, and gRPC's buffer, which stays as large as the stream's largest
+//! It keeps its writes, the keys that it has locked or taken from, and gRPC's buffer, which stays as large as the stream's largest
 //! message. The three mostly have the same rows, so the largest of them counts.
 
-use crate::api::{Lock, Request};
+use crate::api::{LockKey, Request};
 use crate::backlog::{FREE_BYTES, ITEM_BYTES};
 use leasehold::limits::{MAX_COUNTERS, MAX_LOCKS, MAX_WRITE_BYTES};
 use leasehold::{Error, Key, Result};
@@ -41,9 +41,9 @@ impl Kept {
     }
 
     /// The call may wait in line for long. [`Kept::end_lock`] must follow, unless this fails.
-    pub fn begin_lock(&mut self, call: &Lock) -> Result<()> {
+    pub fn begin_lock(&mut self, keys: &[LockKey]) -> Result<()> {
         let is_new = |key: &Key| !self.hashes.contains(&self.hashes.hasher().hash_one(key));
-        let keys = call.keys.iter().filter(|it| is_new(&it.key)).map(|it| it.encoded_len() + ITEM_BYTES);
+        let keys = keys.iter().filter(|it| is_new(&it.key)).map(|it| it.encoded_len() + ITEM_BYTES);
         self.resize(keys.sum())
     }
 
@@ -73,16 +73,12 @@ impl Kept {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::LockKey;
 
     #[test]
     fn only_the_keys_that_were_taken_stay_counted_and_each_once() {
         let room = Arc::new(Semaphore::new(100_000));
         let keys = Vec::from_iter((0..200).map(|row| Key::from(format!("{row:0808}"))));
-        let call = |keys: &[Key]| Lock {
-            keys: keys.iter().map(|key| LockKey { key: key.clone(), expect: None }).collect(),
-            ..Lock::default()
-        };
+        let call = |keys: &[Key]| Vec::from_iter(keys.iter().map(|key| LockKey { key: key.clone(), expect: None }));
         let mut kept = Kept::new(room.clone());
         kept.begin_lock(&call(&keys[..160])).unwrap();
         kept.end_lock([].iter());
