@@ -16,7 +16,10 @@ The same happened in four runs of eight at a lower priority, where three nodes' 
 `Unavailable`, and `run` repeats each up to ten times, so the burst stays in the system. Runs with few such moves recovered 10 to 20 s after the burst.
 
 **Tried.** A holder's commit waits in its coordinator behind newcomers' calls for the leader's window. Letting it go first left two runs of five collapsed. Letting all calls of admitted transactions go first
-left one of three. Neither can be told from no change, so neither is in. Not tried: keeping the lead while a long line stands.
+left one of three. Neither can be told from no change, so neither is in.
+
+Keeping the lead does not cure it. With three nodes on one core beside 12 or 24 busy loops, the row made under 3 commits a second for 15, 21 and 21 s. With no transfers for slowness at all it did so for 12, 12 and 21 s.
+In each run that ended as the burst's transactions gave up. So the moves are not the cause.
 
 ## Behind a narrow link
 
