@@ -23,16 +23,16 @@ Stopping heartbeats altogether after some silence would add that silence to the 
 
 **Fix.** Two more of tokio's figures are always current, and only a worker between tasks lowers them: the number of tasks, and the length of the queue that the workers share. A fall of either is a sign of life.
 While the busy time stands still they are read every 10 ms, and an empty task is kept in that queue. So each task that ends shows, and each that comes from the shared queue.
-Workers that have run 61 to 127 slow tasks turn to that queue every second task, so from then on any tasks show.
+Workers that have run 61 to 127 slow tasks turn to that queue every second task, so from then on any tasks show. So does a call to any client from another task than made the worker's last call. It is dated at that last call.
 
-**Tests.** `a_runtime_that_works_through_a_few_long_tasks_gives_signs_of_life`, which now waits for each sign and has no time limit, `each_task_that_ends_is_a_sign_of_life` and
+**Tests.** `a_runtime_that_works_through_a_few_long_tasks_gives_signs_of_life`, which now waits for each sign and has no time limit, `each_task_that_ends_is_a_sign_of_life`, `a_call_after_another_tasks_is_a_sign_of_life_as_old_as_that` and
 `workers_that_keep_running_long_tasks_give_a_sign_of_life_every_few_turns`. The 0.3 s of a hung application have `no_sign_of_life_is_dated_after_a_runtime_has_hung` and
 `a_hung_applications_lease_counts_from_at_most_300_ms_after_its_last_sign_of_life`.
 
 **Cost.** A hung or blocked application's client wakes a hundred times a second. It was not timed.
 
-**Open.** Tasks in a worker's own queue that block and then wait again, without ending, show only once in 31 turns on a current-thread runtime. On any other they may not show in their first 61 turns.
-The lease is lost if those turns take about as long as it does: 0.16 s or 0.08 s each, for 5 s. `long_tasks_that_only_yield_give_signs_of_life_from_their_first_turn` is expected to fail.
+**Open.** Tasks in a worker's own queue that block and then wait again, without ending or calling a client, show only once in 31 turns on a current-thread runtime. On any other they may not show in their first 61 turns.
+The lease is lost if those turns take about as long as it does: 0.16 s or 0.08 s each, for 5 s. A hundred such tasks of 150 ms on one worker still lose it on real processes. `long_tasks_that_only_yield_give_signs_of_life_from_their_first_turn` is expected to fail.
 
 By tokio 1.55's source, such a turn changes nothing that another thread can read through its stable interface. So those turns look like one task that hangs, whose locks must go.
 

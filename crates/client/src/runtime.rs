@@ -7,9 +7,10 @@
 //! That may wait in a run queue for longer than a lease. So a [`Lookout`] reads those of the runtime's figures that only a
 //! worker between two tasks can change.
 
-use crate::driver::{Driver, State};
+use crate::driver::{Driver, State, micros};
 use crate::{Error, Result};
 use leasehold_coordinator::{Micros, SIGN_OF_LIFE};
+use parking_lot::Mutex;
 use std::cell::RefCell;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -105,6 +106,9 @@ struct Streak {
     calls: u32,
     /// While it lasts, there has been no break since before `since`.
     begun: Option<Arc<Yield>>,
+    last_call: Instant,
+    /// When lookouts were last told that the task had changed.
+    told_at: Instant,
 }
 
 impl Streak {
@@ -114,8 +118,13 @@ impl Streak {
     /// Counts a call, and returns whether the task hangs in a loop of them.
     fn count(&mut self, task: Option<task::Id>, now: Instant) -> bool {
         self.begun.take_if(|it| it.is_over.load(Relaxed));
+        let last_call = std::mem::replace(&mut self.last_call, now);
         if std::mem::replace(&mut self.task, task) != task {
             (self.since, self.calls) = (now, 0);
+            if now > self.told_at + Self::UNWATCHED {
+                self.told_at = now;
+                Lookout::tell_of_turn(last_call);
+            }
         } else if self.begun.is_none() && now > self.since + Self::UNWATCHED {
             (self.since, self.calls, self.begun) = (now, 0, Some(Yield::begin()));
         }
@@ -128,7 +137,10 @@ impl Streak {
 /// Counts a call, and returns whether this worker has been making them without a break for so long that it hangs.
 pub(crate) fn is_spinning() -> bool {
     thread_local! {
-        static STREAK: RefCell<Streak> = RefCell::new(Streak { task: None, since: Instant::now(), calls: 0, begun: None });
+        static STREAK: RefCell<Streak> = {
+            let now = Instant::now();
+            RefCell::new(Streak { task: task::try_id(), since: now, calls: 0, begun: None, last_call: now, told_at: now })
+        };
     }
     // A thread that is ending may still drop a transaction.
     STREAK.try_with(|streak| streak.borrow_mut().count(task::try_id(), Instant::now())).unwrap_or(false)
@@ -153,6 +165,7 @@ impl Figures {
 
 /// Sees from outside that a runtime goes from one task to another: it is busy for longer, or a task has ended, or has left
 /// the shared queue. Workers turn to that queue however long their own are, so it keeps an empty task there.
+/// It is also told when one task calls a client after another.
 struct Lookout {
     runtime: Handle,
     seen: Figures,
@@ -160,11 +173,29 @@ struct Lookout {
     is_in_doubt: bool,
     /// Whether the empty task has run.
     bait: Option<Arc<AtomicBool>>,
+    turned: Arc<Turned>,
 }
 
+/// A worker has begun a task since then.
+type Turned = Mutex<Option<Instant>>;
+
+static LOOKOUTS: Mutex<Vec<(Id, Weak<Turned>)>> = Mutex::new(Vec::new());
+
 impl Lookout {
+    /// The caller's task has begun its turn after `since`.
+    fn tell_of_turn(since: Instant) {
+        let Some(runtime) = worked_for() else { return };
+        for turned in LOOKOUTS.lock().iter().filter(|(id, _)| *id == runtime).filter_map(|(_, it)| it.upgrade()) {
+            let mut turned = turned.lock();
+            *turned = turned.max(Some(since));
+        }
+    }
+
     fn new(runtime: &Handle) -> Lookout {
-        Lookout { runtime: runtime.clone(), seen: Figures::of(runtime), is_in_doubt: false, bait: None }
+        let (turned, mut all) = (Arc::default(), LOOKOUTS.lock());
+        all.retain(|(_, turned)| turned.strong_count() > 0);
+        all.push((runtime.id(), Arc::downgrade(&turned)));
+        Lookout { runtime: runtime.clone(), seen: Figures::of(runtime), is_in_doubt: false, bait: None, turned }
     }
 
     /// Until the next look. It is short while the counts matter, or new tasks would hide those that go.
@@ -172,7 +203,7 @@ impl Lookout {
         if self.is_in_doubt { SIGN_OF_LIFE / 10 } else { SIGN_OF_LIFE }
     }
 
-    /// The age of a new sign of life, which is that of the last look.
+    /// The age of a new sign of life. One in the figures is as old as the last look.
     fn look(&mut self) -> Option<Micros> {
         let (age, last, now) = (self.pause(), self.seen, Figures::of(&self.runtime));
         (self.seen, self.is_in_doubt) = (now, now.busy == last.busy);
@@ -187,7 +218,8 @@ impl Lookout {
             self.seen.tasks += Arc::strong_count(has_run) - 1;
             self.seen.queued = self.runtime.metrics().global_queue_depth();
         }
-        has_moved.then_some(age)
+        let turned = self.turned.lock().take().map(|since| micros(since.elapsed()));
+        has_moved.then_some(age).or(turned)
     }
 }
 
@@ -213,7 +245,6 @@ fn shine(lit: Lit, application: &Handle, own: &Handle, signal: impl Fn(Micros) -
 #[cfg(test)]
 mod tests {
     use super::*;
-    use parking_lot::Mutex;
     use std::sync::atomic::AtomicUsize;
     use tokio::task::JoinSet;
 
@@ -283,6 +314,28 @@ mod tests {
     fn workers_that_keep_running_long_tasks_give_a_sign_of_life_every_few_turns() {
         let [_, application] = with_one_worker();
         assert!(most_turns_unseen(application, 5, 200) <= 4);
+    }
+
+    #[test]
+    fn a_call_after_another_tasks_is_a_sign_of_life_as_old_as_that() {
+        for application in with_one_worker() {
+            let (lookout, turn) = (Arc::new(Mutex::new(Lookout::new(application.handle()))), 2 * Streak::UNWATCHED);
+            let task = move |lookout: Arc<Mutex<Lookout>>| async move {
+                // What the figures show of this turn.
+                _ = [(); 2].map(|()| lookout.lock().look());
+                let call = || {
+                    std::thread::sleep(turn);
+                    is_spinning();
+                    lookout.lock().look()
+                };
+                [call(), call()]
+            };
+            let tasks = std::iter::repeat_n(lookout, 5).map(task);
+            let signs = application.block_on(application.spawn(async { JoinSet::from_iter(tasks).join_all().await }));
+            let signs = signs.unwrap();
+            assert!(signs.iter().filter(|[first, _]| first.is_some_and(|age| age >= micros(turn))).count() >= 4);
+            assert!(signs.iter().all(|[_, second]| second.is_none()), "a task's own calls show nothing");
+        }
     }
 
     /// An open bug: journal/busy-runtime.md.
