@@ -52,8 +52,19 @@ With that mended, on a busier machine, untraced runs lost 5,188 and 0 beside 40 
 In that loss heartbeats and their answers were on time, and the application's thread gave no sign for over 4.5 s while it was outside the client. I take the benchmark's task below for the cause, which ran for up to 4.9 s in
 those runs, but the trace did not name it.
 
-**Left.** Beside 80 loops a thread waits about a second for each turn, so the process cannot make a round trip in each fifth of a 5 s lease, which P5 asks of it.
-And the benchmark's task that starts arrivals does not yield while it is late, once for 5.9 s. Its runtime then runs no other task, and rightly counts as hung.
+## The benchmark's own loop, and the limit
+
+The benchmark's task that starts arrivals did not yield while it was late, once for 5.9 s. Its runtime then ran no other task, and rightly counted as hung. That was the benchmark's bug. Such a loop now yields
+every 128 rounds: `a_loop_that_is_late_lets_other_tasks_run`. A runtime also [shows more of its tasks](busy-runtime.md#tasks-that-block) than it did.
+
+With both changes, two runs of 50 s beside 40 busy loops and one beside 60 lost no lease. Of the three runs of the older build at the same time, one lost 4,172. So few runs do not show that none can be lost.
+
+What is left is no bug of the store. A starved process keeps a lease on two conditions:
+
+- It makes a round trip in each fifth of the lease, as P5 asks. Beside 80 loops a thread waits about a second for each turn, which is too long for a lease of 5 s.
+- No one task keeps the application's runtime from all others for most of a lease, by the clock and not in processor time. On 2% of a core, 0.1 s of work without a yield takes 5 s, and is a hang.
+
+A longer lease meets both.
 
 [starved-nodes.md](starved-nodes.md) has the nodes' side.
 
