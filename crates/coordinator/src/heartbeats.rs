@@ -21,7 +21,8 @@
 //!
 //! A transaction that is run for somebody else is renewed only up to that one's last sign of life. So its
 //! lease ends at the same time whether or not this coordinator outlives it. The same goes for all transactions while the
-//! application, whose threads need not be the coordinator's, is silent.
+//! application, whose threads need not be the coordinator's, is silent. A sign that comes soon after a heartbeat shows
+//! that this could have renewed in full, and that is proven in the same way as what was noted.
 //!
 //! A transaction that has been open for most of a lease is *named* in the same way at its other shards, up to its last
 //! renewal. They then need not ask its primary whether it lives.
@@ -85,10 +86,14 @@ impl Member {
         (now.saturating_sub(interval)..now + 3 * interval).contains(&(from + Micros::from(self.lease_ms) * MS))
     }
 
-    /// What has been noted, once the lease may need that.
-    fn proof(&self, now: Micros) -> Option<Noted> {
+    /// What has been noted, and what its owner's later signs of life add to the last renewal, once the lease may need that.
+    fn proof(&self, now: Micros, reading: Reading) -> Option<Noted> {
         let end = self.since.max(self.renewed_from) + Micros::from(self.lease_ms) * MS;
-        self.noted.map(|(noted, _)| noted).filter(|_| now + self.interval * 5 / 2 >= end)
+        let noted = self.noted.map(|(noted, _)| noted);
+        let in_full = self.owner.and_then(|owner| Some(owner.in_full?.min(cap(reading, owner.alive_at))));
+        let leads_on = |from: &LeaseTime| noted.is_none_or(|it| it.since <= from.saturating_add(self.lease_ms.into()));
+        let joined = |from: LeaseTime| Noted { since: from, from: noted.map_or(from, |it| it.from.max(from)) };
+        in_full.filter(leads_on).map(joined).or(noted).filter(|_| now + self.interval * 5 / 2 >= end)
     }
 }
 
@@ -98,6 +103,10 @@ struct Owner {
     alive_at: Micros,
     /// The last sign of life that the shard has been sent.
     told: Micros,
+    /// Its signs of life have come without a gap since this one.
+    steady_since: Micros,
+    /// From where a heartbeat that has been answered since then would have renewed the lease, but for the age of its sign.
+    in_full: Option<LeaseTime>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -111,6 +120,8 @@ struct Beat {
     /// The shard's clock had got at least this far when it was sent.
     clock: LeaseTime,
     to_all: bool,
+    /// The application was not silent.
+    application_ran: bool,
 }
 
 struct Unanswered {
@@ -172,6 +183,10 @@ impl Shard {
             let from = alive_at.map_or(latest, |at| at.saturating_sub(delay).min(latest));
             if let Some(member) = self.members.get_mut(&txn) {
                 member.renewed_from = member.renewed_from.max(from);
+                let is_steady = |owner: &&mut Owner| beat.application_ran && alive_at >= Some(owner.steady_since);
+                if let Some(owner) = member.owner.as_mut().filter(is_steady) {
+                    owner.in_full = Some(counts_from(member.lease_ms, beat.reading.clock, beat.clock.min(clock)));
+                }
                 member.noted.take_if(|(_, sent_at)| late == 0 && *sent_at <= beat.sent_at);
             }
         }
@@ -234,7 +249,7 @@ impl Heartbeats {
         let interval = interval(txn.lease_ms);
         let shard = &mut self.shards[txn.primary as usize];
         let listed_from = now.max(since + interval / 2);
-        let owner = alive_at.map(|alive_at| Owner { alive_at, told: since });
+        let owner = alive_at.map(|alive_at| Owner { alive_at, told: since, steady_since: alive_at, in_full: None });
         // Its shards ask a second before the lease ends, and naming begins with the next heartbeat but one.
         let named_from = since + (Micros::from(txn.lease_ms) * MS).saturating_sub(1_000 * MS + interval * 5 / 2);
         let unnamed_at = Vec::new();
@@ -303,7 +318,9 @@ impl Heartbeats {
         let shard = &mut self.shards[txn.primary as usize];
         let Some(Member { interval, since, owner, .. }) = shard.members.get_mut(&txn.id) else { return };
         let told = owner.map_or(*since, |owner| owner.told);
-        *owner = Some(Owner { alive_at, told });
+        let steady = owner.filter(|owner| alive_at <= owner.alive_at + 2 * *interval);
+        let (steady_since, in_full) = steady.map_or((alive_at, None), |owner| (owner.steady_since, owner.in_full));
+        *owner = Some(Owner { alive_at, told, steady_since, in_full });
         if alive_at > told && now + *interval * 5 / 2 > told + Micros::from(txn.lease_ms) * MS {
             let rested = shard.unanswered.back().map_or(shard.renewed, |latest| latest.beat).sent_at + *interval / 4;
             shard.own_lane_until = now + OWN_LANE;
@@ -315,7 +332,7 @@ impl Heartbeats {
     /// must: on a starved machine, a round of heartbeats takes long enough to be the next silence.
     pub fn application_runs(&mut self, now: Micros, ago: Micros) {
         let silent_since = self.silent_since(now);
-        self.alive_at = self.alive_at.max(Some(now - ago));
+        self.alive_at = self.alive_at.max(Some(now.saturating_sub(ago)));
         let Some(since) = silent_since else { return };
         for group in 0..self.shards.len() {
             let shard = &self.shards[group];
@@ -418,7 +435,8 @@ impl Heartbeats {
         (shard.due, shard.interval) = (Some(now + interval), interval);
         let reading = router.reading(group);
         let members = shard.list(now, silent_since);
-        let beats = messages(self.coordinator, reading, &members, guests, |txn| shard.members.get(&txn)?.proof(now));
+        let beats =
+            messages(self.coordinator, reading, &members, guests, |txn| shard.members.get(&txn)?.proof(now, reading));
         if beats.is_empty() {
             shard.unanswered.clear();
             shard.silent = false;
@@ -463,6 +481,7 @@ impl Heartbeats {
             stale_after: reading.clock + (interval + interval / 2) / MS,
             clock: reading.clock + (now - reading.heard_at) / MS,
             to_all: nodes.len() > 1,
+            application_ran: silent_since.is_none(),
         };
         shard.unanswered.push_back(Unanswered { beat, nodes, ids, members });
     }

@@ -207,3 +207,52 @@ fn slow_answers_prove_a_lease_for_no_longer_than_the_shard_counts_it() {
         assert!(rig.now + status.lease_left <= ends_at);
     }
 }
+
+/// When a lease of 5 s ends whose owner gives signs of life at the times that `is_alive`, and whose shard stands still from
+/// `stops_at` until it reads what has waited for it.
+fn end_after_standstill(is_alive: impl Fn(Micros) -> bool, stops_at: Micros, wakes_at: Micros) -> Micros {
+    let (mut rig, ends_at) = (Rig::holding(Options::default()), std::cell::Cell::new(5_001));
+    rig.coordinator.vouch(0, rig.handle, 0);
+    rig.run_until(wakes_at, |rig| {
+        if is_alive(rig.now) {
+            rig.coordinator.vouch(rig.now, rig.handle, 0);
+        }
+        if (stops_at..wakes_at).contains(&rig.now) {
+            return;
+        }
+        for (node, call) in rig.take(|request| matches!(request, Request::Heartbeat(_))) {
+            let (Request::Heartbeat(beat), arrived) = (&call.request, 1 + rig.now / 1_000) else { unreachable!() };
+            let renew =
+                |since, from: LeaseTime| ends_at.update(|end| if since <= end { end.max(from + 5_000) } else { end });
+            beat.noted().for_each(|(noted, _)| renew(noted.since, noted.from.min(arrived)));
+            beat.listed()
+                .for_each(|(cap, _)| renew(arrived, limits::counts_from(5_000, beat.reading, arrived).min(cap)));
+            if rig.now < wakes_at {
+                rig.answer(node, &call, Response::Renewed { ended: Vec::new() });
+            }
+        }
+    });
+    ends_at.get() * 1_000
+}
+
+#[test]
+fn a_lease_that_is_run_for_another_outlasts_a_standstill_of_all_but_one_interval() {
+    for phase in (0..SECOND).step_by(100_000) {
+        for stops_at in (4 * SECOND..5 * SECOND).step_by(100_000) {
+            let wakes_at = stops_at + SECOND * 39 / 10;
+            assert!(
+                end_after_standstill(|now| now % SECOND == phase, stops_at, wakes_at) > wakes_at,
+                "{phase} {stops_at}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_sign_of_life_after_a_silence_adds_nothing_to_the_heartbeats_before_it() {
+    let (last_sign, wakes_at) = (SECOND * 21 / 10, 8 * SECOND);
+    for back_at in [SECOND * 72 / 10, Micros::MAX] {
+        let is_alive = |now| now % 100_000 == 0 && (now <= last_sign || now >= back_at);
+        assert!(end_after_standstill(is_alive, SECOND * 65 / 10, wakes_at) <= last_sign + 5 * SECOND + 50_000);
+    }
+}
