@@ -29,3 +29,7 @@ No story shows it, since a story's second congestion counts as a second failure.
 
 **A rejoining replica.** The `small` seed 770260 had no leader for 0.3 s after a congested one stepped down, while a replica was being rebuilt. If that replica's later term deposes the leader, the others waited out their timeouts.
 A leader that is deposed, knows no successor and may not stand now tells them that it has resigned. The test is `a_rejoining_replica_costs_no_election_timeout_after_congestion`.
+
+**A follower whose disk has just stalled (open).** Of 8,000 new `sick` seeds one failed, 5405592, whose congested leader stayed for 2.7 s. A replica is unfit for 2 s after a stall. The leader cannot tell it from one that is being rebuilt, which votes for no shorter log than the leader's.
+So it names no successor that lacks its last entries. `a_congested_leader_is_replaced_although_a_followers_disk_has_just_stalled` shows a failover of 2.5 s, and is expected to fail.
+No fix was tried. A follower's answer to a heartbeat would have to say which of the two it is.

@@ -216,3 +216,26 @@ fn a_new_node_whose_disk_hangs_at_any_step_of_a_move_can_be_drained() {
         cluster.wait_for(2_000, |cluster| [0, 1, 2, META].into_iter().all(|group| cluster.leader(group).is_some()));
     }
 }
+
+/// An open bug: journal/congested-failovers.md. Only the leader's heartbeats get through. Node 3's disk is well again after 0.3 s of that.
+#[test]
+#[should_panic(expected = "the congested leader stays")]
+fn a_congested_leader_is_replaced_although_a_followers_disk_has_just_stalled() {
+    let failover_ms = |stalls| {
+        let mut cluster = tuned(0, |_| ());
+        cluster.pass(2_000);
+        cluster.host(3).log_stalled = stalls;
+        assert!(cluster.put(1, "first"));
+        cluster.pass(100);
+        let (began, write) = (cluster.now_ms, cluster.writing("second"));
+        cluster.send(1, SHARD, write);
+        cluster.wait_for(5_000, |cluster| {
+            cluster.host(3).log_stalled = stalls && cluster.now_ms < began + 300;
+            cluster.in_flight.retain(|it| it.from != 1 || format!("{it:?}").contains("Heartbeat("));
+            cluster.leader(SHARD).is_some_and(|leader| leader != 1)
+        })
+    };
+    assert!(failover_ms(false) <= 700);
+    let took = failover_ms(true);
+    assert!(took <= 700, "the congested leader stays for {took} ms");
+}
