@@ -346,7 +346,7 @@ pub enum Response {
     },
     /// The waiting request was part of a cycle, and has been dropped.
     Deadlock,
-    /// The reading is too old to start a lease from. After an [`Open`], go on under a new identity.
+    /// The reading is too old, or too far ahead, to start a lease from. After an [`Open`], go on under a new identity.
     Stale,
     /// Durable. The commit must land at or above `min_commit`.
     Prewritten {

@@ -37,6 +37,8 @@ const REPLACED_MS: u64 = FAILOVER / MS;
 const RENEWAL_ENTRY_MS: u64 = 100;
 /// Deadlines are swept no more often than this.
 const SWEEP_MS: u64 = 20;
+/// A reading that is so far ahead of the clock is of another era, and says nothing about this one.
+const OTHER_ERA_MS: u64 = 1 << 31;
 
 #[derive(Default)]
 pub struct Leases {
@@ -56,10 +58,13 @@ pub struct Leases {
     last_turn: Option<u64>,
 }
 
-/// Whether a request that would start a lease from `reading` is too late for that. A coordinator may have had the reading
-/// for an interval, and it has made a round trip.
+/// Whether a request may not start a lease from `reading`. A coordinator may have had the reading for an interval, and it
+/// has made a round trip. One that is well ahead shows that this clock has missed time, which the lease would lose as soon
+/// as a peer is heard.
 pub fn is_stale(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> bool {
-    arrived.saturating_sub(reading) > heartbeat_interval_ms(lease_ms) + longest_round_trip_ms(lease_ms)
+    let round_trip = longest_round_trip_ms(lease_ms);
+    arrived.saturating_sub(reading) > heartbeat_interval_ms(lease_ms) + round_trip
+        || (round_trip + 1..OTHER_ERA_MS).contains(&reading.saturating_sub(arrived))
 }
 
 impl Leases {

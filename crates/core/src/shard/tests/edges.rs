@@ -253,3 +253,19 @@ fn a_slow_request_opens_a_record_only_if_no_verdict_of_its_own_can_have_been_col
     };
     assert_eq!([opens(12_000, 0), opens(14_000, 0), opens(12_000, 11_000)], [true, false, false]);
 }
+
+#[test]
+fn a_reading_well_ahead_of_the_clock_opens_no_record_and_turns_nobody_else_away() {
+    for (ahead, opens) in [(600, true), (601, false), (86_400_000, false), (1 << 32, true)] {
+        let mut rig = Rig::new();
+        let mut lock = |number, ahead: u64| {
+            let txn = Txn { lease_ms: 3_000, ..txn(number, 0) };
+            let open = Some(Open { reading: rig.now + ahead, ..Open::default() });
+            let lock = Lock { open, ..rig.lock_request(txn, vec![(SEAT, Expect::Any)], Wait::No) };
+            rig.send(1, Request::Lock(lock));
+            only_reply(&mut rig)
+        };
+        assert_eq!(lock(1, ahead) != Response::Stale, opens, "{ahead} ms ahead");
+        assert!(opens || matches!(lock(2, 0), Response::Granted(_)));
+    }
+}

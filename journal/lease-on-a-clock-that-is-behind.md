@@ -1,0 +1,19 @@
+# A leader whose clock was behind opened a lease that was already over
+
+**Found by** the simulator: `sick` 5300664, on b7e674b. A live holder's lease of 3 s ended after 1.4 s.
+
+**Cause.** The leader was suspended for 3.1 s with its clock standing still, and woke still leading. It opened a record before it heard a peer. The request's reading
+came from a follower and was 3 s ahead, but a lease counts from no later than its arrival by the leader's clock. So the deadline had passed as soon as that clock caught up.
+
+**Fix.** A first lock, a resume or a detach is `Stale` if its reading is more than a fifth of the lease ahead of the leader's clock, and the coordinator asks again.
+The reading neither moves the clock nor lengthens a lease. One that is 2^31 ms ahead is of another era, and is taken as before.
+If the clock has really gone back, the coordinator takes the leader's lower reading 0.2 s after it last heard a higher one, so the refusals end.
+
+**Tests.** The story `p5_a_leader_whose_clock_is_behind_opens_no_lease`, and `a_reading_well_ahead_of_the_clock_opens_no_record_and_turns_nobody_else_away`.
+On b7e674b the seed passes with this change alone.
+
+**Cost.** One comparison for each opening, on the checkout's path. It was not timed.
+
+**Still open.** If the coordinator's reading is the woken leader's own, nothing shows that the clock is behind, and the lease still loses the pause. The holder is told that it expired.
+[The promises](../docs/promises.md) exclude a pause that is hidden from a machine's clocks. A fix would have the leader hear a peer before each opening, or move deadlines when its clock jumps. Neither was tried.
+`a_lease_survives_a_hidden_pause_that_neither_leader_nor_holder_knows_of` shows it, and is expected to fail.
