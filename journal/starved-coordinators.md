@@ -57,7 +57,7 @@ those runs, but the trace did not name it.
 The benchmark's task that starts arrivals did not yield while it was late, once for 5.9 s. Its runtime then ran no other task, and rightly counted as hung. That was the benchmark's bug. Such a loop now yields
 every 128 rounds: `a_loop_that_is_late_lets_other_tasks_run`. A runtime also [shows more of its tasks](busy-runtime.md#tasks-that-block) than it did.
 
-With both changes, two runs of 50 s beside 40 busy loops and one beside 60 lost no lease. Of the three runs of the older build at the same time, one lost 4,172. So few runs do not show that none can be lost.
+With both changes, two runs of 50 s beside 40 busy loops and one beside 60 lost no lease. Of the three runs of the older build at the same time, one lost 4,172. In two later pairs, beside 60 and 80 loops, neither build lost any, but both committed two to three times as much, so they were less starved. So few runs do not show that none can be lost.
 
 What is left is no bug of the store. A starved process keeps a lease on two conditions:
 
