@@ -24,6 +24,7 @@ from grpc_reflection.v1alpha.proto_reflection_descriptor_database import ProtoRe
 from proxy import Proxy
 
 import leasehold
+from leasehold._stream import now
 from leasehold.v1 import gateway_pb2
 
 
@@ -430,6 +431,23 @@ def test_it_leaves_a_paused_gateway_though_each_call_is_cancelled(cluster: Clust
 
     paused = Gateway(spawn, cluster.endpoints)
     asyncio.run(main())
+
+
+def test_it_moves_on_to_a_gateway_that_refused_it_long_ago(
+    cluster: Cluster, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client([first.address, second.address], timeout=60) as db:
+            first.refuses = True
+            await db.put(key, "ann")
+            first.refuses = False
+            await db._gateways._channels[1]._connect().channel_ready()
+            monkeypatch.setattr("leasehold._channel.now", lambda: now() + 3600)
+            second.close()
+            assert await db.get(key) == b"ann"
+
+    with Proxy(cluster.gateway) as first, Proxy(cluster.gateway) as second:
+        asyncio.run(main())
 
 
 def test_a_rollback_during_the_first_call_does_not_send_that_elsewhere(cluster: Cluster, key: str) -> None:

@@ -90,6 +90,8 @@ class Gateways:
             self._set_up_wrongly.discard(channel.endpoint)
         if channel is self._channels[0]:
             self._channels.append(self._channels.pop(0))
+            # What it left unanswered in an earlier turn says nothing about it now.
+            self._channels[0].asked_at = None
         if channel.silent and channel in self._channels and not self._closed:
             self._channels[self._channels.index(channel)] = Channel(channel.endpoint)
             closing = asyncio.create_task(channel.close_when_idle())
