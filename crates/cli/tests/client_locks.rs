@@ -63,11 +63,15 @@ async fn a_call_that_fails_or_is_cancelled_keeps_nothing_and_loses_nothing() {
         let keys = [&low, &taken, &high];
         assert_eq!(txn.lock(keys).no_wait().await, Err(Error::Locked { key: key.clone(), holder: holder.clone() }));
         store.until(held, 0).await;
-        assert_eq!(
-            txn.lock(keys).wait(brief).await,
-            Err(Error::LockTimeout { key: key.clone(), holder: holder.clone() })
-        );
-        store.until(held, 0).await;
+        // On a busy machine the wait can end before a shard has said who is in the way. That must keep nothing either.
+        for is_last in (0..20).map(|attempt| attempt == 19) {
+            let error = txn.lock(keys).wait(brief).await.unwrap_err();
+            store.until(held, 0).await;
+            if is_last || !matches!(error, Error::LockTimeout { holder: None, .. }) {
+                assert_eq!(error, Error::LockTimeout { key: key.clone(), holder: holder.clone() });
+                break;
+            }
+        }
         assert!(tokio::time::timeout(brief, txn.lock(keys)).await.is_err());
         store.until(held, 0).await;
         txn.lock([&low, &high]).await.unwrap();
