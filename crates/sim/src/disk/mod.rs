@@ -145,9 +145,9 @@ impl Medium {
     }
 
     /// From now on the group's stores fail the reads of this row, and a snapshot of their rows.
-    pub fn damage_row(&mut self, group: GroupId, key: &str) {
+    pub fn damage_row(&mut self, group: GroupId, key: &(impl AsRef<[u8]> + ?Sized)) {
         let stores = self.folder.stores.iter_mut().filter(|(id, _)| id.group == group);
-        stores.for_each(|(_, files)| files.damaged_row = Some(key.to_owned().into()));
+        stores.for_each(|(_, files)| files.damaged_row = Some(key.as_ref().to_vec().into()));
     }
 
     /// The entries of a group's stores that never expire.

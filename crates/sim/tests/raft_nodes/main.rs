@@ -3,6 +3,7 @@
 mod backlog;
 mod balance;
 mod cluster;
+mod damaged_feed;
 mod disks;
 mod garbled;
 mod greetings;

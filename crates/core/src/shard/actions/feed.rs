@@ -5,9 +5,12 @@
 //! A consumer first asks each primary for its commits. That is a read at a new timestamp: it raises `max_read_ts`, so the
 //! primary's later commits are above it, and no open lock or vote anywhere has a say. It then asks the shards that those
 //! commits wrote for the values. Each first resolves any of them that is still locked there, as for a reader.
+//!
+//! Like a [scan's](super::read), a page ends where it meets damage, unless that is at its start.
 
 use super::read::await_writers;
 use super::{Act, Effects, OVERLOADED, Outcome, Snapshot, Unfinished};
+use crate::rows::StoreError;
 use crate::shard::mvcc::change_log::{ChangeLog, Item};
 use crate::shard::waits::{Call, Until};
 use leasehold_proto::limits::CHUNK_BYTES;
@@ -98,6 +101,8 @@ pub struct CommitsPage {
     through: Timestamp,
     /// The record to go on from.
     next: u64,
+    /// The records before that have every commit up to this.
+    complete: Timestamp,
     commits: Vec<(Timestamp, TxnId, Vec<GroupId>)>,
     room: Room,
 }
@@ -105,13 +110,19 @@ pub struct CommitsPage {
 impl CommitsPage {
     fn begin(s: &Snapshot, list: &ListCommits, log: ChangeLog, through: Timestamp) -> Act<CommitsPage> {
         let (next, room) = (log.seek(&s.rows, list.after)?, Room::new(list.page));
-        Ok(CommitsPage { log, through, next, commits: Vec::new(), room })
+        Ok(CommitsPage { log, through, next, complete: list.after, commits: Vec::new(), room })
     }
 
     fn fill(mut self, s: &Snapshot, list: &ListCommits) -> Act<Commits> {
         let (only, mut through, mut more) = (list.ranges.shards(s.cx.map), self.through, false);
         while self.next < self.log.records {
-            let (record, mut current) = (s.rows.kept_change_record(self.next)?, None);
+            let (record, mut current) = match s.rows.kept_change_record(self.next) {
+                Err(StoreError::Damaged(_)) if self.complete > list.after => {
+                    (through, more) = (self.complete, true);
+                    break;
+                }
+                record => (record?, None),
+            };
             self.next += 1;
             for item in record.items() {
                 self.room.spend(ITEM_COST);
@@ -129,11 +140,11 @@ impl CommitsPage {
             }
             self.room.spend(RECORD_COST);
             // A primary commits below no verdict that it has seen. A hold and its resumer share a timestamp.
-            let complete = Timestamp(record.high.0 - 1);
-            if complete >= through {
+            self.complete = Timestamp(record.high.0 - 1);
+            if self.complete >= through {
                 break;
-            } else if self.room.is_full() && complete > list.after {
-                (through, more) = (complete, true);
+            } else if self.room.is_full() && self.complete > list.after {
+                (through, more) = (self.complete, true);
                 break;
             } else if s.is_slice_spent() && self.next < self.log.records {
                 return Err(Unfinished::Commits(self).into());
@@ -155,6 +166,7 @@ pub struct WritesPage {
     last: Timestamp,
     /// Those that may have writes from `next` on.
     wanted: FxHashMap<(Timestamp, TxnId), u32>,
+    start: LogPlace,
     next: LogPlace,
     writes: Vec<(u32, Key, Option<Value>)>,
     /// Of their keys and values.
@@ -178,13 +190,17 @@ impl WritesPage {
         let first = LogPlace { record: log.seek(&s.rows, after)?, item: 0 };
         let next = list.resume.filter(|resume| resume.record >= first.record).unwrap_or(first);
         let wanted = list.txns.iter().copied().zip(0..).collect();
-        Ok(WritesPage { log, after, last, wanted, next, writes: Vec::new(), bytes: 0, room: Room::new(list.page) })
+        let (start, room) = (next, Room::new(list.page));
+        Ok(WritesPage { log, after, last, wanted, start, next, writes: Vec::new(), bytes: 0, room })
     }
 
     fn fill(mut self, s: &Snapshot, list: &ListWrites) -> Act<Writes> {
         let began = self.next;
         while self.next.record < self.log.records && !self.wanted.is_empty() {
-            let record = s.rows.kept_change_record(self.next.record)?;
+            let record = match s.rows.kept_change_record(self.next.record) {
+                Err(StoreError::Damaged(_)) if self.next != self.start => return Ok(self.answer(None, list)),
+                record => record?,
+            };
             // The commit that is being read, which is out of `wanted` unless it is continued.
             let mut current: Option<Wanted> = None;
             for (place, item) in (0..).zip(record.items()) {
@@ -209,7 +225,12 @@ impl WritesPage {
                             Err(_) if !self.writes.is_empty() => return Ok(self.answer(current, list)),
                             awaited => awaited?,
                         }
-                        let value = s.rows.version_at(key, at)?;
+                        let value = match s.rows.version_at(key, at) {
+                            Err(StoreError::Damaged(_)) if self.next != self.start => {
+                                return Ok(self.answer(current, list));
+                            }
+                            value => value?,
+                        };
                         let bytes = key.len() + value.as_ref().map_or(0, Value::len);
                         self.bytes += bytes;
                         self.room.spend(ROW_COST + bytes);
