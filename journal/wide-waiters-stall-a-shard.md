@@ -10,3 +10,18 @@ Leader after leader worked for 7 to 12 s without a break, and the handoff of ano
 **Test.** `a_wide_request_is_tried_and_searched_from_once_however_many_of_its_rows_come_free_together`.
 
 **Cost.** One more lookup for each waiter that joins a line or is tried. That is on the checkout's path, and was not timed.
+
+## Wide calls that overlap
+
+**Found by** an independent tester of that fix. 300 buyers each asked for 900 random seats of 27,000, and let go at once. 253 timed out, through 22 elections.
+
+**Cause.** Each release keeps rows for hundreds of waiters, and a search set out from each. Searches have a budget, but looking for a waiter's kept row, and the first pass over its keys, came before that.
+
+**First attempt.** Closing those two gaps left 118 timeouts and two elections, and an unrelated deadlock then lasted 12 s, since the crowd used up the budget.
+
+**Fix.** Besides that, searches from waiters that hold nothing get only an eighth of the budget. Kept rows only lead to earlier waiters, so every cycle has a waiter that holds something, and its search is repeated.
+All 300 were then served in 3.8 s, with no election, and other deadlocks were broken at once. That is one run.
+
+**Test.** `a_cycle_is_broken_as_it_forms_beside_a_crowd_of_wide_calls_that_overlap`.
+
+**Cost.** Beside such a crowd, a cycle that closes through a kept row may last until the next repeat, which is half a second.

@@ -47,3 +47,29 @@ fn so_is_a_cycle_of_many_transactions_within_a_repeat() {
     (1..=LENGTH).for_each(|n| ask(&mut rig, n, 2, &[(key(n + 1), Expect::Any)], Holding::Earlier(1)));
     assert_eq!(deadlocks(&rig.advance(600)), 1);
 }
+
+#[test]
+fn a_cycle_is_broken_as_it_forms_beside_a_crowd_of_wide_calls_that_overlap() {
+    let mut rig = Rig::new();
+    let seat = |number: u64| (&*format!("seat/{number}").leak(), Expect::Any);
+    let seats = Vec::from_iter((0..1_000).map(seat));
+    ask(&mut rig, 1, 1, &seats, Holding::Nothing);
+    ask(&mut rig, 2, 1, &[("stage", Expect::Any)], Holding::Nothing);
+    // Each is the head of one line, and behind all earlier buyers in the others.
+    for buyer in 0..100 {
+        ask(
+            &mut rig,
+            100 + buyer,
+            1,
+            &[&seats[..900 + buyer as usize], &[("stage", Expect::Any)]].concat(),
+            Holding::Nothing,
+        );
+    }
+    ask(&mut rig, 3, 1, &[("a", Expect::Any)], Holding::Nothing);
+    ask(&mut rig, 4, 1, &[("b", Expect::Any)], Holding::Nothing);
+    rig.settle();
+    rig.send(0, Request::Rollback { txn: txn(1, 0).id, start_ts: Timestamp::NONE });
+    ask(&mut rig, 3, 2, &[("b", Expect::Any)], Holding::Earlier(1));
+    ask(&mut rig, 4, 2, &[("a", Expect::Any)], Holding::Earlier(1));
+    assert_eq!(deadlocks(&rig.settle()), 1);
+}

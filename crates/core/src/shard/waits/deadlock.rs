@@ -27,6 +27,9 @@ use std::collections::BTreeMap;
 const PERIOD_MS: u64 = 100;
 /// Keys looked at in a period. Past it probes are dropped, like lost ones. It also keeps a message within a frame.
 const MAX_WORK: usize = 200_000;
+/// Searches from waiters that hold nothing stop at this, which leaves room for the others. Every cycle has a waiter that
+/// holds something, and its search is repeated.
+const MAX_WORK_FOR_EMPTY_HANDED: usize = MAX_WORK / 8;
 const PROBES_IN_MESSAGE: usize = 2_000;
 /// Of a counter's sharers, a search that passes by follows so many. The searches of those who wait for them follow all.
 const SHARERS: usize = 256;
@@ -175,7 +178,7 @@ impl Detector {
     }
 
     fn start_search(&mut self, graph: Graph, origin: WaitId, reach: Reach) -> Option<Remedy> {
-        let keys = &graph.queues.waiter(origin.txn)?.request.keys;
+        let keys = &graph.queues.waiter(origin.txn).filter(|waiter| self.work < most_work(waiter))?.request.keys;
         let follows_all_sharers = keys.iter().any(|key| graph.blockers_at(origin.txn, key).nth(SHARERS).is_some());
         self.searches += 1;
         let (number, met_at) = (self.searches, self.shard);
@@ -193,9 +196,11 @@ impl Detector {
 
     /// Follows the waits on this shard from `txn`.
     fn chase(&mut self, graph: Graph, search: Search, txn: TxnId, reach: Reach) -> Option<Remedy> {
-        let mut stack = vec![(search, txn)];
-        while let Some((mut search, txn)) = stack.pop() {
-            let is_followed = |waiter: &&Waiter| search.hops == 0 || may_be_in_cycle(graph, waiter);
+        let most = graph.queues.waiter(txn).filter(|_| search.hops == 0).map_or(MAX_WORK, most_work);
+        let mut stack = vec![(search, txn, false)];
+        while let Some((mut search, txn, is_kept)) = stack.pop() {
+            // To find a kept key again would take work that nothing counts.
+            let is_followed = |waiter: &&Waiter| search.hops == 0 || is_kept || may_be_in_cycle(graph, waiter);
             let Some(waiter) = graph.queues.waiter(txn).filter(is_followed) else { continue };
             let (wait, holding) = (self.wait_id(waiter), waiter.holding());
             if search.met_at > self.shard && !matches!(holding, Holding::Earlier(seq) if search.met_seq <= seq) {
@@ -207,7 +212,7 @@ impl Detector {
                 return self.fail(graph, victim);
             }
             let name = (search.origin.shard, search.number, txn);
-            if self.work >= MAX_WORK || search.hops == MAX_HOPS || !self.passed.insert(name) {
+            if self.work >= most || search.hops == MAX_HOPS || !self.passed.insert(name) {
                 continue;
             }
             (search.hops, search.met_at) = (search.hops + 1, self.shard);
@@ -219,7 +224,7 @@ impl Detector {
             for Blocker { txn: blocker, is_kept, seq: met_seq } in blockers {
                 let search = Search { met_seq, kept_for: search.kept_for.or(is_kept.then_some(blocker)), ..search };
                 match graph.state.table.get(blocker).map(|holder| holder.txn.primary) {
-                    _ if graph.queues.waiter(blocker).is_some() => stack.push((search, blocker)),
+                    _ if graph.queues.waiter(blocker).is_some() => stack.push((search, blocker, is_kept)),
                     Some(primary) if reach == Reach::Everywhere && primary == self.shard => {
                         self.forward(search, blocker)
                     }
@@ -238,6 +243,10 @@ impl Detector {
         }
         (graph.queues.waiter(wait.txn)?.request.seq == wait.seq).then_some(Remedy::Fail(wait.txn))
     }
+}
+
+fn most_work(origin: &Waiter) -> usize {
+    if origin.holding() == Holding::Nothing { MAX_WORK_FOR_EMPTY_HANDED } else { MAX_WORK }
 }
 
 /// One that holds nothing is in nobody's way unless a key is kept for it.
