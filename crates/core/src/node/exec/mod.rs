@@ -125,6 +125,11 @@ impl Executor {
         now < self.kept_until
     }
 
+    /// Whether it has once given up this store, and no peer has rebuilt it.
+    pub fn has_reopened(&self) -> bool {
+        self.kept_until > 0
+    }
+
     pub fn postpone_reopening(&mut self, now: u64) {
         self.reopen_at = now + REOPEN;
     }

@@ -6,6 +6,7 @@
 //! gives it one. Here the leader just tells it where to begin, and later how far to trim. It answers no call until a
 //! copy of the leader's files has arrived. If it wins an election, it passes on its log and transfers the group.
 
+use super::followers::Follower;
 use super::{Consensus, Outgoing};
 use crate::node::io::Io;
 use crate::node::record::{LogEnd, Members};
@@ -25,6 +26,27 @@ impl Consensus {
         let is_drained = |id: &NodeId| io.map.node(*id).is_some_and(|node| node.draining);
         let drained = self.voting_followers().map(|it| it.id).filter(is_drained);
         drained.filter(|id| io.dead.lock().unwrap().contains(id)).collect()
+    }
+
+    /// The voter whose store is deleted once a learner has a copy, unless it has been given up.
+    fn leaver(&self, io: &Io) -> Option<NodeId> {
+        let from = self.current_move(io)?.from;
+        (self.members().voters.contains(&from) && !self.given_up(io).contains(&from)).then_some(from)
+    }
+
+    /// That voter, while the learner waits for its copy.
+    pub fn awaited_leaver(&self, io: &Io) -> Option<NodeId> {
+        let waits = |it: &Follower| self.members().learners.contains(&it.id) && it.is_live(io.now);
+        self.followers.iter().find(|it| waits(it) && self.needs_snapshot(it)).and_then(|_| self.leaver(io))
+    }
+
+    /// Whether the follower may get this leader's damaged files. A learner gets only those of the voter that it replaces, whose
+    /// store may have the only sound copy of a row. An old map may not show who that is.
+    pub fn may_have_files(&self, io: &Io, id: NodeId, is_last: bool) -> bool {
+        if self.members().voters.contains(&id) {
+            return is_last;
+        }
+        io.map.epoch >= self.members().epoch && self.leaver(io).map_or(is_last, |leaver| leaver == io.id)
     }
 
     pub fn send_log_start(&mut self, io: &Io) {

@@ -8,6 +8,7 @@
 //! needs for a majority waits neither for that nor for its turn, since the shard is down meanwhile.
 //!
 //! A store that is damaged, and the last, gives its files in place of its rows. Only a replica without a store takes those.
+//! In a move they come from the replica that leaves, so that no sound row goes with it.
 //!
 //! The log from the checkpoint on is kept until the follower has caught up, unless it outgrows the
 //! snapshot. So a transfer of any length ends as long as it is faster than the shard's writes.
@@ -129,6 +130,8 @@ pub struct Sender {
     /// Until then it offers no rows.
     resting_until: u64,
     offers_files: bool,
+    /// No voter had a better store when its own failed.
+    is_last: bool,
     /// The voters that it has not waited for with those.
     given_up: Vec<NodeId>,
 }
@@ -143,7 +146,7 @@ impl Sender {
     /// better store, its files are worth having, unless it is they that could not be read.
     pub fn rest(&mut self, io: &Io, raft: &Consensus) {
         self.rebuilds.retain(|_, rebuild| rebuild.stream.as_ref().is_some_and(|stream| stream.form == Form::Files));
-        self.offers_files = raft.has_last_store(io) && !self.is_resting(io.now);
+        (self.offers_files, self.is_last) = (!self.is_resting(io.now), raft.has_last_store(io));
         self.resting_until = io.now + REST;
         self.given_up = raft.given_up(io);
     }
@@ -194,7 +197,9 @@ impl Sender {
             }
             let ready =
                 follower.is_live(io.now) && io.now >= rebuild.not_before && raft.members().index <= state.applied();
-            let form = if self.offers_files && !rebuild.has_refused_files { Form::Files } else { Form::Rows };
+            let offers_files =
+                self.offers_files && (self.is_last || !offers_rows) && raft.may_have_files(io, id, self.is_last);
+            let form = if offers_files && !rebuild.has_refused_files { Form::Files } else { Form::Rows };
             let is_offered = offers_rows || form == Form::Files;
             if needed && ready && is_offered && (io.throttle.has_slot(id) || raft.is_needed_for_majority(io, id)) {
                 io.throttle.take_slot(id);

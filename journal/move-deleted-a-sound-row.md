@@ -1,0 +1,21 @@
+# A move deleted the only sound copy of a row
+
+**Found by** an independent tester of the fixes for damaged stores. One replica was damaged in row A and two in row B, so both could be read. After `add-node` the balancer moved the first one. The newcomer got another's files, and B was then on no disk.
+[Replacing a dead machine](dead-machine-of-a-damaged-shard.md) had opened the same way to a shard with two survivors.
+
+**Cause.** Whichever replica was the last to fail at a snapshot sent its damaged files to the learner. The move then deleted a store that was damaged elsewhere.
+
+**Fix.** A learner gets damaged files only from the voter that it replaces, unless that is dead and drained. A leader that can give no snapshot transfers the group to that voter, which keeps its store once no peer has rebuilt it.
+An empty voter gets a copy first, as before, and passes that on. A leader whose map is older than its members sends a learner no files.
+
+**Weighed on paper.** Leaving the move waiting. A group has one move at a time and a node takes two, so that would have blocked drains, the replacement of dead machines and other shards' moves.
+
+**Tests.** `balancing_deletes_no_only_sound_copy_of_a_row`, `draining_a_live_node_deletes_no_only_sound_copy_of_a_row` and `a_dead_machine_is_replaced_after_a_balancing_move_of_a_survivor`.
+
+`a_dead_machine_of_a_damaged_shard_is_replaced` asked that the newcomer's store be open at the instant of the removal. A replica closes it for 5 s on meeting the damage, and that now fell on this instant. The test
+asks instead that all rows be on the newcomer's disk then, and that the store open within 10 s.
+
+**A failed attempt.** A row that is sound on only one replica was unavailable for over 12 s in one story, while the replicas took turns. Letting those that had had their turn stand last did not help there, and
+kept a shard with an unreadable verdict down for longer. It was taken back.
+
+**Cost.** None without damage, and not timed. With it, a move takes a further change of leader. It waits if the leaving replica's store is too old to catch up or does not open, until that node is emptied, or dead and drained.
