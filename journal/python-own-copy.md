@@ -11,5 +11,21 @@ After `timeout` it raises `Unavailable`, or gives the rows that it has. A gatewa
 
 **Tests.** `test_a_first_call_that_begins_again_is_not_turned_away_by_its_own_copy` and `test_a_call_whose_gateway_cannot_be_dialled_is_refused_by_the_next_at_once`.
 
-**Cost.** After such a move a true refusal takes up to the lease and 2 s, or is `Unavailable` if that is longer than `timeout`. A call that waits in line still waits for the copy, and can time out there.
+**Cost.** After such a move a true refusal takes up to the lease and 2 s, or is `Unavailable` if that is longer than `timeout`.
 To another transaction, as in `run`'s next attempt, the copy is a holder like any other.
+
+## Gaps in that fix
+
+**Found by** another independent tester of the clients. With five seats free, `skip_locked` for four gave one, or passed over the best. A short wait ended as `LockTimeout`, and a commit with a negative `add` as `Insufficient`.
+
+**Cause.** The fix guarded some answers one by one.
+
+**Fix.** One rule: while the copy may hold a row, no answer rests on that row being taken. Every call that a holder can refuse goes through `_despite_copy`.
+A refused commit or detach has ended the transaction, so it waits for the copy to go, at most until `timeout`, and raises `Unavailable`.
+`skip_locked` cannot give a row back, so meanwhile it offers only its first `limit` keys, which are right whoever holds the rest. If it fails with some taken, the transaction is rolled back.
+
+**Not chosen.** Waiting for the copy before beginning again would hold up every such call, and fail all with a long lease. Raising at once would let `run`'s next attempt meet the copy.
+
+**Tests.** `test_a_first_call_gets_the_rows_that_its_own_copy_held`, `test_skip_locked_passes_over_a_row_only_once_its_copy_must_have_gone`, `test_a_commit_is_not_turned_away_by_the_copy_of_the_first_call` and `test_rows_that_the_copy_never_asked_for_are_refused_at_once`.
+
+**Cost.** The cost above now also falls on a true `LockTimeout`, a refused commit, and a `skip_locked` that must pass over a held or sold row. It no longer falls on rows that the first call did not name. Not timed.

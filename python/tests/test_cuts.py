@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncIterator, Callable, Coroutine
+from typing import Any
 
 import pytest
 from conftest import Cluster, eventually, reserved_address
 from proxy import Proxy
 
 import leasehold
-from leasehold._stream import Stream
+from leasehold._stream import Stream, now
 from leasehold.v1 import gateway_pb2
 
 TIMEOUT = 3
@@ -109,6 +111,118 @@ def test_a_first_call_that_begins_again_is_not_turned_away_by_its_own_copy(
     db.put(key, "1")
     with Proxy(cluster.gateway) as proxy:
         asyncio.run(main(proxy))
+
+
+Work = Callable[[leasehold.aio.Transaction], Coroutine[Any, Any, None]]
+
+
+@contextlib.asynccontextmanager
+async def begun_again(
+    cluster: Cluster, key: str, work: Work, monkeypatch: pytest.MonkeyPatch
+) -> AsyncIterator[tuple[Proxy, asyncio.Task[None]]]:
+    """Runs `work` until it ends or waits for the copy of its first call, which holds `key` until the proxy heals."""
+    waits = asyncio.Event()
+    wait_for_copy = leasehold.aio.Transaction._wait_for_copy
+
+    async def note(*arguments: Any, **named: Any) -> Any:
+        waits.set()
+        return await wait_for_copy(*arguments, **named)
+
+    monkeypatch.setattr(leasehold.aio.Transaction, "_wait_for_copy", note)
+    with Proxy(cluster.gateway) as proxy:
+        async with leasehold.aio.Client(proxy.address, lease=600, timeout=60) as app:
+            await app.get(key)
+            proxy.replies.clear()
+            working = asyncio.create_task(work(app.transaction()))
+            await asyncio.to_thread(eventually, lambda: cluster.locks(key))
+            proxy.stick()
+            proxy.replies.set()
+            await asyncio.to_thread(eventually, lambda: working.done() or waits.is_set())
+            yield proxy, working
+
+
+@pytest.mark.parametrize("call", ["skip 2", "skip 4", "short wait"])
+def test_a_first_call_gets_the_rows_that_its_own_copy_held(
+    cluster: Cluster, key: str, call: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    seats = [f"{{{key}}}{seat}".encode() for seat in "ABCDE"]
+
+    async def buy(txn: leasehold.aio.Transaction) -> None:
+        if call == "short wait":
+            await txn.lock(seats, wait=0.5)
+        else:
+            limit = int(call[-1])
+            assert [seat for seat, _ in await txn.skip_locked(seats, limit)] == seats[:limit]
+
+    async def main() -> None:
+        async with begun_again(cluster, seats[0].decode(), buy, monkeypatch) as (proxy, buying):
+            proxy.heal()
+            await buying
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("seconds", [100, 1000])
+def test_skip_locked_passes_over_a_row_only_once_its_copy_must_have_gone(
+    cluster: Cluster, db: leasehold.Client, key: str, seconds: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    seats = [f"{{{key}}}{seat}".encode() for seat in "ABCDE"]
+
+    async def buy(txn: leasehold.aio.Transaction) -> None:
+        if seconds < 600:
+            with pytest.raises(leasehold.Unavailable):
+                await txn.skip_locked(seats, 2)
+        else:
+            assert [seat for seat, _ in await txn.skip_locked(seats, 2)] == seats[1:3]
+
+    async def main() -> None:
+        async with begun_again(cluster, seats[1].decode(), buy, monkeypatch) as (proxy, buying):
+            if seconds > 600:
+                proxy.heal()
+                await asyncio.to_thread(eventually, lambda: not cluster.locks(seats[2].decode()))
+            monkeypatch.setattr("leasehold._transaction.now", lambda: now() + seconds)
+            await buying
+
+    with db.transaction(lease=600) as rival:
+        rival.lock(seats[:1])
+        asyncio.run(main())
+
+
+@pytest.mark.parametrize("end", ["commit", "detach"])
+def test_a_commit_is_not_turned_away_by_the_copy_of_the_first_call(
+    cluster: Cluster, db: leasehold.Client, key: str, end: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def buy(txn: leasehold.aio.Transaction) -> None:
+        await txn.take(key, 1)
+        txn.add(key, -1)
+        await (txn.commit() if end == "commit" else txn.detach(60))
+
+    async def main() -> None:
+        async with begun_again(cluster, key, buy, monkeypatch) as (_, buying):
+            assert not buying.done()
+            monkeypatch.setattr("leasehold._transaction.now", lambda: now() + 100)
+            with pytest.raises(leasehold.Unavailable):
+                await buying
+
+    db.put(key, "2")
+    asyncio.run(main())
+    assert db.get(key) == b"2"
+
+
+def test_rows_that_the_copy_never_asked_for_are_refused_at_once(
+    cluster: Cluster, db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def buy(txn: leasehold.aio.Transaction) -> None:
+        await txn.take(key, 1)
+        with pytest.raises(leasehold.Insufficient):
+            await txn.take(key + "other", 1)
+
+    async def main() -> None:
+        async with begun_again(cluster, key, buy, monkeypatch) as (_, buying):
+            await buying
+
+    db.put(key, "2")
+    asyncio.run(main())
 
 
 def test_a_call_whose_gateway_cannot_be_dialled_is_refused_by_the_next_at_once(

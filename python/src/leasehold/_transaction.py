@@ -4,6 +4,8 @@ Invariant: from when a commit is sent until its outcome is known, every error is
 
 Invariant: a block ends well only if the transaction has committed or detached, or the application has given it up.
 
+Invariant: no answer is given that an earlier copy of the first call may have caused, by holding rows.
+
 No commit is sent without a token. If its answer is lost, any gateway can settle the token: it rolls
 the transaction back unless the commit got there first, and says which.
 """
@@ -68,6 +70,15 @@ def _shorten_wait(request: pb.Request, seconds: float) -> None:
             call.wait_ms = max(call.wait_ms - milliseconds(seconds), 1)
 
 
+def _offer_only_the_first(requests: list[pb.Request]) -> None:
+    """Whoever holds some of the first `limit` keys, `skip_locked` is right to take the rest of them."""
+    if room := requests[-1].lock.skip_locked:
+        for request in requests:
+            if request.lock.keys:
+                del request.lock.keys[room:]
+                room -= len(request.lock.keys)
+
+
 def _deliberate(outcome: pb.Outcome) -> errors.Error | None:
     """The error for a transaction that an operator or its `max_hold` has ended."""
     return errors._from_message(outcome.cause) if outcome.HasField("cause") and not outcome.cause.transient else None
@@ -100,6 +111,7 @@ class Transaction:
         """The last word on a stream that has broken."""
         self._copy_left_at = -math.inf
         """When it last gave up a stream on which its first call may have run. That can hold rows for a lease more."""
+        self._copy_keys: set[bytes] = set()
         self._writes: list[pb.Write] = []
         self._writes_sent = 0
         self._wrote = False
@@ -177,12 +189,21 @@ class Transaction:
     async def skip_locked(self, keys: Mapping[Key, Data | Expect] | Iterable[Data], limit: int) -> list[Row]:
         """Locks the first `limit` keys that nobody holds and that are as expected, without waiting."""
         offers, limit, taken = lock_keys(keys), operator.index(limit), list[Row]()
-        while True:
-            asked_at = now()
-            rows = await self._rows(pb.Request(lock=pb.Lock(keys=offers, skip_locked=limit - len(taken))))
-            taken += rows
-            if len(taken) >= min(limit, len(offers)) or not await self._wait_for_copy(asked_at, has_rows=bool(taken)):
-                break
+        try:
+            while True:
+                asked_at = now()
+                is_in_doubt = self._copy_may_hold((offer.key for offer in offers), asked_at)
+                lock = pb.Lock(keys=offers[:limit] if is_in_doubt else offers, skip_locked=limit - len(taken))
+                taken += (rows := await self._rows(pb.Request(lock=lock)))
+                if len(taken) >= min(limit, len(offers)):
+                    break
+                if not self._copy_may_hold((offer.key for offer in offers), asked_at):
+                    break
+                await self._wait_for_copy()
+        except errors.Error:
+            if taken:
+                self._interrupt()
+            raise
         if len(rows) < len(taken):
             places = {offer.key: place for place, offer in reversed(list(enumerate(offers)))}
             taken.sort(key=lambda row: places[row[0]])
@@ -206,8 +227,10 @@ class Transaction:
         """
         if int64(amount) < 0:
             raise errors.Invalid("a negative amount cannot be taken")
-        take = pb.Take(key=encode(key), amount=amount, wait_ms=self._wait_ms(wait))
-        await self._despite_copy(lambda: self._call(pb.Request(take=take)))
+        row = encode(key)
+        await self._despite_copy(
+            lambda wait_ms: self._call(pb.Request(take=pb.Take(key=row, amount=amount, wait_ms=wait_ms))), wait
+        )
         self._wrote = True
 
     async def start_ts(self) -> int:
@@ -233,7 +256,7 @@ class Transaction:
             await self.token()
         try:
             self._gateways.before_close.add(self._lose_handle)
-            handle = (await self._call(request))[0].handle
+            handle = (await self._despite_copy(lambda _: self._call(request), ends=True))[0].handle
             if self._failure is not None:
                 raise self._failure
         except errors.Unavailable:
@@ -283,7 +306,7 @@ class Transaction:
                 self._gateways.enter()
                 self._scans.clear()
                 await self.token()
-                await self._commit()
+                await self._despite_copy(lambda _: self._commit(), ends=True)
             else:
                 self._was_empty = True
             return self._commit_ts
@@ -485,35 +508,58 @@ class Transaction:
         return milliseconds(self._lock_wait if wait is None else wait)
 
     async def _lock(self, keys: list[pb.LockKey], wait: float | None) -> list[bytes | None]:
-        lock = pb.Lock(keys=keys, wait_ms=self._wait_ms(wait))
-        return [value for _, value in await self._despite_copy(lambda: self._rows(pb.Request(lock=lock)))]
+        rows = await self._despite_copy(
+            lambda wait_ms: self._rows(pb.Request(lock=pb.Lock(keys=keys, wait_ms=wait_ms))), wait
+        )
+        return [value for _, value in rows]
 
-    async def _despite_copy(self, call: Callable[[], Awaitable[_Item]]) -> _Item:
+    async def _despite_copy(
+        self, call: Callable[[int], Awaitable[_Item]], wait: float | None = None, *, ends: bool = False
+    ) -> _Item:
+        """For every call that a holder can refuse. `call` is told how many milliseconds of its wait are left."""
+        wait_ms = self._wait_ms(wait)
+        deadline = now() + wait_ms / 1000
         while True:
             asked_at = now()
             try:
-                return await call()
-            except (errors.Locked, errors.Insufficient):
-                if not await self._wait_for_copy(asked_at):
+                return await call(wait_ms)
+            except (errors.Locked, errors.LockTimeout, errors.Insufficient) as error:
+                refused_at = max(asked_at, deadline) if isinstance(error, errors.LockTimeout) else asked_at
+                if not self._copy_may_hold(error.keys or self._copy_keys, refused_at):
                     raise
+            await self._wait_for_copy(has_ended=ends)
+            wait_ms = wait_ms and max(milliseconds(max(deadline - now(), 0)), 1)
 
-    async def _wait_for_copy(self, asked_at: float, *, has_rows: bool = False) -> bool:
-        """Whether to ask again, since what was in the way may be an earlier copy of this transaction's first call."""
-        if asked_at > self._copy_left_at + self._options.lease_ms / 1000 + _HANDOFF_SECONDS:
-            return False
-        if now() > self._copy_left_at + self._gateways.timeout:
-            if has_rows:
-                return False
-            raise errors.Unavailable("the rows are taken, but perhaps by this transaction on a connection that failed")
+    @property
+    def _copy_gone_at(self) -> float:
+        return self._copy_left_at + self._options.lease_ms / 1000 + _HANDOFF_SECONDS
+
+    def _copy_may_hold(self, keys: Iterable[bytes], at: float) -> bool:
+        return at <= self._copy_gone_at and not self._copy_keys.isdisjoint(keys)
+
+    async def _wait_for_copy(self, *, has_ended: bool = False) -> None:
+        """Returns when it is time to ask again.
+
+        If the refusal has ended the transaction, this raises, but waits first so that the next does not meet the copy.
+        """
         self._busy = True
         try:
-            await asyncio.sleep(_ASK_AGAIN_SECONDS)
+            while now() <= min(self._copy_gone_at, self._copy_left_at + self._gateways.timeout):
+                await asyncio.sleep(_ASK_AGAIN_SECONDS)
+                if not has_ended:
+                    return
         except BaseException:
             self._interrupt()
             raise
         finally:
             self._busy = False
-        return True
+        if has_ended or now() <= self._copy_gone_at:
+            error = errors.Unavailable(
+                "the rows are taken, but perhaps by this transaction on a connection that failed"
+            )
+            if has_ended:
+                self._failure = error
+            raise error
 
     def _begin_scan(self, range_: pb.Scan) -> PagedScan:
         scan = PagedScan(range_, self._writes_sent + len(self._writes))
@@ -616,6 +662,9 @@ class Transaction:
                 self._gateways.failed(self._channel, error)
                 if stream.has_sent and any(requests[-1].HasField(call) for call in ("lock", "take")):
                     self._copy_left_at = now()
+                    self._copy_keys.update(one.key for request in requests for one in request.lock.keys)
+                    self._copy_keys.update(request.take.key for request in requests if request.HasField("take"))
+                    _offer_only_the_first(requests)
             raise
         self._answered = True
         return answers
