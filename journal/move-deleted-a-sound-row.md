@@ -19,3 +19,6 @@ asks instead that all rows be on the newcomer's disk then, and that the store op
 kept a shard with an unreadable verdict down for longer. It was taken back.
 
 **Cost.** None without damage, and not timed. With it, a move takes a further change of leader. It waits if the leaving replica's store is too old to catch up or does not open, until that node is emptied, or dead and drained.
+`a_move_that_waits_for_an_unusable_store_ends_once_that_node_is_emptied` shows both waits, and that emptying the node ends them.
+
+**Still open.** [A newcomer that is wiped](newcomer-wiped-in-a-move.md), and [the wait for the right replica's turn](turns-of-damaged-replicas.md).

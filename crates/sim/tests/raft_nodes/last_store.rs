@@ -7,7 +7,7 @@ use leasehold_core::rows::verdict_key;
 use leasehold_proto::*;
 use leasehold_sim::disk::Medium;
 
-fn key(row: usize) -> String {
+pub fn key(row: usize) -> String {
     format!("{row:0100}")
 }
 
@@ -268,12 +268,12 @@ fn two_shards(seed: u64) -> Cluster {
     cluster
 }
 
-fn key_on(cluster: &mut Cluster, shard: GroupId, name: &str) -> Key {
+pub fn key_on(cluster: &mut Cluster, shard: GroupId, name: &str) -> Key {
     let Some(Response::Map(Some(map))) = cluster.call(1, META, Request::Map) else { panic!("there is no map") };
     (0..).map(|number| Key::from(format!("{name}{number}"))).find(|key| map.shard_of(key) == shard).unwrap()
 }
 
-fn ask(cluster: &mut Cluster, group: GroupId, request: Request) -> Option<Response> {
+pub fn ask(cluster: &mut Cluster, group: GroupId, request: Request) -> Option<Response> {
     let leader = cluster.leader(group)?;
     cluster.call(leader, group, request)
 }
@@ -425,15 +425,15 @@ fn with_spare(seed: u64, dead_after_ms: u64, damaged: &[NodeId]) -> Cluster {
     cluster
 }
 
-fn drain(cluster: &mut Cluster) {
+pub fn drain(cluster: &mut Cluster) {
     assert_eq!(cluster.command(3, Command::Drain { node: 1 }), Some(Response::Done));
 }
 
-fn has_copy(cluster: &mut Cluster) -> bool {
+pub fn has_copy(cluster: &mut Cluster) -> bool {
     cluster.replica(4, SHARD).is_some_and(|it| it.applied > 0)
 }
 
-fn await_removal(cluster: &mut Cluster) {
+pub fn await_removal(cluster: &mut Cluster) {
     let is_removed = |_: &u64| {
         cluster.pass(1_000);
         cluster.command(3, Command::RemoveNode { node: 1 }) == Some(Response::Done)
@@ -511,82 +511,12 @@ fn calls_that_reach_damage_do_not_interrupt_a_copy_of_its_files() {
     assert!((0..1_000).any(has_arrived), "the new node has no copy");
 }
 
-/// Row 1 is sound only on the node `sound`, and row 2 only on the others. A fourth node has been added.
-fn growing(seed: u64, shards: u32, sound: NodeId, three_leads: bool) -> (Cluster, [Key; 2]) {
-    let mut cluster = Cluster::with_shards(seed, shards);
-    let keys = ["one", "two"].map(|name| key_on(&mut cluster, SHARD, name));
-    let names = keys.each_ref().map(|key| std::str::from_utf8(key).unwrap());
-    for row in 0..100 {
-        let filler = key_on(&mut cluster, SHARD, &key(row));
-        sell(&mut cluster, std::str::from_utf8(&filler).unwrap());
-    }
-    // The leader is the first to fail at a snapshot, and another the last.
-    if three_leads {
-        cluster.kill(1);
-        sell(&mut cluster, names[0]);
-        cluster.kill(2);
-        cluster.start(1);
-        cluster.wait_for(5_000, |cluster| cluster.leader(SHARD) == Some(3) && cluster.leader(META).is_some());
-        cluster.start(2);
-    }
-    names[usize::from(three_leads)..].iter().for_each(|name| sell(&mut cluster, name));
-    cluster.pass(500);
-    (1..=3).for_each(|id| cluster.host(id).disk.medium().damage_row(SHARD, names[usize::from(id == sound)]));
-    cluster.add_node();
-    (cluster, keys)
-}
-
-/// It can take several rounds of turns until the one replica leads that can read a row.
-fn are_readable(cluster: &mut Cluster, keys: [Key; 2]) -> bool {
-    keys.iter().all(|key| (0..6).any(|_| reads_key(cluster, key.clone())))
-}
-
-fn shards_move(cluster: &mut Cluster) -> Option<Move> {
-    let Some(Response::Map(Some(map))) = ask(cluster, META, Request::Map) else { panic!("there is no map") };
-    map.moves.iter().copied().find(|it| it.group == SHARD)
-}
-
-#[test]
-fn balancing_deletes_no_only_sound_copy_of_a_row() {
-    for sound in 1..=3 {
-        let (mut cluster, keys) = growing(24, 2, sound, true);
-        cluster.wait_for(30_000, has_copy);
-        cluster.pass(10_000);
-        assert_eq!(shards_move(&mut cluster), None);
-        assert!(are_readable(&mut cluster, keys), "node {sound}'s sound copy is lost");
-    }
-}
-
-#[test]
-fn draining_a_live_node_deletes_no_only_sound_copy_of_a_row() {
-    for (sound, shards) in [(1, 1), (2, 1), (3, 1), (1, 2), (2, 2), (3, 2)] {
-        let (mut cluster, keys) = growing(25, shards, sound, false);
-        drain(&mut cluster);
-        await_removal(&mut cluster);
-        assert!(are_readable(&mut cluster, keys), "node {sound}'s sound copy is lost");
-    }
-}
-
-#[test]
-fn a_dead_machine_is_replaced_after_a_balancing_move_of_a_survivor() {
-    for (sound, three_leads) in [(2, false), (3, false), (2, true), (3, true)] {
-        let (mut cluster, keys) = growing(26, 2, sound, three_leads);
-        cluster.wait_for(5_000, |cluster| cluster.replica(4, SHARD).is_some());
-        assert_eq!(shards_move(&mut cluster).map(|it| it.from), Some(3));
-        cluster.kill(1);
-        cluster.pass(2_000);
-        drain(&mut cluster);
-        await_removal(&mut cluster);
-        assert!(are_readable(&mut cluster, keys), "a sound copy is lost");
-    }
-}
-
 /// Asks for a row every 100 ms for 12 s. Returns whether there was any answer about it.
-fn reads(cluster: &mut Cluster, row: usize) -> bool {
+pub fn reads(cluster: &mut Cluster, row: usize) -> bool {
     reads_key(cluster, key(row).into())
 }
 
-fn reads_key(cluster: &mut Cluster, key: Key) -> bool {
+pub fn reads_key(cluster: &mut Cluster, key: Key) -> bool {
     let get = Request::Get(Get { at: Timestamp::NONE, keys: vec![key] });
     (0..120).any(|_| {
         let call = cluster.leader(SHARD).map(|leader| cluster.send(leader, SHARD, get.clone()));

@@ -4,6 +4,7 @@ mod backlog;
 mod balance;
 mod cluster;
 mod damaged_feed;
+mod damaged_moves;
 mod disks;
 mod garbled;
 mod greetings;

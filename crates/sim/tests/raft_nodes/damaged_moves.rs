@@ -1,0 +1,138 @@
+//! Moves of a shard whose replicas are each damaged somewhere.
+
+use crate::cluster::{Cluster, SHARD};
+use crate::last_store::{ask, await_removal, drain, has_copy, key, key_on, reads, reads_key};
+use crate::repairs::sell;
+use leasehold_proto::*;
+
+/// Row 1 is sound only on the node `sound`, and row 2 only on the others. A fourth node has been added.
+fn growing(seed: u64, shards: u32, sound: NodeId, three_leads: bool) -> (Cluster, [Key; 2]) {
+    let mut cluster = Cluster::with_shards(seed, shards);
+    let keys = ["one", "two"].map(|name| key_on(&mut cluster, SHARD, name));
+    let names = keys.each_ref().map(|key| std::str::from_utf8(key).unwrap());
+    for row in 0..100 {
+        let filler = key_on(&mut cluster, SHARD, &key(row));
+        sell(&mut cluster, std::str::from_utf8(&filler).unwrap());
+    }
+    // The leader is the first to fail at a snapshot, and another the last.
+    if three_leads {
+        cluster.kill(1);
+        sell(&mut cluster, names[0]);
+        cluster.kill(2);
+        cluster.start(1);
+        cluster.wait_for(5_000, |cluster| cluster.leader(SHARD) == Some(3) && cluster.leader(META).is_some());
+        cluster.start(2);
+    }
+    names[usize::from(three_leads)..].iter().for_each(|name| sell(&mut cluster, name));
+    cluster.pass(500);
+    (1..=3).for_each(|id| cluster.host(id).disk.medium().damage_row(SHARD, names[usize::from(id == sound)]));
+    cluster.add_node();
+    (cluster, keys)
+}
+
+/// It can take several rounds of turns until the one replica leads that can read a row.
+fn are_readable<const N: usize>(cluster: &mut Cluster, keys: [Key; N]) -> bool {
+    keys.iter().all(|key| (0..6).any(|_| reads_key(cluster, key.clone())))
+}
+
+fn shards_move(cluster: &mut Cluster) -> Option<Move> {
+    let Some(Response::Map(Some(map))) = ask(cluster, META, Request::Map) else { panic!("there is no map") };
+    map.moves.iter().copied().find(|it| it.group == SHARD)
+}
+
+#[test]
+fn balancing_deletes_no_only_sound_copy_of_a_row() {
+    for sound in 1..=3 {
+        let (mut cluster, keys) = growing(24, 2, sound, true);
+        cluster.wait_for(30_000, has_copy);
+        cluster.pass(10_000);
+        assert_eq!(shards_move(&mut cluster), None);
+        assert!(are_readable(&mut cluster, keys), "node {sound}'s sound copy is lost");
+    }
+}
+
+#[test]
+fn draining_a_live_node_deletes_no_only_sound_copy_of_a_row() {
+    for (sound, shards) in [(1, 1), (2, 1), (3, 1), (1, 2), (2, 2), (3, 2)] {
+        let (mut cluster, keys) = growing(25, shards, sound, false);
+        drain(&mut cluster);
+        await_removal(&mut cluster);
+        assert!(are_readable(&mut cluster, keys), "node {sound}'s sound copy is lost");
+    }
+}
+
+#[test]
+fn a_dead_machine_is_replaced_after_a_balancing_move_of_a_survivor() {
+    for (sound, three_leads) in [(2, false), (3, false), (2, true), (3, true)] {
+        let (mut cluster, keys) = growing(26, 2, sound, three_leads);
+        cluster.wait_for(5_000, |cluster| cluster.replica(4, SHARD).is_some());
+        assert_eq!(shards_move(&mut cluster).map(|it| it.from), Some(3));
+        cluster.kill(1);
+        cluster.pass(2_000);
+        drain(&mut cluster);
+        await_removal(&mut cluster);
+        assert!(are_readable(&mut cluster, keys), "a sound copy is lost");
+    }
+}
+
+#[test]
+fn a_move_that_waits_for_an_unusable_store_ends_once_that_node_is_emptied() {
+    for is_too_old in [true, false] {
+        let mut cluster = Cluster::new(27);
+        (0..100).for_each(|row| sell(&mut cluster, &key(row)));
+        cluster.pass(100);
+        cluster.kill(1);
+        let rows = if is_too_old { 500 } else { 100 };
+        (100..rows).for_each(|row| sell(&mut cluster, &key(row)));
+        if !is_too_old {
+            cluster.host(1).disk.medium().damage_store(SHARD);
+        }
+        cluster.pass(2_000);
+        [2, 3].into_iter().for_each(|id| cluster.host(id).disk.medium().damage_row(SHARD, &key(id as usize)));
+        cluster.start(1);
+        cluster.add_node();
+        drain(&mut cluster);
+        cluster.pass(150_000);
+        assert!(shards_move(&mut cluster).is_some() && !has_copy(&mut cluster), "it has not waited");
+        cluster.wipe(1);
+        await_removal(&mut cluster);
+        cluster.wait_for(10_000, has_copy);
+        assert!(are_readable(&mut cluster, [2, 3].map(|row| key(row).into())), "a sound copy is lost");
+        assert!(reads(&mut cluster, 0) && (4..rows).all(|row| cluster.has(4, &key(row))));
+    }
+}
+
+/// Node 1 has the only sound copy of a row, and is drained. Its successor's disk is wiped once the voters are these.
+/// Returns whether that row can be read after the move.
+fn survives_wipe(voters: &[NodeId], after_deletion: bool) -> bool {
+    let (mut cluster, [only, other]) = growing(25, 1, 1, false);
+    drain(&mut cluster);
+    cluster.wait_for(150_000, |cluster| cluster.replica(2, SHARD).unwrap().voters == voters);
+    cluster.wait_for(5_000, |cluster| cluster.host(1).disk.medium().rows(SHARD).is_empty() == after_deletion);
+    cluster.wipe(4);
+    await_removal(&mut cluster);
+    assert!(are_readable(&mut cluster, [other]), "the shard is down");
+    are_readable(&mut cluster, [only])
+}
+
+/// An open bug: journal/newcomer-wiped-in-a-move.md.
+#[test]
+#[should_panic(expected = "the sound copy is lost")]
+fn a_move_keeps_the_only_sound_copy_of_a_row_if_the_newcomer_is_wiped() {
+    assert!(survives_wipe(&[1, 2, 3, 4], false), "the sound copy is lost");
+}
+
+#[test]
+fn a_row_whose_only_sound_copy_is_wiped_after_a_move_is_not_answered_for() {
+    assert!(!survives_wipe(&[2, 3, 4], true));
+}
+
+/// An open bug: journal/turns-of-damaged-replicas.md.
+#[test]
+#[should_panic(expected = "the row is unavailable")]
+fn a_row_that_one_damaged_replica_can_read_is_answered_within_a_calls_timeout() {
+    let (mut cluster, [only, _]) = growing(25, 1, 2, false);
+    let began = cluster.now_ms;
+    assert!(are_readable(&mut cluster, [only]), "the sound copy is lost");
+    assert!(cluster.now_ms - began < 10_000, "the row is unavailable for {} ms", cluster.now_ms - began);
+}
