@@ -9,7 +9,7 @@
 use super::table::{Entry, PIECE_BYTES};
 use super::values::{Extent, Pointer, SUM_BYTES, ValueFile, ValueFiles, checksum};
 use super::writer::Site;
-use crate::error::{At, Result, unless_missing};
+use crate::error::{At, Result, damaged, unless_missing};
 use crate::{file, os};
 use leasehold_core::rows::HEADER_BYTES;
 use std::fs::{self, File};
@@ -43,7 +43,7 @@ impl Spares {
             .extract_if(.., |(_, bytes)| room.checked_sub(*bytes).inspect(|left| room = *left).is_none())
             .collect();
         drop(spares);
-        surplus.iter().try_for_each(|(path, _)| fs::remove_file(path).writing(path))
+        surplus.iter().try_for_each(|(path, _)| unless_missing(fs::remove_file(path)).writing(path).map(drop))
     }
 }
 
@@ -81,16 +81,17 @@ impl ValueWriter {
             Some(file) => (file, tail.end, tail.allocated),
             None => {
                 let (file, spare) = (ValueFile::new(site, site.new_number()), site.spares.0.lock().unwrap().pop());
-                match &spare {
-                    Some((path, _)) => fs::rename(path, &file.path),
-                    None => File::create_new(&file.path).map(drop),
+                let reuse = |(path, bytes)| unless_missing(fs::rename(path, &file.path).map(|()| bytes));
+                let allocated = spare.map_or(Ok(None), reuse).writing(&file.path)?;
+                if allocated.is_none() {
+                    File::create_new(&file.path).writing(&file.path)?;
                 }
-                .writing(&file.path)?;
                 file::sync_parent(&file.path)?;
-                (Arc::new(file), 0, spare.map_or(0, |(_, bytes)| bytes))
+                (Arc::new(file), 0, allocated.unwrap_or(0))
             }
         };
-        let descriptor = File::options().write(true).open(&file.path).writing(&file.path)?;
+        let descriptor = unless_missing(File::options().write(true).open(&file.path)).writing(&file.path)?;
+        let descriptor = descriptor.ok_or_else(|| damaged(&file.path, "it is missing"))?;
         Ok(ValueWriter { site: site.clone(), file, descriptor, allocated, start: offset, offset, buffer: Vec::new() })
     }
 

@@ -308,3 +308,20 @@ fn a_missing_table_that_expires_does_not_stop_the_node() {
     assert!(store.get(Space::Verdicts, b"verdict", NEWEST).is_err());
     await_collection(node, store, |store| store.get(Space::Verdicts, b"verdict", NEWEST).is_ok());
 }
+
+#[test]
+fn a_value_file_that_is_lost_while_it_is_being_filled_fails_only_its_store() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let (mut store, _) = node.open_store().unwrap();
+    let large = |at| vec![Put { space: Space::Rows, key: format!("{at}").into(), value: value(false, at, &[7; 200]) }];
+    store.write(1, large(1));
+    checkpoint(&mut *store, 1);
+    let paths = files(&root.path().join("data/stores")).into_iter().map(|(path, _)| path);
+    paths.filter(|path| path.extension() == Some("values".as_ref())).for_each(|path| fs::remove_file(path).unwrap());
+    store.write(2, large(2));
+    store.checkpoint(2, 2u64.to_le_bytes().into());
+    eventually("the flush fails", || store.checkpointed().is_err());
+    assert!(matches!(store.checkpointed(), Err(StoreError::Damaged(_))));
+    assert!(node.events.try_recv().is_err(), "damage must not stop the node");
+}
