@@ -14,18 +14,9 @@ say so, and a leader accepts the run if the lease still ran at its beginning. A 
 
 **Rejected.** Merging notes at the replica. It does not know the lease of a transaction that its log lacks, the lists change from one heartbeat to the next, and a restart would still lose them.
 
-**Cost.** While no leader answers, a heartbeat has up to 28 more bytes for each transaction.
+**Cost.** While no leader answers, a heartbeat has up to 28 more bytes for each transaction. If one second of all coordinators' heartbeats for one shard passes 7 MiB, which takes over 200,000 transactions there, the oldest notes still go.
+`each_coordinators_last_note_is_kept_however_many_transactions_a_shard_has` shows that, and is expected to fail.
 
-## Over 200,000 transactions
-
-**Found by** reading. If one second of all coordinators' heartbeats for a shard passed 7 MiB, the oldest notes still went, even a coordinator's only one. Its next heartbeat
-would make up for that only if it came within the new leader's grace.
-
-**Fix.** A replica borrows what it needs beyond its 8 MiB. A node lends half as much as its locks may take, to all its replicas together. A transaction is charged at least 512 bytes of lock memory,
-and takes 192 in two heartbeats to each of three replicas. So that covers as many as a node admits, and heartbeats that list more are still bounded.
-
-**Rejected.** A limit in proportion to the replica's own table, which after a restart can be far behind its log. Packing the lists, which only moves the limit.
-
-**Tests.** `each_coordinators_last_note_is_kept_however_many_transactions_a_shard_has`, `the_notes_of_as_many_transactions_as_a_node_admits_are_kept` and `a_nodes_notes_are_bounded_and_give_their_memory_back`.
-
-**Cost.** That memory, only while such a shard has no leader or its commits are late.
+**A fix that was undone.** In 018d755 a replica borrowed what it needed beyond its 8 MiB, up to half of what its node's locks may take. An independent tester then gave a shard 300,000 transactions and an outage of 20 s.
+Each new leader spent up to 1.6 s on all those notes in one turn, was deposed for that, and had them sent again, so the shard stayed down for over 42 s. Without that fix it was back in 4 to 9 s, and all 300,000 committed, in three runs.
+Keeping more notes needs a leader that works through them in slices, and judges no lease until it has.

@@ -41,7 +41,6 @@ use mvcc::versions::Puts;
 pub use mvcc::versions::verdict_in;
 pub use status::{Question, Status};
 use table::budget::Charge;
-pub(crate) use table::budget::Loan;
 pub use table::budget::LockBudget;
 use table::state::State;
 use table::{checkpoint, effect};

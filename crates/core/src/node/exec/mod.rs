@@ -69,7 +69,7 @@ impl Executor {
             replay: Reader::default(),
             retired: Vec::new(),
             clock: LeaseClock::resume(io.disk.lease_clock((io.map.cluster, io.id), raft.group)),
-            forwarded: Forwarded::new(io.tuning.lock_table.budget.clone()),
+            forwarded: Forwarded::default(),
             front: Default::default(),
             room: Default::default(),
             leader: None,

@@ -42,8 +42,6 @@ pub struct LockBudget {
     limit: usize,
     used: Arc<AtomicUsize>,
     shares: Arc<Mutex<FxHashMap<Sharer, NodeShare>>>,
-    /// The sum of the [`Loan`]s.
-    lent: Arc<AtomicUsize>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,38 +52,6 @@ struct NodeShare {
     all: usize,
 }
 
-/// Memory beside the locks', for one replica's noted heartbeats. A node lends half as much as its locks may take, which is enough:
-/// a transaction is charged 512 bytes, and has 32 in each of two heartbeats to three replicas.
-pub(crate) struct Loan {
-    budget: LockBudget,
-    bytes: usize,
-}
-
-impl Loan {
-    pub fn new(budget: LockBudget) -> Loan {
-        Loan { budget, bytes: 0 }
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    /// Makes it as near to `wanted` as the other loans allow.
-    pub fn resize(&mut self, wanted: usize) {
-        let (had, most) = (self.bytes, self.budget.limit / 2);
-        _ = self.budget.lent.fetch_update(Relaxed, Relaxed, |lent| {
-            self.bytes = wanted.min(most - (lent - had));
-            Some(lent - had + self.bytes)
-        });
-    }
-}
-
-impl Drop for Loan {
-    fn drop(&mut self) {
-        self.resize(0);
-    }
-}
-
 impl LockBudget {
     /// Half of a node's memory, if that is more than the least.
     pub fn of(memory_bytes: usize) -> LockBudget {
@@ -93,7 +59,7 @@ impl LockBudget {
     }
 
     pub fn new(limit: usize) -> LockBudget {
-        LockBudget { limit, used: Arc::default(), shares: Arc::default(), lent: Arc::default() }
+        LockBudget { limit, used: Arc::default(), shares: Arc::default() }
     }
 
     pub fn free(&self) -> usize {
