@@ -22,3 +22,41 @@ Keeping the previous key would not outlast a restart. A secret of the cluster's 
 
 The load that undid the first fix was run again, once each way, on nine nodes for 25 s. With a certificate for each node the rival had the row after 5.1 s, the nodes used 0.46 cores, and none of 101 writes was refused.
 With one certificate for all it was 5.2 s and 0.36 cores. The outage of the meta group was not run again.
+
+## The fix let limited rivals overload the nodes
+
+**Found by** an independent tester of the fix. In a cut, eight limited clients waited for 20,000 rows, each with a live holder of its own. With a key for each node, two thirds of an unlimited client's writes to other rows were refused as overloaded.
+Before the fix none was, since the envelopes did not open.
+
+**Cause.** A shard tells a rival about every wanted holder each 0.5 s, whatever is still under way: 40,000 errands a second here. Between different keys each takes six calls in place of two.
+
+**Fix.** A reactor sends back 5,000 envelopes a second at most, and 2,048 at once. It refuses the rest as it used to refuse all, and the shard asks again. Nodes that share a key do not meet this limit.
+
+The tester's script was run on a busy machine, with a key for each node and a lease of 5 s:
+
+| | Without the limit | With it |
+|---|---|---|
+| Another client's writes that were refused | 79 of 131, 99 of 104 | 0 of 516, 513 and 628 |
+| The same for a limited client | 30 of 39 | 0 of 384 |
+| The last of 20,000 dead holders' rows was free after | 12.0 s | 8.9 to 10.1 s |
+| The last of 20 dead holders' rows, among 20,000 live ones | 5.4 s | 7.4 s |
+
+With the limit, 3,000 rows took 5.5 s at most, and 10,000 took 6.7 s. A limit of 2,000 a second made it 15 s for 20,000.
+
+**Test.** `a_node_sends_back_only_so_many_envelopes_and_opens_any_number`.
+
+**Cost.** The table's last row: all envelopes share the limit, so an urgent one may be refused a few times. A client that keeps sending false envelopes can use the limit up, and so keep others from bridging a cut between different keys.
+
+## Still open
+
+**With 20,000 wanted rows, handoffs are up to 5 s later than the lease's end,** where 2 s are promised. The errands that a shard gives to rivals still have no bound.
+That also shows with one key for all if the nodes get under half a core each: another client's writes were refused in five of seven such runs. It was so before these fixes too.
+`a_rival_that_brings_no_answers_gets_a_bounded_number_of_errands` is expected to fail.
+
+A bound in the shard was considered and not tried. It would leave the rest to passes, which have 256 errands under way and do not put wanted rows first. That would slow every distant rival, whatever its certificate.
+
+**A limited rival that is 0.3 s or more away may not get the row.** The same tester found this. If the rows' shard is also cut off from the meta group, `lock` fails as unavailable after 10 s: sometimes with round trips of 0.3 s,
+and always with 0.5 s. With one key for all it works at 0.5 s, and fails in the same way at 1.2 s. So the likely cause is that each envelope takes three trips, even after the two nodes have agreed on a key.
+Which time limit runs out was not traced. `an_envelope_takes_one_trip_between_nodes_that_have_agreed_on_a_key` is expected to fail.
+
+No fix was tried. The node that seals does not know which certificate the other group's leader has. It would have to remember that, and fall back when it is wrong.

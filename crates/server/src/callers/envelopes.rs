@@ -66,6 +66,7 @@ impl Opener<'_> {
             Contents::First { from, sealed } => match with_own_key(group, sealed) {
                 Some(request) => Opened::Request(postcard::from_bytes(&request).ok()?, Issued::default()),
                 None if !(NONCE_LEN + MAX_TAG_LEN..MAX_FRAME_BYTES / 2).contains(&sealed.len()) => return None,
+                None if !pairs.may_send_back(now) => return None,
                 None => {
                     Opened::Onward(Contents::SentBack { to: group, sealed, card: pairs.card(tls)? }.addressed(from))
                 }
@@ -250,6 +251,30 @@ mod tests {
         for mut other in others.into_iter().chain([Node::new(&theirs, "node", "node")]) {
             assert_eq!(is_trusted(&mut other, false), (false, false));
         }
+    }
+
+    #[test]
+    fn a_node_sends_back_only_so_many_envelopes_and_opens_any_number() {
+        let dir = tempfile::tempdir().unwrap();
+        let [mut node, mut other] = ["node", "other"].map(|name| Node::new(dir.path(), "node", name));
+        let (own, foreign, again) = (node.seal(), other.seal(), other.seal_for(&mut node).unwrap());
+        // Refused ones use up nothing, and a long quiet saves up no more.
+        for (micros, expected) in [(SECOND, 2_048), (SECOND / 10, 500), (60 * SECOND, 2_048)] {
+            node.now += micros;
+            assert_eq!((0..5_000).filter_map(|_| node.pass_on(&foreign)).count(), expected);
+            assert!(node.takes(&own) && node.takes(&again));
+        }
+    }
+
+    /// See journal/envelopes-during-renewal.md.
+    #[test]
+    #[should_panic(expected = "it was sent back")]
+    fn an_envelope_takes_one_trip_between_nodes_that_have_agreed_on_a_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let [mut node, mut other] = ["node", "other"].map(|name| Node::new(dir.path(), "node", name));
+        let first = node.seal_for(&mut other).unwrap();
+        assert!(other.takes(&first));
+        assert!(matches!(other.open(&node.seal()).unwrap(), Opened::Request(..)), "it was sent back");
     }
 
     #[test]

@@ -21,6 +21,9 @@ const PURPOSE: &[u8] = b"leasehold card";
 const PAUSE_MICROS: u64 = 100_000;
 /// As much as a handshake allows for certificates.
 const MAX_CARD_BYTES: usize = 64 << 10;
+/// A reactor sends back one envelope in this time, on average, and so many at once. Each costs two more calls with a card.
+const SEND_BACK_MICROS: u64 = 200;
+const SEND_BACK_AT_ONCE: u64 = 2_048;
 
 #[derive(Serialize, Deserialize)]
 struct Card<'a> {
@@ -36,6 +39,8 @@ pub struct Pairs {
     /// By the key on the other's card.
     shared: HashMap<Key, Key>,
     next_check: u64,
+    /// When those that were sent back will have had their time.
+    sent_back_until: u64,
 }
 
 struct Own {
@@ -57,6 +62,16 @@ impl Pairs {
             (self.own, self.shared) = (Some(Own { files, secret, card }), HashMap::new());
         }
         self.own.as_ref().map(|own| &own.card[..])
+    }
+
+    /// Counts one more envelope as sent back, unless there have been too many. A shard repeats what stays unanswered.
+    pub fn may_send_back(&mut self, now: u64) -> bool {
+        let until = self.sent_back_until.max(now) + SEND_BACK_MICROS;
+        let has_room = until <= now + SEND_BACK_AT_ONCE * SEND_BACK_MICROS;
+        if has_room {
+            self.sent_back_until = until;
+        }
+        has_room
     }
 
     /// The key in common with the card's owner, if that is a node.

@@ -215,6 +215,22 @@ fn errands_of(connection: u64, outputs: &[Output]) -> Vec<u64> {
     errands.collect()
 }
 
+/// See journal/envelopes-during-renewal.md.
+#[test]
+#[should_panic(expected = "errands in a second")]
+fn a_rival_that_brings_no_answers_gets_a_bounded_number_of_errands() {
+    let (mut rig, bob) = (with_silent_holders(3_000), 9_999);
+    for number in 1..=3_000 {
+        let keys = vec![(number.to_string().into(), Expect::Any)];
+        let lock = rig.lock_request(txn(10_000 + number, 0), keys, in_line(Holding::Nothing));
+        call(&mut rig, bob, Request::Lock(lock));
+    }
+    rig.advance(1_000);
+    let count = errands_of(bob, &rig.advance(1_000)).len();
+    assert!(count > 0, "the rival was told nothing");
+    assert!(count <= 1_000, "{count} errands in a second");
+}
+
 #[test]
 fn a_reader_is_made_a_courier_however_many_others_keep_calling() {
     // The others read another row, or wait for the same one.
