@@ -65,9 +65,13 @@ async fn a_call_that_fails_or_is_cancelled_keeps_nothing_and_loses_nothing() {
         store.until(held, 0).await;
         // On a busy machine the wait can end before a shard has said who is in the way. That must keep nothing either.
         for is_last in (0..20).map(|attempt| attempt == 19) {
+            let began = std::time::Instant::now();
             let error = txn.lock(keys).wait(brief).await.unwrap_err();
+            let is_late = began.elapsed() >= brief + Duration::from_millis(200);
             store.until(held, 0).await;
-            if is_last || !matches!(error, Error::LockTimeout { holder: None, .. }) {
+            let is_unanswered =
+                matches!(&error, Error::LockTimeout { key, holder: None } if *key == low || *key == taken);
+            if is_last || !(is_late && is_unanswered) {
                 assert_eq!(error, Error::LockTimeout { key: key.clone(), holder: holder.clone() });
                 break;
             }

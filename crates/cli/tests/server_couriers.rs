@@ -81,6 +81,15 @@ async fn a_rival_brings_the_verdict(is_being_renewed: bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_limited_certificate_reads_and_writes_on_a_shard_that_is_cut_off_from_the_meta_group() {
+    reads_and_writes_without_the_meta_group(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_does_so_too_while_the_nodes_certificate_is_being_renewed() {
+    reads_and_writes_without_the_meta_group(true).await;
+}
+
+async fn reads_and_writes_without_the_meta_group(is_being_renewed: bool) {
     let dir = tempfile::tempdir().unwrap();
     let (certs, data) = (dir.path().join("certs"), dir.path().join("data"));
     issue(&certs, &[]);
@@ -93,8 +102,12 @@ async fn a_limited_certificate_reads_and_writes_on_a_shard_that_is_cut_off_from_
     let (seats, reader) = (connect(&certs, "seats", &endpoints).await, connect(&certs, "reader", &endpoints).await);
     cluster.cut(0, 1, Flow::Hold);
     cluster.cut(1, 0, Flow::Hold);
-    // Its new leader has never heard from the oracle, and knows no other node's seal.
-    renew(&mut cluster, &certs, rows);
+    // Its new leader has never heard from the oracle. With a new certificate it knows no other node's seal either.
+    if is_being_renewed {
+        renew(&mut cluster, &certs, rows);
+    } else {
+        cluster.restart(rows).unwrap();
+    }
 
     for buyer in ["ann", "bob"] {
         let mut txn = seats.begin().await.unwrap();
