@@ -8,5 +8,8 @@
 
 **Test.** `a_consumer_gets_every_commit_that_some_replica_can_read`. The fix costs nothing without damage.
 
-**Left.** The feed still stands still if the three replicas are damaged in neighbouring records of the change log. By reading, each page first bisects that log, which ends among those records.
-Taking an unreadable one for later or for earlier would stop at it or skip it, so neither was tried. `a_consumer_passes_neighbouring_change_records_that_are_damaged_on_different_replicas` is expected to fail.
+**A second tester** showed that this was not enough. Each page first bisects the change log, and that failed at damage far from the page. I had seen it fail, and had wrongly taken it to need neighbouring records.
+A record that cannot be read is now judged by a later one. In doubt the reader begins at it and fails, so nothing is skipped.
+
+**Left.** The feed still stands still if the three replicas are damaged in neighbouring records. By reading, a page needs two records in a row and the one before them, and no replica then has all three.
+`a_consumer_passes_neighbouring_change_records_that_are_damaged_on_different_replicas` is expected to fail.

@@ -18,6 +18,9 @@ asks instead that all rows be on the newcomer's disk then, and that the store op
 **A failed attempt.** A row that is sound on only one replica was unavailable for over 12 s in one story, while the replicas took turns. Letting those that had had their turn stand last did not help there, and
 kept a shard with an unreadable verdict down for longer. It was taken back.
 
+**A regression,** found by an independent tester of this fix. A leaving replica that had reopened its store at any earlier time sent its damaged files, although both peers were sound. No row was lost. Only a reopening during
+that move counts now, as `a_move_copies_no_damage_while_a_peer_is_sound_although_a_rebuild_was_once_cut_short` shows. By reading, one in the minute before the move still does.
+
 **Cost.** None without damage, and not timed. With it, a move takes a further change of leader. It waits if the leaving replica's store is too old to catch up or does not open, until that node is emptied, or dead and drained.
 `a_move_that_waits_for_an_unusable_store_ends_once_that_node_is_emptied` shows both waits, and that emptying the node ends them.
 

@@ -174,7 +174,7 @@ impl Replica {
 
     fn snapshot_failed(&mut self, io: &mut Io, error: StoreError) {
         // The others have had their turns, and the move waits for this store's files.
-        let is_awaited = self.exec.has_reopened() && self.raft.awaited_leaver(io) == Some(io.id);
+        let is_awaited = self.exec.has_reopened_in_move(io, &self.raft) && self.raft.awaited_leaver(io) == Some(io.id);
         match error {
             StoreError::Damaged(why) if self.keeps_damaged_store(io.now) || is_awaited => {
                 self.log_damage(io, &why);

@@ -42,6 +42,7 @@ fn consumed(damaged: [Vec<u8>; 3]) -> Vec<Key> {
 fn a_consumer_gets_every_commit_that_some_replica_can_read() {
     let sold = Vec::from_iter((0..100).map(key));
     assert!(consumed([52, 51, 50].map(key)) == sold);
+    assert!(consumed([38, 70, 86].map(change_record)) == sold, "a search of the change log looks at those");
     for place in [key, change_record] {
         assert!(consumed([10, 20, 30].map(place)) == sold);
         let given = consumed([20; 3].map(place));

@@ -136,3 +136,24 @@ fn a_row_that_one_damaged_replica_can_read_is_answered_within_a_calls_timeout() 
     assert!(are_readable(&mut cluster, [only]), "the sound copy is lost");
     assert!(cluster.now_ms - began < 10_000, "the row is unavailable for {} ms", cluster.now_ms - began);
 }
+
+#[test]
+fn a_move_copies_no_damage_while_a_peer_is_sound_although_a_rebuild_was_once_cut_short() {
+    let mut cluster = Cluster::new(28);
+    (0..100).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.add_node();
+    cluster.pass(10_000);
+    assert_eq!(cluster.replica(1, SHARD).unwrap().voters, [1, 2, 4]);
+    cluster.host(1).disk.medium().damage_row(SHARD, &key(7));
+    let Some(Response::Timestamp(at)) = ask(&mut cluster, META, Request::Timestamp) else { panic!() };
+    cluster.send(1, SHARD, Request::Scan(Scan { at, start: key(7).into(), end: None, limit: 1 }));
+    cluster.wait_for(1_000, |cluster| cluster.leader(SHARD) != Some(1));
+    [2, 4].into_iter().for_each(|id| cluster.kill(id));
+    cluster.pass(12_000);
+    [2, 4].into_iter().for_each(|id| cluster.start(id));
+    cluster.pass(120_000);
+    assert_eq!(cluster.leader(SHARD), Some(1));
+    drain(&mut cluster);
+    cluster.wait_for(30_000, |cluster| cluster.replica(3, SHARD).is_some_and(|it| it.applied > 0));
+    assert!(!cluster.events.iter().any(|(_, event)| event.to_string().contains("its damaged files")));
+}

@@ -49,6 +49,8 @@ pub(super) struct Executor {
     reopen_at: u64,
     /// Since no peer had a better store, it gives up this one no more until then.
     kept_until: u64,
+    /// The move that was under way when it opened the store again.
+    reopened_in: Option<Move>,
     replay: Reader,
     /// Replaced stores, and the WAL writes after which they may go.
     retired: Vec<(u64, StoreId)>,
@@ -66,6 +68,7 @@ impl Executor {
             state: Err("it has no copy of the data yet".into()),
             reopen_at: 0,
             kept_until: 0,
+            reopened_in: None,
             replay: Reader::default(),
             retired: Vec::new(),
             clock: LeaseClock::resume(io.disk.lease_clock((io.map.cluster, io.id), raft.group)),
@@ -125,9 +128,9 @@ impl Executor {
         now < self.kept_until
     }
 
-    /// Whether it has once given up this store, and no peer has rebuilt it.
-    pub fn has_reopened(&self) -> bool {
-        self.kept_until > 0
+    /// Whether no peer has rebuilt this store, although it was given up during the present move.
+    pub fn has_reopened_in_move(&self, io: &Io, raft: &Consensus) -> bool {
+        self.reopened_in.is_some() && self.reopened_in == raft.current_move(io)
     }
 
     pub fn postpone_reopening(&mut self, now: u64) {
@@ -204,7 +207,7 @@ impl Executor {
     /// One WAL write names the new store and moves the log's start, so a crash leaves the old pair or the new.
     pub fn install(&mut self, io: &mut Io, raft: &mut Consensus, Snapshot { state, store, at, members }: Snapshot) {
         let old = raft.store_id();
-        (self.state, self.kept_until) = (Ok(state), 0);
+        (self.state, self.kept_until, self.reopened_in) = (Ok(state), 0, None);
         self.retire(raft.install(io, store, at, members), old);
         io.traffic.snapshots_installed += 1;
         io.tell(raft.group, format!("installed a snapshot at entry {}", at.index));
@@ -256,7 +259,7 @@ impl Executor {
             },
             Err(_) if io.now >= self.reopen_at && !receiving => {
                 self.open_store(io, raft);
-                self.kept_until = io.now + KEEP;
+                (self.kept_until, self.reopened_in) = (io.now + KEEP, raft.current_move(io));
             }
             Err(_) => {}
         }

@@ -113,7 +113,7 @@ impl Consensus {
 
     /// The move that the map has under way for the group. One that was called off stands after all if the
     /// old replica is out already and the newcomer is alive, or the group would be left with a voter too few.
-    pub(super) fn current_move(&self, io: &Io) -> Option<Move> {
+    pub fn current_move(&self, io: &Io) -> Option<Move> {
         let under_way = *io.map.moves.iter().find(|under_way| under_way.group == self.group)?;
         let (Move { from, to, .. }, members) = (under_way, self.members());
         let stands = from == to && self.is_alive(io, to) && members.voters.contains(&to);

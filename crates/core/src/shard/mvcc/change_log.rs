@@ -101,7 +101,16 @@ impl ChangeLog {
 
     /// The number of the first record that has a commit above `after`. One that has expired has none.
     pub fn seek(&self, view: &View, after: Timestamp) -> Result<u64> {
-        let is_above = |number| Result::Ok(view.change_record(number)?.is_some_and(|record| record.high > after));
+        // One that cannot be read is judged by a later one. In doubt the reader begins at it, and fails there.
+        let is_above = |number: u64| {
+            for later in (0..32).map(|power| number + (1 << power) - 1).take_while(|&later| later < self.records) {
+                match view.change_record(later) {
+                    Err(StoreError::Damaged(_)) => {}
+                    record => return Ok(record?.is_some_and(|record| record.high > after)),
+                }
+            }
+            Result::Ok(true)
+        };
         // Most readers are near the end.
         let (mut first, mut step) = (self.records, 1);
         while step <= first && is_above(first - step)? {
