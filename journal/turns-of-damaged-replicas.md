@@ -11,3 +11,5 @@ In that of 66 s the two replicas that could not read the row elected each other 
 **Tried.** Replicas that had had their turn stood last. That did not help, and kept a shard with an unreadable verdict down for longer, so it was taken back. Passing the shard to each replica in a fixed order was not tried.
 
 **Test.** `a_row_that_one_damaged_replica_can_read_is_answered_within_a_calls_timeout` is expected to fail.
+
+**On real processes** an independent tester saw the lead go back and forth between two damaged replicas 24 times, while six reads in a row failed. By reading, an election favours the replica that is listed first, so the third gets no turn, and a move lists its newcomer last.
