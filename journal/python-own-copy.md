@@ -29,3 +29,25 @@ A refused commit or detach has ended the transaction, so it waits for the copy t
 **Tests.** `test_a_first_call_gets_the_rows_that_its_own_copy_held`, `test_skip_locked_passes_over_a_row_only_once_its_copy_must_have_gone`, `test_a_commit_is_not_turned_away_by_the_copy_of_the_first_call` and `test_rows_that_the_copy_never_asked_for_are_refused_at_once`.
 
 **Cost.** The cost above now also falls on a true `LockTimeout`, a refused commit, and a `skip_locked` that must pass over a held or sold row. It no longer falls on rows that the first call did not name. Not timed.
+
+## A later `skip_locked` took its own rows for the copy's
+
+**Found by** an independent tester of the fix above, which caused it. After a first `skip_locked` had begun again and got two seats, a second over the same list waited, or raised `Unavailable` and lost both.
+
+**Cause.** The first `limit` keys that it offered included repeats and rows that the transaction held. A gateway skips those, so the answer was always short.
+
+**Fix.** A transaction that has a copy remembers what it has locked, and counts neither that nor a repeat.
+
+**Test.** `test_skip_locked_does_not_take_its_own_rows_or_a_repeated_key_for_the_copys`.
+
+## `run` met the copy of its earlier attempt
+
+**Found by** the same tester. The only gateway died with a first call unanswered, and the next attempt got `Insufficient`, `Locked` or no rows.
+
+**Cause.** What a transaction knew of its copy ended with it.
+
+**Fix.** `run` hands that to the next attempt. A lock call under a known token counts as no copy, since `run` settles the token first. A `take` always counts.
+
+**Test.** `test_run_is_not_turned_away_by_the_copy_of_an_earlier_attempt`.
+
+**Cost.** The costs above also fall on those attempts, which end in `Unavailable` if the lease is much longer than `timeout`. To a transaction that the application begins itself, the copy is still a holder like any other. Not timed.

@@ -50,6 +50,13 @@ class Proxy:
             if not only_requests:
                 replies.clear()
 
+    def reset(self) -> None:
+        """Breaks the connections that exist, so that what is held never arrives, and lets new ones pass."""
+        for one in self._sockets[1:]:
+            with contextlib.suppress(OSError):
+                one.shutdown(socket.SHUT_RDWR)
+        self.heal()
+
     def close(self) -> None:
         for one in self._sockets:
             with contextlib.suppress(OSError):

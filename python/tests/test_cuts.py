@@ -1,12 +1,13 @@
 """A call that is open when a cut ends, while TCP still backs off."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any
 
 import pytest
-from conftest import Cluster, eventually, reserved_address
+from conftest import Cluster, Gateway, Spawn, eventually, reserved_address
 from proxy import Proxy
 
 import leasehold
@@ -186,6 +187,80 @@ def test_skip_locked_passes_over_a_row_only_once_its_copy_must_have_gone(
     with db.transaction(lease=600) as rival:
         rival.lock(seats[:1])
         asyncio.run(main())
+
+
+@pytest.mark.parametrize("limit", [1, 3])
+@pytest.mark.parametrize("repeats", [1, 3])
+def test_skip_locked_does_not_take_its_own_rows_or_a_repeated_key_for_the_copys(
+    cluster: Cluster, db: leasehold.Client, key: str, limit: int, repeats: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    seats = [f"{{{key}}}{seat}".encode() for seat in "ABCDEFGH"]
+    offers = [seat for seat in seats for _ in range(repeats)]
+
+    async def buy(txn: leasehold.aio.Transaction) -> None:
+        assert [seat for seat, _ in await txn.skip_locked(offers, 2)] == seats[:2]
+        await txn.lock(seats[2:3])
+        await asyncio.to_thread(eventually, lambda: not cluster.locks(seats[3].decode()))
+        monkeypatch.setattr("leasehold._transaction.now", lambda: now() + 100)
+        assert await txn.skip_locked(seats[:3], limit) == []
+        assert [seat for seat, _ in await txn.skip_locked(offers, limit)] == seats[3 : 3 + limit]
+        txn.put(seats[0], "ann")
+        await txn.commit()
+
+    async def main() -> None:
+        async with begun_again(cluster, seats[0].decode(), buy, monkeypatch) as (proxy, buying):
+            proxy.heal()
+            await buying
+
+    asyncio.run(main())
+    assert db.get(seats[0]) == b"ann"
+
+
+@pytest.mark.parametrize("call", ["take", "lock", "skip_locked"])
+@pytest.mark.parametrize("blocking", [True, False])
+def test_run_is_not_turned_away_by_the_copy_of_an_earlier_attempt(
+    cluster: Cluster,
+    db: leasehold.Client,
+    spawn: Spawn,
+    key: str,
+    call: str,
+    blocking: bool,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    attempts = 0
+
+    def buy(txn: Any) -> Any:
+        nonlocal attempts
+        attempts += 1
+        if attempts == 1:
+            proxy.replies.clear()
+        else:
+            monkeypatch.setattr("leasehold._transaction.now", lambda: now() + 70 * attempts)
+        if call == "skip_locked":
+            return txn.skip_locked([key], 1)
+        return txn.take(key, 1) if call == "take" else txn.lock([key], wait=0)
+
+    def run() -> None:
+        with leasehold.Client(proxy.address, lease=600, timeout=60) as app:
+            app.get(key)
+            app.run(buy, attempts=6)
+
+    async def run_async() -> None:
+        async with leasehold.aio.Client(proxy.address, lease=600, timeout=60) as app:
+            await app.get(key)
+            await app.run(buy, attempts=6)
+
+    db.put(key, "1")
+    doomed = Gateway(spawn, cluster.endpoints)
+    with concurrent.futures.ThreadPoolExecutor(1) as pool, Proxy(doomed.address) as proxy:
+        running = pool.submit(run if blocking else lambda: asyncio.run(run_async()))
+        eventually(lambda: cluster.locks(key))
+        proxy.targets = [cluster.gateway]
+        doomed.process.kill()
+        doomed.process.wait()
+        proxy.reset()
+        assert isinstance(running.exception(), leasehold.Unavailable)
+        assert attempts > 1
 
 
 @pytest.mark.parametrize("end", ["commit", "detach"])

@@ -273,6 +273,31 @@ def test_a_resumer_cannot_end_a_hold_that_another_has_resumed_since(
     assert db.get(key) == b"ann"
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it takes its own unheard turn for another's")
+def test_a_sole_resumer_ends_its_hold_though_the_answer_to_a_resume_is_lost(
+    db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    receive = Stream.receive
+
+    async def lose_a_resume(stream: Stream, patience: float, to_accept: float) -> pb.Response:
+        answer = await receive(stream, patience, to_accept)
+        if answer.HasField("resumed"):
+            monkeypatch.undo()
+            raise leasehold.Unavailable("the connection broke")
+        return answer
+
+    txn = db.resume(paid_hold(db, key))
+    # With its stream gone, `rollback` must resume again.
+    txn.give_back()
+    monkeypatch.setattr(Stream, "receive", lose_a_resume)
+    try:
+        txn.rollback()
+    except leasehold.AlreadyResumed:
+        # To show a traceback pytest parses the source, which in Python 3.11 can crash among threads.
+        pytest.fail("nobody else has resumed it", pytrace=False)
+    assert db.held(prefix=key) == []
+
+
 @pytest.mark.parametrize("timeout", [1, 60])
 def test_a_resumers_rollback_returns_only_once_the_hold_has_ended(
     cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, timeout: int

@@ -323,6 +323,7 @@ class Client:
         while True:
             try:
                 with self.transaction() as txn:
+                    retries.begin(txn._inner)
                     if retries.contested:
                         txn.lock(retries.contested)
                     return work(txn)

@@ -5,6 +5,7 @@ Invariant: work runs again only if its last attempt is known not to have committ
 
 import asyncio
 import contextlib
+import math
 import random
 
 from leasehold import errors
@@ -17,9 +18,15 @@ class Retries:
         self._failures = 0
         self.contested: set[bytes] = set()
         """The keys to lock first, so that the next attempt waits in line and does not conflict again."""
+        self._copy = -math.inf, set[bytes]()
+
+    def begin(self, txn: Transaction) -> None:
+        """An earlier attempt's unanswered call may still hold rows."""
+        txn._copy_left_at, txn._copy_keys = self._copy
 
     async def prepare(self, txn: Transaction, error: errors.Error) -> bool:
         """Waits until the next attempt may begin. False if there must be none."""
+        self._copy = txn._copy_left_at, set(txn._copy_keys)
         if txn._may_have_committed or txn._detached:
             error.transient = False
         while error.transient and (failures := self._failures + 1) < self._attempts:

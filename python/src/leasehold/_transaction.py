@@ -112,6 +112,8 @@ class Transaction:
         self._copy_left_at = -math.inf
         """When it last gave up a stream on which its first call may have run. That can hold rows for a lease more."""
         self._copy_keys: set[bytes] = set()
+        self._locked: set[bytes] = set()
+        """Kept only if there has been a copy."""
         self._writes: list[pb.Write] = []
         self._writes_sent = 0
         self._wrote = False
@@ -191,13 +193,14 @@ class Transaction:
         offers, limit, taken = lock_keys(keys), operator.index(limit), list[Row]()
         try:
             while True:
-                asked_at = now()
-                is_in_doubt = self._copy_may_hold((offer.key for offer in offers), asked_at)
-                lock = pb.Lock(keys=offers[:limit] if is_in_doubt else offers, skip_locked=limit - len(taken))
+                asked_at, room = now(), limit - len(taken)
+                rest = self._not_yet_locked(offers) if self._copy_keys else offers
+                is_in_doubt = self._copy_may_hold((offer.key for offer in rest), asked_at)
+                lock = pb.Lock(keys=rest[:room] if is_in_doubt else offers, skip_locked=room)
                 taken += (rows := await self._rows(pb.Request(lock=lock)))
-                if len(taken) >= min(limit, len(offers)):
+                if len(rows) >= min(room, len(rest)):
                     break
-                if not self._copy_may_hold((offer.key for offer in offers), asked_at):
+                if not self._copy_may_hold((offer.key for offer in rest), asked_at):
                     break
                 await self._wait_for_copy()
         except errors.Error:
@@ -537,6 +540,14 @@ class Transaction:
     def _copy_may_hold(self, keys: Iterable[bytes], at: float) -> bool:
         return at <= self._copy_gone_at and not self._copy_keys.isdisjoint(keys)
 
+    def _not_yet_locked(self, offers: list[pb.LockKey]) -> list[pb.LockKey]:
+        """The first offer of each key that `skip_locked` could still give."""
+        first: dict[bytes, pb.LockKey] = {}
+        for offer in offers:
+            if offer.key not in self._locked:
+                first.setdefault(offer.key, offer)
+        return list(first.values())
+
     async def _wait_for_copy(self, *, has_ended: bool = False) -> None:
         """Returns when it is time to ask again.
 
@@ -584,7 +595,9 @@ class Transaction:
                     self._writes += later
 
     async def _rows(self, request: pb.Request) -> list[Row]:
-        rows = (row for answer in await self._call(request) for row in answer.rows.rows)
+        rows = [row for answer in await self._call(request) for row in answer.rows.rows]
+        if self._copy_keys and request.HasField("lock"):
+            self._locked.update(row.key for row in rows)
         return [(row.key, row.value if row.HasField("value") else None) for row in rows]
 
     async def _call(self, request: pb.Request) -> list[pb.Response]:
@@ -660,7 +673,9 @@ class Transaction:
             if isinstance(error, errors.Unavailable):
                 self._check_not_ended_meanwhile()
                 self._gateways.failed(self._channel, error)
-                if stream.has_sent and any(requests[-1].HasField(call) for call in ("lock", "take")):
+                # Before `run` tries again it settles the token, which frees locks at once, but not what was taken.
+                may_stay = requests[-1].HasField("take") or (requests[-1].HasField("lock") and not self._token)
+                if stream.has_sent and may_stay:
                     self._copy_left_at = now()
                     self._copy_keys.update(one.key for request in requests for one in request.lock.keys)
                     self._copy_keys.update(request.take.key for request in requests if request.HasField("take"))

@@ -68,6 +68,7 @@ class Client:
         while True:
             try:
                 async with self.transaction() as txn:
+                    retries.begin(txn)
                     if retries.contested:
                         await txn.lock(retries.contested)
                     return await work(txn)
