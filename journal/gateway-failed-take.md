@@ -9,3 +9,6 @@
 **Test.** `test_a_take_that_fails_has_taken_nothing`.
 
 **Cost.** None.
+
+**The same mistake again.** The last recorded check found it for `TooOld`, in a transaction that had lived through a repair: `get` showed a failed `take`. Its commit failed, so nothing wrong was stored.
+The fix had listed the errors that leave the take standing. Now all do but the end of the transaction, as `a_take_that_has_been_applied_fails_only_with_its_transaction` shows.

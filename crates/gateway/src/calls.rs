@@ -4,7 +4,7 @@ use crate::api::response::Kind;
 use crate::api::{self, Empty, Response, Row, Rows, lock_key, request::Call};
 use crate::kept::Kept;
 use crate::link::Outbox;
-use leasehold::{Client, Error, Expect, Key, Range, Result, Transaction, Value};
+use leasehold::{Client, Error, Expect, Key, Range, Result, Token, Transaction, Value};
 use std::time::Duration;
 
 /// One row can take a message past this. A ping waits behind a few of them.
@@ -63,12 +63,7 @@ pub async fn execute(
             };
             kept.end_lock(taken.iter().map(|()| &key));
             taken?;
-            // A take from the transaction's own write asks no shard, so its token may have to. The take stands if that fails.
-            let token = match txn.token().await {
-                Err(Error::Unavailable(_) | Error::Overloaded) => String::new(),
-                token => token?.to_string(),
-            };
-            Response { token, ..Kind::Done(Empty {}).into() }
+            Response { token: token_after_take(txn.token().await)?, ..Kind::Done(Empty {}).into() }
         }
         Call::Held(api::Held { start, end, limit }) => {
             let keys = db.held(Range { start, end }, limit.unwrap_or(u64::MAX).min(MAX_HELD_KEYS) as usize).await?;
@@ -83,6 +78,16 @@ pub async fn execute(
         Call::Token(_) => Response { token: txn.token().await?.to_string(), ..Kind::Done(Empty {}).into() },
         Call::Commit(_) | Call::Rollback(_) | Call::GiveBack(_) => unreachable!("the stream runs those that end it"),
     })
+}
+
+/// A take from the transaction's own write asks no shard, so its token may have to. The take stands if that fails, unless
+/// the transaction has ended.
+fn token_after_take(token: Result<Token>) -> Result<String> {
+    match token {
+        Ok(token) => Ok(token.to_string()),
+        Err(error @ Error::RolledBack(_)) => Err(error),
+        Err(_) => Ok(String::new()),
+    }
 }
 
 async fn lock(txn: &mut Transaction, call: api::Lock) -> Result<Vec<(Key, Option<Value>)>> {
@@ -150,5 +155,20 @@ impl From<Error> for api::Error {
             transient: error.is_transient(),
             keys,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use leasehold::AbortReason;
+
+    #[test]
+    fn a_take_that_has_been_applied_fails_only_with_its_transaction() {
+        for error in [Error::TooOld, Error::Overloaded, Error::Unavailable("silent".into())] {
+            assert_eq!(token_after_take(Err(error)), Ok(String::new()));
+        }
+        let ended = Error::RolledBack(AbortReason::Expired);
+        assert_eq!(token_after_take(Err(ended.clone())), Err(ended));
     }
 }
