@@ -19,7 +19,8 @@ asks instead that all rows be on the newcomer's disk then, and that the store op
 kept a shard with an unreadable verdict down for longer. It was taken back.
 
 **A regression,** found by an independent tester of this fix. A leaving replica that had reopened its store at any earlier time sent its damaged files, although both peers were sound. No row was lost. Only a reopening during
-that move counts now, as `a_move_copies_no_damage_while_a_peer_is_sound_although_a_rebuild_was_once_cut_short` shows. By reading, one in the minute before the move still does.
+that move counts now, as `a_move_copies_no_damage_while_a_peer_is_sound_although_a_rebuild_was_once_cut_short` shows. One in the minute before the move still does, as the last tester confirmed on real processes.
+A store is kept for that minute whatever its peers have, and no time was left to change that safely. `a_move_copies_no_damage_just_after_a_rebuild_was_cut_short` is expected to fail.
 
 **Cost.** None without damage, and not timed. With it, a move takes a further change of leader. It waits if the leaving replica's store is too old to catch up or does not open, until that node is emptied, or dead and drained.
 `a_move_that_waits_for_an_unusable_store_ends_once_that_node_is_emptied` shows both waits, and that emptying the node ends them.

@@ -139,6 +139,17 @@ fn a_row_that_one_damaged_replica_can_read_is_answered_within_a_calls_timeout() 
 
 #[test]
 fn a_move_copies_no_damage_while_a_peer_is_sound_although_a_rebuild_was_once_cut_short() {
+    drain_after_a_rebuild_was_cut_short(120_000);
+}
+
+/// An open bug: journal/move-deleted-a-sound-row.md.
+#[test]
+#[should_panic(expected = "the damage was copied")]
+fn a_move_copies_no_damage_just_after_a_rebuild_was_cut_short() {
+    drain_after_a_rebuild_was_cut_short(10_000);
+}
+
+fn drain_after_a_rebuild_was_cut_short(after_ms: u64) {
     let mut cluster = Cluster::new(28);
     (0..100).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.add_node();
@@ -151,9 +162,12 @@ fn a_move_copies_no_damage_while_a_peer_is_sound_although_a_rebuild_was_once_cut
     [2, 4].into_iter().for_each(|id| cluster.kill(id));
     cluster.pass(12_000);
     [2, 4].into_iter().for_each(|id| cluster.start(id));
-    cluster.pass(120_000);
+    cluster.pass(after_ms);
     assert_eq!(cluster.leader(SHARD), Some(1));
     drain(&mut cluster);
     cluster.wait_for(30_000, |cluster| cluster.replica(3, SHARD).is_some_and(|it| it.applied > 0));
-    assert!(!cluster.events.iter().any(|(_, event)| event.to_string().contains("its damaged files")));
+    assert!(
+        !cluster.events.iter().any(|(_, event)| event.to_string().contains("its damaged files")),
+        "the damage was copied"
+    );
 }
