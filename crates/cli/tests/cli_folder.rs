@@ -107,6 +107,32 @@ fn overwrite_leaves_every_row_that_the_restored_moment_lacks() {
     assert_eq!(restored(&folder, &[]), "back\tagain\n");
 }
 
+/// The first restore stands for one that was interrupted after its last write.
+#[test]
+fn a_restore_that_is_repeated_after_the_folder_has_grown_mixes_no_two_moments() {
+    let site = Site::start(1, 2);
+    site.ok(&["put", "in-base", "ann"]);
+    let (_follower, folder) = follow(&site, "kept");
+    let (path, target) = (folder.to_str().unwrap(), Site::start(1, 3));
+    kept(&site, &folder, &["put", "in-changes", "bob"]);
+    for deleted in ["in-base", "in-changes"] {
+        let first = target.run(&["restore", path, "--overwrite"]);
+        let rows = target.ok(&["scan"]);
+        site.ok(&["delete", deleted]);
+        kept(&site, &folder, &["put", "ticket", deleted]);
+
+        assert!(target.refused(&["restore", path, "--overwrite"]).contains(deleted));
+        assert_eq!(target.ok(&["scan"]), rows);
+        let until = first.err.split_once("--until ").unwrap().1.split_whitespace().next().unwrap();
+        target.ok(&["restore", path, "--overwrite", "--until", until]);
+        assert_eq!(target.ok(&["scan"]), rows);
+
+        target.ok(&["delete", deleted]);
+    }
+    target.ok(&["restore", path, "--overwrite"]);
+    assert_eq!(target.ok(&["scan"]), "ticket\tin-changes\n");
+}
+
 #[test]
 fn a_renamed_folder_keeps_its_consumer_and_a_copy_gets_its_own() {
     let site = Site::start(1, 2);

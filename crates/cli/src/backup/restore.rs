@@ -2,6 +2,7 @@
 //!
 //! Invariant: nothing is written until every byte that it needs has been checked, and no key is written that the restored
 //! moment lacks. So a cluster's other rows stay, and a restore that was interrupted leaves nothing that its repeat would not.
+//! A folder's end moves on, so a repeat that names no moment is refused if it would leave such a row.
 //!
 //! The oracle first skips past the backup's timestamp, which applications may have kept.
 
@@ -32,6 +33,8 @@ const THREADS: usize = 8;
 const GATHERED_BYTES: usize = 256 << 20;
 /// The hashes of this many deleted keys take 1 GiB. With more, the keys are restored in several passes.
 const DELETES_PER_PASS: u64 = 50_000_000;
+/// Rows that are read from the cluster at once.
+const ROWS_PER_READ: usize = 256;
 
 /// Load a backup into an empty cluster of any shard count
 #[derive(clap::Args)]
@@ -81,6 +84,10 @@ pub fn run(Args { file: path, until, before, check, overwrite, common }: Args) -
         common.target.with_threads(THREADS, Client::builder().name("leasehold restore"), async |db| {
             let empty = overwrite || db.snapshot().await?.scan(.., 1).await?.is_empty();
             ensure!(empty, "the cluster has rows already: restore into a new one, or give --overwrite");
+            let open_end = source.changes.as_ref().filter(|_| until.is_none());
+            if let Some((contents, end)) = open_end.filter(|_| overwrite) {
+                source.expect_no_leftovers(db, contents, *end).await?;
+            }
             let last = source.changes.as_ref().map_or(source.summary.timestamp, |(contents, _)| contents.followed_to);
             // Only an operator may do this.
             if db.timestamp().await? <= last {
@@ -93,11 +100,15 @@ pub fn run(Args { file: path, until, before, check, overwrite, common }: Args) -
                 }
             }
             let mut interrupts = Interrupts::catch()?;
+            let moment = open_end.map(|(_, end)| format!(" --until {end}")).unwrap_or_default();
+            if open_end.is_some() {
+                eprintln!("If this restore is interrupted, run it again with --overwrite{moment}");
+            }
             let loaded = tokio::select! {
                 loaded = source.load(db) => loaded,
                 _ = interrupts.next() => Err(anyhow::anyhow!("interrupted")),
             };
-            loaded.context("the restore is incomplete: run it again with --overwrite")
+            loaded.with_context(|| format!("the restore is incomplete: run it again with --overwrite{moment}"))
         })?;
     }
     let verb = if check { "The backup is whole:" } else { "Restored" };
@@ -156,23 +167,11 @@ impl Source {
 
     async fn load(&self, db: &Client) -> Result<()> {
         let Some((contents, until)) = &self.changes else { return self.load_base(db, |_| true).await };
-        let passes = contents.deletes / DELETES_PER_PASS + 1;
-        for pass in 0..passes {
-            let is_in_pass = |hash: u128| hash as u64 % passes == pass;
-            let mut deleted = HashSet::new();
-            for records in contents.changes(*until)?.take_while(|_| contents.deletes > 0) {
-                for record in records? {
-                    match record {
-                        Record::Write(key, Some(_)) => _ = deleted.remove(&xxh3_128(&key)),
-                        Record::Write(key, None) => deleted.extend(Some(xxh3_128(&key)).filter(|&it| is_in_pass(it))),
-                        _ => {}
-                    }
-                }
-                tokio::task::yield_now().await;
-            }
+        for pass in Pass::all(contents) {
+            let deleted = pass.deleted(contents, *until).await?;
             let is_wanted = |key: &[u8]| {
                 let hash = xxh3_128(key);
-                is_in_pass(hash) && !deleted.contains(&hash)
+                pass.has(hash) && !deleted.contains(&hash)
             };
             self.load_base(db, is_wanted).await?;
             load_changes(db, contents, *until, is_wanted).await?;
@@ -180,9 +179,49 @@ impl Source {
         Ok(())
     }
 
-    async fn load_base(&self, db: &Client, is_wanted: impl Fn(&[u8]) -> bool) -> Result<()> {
+    /// Fails if the cluster has a row as the folder once had it, which is deleted by `end`.
+    async fn expect_no_leftovers(&self, db: &Client, contents: &Contents, end: Timestamp) -> Result<()> {
+        for pass in Pass::all(contents).filter(|_| contents.deletes > 0) {
+            let deleted = pass.deleted(contents, end).await?;
+            let expect_absent = async |mut rows: Vec<(&[u8], &[u8])>| {
+                rows.retain(|(key, _)| deleted.contains(&xxh3_128(key)));
+                for rows in rows.chunks(ROWS_PER_READ) {
+                    let found = db.snapshot().await?.batch_get(rows.iter().map(|(key, _)| key)).await?;
+                    for ((key, value), found) in rows.iter().zip(found) {
+                        ensure!(
+                            found.as_deref() != Some(value),
+                            "nothing was written: the cluster has {:?} as the folder had it before it was deleted, as an \
+                             earlier restore would leave it. To finish that restore, add the --until that it printed. \
+                             To let such rows stay, add --until {end}",
+                            String::from_utf8_lossy(key)
+                        );
+                    }
+                }
+                Ok(())
+            };
+            let mut base = self.read_base()?;
+            while let Some(rows) = base.next_rows()? {
+                expect_absent(rows).await?;
+            }
+            for records in contents.changes(end)? {
+                let records = records?;
+                let rows = records.iter().filter_map(|record| match record {
+                    Record::Write(key, Some(value)) => Some((&key[..], &value[..])),
+                    _ => None,
+                });
+                expect_absent(rows.collect()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_base(&self) -> Result<Reader<BufReader<&File>>> {
         (&self.base).rewind()?;
-        let mut reader = Reader::new(BufReader::new(&self.base))?;
+        Reader::new(BufReader::new(&self.base))
+    }
+
+    async fn load_base(&self, db: &Client, is_wanted: impl Fn(&[u8]) -> bool) -> Result<()> {
+        let mut reader = self.read_base()?;
         let (mut loader, mut done, mut progress) = (Loader::new(db), 0, Progress::start());
         while let Some(rows) = reader.next_rows()? {
             done += rows.len() as u64;
@@ -192,6 +231,39 @@ impl Source {
         loader.finish().await?;
         ensure!(done == self.summary.rows, "the file changed while it was being read");
         Ok(())
+    }
+}
+
+/// A share of the keys, by their hashes.
+struct Pass {
+    index: u64,
+    of: u64,
+}
+
+impl Pass {
+    fn all(contents: &Contents) -> impl Iterator<Item = Pass> {
+        let of = contents.deletes / DELETES_PER_PASS + 1;
+        (0..of).map(move |index| Pass { index, of })
+    }
+
+    fn has(&self, hash: u128) -> bool {
+        hash as u64 % self.of == self.index
+    }
+
+    /// The hashes of its keys whose last write is a delete.
+    async fn deleted(&self, contents: &Contents, until: Timestamp) -> Result<HashSet<u128>> {
+        let mut deleted = HashSet::new();
+        for records in contents.changes(until)?.take_while(|_| contents.deletes > 0) {
+            for record in records? {
+                match record {
+                    Record::Write(key, Some(_)) => _ = deleted.remove(&xxh3_128(&key)),
+                    Record::Write(key, None) => deleted.extend(Some(xxh3_128(&key)).filter(|&it| self.has(it))),
+                    _ => {}
+                }
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(deleted)
     }
 }
 
