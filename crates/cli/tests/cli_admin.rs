@@ -44,6 +44,19 @@ fn a_node_that_was_removed_while_it_was_down_is_told_and_deletes_its_replicas() 
 }
 
 #[test]
+fn a_removed_node_that_still_runs_leads_to_the_present_map() {
+    let site = Site::start(5, 2);
+    let [removed, drained, member, ..]: [String; 5] = site.cluster.endpoints().try_into().unwrap();
+    site.ok(&["drain-node", &removed]);
+    site.ok(&["remove-node", &removed]);
+    site.ok(&["drain-node", &drained, "--endpoints", &member]);
+    eventually(|| site.run(&["remove-node", &drained, "--endpoints", &member]), |ran| ran.code == 0);
+
+    let status = || site.run(&["status", "--json", "--endpoints", &removed]).lines().remove(0);
+    eventually(status, |status| status["healthy"] == true && status["nodes"].as_array().unwrap().len() == 3);
+}
+
+#[test]
 fn adding_a_drained_node_calls_the_drain_off() {
     let site = Site::start(4, 2);
     let drained = site.cluster.endpoints().remove(0);

@@ -14,7 +14,7 @@ use std::time::Duration;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Survey {
-    /// The newest that an endpoint has.
+    /// The newest that an endpoint or a node of its map has.
     pub map: ClusterMap,
     /// For each node of the map, what it said or why it did not.
     pub nodes: BTreeMap<NodeId, Result<NodeStatus, Absence>>,
@@ -39,13 +39,21 @@ struct Contact {
 impl Survey {
     pub fn take(dialler: &Dialler) -> Result<Survey> {
         let mut contacts = contact_all(dialler, dialler.endpoints.clone());
-        let map = newest_map(&contacts)?;
+        let mut map = newest_map(&contacts)?;
+        let cluster = map.cluster;
         let is = |contact: &io::Result<Contact>, id| {
-            contact.as_ref().is_ok_and(|contact| (contact.status.cluster, contact.status.node) == (map.cluster, id))
+            contact.as_ref().is_ok_and(|contact| (contact.status.cluster, contact.status.node) == (cluster, id))
         };
-        let unasked = (map.nodes.iter())
-            .filter(|node| !contacts.contains_key(&node.address) && !contacts.values().any(|one| is(one, node.id)));
-        contacts.extend(contact_all(dialler, unasked.map(|node| node.address.clone()).collect()));
+        loop {
+            let unasked = (map.nodes.iter())
+                .filter(|node| !contacts.contains_key(&node.address) && !contacts.values().any(|one| is(one, node.id)));
+            contacts.extend(contact_all(dialler, unasked.map(|node| node.address.clone()).collect()));
+            // The map of a node that has been removed stands still.
+            match maps(&contacts).filter(|it| it.cluster == cluster).max_by_key(|it| it.epoch) {
+                Some(newer) if newer.epoch > map.epoch => map = newer.clone(),
+                _ => break,
+            }
+        }
 
         let down = |why: &str| Absence::Down(why.to_owned());
         let (mut nodes, mut sessions) = (BTreeMap::new(), BTreeMap::new());
@@ -127,10 +135,13 @@ pub fn node_status(session: &mut Session) -> io::Result<NodeStatus> {
     }
 }
 
+fn maps(contacts: &BTreeMap<String, io::Result<Contact>>) -> impl Iterator<Item = &ClusterMap> {
+    contacts.values().flatten().filter_map(|contact| contact.map.as_ref())
+}
+
 fn newest_map(contacts: &BTreeMap<String, io::Result<Contact>>) -> Result<ClusterMap> {
-    let maps = || contacts.values().flatten().filter_map(|contact| contact.map.as_ref());
-    if let Some(newest) = maps().max_by_key(|map| map.epoch) {
-        ensure!(maps().all(|map| map.cluster == newest.cluster), "the endpoints belong to different clusters");
+    if let Some(newest) = maps(contacts).max_by_key(|map| map.epoch) {
+        ensure!(maps(contacts).all(|map| map.cluster == newest.cluster), "the endpoints belong to different clusters");
         return Ok(newest.clone());
     }
     if contacts.values().any(Result::is_ok) {
