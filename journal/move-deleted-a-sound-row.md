@@ -19,8 +19,20 @@ asks instead that all rows be on the newcomer's disk then, and that the store op
 kept a shard with an unreadable verdict down for longer. It was taken back.
 
 **A regression,** found by an independent tester of this fix. A leaving replica that had reopened its store at any earlier time sent its damaged files, although both peers were sound. No row was lost. Only a reopening during
-that move counts now, as `a_move_copies_no_damage_while_a_peer_is_sound_although_a_rebuild_was_once_cut_short` shows. One in the minute before the move still does, as the last tester confirmed on real processes.
-A store is kept for that minute whatever its peers have, and no time was left to change that safely. `a_move_copies_no_damage_just_after_a_rebuild_was_cut_short` is expected to fail.
+that move counts now, as `a_move_copies_no_damage_while_a_peer_is_sound_although_a_rebuild_was_once_cut_short` shows.
+
+**The rest of that regression.** A tester confirmed on real processes that a reopening in the minute before the move still counted, since a store was kept for that minute whatever its peers had. Reading found three more ways to the same copy.
+Each took a kept store for a sign that the peers had tried and failed.
+
+| Way | Fix | Test |
+|---|---|---|
+| The leaving replica had just reopened its store | In a move, a replica whose snapshot fails gives up its store once more, if a follower has one | `a_move_copies_no_damage_just_after_a_rebuild_was_cut_short` |
+| Another had, and passed the shard to a damaged leaver before the sound third had led | The same | `a_move_copies_no_damage_past_one_sound_replica_just_after_anothers_rebuild_was_cut_short` |
+| The rebuild was cut short during the move | A reopening counts only under a leader | `a_move_copies_no_damage_if_a_rebuild_is_cut_short_during_it` |
+| A snapshot had failed just before the move | That failure allows no files for the move, unless the store was the last. The leader tries its rows again after its minute of rest | `a_move_copies_no_damage_that_stopped_a_snapshot_just_before_it` |
+
+The rule on whose files a newcomer may get is unchanged, so no further row can be lost. In the last case the move waits for up to a minute. Where every replica is damaged, a move takes a further round of closed stores:
+the median rose from about 5 s to 10 s in 124 random stories.
 
 **Cost.** None without damage, and not timed. With it, a move takes a further change of leader. It waits if the leaving replica's store is too old to catch up or does not open, until that node is emptied, or dead and drained.
 `a_move_that_waits_for_an_unusable_store_ends_once_that_node_is_emptied` shows both waits, and that emptying the node ends them.

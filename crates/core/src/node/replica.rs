@@ -173,10 +173,14 @@ impl Replica {
     }
 
     fn snapshot_failed(&mut self, io: &mut Io, error: StoreError) {
-        // The others have had their turns, and the move waits for this store's files.
-        let is_awaited = self.exec.has_reopened_in_move(io, &self.raft) && self.raft.awaited_leaver(io) == Some(io.id);
+        let keeps_store = if self.raft.current_move(io).is_some() && !self.exec.has_reopened_in_move(io, &self.raft) {
+            // Keeping it leads to a copy of damaged files, so the others get their turns first.
+            !self.raft.has_follower_with_store(io.now)
+        } else {
+            self.keeps_damaged_store(io.now) || self.raft.awaited_leaver(io) == Some(io.id)
+        };
         match error {
-            StoreError::Damaged(why) if self.keeps_damaged_store(io.now) || is_awaited => {
+            StoreError::Damaged(why) if keeps_store => {
                 self.log_damage(io, &why);
                 self.sender.rest(io, &self.raft);
                 self.damage = Some(why);

@@ -139,33 +139,74 @@ fn a_row_that_one_damaged_replica_can_read_is_answered_within_a_calls_timeout() 
 
 #[test]
 fn a_move_copies_no_damage_while_a_peer_is_sound_although_a_rebuild_was_once_cut_short() {
-    drain_after_a_rebuild_was_cut_short(120_000);
+    let mut cluster = after_a_rebuild_was_cut_short(120_000);
+    drain(&mut cluster);
+    await_sound_copy(&mut cluster, 30_000);
 }
 
-/// An open bug: journal/move-deleted-a-sound-row.md.
 #[test]
-#[should_panic(expected = "the damage was copied")]
 fn a_move_copies_no_damage_just_after_a_rebuild_was_cut_short() {
-    drain_after_a_rebuild_was_cut_short(10_000);
+    let mut cluster = after_a_rebuild_was_cut_short(10_000);
+    drain(&mut cluster);
+    await_sound_copy(&mut cluster, 30_000);
 }
 
-fn drain_after_a_rebuild_was_cut_short(after_ms: u64) {
+#[test]
+fn a_move_copies_no_damage_past_one_sound_replica_just_after_anothers_rebuild_was_cut_short() {
+    let mut cluster = after_a_rebuild_was_cut_short(10_000);
+    cluster.host(2).disk.medium().damage_row(SHARD, &key(8));
+    assert_eq!(cluster.command(3, Command::Drain { node: 2 }), Some(Response::Done));
+    await_sound_copy(&mut cluster, 30_000);
+}
+
+#[test]
+fn a_move_copies_no_damage_if_a_rebuild_is_cut_short_during_it() {
+    let mut cluster = with_damaged_leader();
+    drain(&mut cluster);
+    cut_rebuild_short(&mut cluster);
+    await_sound_copy(&mut cluster, 30_000);
+}
+
+#[test]
+fn a_move_copies_no_damage_that_stopped_a_snapshot_just_before_it() {
+    let mut cluster = after_a_rebuild_was_cut_short(10_000);
+    cluster.wipe(2);
+    cluster.wait_for(5_000, |cluster| cluster.replica(1, SHARD).unwrap().damage.is_some());
+    drain(&mut cluster);
+    await_sound_copy(&mut cluster, 70_000);
+}
+
+/// Nodes 1, 2 and 4 have the shard. Node 1 leads, and has yet to find that its row 7 is damaged.
+fn with_damaged_leader() -> Cluster {
     let mut cluster = Cluster::new(28);
     (0..100).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.add_node();
     cluster.pass(10_000);
     assert_eq!(cluster.replica(1, SHARD).unwrap().voters, [1, 2, 4]);
     cluster.host(1).disk.medium().damage_row(SHARD, &key(7));
-    let Some(Response::Timestamp(at)) = ask(&mut cluster, META, Request::Timestamp) else { panic!() };
-    cluster.send(1, SHARD, Request::Scan(Scan { at, start: key(7).into(), end: None, limit: 1 }));
-    cluster.wait_for(1_000, |cluster| cluster.leader(SHARD) != Some(1));
+    cluster
+}
+
+/// Its peers are away from when node 1 gives up its store until it has opened that again.
+fn cut_rebuild_short(cluster: &mut Cluster) {
+    cluster.wait_for(5_000, |cluster| cluster.leader(SHARD) != Some(1));
     [2, 4].into_iter().for_each(|id| cluster.kill(id));
     cluster.pass(12_000);
     [2, 4].into_iter().for_each(|id| cluster.start(id));
-    cluster.pass(after_ms);
+}
+
+fn after_a_rebuild_was_cut_short(ms: u64) -> Cluster {
+    let mut cluster = with_damaged_leader();
+    let Some(Response::Timestamp(at)) = ask(&mut cluster, META, Request::Timestamp) else { panic!() };
+    cluster.send(1, SHARD, Request::Scan(Scan { at, start: key(7).into(), end: None, limit: 1 }));
+    cut_rebuild_short(&mut cluster);
+    cluster.pass(ms);
     assert_eq!(cluster.leader(SHARD), Some(1));
-    drain(&mut cluster);
-    cluster.wait_for(30_000, |cluster| cluster.replica(3, SHARD).is_some_and(|it| it.applied > 0));
+    cluster
+}
+
+fn await_sound_copy(cluster: &mut Cluster, limit_ms: u64) {
+    cluster.wait_for(limit_ms, |cluster| cluster.replica(3, SHARD).is_some_and(|it| it.applied > 0));
     assert!(
         !cluster.events.iter().any(|(_, event)| event.to_string().contains("its damaged files")),
         "the damage was copied"

@@ -49,7 +49,7 @@ pub(super) struct Executor {
     reopen_at: u64,
     /// Since no peer had a better store, it gives up this one no more until then.
     kept_until: u64,
-    /// The move that was under way when it opened the store again.
+    /// The move that was under way when it opened the store again, if it had a leader then. Otherwise no peer had tried.
     reopened_in: Option<Move>,
     replay: Reader,
     /// Replaced stores, and the WAL writes after which they may go.
@@ -259,7 +259,8 @@ impl Executor {
             },
             Err(_) if io.now >= self.reopen_at && !receiving => {
                 self.open_store(io, raft);
-                (self.kept_until, self.reopened_in) = (io.now + KEEP, raft.current_move(io));
+                self.kept_until = io.now + KEEP;
+                self.reopened_in = raft.current_move(io).filter(|_| raft.is_led(io));
             }
             Err(_) => {}
         }

@@ -134,6 +134,8 @@ pub struct Sender {
     is_last: bool,
     /// The voters that it has not waited for with those.
     given_up: Vec<NodeId>,
+    /// The move that was under way when its store failed. For a later one the others have not had their turns.
+    failed_in: Option<Move>,
 }
 
 impl Sender {
@@ -148,7 +150,7 @@ impl Sender {
         self.rebuilds.retain(|_, rebuild| rebuild.stream.as_ref().is_some_and(|stream| stream.form == Form::Files));
         (self.offers_files, self.is_last) = (!self.is_resting(io.now), raft.has_last_store(io));
         self.resting_until = io.now + REST;
-        self.given_up = raft.given_up(io);
+        (self.given_up, self.failed_in) = (raft.given_up(io), raft.current_move(io));
     }
 
     pub fn is_sending_files(&self, now: u64) -> bool {
@@ -197,8 +199,8 @@ impl Sender {
             }
             let ready =
                 follower.is_live(io.now) && io.now >= rebuild.not_before && raft.members().index <= state.applied();
-            let offers_files =
-                self.offers_files && (self.is_last || !offers_rows) && raft.may_have_files(io, id, self.is_last);
+            let is_best = self.is_last || !offers_rows && self.failed_in == raft.current_move(io);
+            let offers_files = self.offers_files && is_best && raft.may_have_files(io, id, self.is_last);
             let form = if offers_files && !rebuild.has_refused_files { Form::Files } else { Form::Rows };
             let is_offered = offers_rows || form == Form::Files;
             if needed && ready && is_offered && (io.throttle.has_slot(id) || raft.is_needed_for_majority(io, id)) {
