@@ -21,4 +21,9 @@ It was taken back, since it saved under 10 ms and gave every move a new way to w
 **No order of steps can prevent the loss.** The row has one sound copy before the move and one after it, so a wipe just after the old store's deletion loses it too, as a wipe of the old replica before the move would.
 A stricter order only shifts the moment, here by at most 0.74 s. A cure must mend each store with the others' sound rows, and a snapshot can come only from one store. That was not tried.
 
+**Weighed again, on paper.** Neither of two other ways was built.
+
+- Keep the old replica as a fourth voter for some time. That passes the test, but the row is lost to a wipe just after that time, and every move is slower.
+- Set the old store aside, as with a damaged WAL. Its log is gone and the shard has moved on, so nothing could serve its rows, and a drained node is switched off anyway.
+
 **Tests.** `a_move_keeps_the_only_sound_copy_of_a_row_if_the_newcomer_is_wiped` is expected to fail. `a_row_whose_only_sound_copy_is_wiped_after_a_move_is_not_answered_for` shows the later wipe.

@@ -137,6 +137,23 @@ fn a_row_that_one_damaged_replica_can_read_is_answered_within_a_calls_timeout() 
     assert!(cluster.now_ms - began < 10_000, "the row is unavailable for {} ms", cluster.now_ms - began);
 }
 
+/// A snapshot takes longer than a turn to reach the damage.
+#[test]
+fn calls_that_reach_damage_do_not_keep_an_empty_replica_from_its_copy() {
+    let mut cluster = Cluster::new(29);
+    (cluster.tuning.snapshot_bytes_per_sec, cluster.tuning.retained_bytes) = (1_000, 100_000);
+    for id in 1..=3 {
+        cluster.kill(id);
+        cluster.start(id);
+    }
+    (0..100).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    (1..=2).for_each(|id| cluster.host(id).disk.medium().damage_row(SHARD, &key(60)));
+    cluster.wipe(3);
+    let has_arrived = |_| !reads(&mut cluster, 60) && cluster.replica(3, SHARD).is_some_and(|it| it.applied > 0);
+    assert!((0..15).any(has_arrived), "the empty replica has no copy");
+}
+
 #[test]
 fn a_move_copies_no_damage_while_a_peer_is_sound_although_a_rebuild_was_once_cut_short() {
     let mut cluster = after_a_rebuild_was_cut_short(120_000);
