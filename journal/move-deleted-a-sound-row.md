@@ -32,7 +32,7 @@ Each took a kept store for a sign that the peers had tried and failed.
 | A snapshot had failed just before the move | That failure allows no files for the move, unless the store was the last. The leader tries its rows again after its minute of rest | `a_move_copies_no_damage_that_stopped_a_snapshot_just_before_it` |
 
 The rule on whose files a newcomer may get is unchanged, so no further row can be lost. In the last case the move waits for up to a minute. Where every replica is damaged, a move takes a further round of closed stores:
-the median rose from about 5 s to 10 s in 124 random stories.
+the median rose from about 5 s to 10 s in 331 random stories. On real processes the first way copied damage in 3 of 3 runs without the fix, and in none of 3 with it.
 
 **Cost.** None without damage, and not timed. With it, a move takes a further change of leader. It waits if the leaving replica's store is too old to catch up or does not open, until that node is emptied, or dead and drained.
 `a_move_that_waits_for_an_unusable_store_ends_once_that_node_is_emptied` shows both waits, and that emptying the node ends them.
