@@ -1,5 +1,6 @@
 //! The commands that change a cluster's nodes and consumers. Each is harmless when repeated.
 
+use crate::inspect::health::needs_consent;
 use crate::inspect::survey::{Survey, node_status};
 use crate::output::{self, count};
 use crate::spelling::spell;
@@ -169,7 +170,6 @@ fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, intact:
 fn await_repair(dialler: &Dialler, address: &str, asked: Option<GroupId>, groups: &[GroupId]) -> Result<bool> {
     let mut dialler = dialler.clone();
     dialler.endpoints = vec![address.into()];
-    let needs_consent = |why: &str| why.contains("waits to hear from") || why.contains("waits for an operator");
     let deadline = Instant::now() + PATIENCE;
     loop {
         let survey = Survey::take(&dialler).ok();

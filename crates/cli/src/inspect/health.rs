@@ -202,6 +202,11 @@ fn group(survey: &Survey, id: GroupId) -> Group {
     }
 }
 
+/// Whether a replica says that it is in a wait which `accept-risk` ends.
+pub fn needs_consent(why: &str) -> bool {
+    why.contains("waits to hear from") || why.contains("waits for an operator")
+}
+
 /// What is wrong with a group beyond its nodes being down, and what to do.
 fn group_problem(group: &Group) -> Option<(String, String)> {
     let addresses = |state| {
@@ -210,7 +215,9 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
         addresses.join(" and ")
     };
     let [down, behind, cut_off] = [State::Down, State::CatchingUp, State::CutOff].map(addresses);
-    let recovering = group.having(State::Recovering).min_by_key(|replica| &replica.address);
+    // The other replicas wait only because there is no leader.
+    let is_cause = |it: &Replica| group.leader.is_none() && it.waiting.as_deref().is_some_and(needs_consent);
+    let recovering = group.having(State::Recovering).min_by_key(|replica| (!is_cause(replica), &replica.address));
     let mut reasons = group.replicas.iter().filter_map(|replica| replica.waiting.as_deref());
     let repair = reasons.find(|why| why.starts_with("after accept-risk"));
     let why = |replica: &Replica| {
@@ -399,6 +406,23 @@ mod tests {
         let (what, advice) = group_problem(&group).unwrap();
         assert!(what.contains("b has the only current copy") && what.contains("c is too far behind"), "{what}");
         assert!(advice.contains("the folder of c aside") && advice.contains("backup"), "{advice}");
+    }
+
+    #[test]
+    fn a_group_that_is_down_names_the_replica_that_an_operator_can_help() {
+        let needs_a_leader = [
+            "its disk is empty or old; it needs a leader to catch up to entry 9",
+            "it is behind its leader's log; it waits for a snapshot",
+        ];
+        for first in needs_a_leader {
+            for second in ["so it waits for an operator", "it waits to hear from node 3"] {
+                let third = Replica { state: State::Candidate, waiting: None, ..recovering("c", "") };
+                let replicas = vec![recovering("a", first), recovering("b", second), third];
+                let group = Group { id: Some(0), leader: None, term: 0, replicas, open: 0, locks: 0, waiters: 0 };
+                let (what, advice) = group_problem(&group).unwrap();
+                assert!(what.contains(second) && advice.contains("accept-risk b"), "{what} {advice}");
+            }
+        }
     }
 
     #[test]

@@ -589,7 +589,7 @@ fn an_old_disk_stays_old_after_a_repair_that_gave_nothing_up() {
     cluster.pass(2_000);
     let intact = Command::AcceptRisk(Risk { intact: true, ..Risk::default() });
     assert_eq!(cluster.command(5, intact.clone()), Some(Response::Done));
-    let has_rejoined = |it: ReplicaStatus| it.waiting.is_some_and(|why| why.contains("catching up"));
+    let has_rejoined = |it: ReplicaStatus| it.waiting.is_some_and(|why| why.contains("up to entry"));
     cluster.wait_for(2_000, |cluster| cluster.replica(5, META).is_some_and(has_rejoined));
     cluster.kill(4);
     cluster.pass(11_000);
@@ -597,6 +597,46 @@ fn an_old_disk_stays_old_after_a_repair_that_gave_nothing_up() {
     assert_eq!(cluster.command(5, intact), Some(Response::Done));
     cluster.pass(3_000);
     assert_eq!(open(&mut cluster, "outbox"), None);
+}
+
+/// Only node 1 has the last entry. Its machine boots when node 2, which was emptied, has just installed a snapshot.
+fn boot_while_refilling() -> Cluster {
+    let mut cluster = Cluster::new(18);
+    sell_many(&mut cluster, "sold", 60);
+    assert_eq!(cluster.leader(SHARD), Some(1));
+    cluster.wipe(2);
+    cluster.wait_for(2_000, |cluster| cluster.replica(2, SHARD).is_some());
+    cluster.cuts = vec![(1, 3)];
+    let uncommitted = cluster.writing("unanswered");
+    cluster.send(1, SHARD, uncommitted);
+    cluster.wait_for(2_000, |cluster| cluster.replica(2, SHARD).is_some_and(|it| it.applied > 0));
+    assert!(cluster.replica(2, SHARD).unwrap().waiting.unwrap().contains("it is catching up to entry"));
+    power_off(&mut cluster, 1);
+    cluster.in_flight.clear();
+    cluster.cuts.clear();
+    cluster.start(1);
+    cluster.pass(5_000);
+    cluster
+}
+
+#[test]
+fn a_replica_without_a_leader_does_not_say_that_it_is_catching_up() {
+    for intact in [false, true] {
+        let mut cluster = boot_while_refilling();
+        let [booted, emptied] = [1, 2].map(|id| cluster.replica(id, SHARD).unwrap().waiting.unwrap());
+        assert!(booted.ends_with("it waits for an operator"), "{booted}");
+        assert!(emptied.contains("it needs a leader to catch up"), "{emptied}");
+        assert_eq!(cluster.command(1, Command::AcceptRisk(Risk { intact, ..Risk::default() })), Some(Response::Done));
+        await_agreement(&mut cluster, &[1, 2, 3]);
+        assert_eq!(count(&mut cluster, "sold"), 60);
+    }
+}
+
+/// Node 2 knows how new a log must be to have all that it has forgotten, and the log of node 1 is that new.
+#[test]
+#[should_panic(expected = "the shard waits for an operator")]
+fn a_leader_that_boots_while_it_refills_a_replica_needs_no_operator() {
+    assert!(boot_while_refilling().leader(SHARD).is_some(), "the shard waits for an operator");
 }
 
 /// Each round loses two disks, repairs, sells, and brings one of the two back.

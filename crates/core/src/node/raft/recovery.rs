@@ -242,7 +242,7 @@ impl Recovery {
         (self.consent, self.floor, self.give_up_at, self.gave_up) = (Some(risk), None, None, false);
     }
 
-    fn describe(&self, own: &Own) -> String {
+    fn describe(&self, own: &Own, leader: Option<NodeId>) -> String {
         let disk = match self.state {
             RecoveryState::Proven => return "it has caught up, and waits for its disk".into(),
             RecoveryState::Unproven => "it cannot prove that its disk is current",
@@ -250,7 +250,8 @@ impl Recovery {
         };
         let names = |nodes: Vec<NodeId>| nodes.iter().map(|id| format!("node {id}")).collect::<Vec<_>>().join(" and ");
         match (self.floor, self.weigh(own).err().filter(|_| self.consent.is_none())) {
-            (Some(floor), _) => format!("{disk}; it is catching up to entry {}", floor.index),
+            (Some(floor), _) if leader.is_some() => format!("{disk}; it is catching up to entry {}", floor.index),
+            (Some(floor), _) => format!("{disk}; it needs a leader to catch up to entry {}", floor.index),
             (_, None) => format!("{disk}; it is rejoining"),
             (_, Some(Lack::Answers(nodes))) if nodes.iter().any(|id| !own.listed.contains(id)) => {
                 format!("{disk}; it needs {}, whose replica has moved away, so it waits for an operator", names(nodes))
@@ -401,7 +402,7 @@ impl Consensus {
         let listed = io.map.replicas(self.group);
         let own = Own { id: io.id, term: self.raft.term, log: self.log_end(), members: &self.members, listed };
         let over = self.recovery.is_proven() && io.wal.is_synced(self.recovery.recorded_in);
-        (!over).then(|| self.recovery.describe(&own))
+        (!over).then(|| self.recovery.describe(&own, self.leader()))
     }
 }
 
