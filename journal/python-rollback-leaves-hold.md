@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_resumers_rollback_returns_only_once_the_hold_has_ended`, `test_a_resumers_rollback_raises_once_its_client_is_closed` and `test_a_resumer_cannot_end_a_hold_that_another_has_resumed_since`.
 
-**Cost.** A resumer's `rollback()` can take `timeout`, and fail. A resume of its own whose answer was lost looks like another's, and gives `AlreadyResumed`.
+**Cost.** A resumer's `rollback()` can take `timeout`, and fail.

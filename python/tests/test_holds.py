@@ -273,28 +273,42 @@ def test_a_resumer_cannot_end_a_hold_that_another_has_resumed_since(
     assert db.get(key) == b"ann"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it takes its own unheard turn for another's")
-def test_a_sole_resumer_ends_its_hold_though_the_answer_to_a_resume_is_lost(
-    db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    receive = Stream.receive
-
-    async def lose_a_resume(stream: Stream, patience: float, to_accept: float) -> pb.Response:
+def lose_answers(monkeypatch: pytest.MonkeyPatch, kind: str, count: int) -> None:
+    async def lose(stream: Stream, patience: float, to_accept: float) -> pb.Response:
+        nonlocal count
         answer = await receive(stream, patience, to_accept)
-        if answer.HasField("resumed"):
-            monkeypatch.undo()
+        if count and answer.WhichOneof("kind") == kind:
+            count -= 1
             raise leasehold.Unavailable("the connection broke")
         return answer
 
+    receive = Stream.receive
+    monkeypatch.setattr(Stream, "receive", lose)
+
+
+@pytest.mark.parametrize("lost", [1, 3])
+def test_a_sole_resumer_ends_its_hold_though_the_answer_to_a_resume_is_lost(
+    db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch, lost: int
+) -> None:
     txn = db.resume(paid_hold(db, key))
     # With its stream gone, `rollback` must resume again.
     txn.give_back()
-    monkeypatch.setattr(Stream, "receive", lose_a_resume)
-    try:
-        txn.rollback()
-    except leasehold.AlreadyResumed:
-        # To show a traceback pytest parses the source, which in Python 3.11 can crash among threads.
-        pytest.fail("nobody else has resumed it", pytrace=False)
+    lose_answers(monkeypatch, "resumed", lost)
+    txn.rollback()
+    assert db.held(prefix=key) == []
+
+
+def test_an_earlier_resumers_rollback_does_not_keep_a_later_one_from_ending_the_hold(
+    db: leasehold.Client, key: str
+) -> None:
+    handle = paid_hold(db, key, lease=600)
+    (earlier := db.resume(handle)).give_back()
+    (later := db.resume(handle)).give_back()
+    for _ in range(2):
+        with pytest.raises(leasehold.AlreadyResumed):
+            earlier.rollback()
+    assert db.held(prefix=key) == [key.encode()]
+    later.rollback()
     assert db.held(prefix=key) == []
 
 
@@ -359,6 +373,21 @@ def test_a_resumers_rollback_raises_once_it_has_detached_again(db: leasehold.Cli
     with pytest.raises(leasehold.Detached):
         txn.rollback()
     assert db.resume(handle).commit()
+
+
+def test_a_resumers_rollback_raises_detached_if_its_unanswered_detach_took_effect(
+    db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    txn = db.resume(paid_hold(db, key, lease=600))
+    lose_answers(monkeypatch, "handle", 1)
+    # One as `detach` tries the new handle, and one as `rollback` does.
+    lose_answers(monkeypatch, "resumed", 2)
+    with pytest.raises(leasehold.Unavailable):
+        txn.detach(60)
+    for _ in range(2):
+        with pytest.raises(leasehold.Detached):
+            txn.rollback()
+    assert txn.next_handle and db.resume(txn.next_handle).commit()
 
 
 def test_a_resumers_rollback_raises_once_its_client_is_closed(cluster: Cluster, db: leasehold.Client, key: str) -> None:

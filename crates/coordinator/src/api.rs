@@ -52,6 +52,8 @@ pub struct Options {
     pub address: Option<std::net::SocketAddr>,
     /// For a resume that is made for somebody else, who may repeat it through another coordinator.
     pub nonce: Option<Nonce>,
+    /// As in [`leasehold_proto::Resume::repeats_turn`].
+    pub repeats_turn: Option<u32>,
     /// Those of the certificate that it runs for, if they are limited.
     pub permissions: Option<Arc<Permissions>>,
 }
@@ -66,6 +68,7 @@ impl Default for Options {
             max_hold_ms: None,
             address: None,
             nonce: None,
+            repeats_turn: None,
             permissions: None,
         }
     }

@@ -202,6 +202,7 @@ async fn open(
     };
     let options =
         asked.resume_nonce.into_iter().fold(options, |it, nonce| it.resume_nonce(nonce, asked.resume_attempt));
+    let options = asked.resume_turn.into_iter().fold(options, TxnOptions::resume_turn);
     let mut txn = db.resume_with(handle.parse()?, options).await?;
     let (next_handle, turn) = txn.next_handle().zip(txn.turn()).expect("it has resumed a hold");
     let lease_ms = txn.lease_length().as_millis() as u32;

@@ -176,6 +176,7 @@ impl Permissions {
                 txn,
                 secret: _,
                 nonce: _,
+                repeats_turn: _,
                 reading: _,
                 part: _,
                 address: _,

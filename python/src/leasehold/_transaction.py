@@ -123,7 +123,7 @@ class Transaction:
         """Of the hold that it has resumed."""
         self._next_handle: str | None = None
         self._turn = 0
-        """The last of the hold's turns up to which none but this has resumed it."""
+        """At that hold."""
         self._busy = False
         self._doomed = False
         """Another thread has given a call up, and the loop may not have heard yet."""
@@ -131,6 +131,7 @@ class Transaction:
         self._given_up = False
         """The application has asked to roll it back or give it back."""
         self._detached = False
+        self._may_have_detached = False
         self._hold_ended = False
         self._may_have_committed = False
         self._decided = False
@@ -363,20 +364,30 @@ class Transaction:
             async with asyncio.timeout(self._gateways.timeout):
                 while not self._hold_ended:
                     try:
-                        again = await self._resume_again(self._handle)
+                        again = await self._resume_to_end()
                     except errors.RolledBack:
                         self._hold_ended = True
                     except (errors.Unavailable, errors.Overloaded) as error:
                         cause = str(error)
                         await asyncio.sleep(0.05)
                     else:
-                        if again._turn != self._turn:
-                            await again.give_back()
-                            raise errors.AlreadyResumed("the hold has not ended: another may have resumed it since")
                         await again._end(pb.Request(rollback=pb.Empty()))
                         self._hold_ended = again._hold_ended
         if not self._hold_ended:
             raise errors.Unavailable(f"the hold may not have ended, so call rollback again: {cause}")
+
+    async def _resume_to_end(self) -> "Transaction":
+        try:
+            return await self._resume_again(self._handle, self._turn)
+        except errors.AlreadyResumed as error:
+            if self._may_have_detached and self._next_handle and error.transient:
+                # A detach spends the old handle, and takes a turn.
+                with contextlib.suppress(errors.Invalid):
+                    await (await self._resume_again(self._next_handle, self._turn + 1)).give_back()
+                    self._detached = True
+                if self._detached:
+                    self._check_open()
+            raise
 
     async def _give_back(self) -> None:
         await self._end(pb.Request(give_back=pb.Empty()) if self._handle else pb.Request(rollback=pb.Empty()))
@@ -407,7 +418,7 @@ class Transaction:
         """A detach may have happened whose handle the application will not get."""
         if self._handle:
             # Settling its token would end the hold, which the old handle or `next_handle` can still resume.
-            self._decided = True
+            self._decided = self._may_have_detached = True
         elif self._token:
             self._gateways.roll_back(self._token)
         self._detached = self._finished = False
@@ -427,24 +438,25 @@ class Transaction:
         self._next_handle, self._turn = resumed.next_handle, resumed.turn
         return self
 
-    async def _resume_again(self, handle: str) -> "Transaction":
-        """On another stream, which takes this one's place."""
+    async def _resume_again(self, handle: str, turn: int | None) -> "Transaction":
+        """On another stream, which takes this one's place. It fails if another has had the hold since `turn`."""
         again = Transaction(self._gateways, "", 0, self._lock_wait, False, None)
         again._options.CopyFrom(self._options)
+        if turn is not None:
+            again._options.resume_turn = turn
         try:
             await again._resume(handle)
         finally:
             self._options.resume_attempt = again._options.resume_attempt
-        self._turn += again._turn == self._turn + 1
         return again
 
     async def _has_detached(self, next_handle: str) -> bool:
         """Ends a resumer whose detach was not answered, and finds out which handle works."""
         self._failure = self._failure or self._rolled_back("its detach failed")
         self._lose_handle()
-        for handle in (self._handle, next_handle):
+        for handle, turn in ((self._handle, self._turn), (next_handle, None)):
             with contextlib.suppress(errors.Error):
-                await (await self._resume_again(handle)).give_back()
+                await (await self._resume_again(handle, turn)).give_back()
                 return handle == next_handle
         return False
 

@@ -17,6 +17,8 @@ enum Kind {
     /// A resumer's rollback. It learns first what has become of a commit that it has sent.
     BeforeEndHold(Turn),
     EndHold,
+    /// Its turn is over, by another's resume or by its own detach whose answer it did not hear.
+    AfterEndHold,
     /// With whether to settle it.
     Outcome(Token, bool),
     Raw,
@@ -86,7 +88,7 @@ impl Ask {
     }
 
     pub fn is_rollback(&self) -> bool {
-        matches!(self.kind, Kind::Rollback | Kind::BeforeEndHold(_) | Kind::EndHold)
+        matches!(self.kind, Kind::Rollback | Kind::BeforeEndHold(_) | Kind::EndHold | Kind::AfterEndHold)
     }
 
     pub fn reply(&mut self, reply: Reply) {
@@ -111,9 +113,20 @@ impl Ask {
                         txn.resolve_hold(world, verdict);
                         Ok(Progress::Done(Answer::Done))
                     }
-                    Response::Undecided => Err(Error::AlreadyResumed),
+                    Response::Undecided => {
+                        let Txn { id, primary, .. } = txn.identity().txn;
+                        txn.call(world, Target::Leader(primary), Request::Outcome { txn: id, unopened: None });
+                        self.kind = Kind::AfterEndHold;
+                        pending(world, self.give_up_at)
+                    }
                     response => Err(refusal(response)),
                 };
+            }
+            (Kind::AfterEndHold, Some(reply)) => {
+                return Err(match reply.response {
+                    Response::Decided(Verdict::RolledBack { reason: AbortReason::Detached, .. }) => Error::Detached,
+                    _ => Error::AlreadyResumed,
+                });
             }
             (kind, Some(reply)) => match (kind, reply.response) {
                 (Kind::StartTs, Response::Timestamp(at)) => txn.set_start_ts(world, at),

@@ -212,9 +212,9 @@ impl Resuming {
             let HoldHandle { txn: hold, primary, secret, .. } = self.handle;
             let (reading, address) = (world.router.reading(primary), txn.options.address);
             self.sent = Some((world.now(), reading));
-            let (id, nonce, part) = (self.id, txn.options.nonce, self.parts);
-            let resume =
-                Resume { hold, secret, txn: id, nonce, reading: reading.clock, part, address, prefixes: Vec::new() };
+            let (id, nonce, repeats_turn) = (self.id, txn.options.nonce, txn.options.repeats_turn);
+            let (reading, part, prefixes) = (reading.clock, self.parts, Vec::new());
+            let resume = Resume { hold, secret, txn: id, nonce, repeats_turn, reading, part, address, prefixes };
             txn.call(world, Target::Leader(primary), Request::Resume(resume));
         }
         Ok(progress)

@@ -47,7 +47,7 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Options(_message.Message):
-    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "resume_nonce", "resume_attempt", "member")
+    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "resume_nonce", "resume_attempt", "member", "resume_turn")
     NAME_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     PINNED_FIELD_NUMBER: _ClassVar[int]
@@ -58,6 +58,7 @@ class Options(_message.Message):
     RESUME_NONCE_FIELD_NUMBER: _ClassVar[int]
     RESUME_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
+    RESUME_TURN_FIELD_NUMBER: _ClassVar[int]
     name: str
     lease_ms: int
     pinned: bool
@@ -68,7 +69,8 @@ class Options(_message.Message):
     resume_nonce: int
     resume_attempt: int
     member: Member
-    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., resume_nonce: _Optional[int] = ..., resume_attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ...) -> None: ...
+    resume_turn: int
+    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., resume_nonce: _Optional[int] = ..., resume_attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ..., resume_turn: _Optional[int] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("group", "number")

@@ -20,6 +20,7 @@ enum Item<T, L> {
     Prepared(Prepared),
     Hold(TxnId, Hold),
     Repairs(Repairs),
+    Repeats(TxnId, u32),
 }
 
 /// Each piece is one step's work.
@@ -38,7 +39,10 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         Some(piece)
     });
     let carried = state.carried.clone().into_values().map(|((shard, txn), writes)| Item::Carried(shard, txn, writes));
-    let holds = state.holds.clone().into_items().map(|(txn, hold)| Item::<(), ()>::Hold(txn, hold));
+    let holds = state.holds.clone().into_items().flat_map(|(txn, hold)| {
+        let repeats = (hold.repeats > 0).then_some(Item::Repeats(txn, hold.repeats));
+        std::iter::once(Item::<(), ()>::Hold(txn, hold)).chain(repeats)
+    });
     let repairs = [Item::Repairs(state.repairs.clone())];
     let (mut items, step_bytes) = (carried.chain(holds).chain(repairs), state.table.txns().step_bytes);
     let rest = std::iter::from_fn(move || {
@@ -75,6 +79,7 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
                 txn.into_iter().for_each(|txn| state.table.edit(txn, |edit| edit.txn.prepared = Some(prepared)));
             }
             Item::Hold(txn, hold) => state.holds.insert(txn, hold),
+            Item::Repeats(txn, repeats) => state.holds.set_repeats(txn, repeats),
             Item::Repairs(repairs) => state.repairs = repairs,
             Item::Lock(lock) => {
                 let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;
