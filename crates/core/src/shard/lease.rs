@@ -70,8 +70,8 @@ pub fn is_stale(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> bool {
 impl Leases {
     pub fn new(State { table, holds, .. }: &State, cx: &Context) -> Leases {
         let slots = (0..table.txns().end()).filter_map(|slot| table.txns().get(slot));
-        // A hold that is resumed may be long past its own time.
-        let running = slots.filter(|slot| holds.resumer_of(slot.state.txn.id).is_none());
+        // A hold that has been resumed may be long past its own time, also just after its resumer has ended.
+        let running = slots.filter(|slot| holds.get(slot.state.txn.id).is_none());
         Leases::inherit(running.filter_map(|slot| slot.lease), cx.now, cx.follows_outage)
     }
 

@@ -5,6 +5,7 @@ mod counters;
 mod couriers;
 mod deadlocks;
 mod edges;
+mod grace;
 mod large;
 mod lines;
 mod version_1;

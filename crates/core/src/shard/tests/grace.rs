@@ -1,0 +1,43 @@
+//! How long a new leader waits before it expires a lease.
+
+use super::*;
+
+#[test]
+fn a_hold_whose_resumer_has_just_ended_is_no_sign_of_an_outage() {
+    let (mut rig, hold, resumer, dead) = (Rig::new(), txn(1, 0), txn(2, 0), txn(3, 0));
+    let (reading, start_ts) = (rig.now, rig.timestamp());
+    rig.lock(dead, Expect::Any);
+    rig.send(1, Request::Lock(rig.lock_request(hold, Vec::new(), Wait::No)));
+    rig.settle();
+    let (saved, secret) = (Bytes::new(), Some(7));
+    rig.send(
+        1,
+        Request::Detach(Detach { txn: hold, seq: 2, reading, ttl_ms: 1_000, start_ts, part: 0, saved, secret }),
+    );
+    rig.settle();
+    let (hold, txn, prefixes) = (hold.id, resumer.id, Vec::new());
+    rig.send(
+        1,
+        Request::Resume(Resume {
+            hold,
+            secret: 7,
+            txn,
+            nonce: None,
+            reading,
+            part: 0,
+            address: None,
+            prefixes,
+            repeats_turn: None,
+        }),
+    );
+    assert!(matches!(only_reply(&mut rig), Response::Resumed(_)));
+
+    rig.advance(4_900);
+    rig.send(1, Request::Rollback { txn, start_ts });
+    rig.settle();
+    let open = |rig: &Rig| [hold, txn, dead.id].map(|it| rig.shard.applied.table.get(it).is_some());
+    assert_eq!(open(&rig), [true, false, true]);
+    rig.restart();
+    rig.advance(400);
+    assert_eq!(open(&rig), [false; 3]);
+}
