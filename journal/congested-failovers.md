@@ -30,6 +30,18 @@ No story shows it, since a story's second congestion counts as a second failure.
 **A rejoining replica.** The `small` seed 770260 had no leader for 0.3 s after a congested one stepped down, while a replica was being rebuilt. If that replica's later term deposes the leader, the others waited out their timeouts.
 A leader that is deposed, knows no successor and may not stand now tells them that it has resigned. The test is `a_rejoining_replica_costs_no_election_timeout_after_congestion`.
 
-**A follower whose disk has just stalled (open).** Of 8,000 new `sick` seeds one failed, 5405592, whose congested leader stayed for 2.7 s. A replica is unfit for 2 s after a stall. The leader cannot tell it from one that is being rebuilt, which votes for no shorter log than the leader's.
-So it names no successor that lacks its last entries. `a_congested_leader_is_replaced_although_a_followers_disk_has_just_stalled` shows a failover of 2.5 s, and is expected to fail.
-No fix was tried. A follower's answer to a heartbeat would have to say which of the two it is.
+**A follower whose disk has just stalled.** Of 8,000 new `sick` seeds one failed, 5405592, whose congested leader stayed for 2.7 s. A replica is unfit for 2 s after a stall. The leader could not tell it from one that is being rebuilt, which votes for no shorter log than the leader's.
+So it named no successor that lacked its last entries. Now a follower's answer to a heartbeat also says whether it would vote at once. That costs a byte in each answer, and changes the nodes' wire format.
+The test is `a_congested_leader_is_replaced_although_a_followers_disk_has_just_stalled`. In stories that vary the stall's time and the load, the latest failover went from 2.4 s after the stall to 0.72 s.
+
+| Seeds | Failed, before and after | Elections, before and after |
+|---|---|---|
+| 8,000 `sick` | 2, 1 (93002153 in both) | 95,028, 94,874 |
+| 3,000 `slow` | 0, 0 | 49,578, 49,511 |
+| 4,000 `sick` in which each sickness is congestion, with a stall of a peer | 0, 0 | 49,184, 49,529 |
+
+**Both followers' disks have just stalled (open).** Neither is fit, so neither is named or stands, for up to 2.4 s. `a_congested_leader_is_replaced_although_both_followers_disks_have_just_stalled` is expected to fail.
+Letting them stand was not tried. Followers that have both been paused can look the same, and their lateness would then depose a sound leader.
+
+**Other seeds.** Before this fix, three of 3,000 further `sick` seeds failed. In 91001767 a handoff was late while the congested leader was sending a snapshot, which is the cost of [another fix](congested-rebuild.md).
+It passes now, as does 91000151, but perhaps only because the run differs. 91002330 missed the time for a failover and still fails, and in 93002153 a call waits for 2.6 s. Their causes were not looked for.

@@ -217,25 +217,33 @@ fn a_new_node_whose_disk_hangs_at_any_step_of_a_move_can_be_drained() {
     }
 }
 
-/// An open bug: journal/congested-failovers.md. Only the leader's heartbeats get through. Node 3's disk is well again after 0.3 s of that.
+/// Only the leader's heartbeats get through. The `stalled` disks are well again after 0.3 s of that.
+fn congested_failover_ms(stalled: &[NodeId]) -> u64 {
+    let mut cluster = tuned(0, |_| ());
+    cluster.pass(2_000);
+    stalled.iter().for_each(|&id| cluster.host(id).log_stalled = true);
+    assert_eq!(cluster.put(1, "first"), stalled.len() < 2);
+    cluster.pass(if stalled.len() < 2 { 100 } else { 0 });
+    let (began, write) = (cluster.now_ms, cluster.writing("second"));
+    cluster.send(1, SHARD, write);
+    cluster.wait_for(5_000, |cluster| {
+        stalled.iter().for_each(|&id| cluster.host(id).log_stalled = cluster.now_ms < began + 300);
+        cluster.in_flight.retain(|it| it.from != 1 || format!("{it:?}").contains("Heartbeat("));
+        cluster.leader(SHARD).is_some_and(|leader| leader != 1)
+    })
+}
+
+#[test]
+fn a_congested_leader_is_replaced_although_a_followers_disk_has_just_stalled() {
+    for took in [&[][..], &[2], &[3]].map(congested_failover_ms) {
+        assert!(took <= 700, "the congested leader stays for {took} ms");
+    }
+}
+
+/// An open bug: journal/congested-failovers.md.
 #[test]
 #[should_panic(expected = "the congested leader stays")]
-fn a_congested_leader_is_replaced_although_a_followers_disk_has_just_stalled() {
-    let failover_ms = |stalls| {
-        let mut cluster = tuned(0, |_| ());
-        cluster.pass(2_000);
-        cluster.host(3).log_stalled = stalls;
-        assert!(cluster.put(1, "first"));
-        cluster.pass(100);
-        let (began, write) = (cluster.now_ms, cluster.writing("second"));
-        cluster.send(1, SHARD, write);
-        cluster.wait_for(5_000, |cluster| {
-            cluster.host(3).log_stalled = stalls && cluster.now_ms < began + 300;
-            cluster.in_flight.retain(|it| it.from != 1 || format!("{it:?}").contains("Heartbeat("));
-            cluster.leader(SHARD).is_some_and(|leader| leader != 1)
-        })
-    };
-    assert!(failover_ms(false) <= 700);
-    let took = failover_ms(true);
-    assert!(took <= 700, "the congested leader stays for {took} ms");
+fn a_congested_leader_is_replaced_although_both_followers_disks_have_just_stalled() {
+    let took = congested_failover_ms(&[2, 3]);
+    assert!(took <= 1_000, "the congested leader stays for {took} ms");
 }

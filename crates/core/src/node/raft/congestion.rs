@@ -14,7 +14,7 @@ use crate::node::io::Io;
 use crate::node::reactors::{Order, Place};
 use crate::node::transport::message::{Congestion, HeartbeatAck};
 use crate::node::transport::{Demand, PROMPT};
-use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, LINK_TIMEOUT, MS};
+use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, LINK_TIMEOUT, MS, STALL};
 use leasehold_proto::NodeId;
 
 /// A follower's link must be so many times as wide as the leader's load, and as quick as the leader's link.
@@ -110,10 +110,15 @@ impl Consensus {
         self.complaints.made_at = self.complaints.own.map(|_| io.now).or(self.complaints.made_at);
     }
 
+    /// True of every fit replica, and of one whose disk has just recovered. Never of one that is being rebuilt.
+    pub(super) fn is_ready_to_vote(&self, io: &Io) -> bool {
+        self.may_lead(io) && io.wal.delay(io.now) < STALL / 2
+    }
+
     /// Whether the others would elect it. One that cannot win would only depose the leader, again and again.
     fn could_win(&self, follower: &Follower) -> bool {
         let is_past_bar = self.complaints.bar.is_none_or(|bar| self.matched(follower.id) >= bar);
-        let would_vote = |it: &&Follower| it.last_ack.fit || it.last_ack != HeartbeatAck::default() && is_past_bar;
+        let would_vote = |it: &&Follower| it.last_ack.votes || it.last_ack != HeartbeatAck::default() && is_past_bar;
         follower.last_ack.fit && self.voting_followers().filter(would_vote).count() >= self.members().majority()
     }
 

@@ -82,6 +82,7 @@ impl Consensus {
                     round,
                     lost: self.log_end().index < matched,
                     fit: self.is_fit(io),
+                    votes: self.is_ready_to_vote(io),
                     resting: self.transfer.is_resting(io.now),
                     congested: io.now < io.congested_until,
                     applied: self.execution.applied.unwrap_or(0),

@@ -298,6 +298,8 @@ pub(in crate::node) struct HeartbeatAck {
     pub lost: bool,
     /// It could serve at once.
     pub fit: bool,
+    /// Fit or not, it would vote at once for a log as long as its own, and could stand against a shorter one.
+    pub votes: bool,
     /// It could not keep the group lately.
     pub resting: bool,
     /// Its node has lately lost some group through its links.
