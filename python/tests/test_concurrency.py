@@ -1,6 +1,7 @@
 """Under any process or concurrency model the client works, or fails at once with the cause and the cure."""
 
 import asyncio
+import contextlib
 import gc
 import queue
 import subprocess
@@ -79,6 +80,57 @@ def test_a_take_that_is_interrupted_as_it_ends_is_not_paid_for(
     with pytest.raises(leasehold.RolledBack):
         txn.commit()
     assert db.get(key) == b"5"
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("then", ["leave", "commit", "rollback"])
+@pytest.mark.parametrize("call", ["rollback", "give_back", "exception"])
+@pytest.mark.parametrize("resumed", [False, True])
+def test_nothing_commits_after_an_end_that_was_interrupted_before_it_began(
+    cluster: Cluster,
+    db: leasehold.Client,
+    key: str,
+    monkeypatch: pytest.MonkeyPatch,
+    resumed: bool,
+    call: str,
+    then: str,
+) -> None:
+    def interrupt(*_: object) -> None:
+        raise KeyboardInterrupt
+
+    def stall() -> None:
+        stalled.set()
+        interrupted.wait()
+
+    stalled, interrupted = threading.Event(), threading.Event()
+    txn = db.transaction(lease=600)
+    txn.lock([key])
+    txn.put(key, "sold")
+    if resumed:
+        txn = db.resume(handle := txn.detach(600))
+    leasehold._blocking._loop().call_soon_threadsafe(stall)
+    stalled.wait()
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("leasehold._blocking._wait", interrupt)
+        txn.__exit__(ValueError, ValueError(), None) if call == "exception" else getattr(txn, call)()
+    interrupted.set()
+
+    fails = then == "commit" or (then, call) == ("leave", "exception")
+    with (
+        pytest.raises(leasehold.Unavailable if resumed else leasehold.RolledBack) if fails else contextlib.nullcontext()
+    ):
+        txn.__exit__(None, None, None) if then == "leave" else getattr(txn, then)()
+    assert db.get(key) is None
+
+    def ends_the_hold() -> bool:
+        with contextlib.suppress(leasehold.AlreadyResumed):
+            db.resume(handle).rollback()
+            return True
+        return False
+
+    if resumed and then != "rollback":
+        eventually(ends_the_hold)
+    eventually(lambda: cluster.locks(key) == [])
 
 
 def test_a_generator_of_keys_may_call_the_client(db: leasehold.Client, key: str) -> None:

@@ -118,10 +118,10 @@ def _wait(loop: asyncio.AbstractEventLoop, ended: queue.SimpleQueue[T]) -> T:
     raise RuntimeError(_STUCK)
 
 
-def _clean_up(coroutine: Coroutine[Any, Any, None]) -> None:
+def _clean_up(coroutine: Coroutine[Any, Any, None], of: _Inner | None = None) -> None:
     """Where no call can be made, there is nothing of this process's to end, or dropping it ends it."""
     with contextlib.suppress(errors.Invalid):
-        _finish(coroutine)
+        _finish(coroutine, of)
 
 
 def _evaluated(argument: Any) -> Any:
@@ -163,7 +163,7 @@ class Transaction:
         if error is None:
             _finish(ending, self._inner)
         else:
-            _clean_up(ending)
+            _clean_up(ending, self._inner)
 
     get = _blocking(_Inner.get)
     batch_get = _blocking(_Inner.batch_get)
@@ -190,11 +190,14 @@ class Transaction:
 
         It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
         """
-        (_finish if self._inner._handle else _clean_up)(self._inner.rollback())
+        # An interrupt can cancel the call before its first step.
+        self._inner._given_up = True
+        (_finish if self._inner._handle else _clean_up)(self._inner.rollback(), self._inner)
 
     def give_back(self) -> None:
         """Leaves a hold that it has resumed as it was detached. Any other transaction is rolled back."""
-        _clean_up(self._inner.give_back())
+        self._inner._given_up = True
+        _clean_up(self._inner.give_back(), self._inner)
 
     def scan_iter(
         self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
