@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import itertools
 from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any
 
@@ -261,6 +262,93 @@ def test_run_is_not_turned_away_by_the_copy_of_an_earlier_attempt(
         proxy.reset()
         assert isinstance(running.exception(), leasehold.Unavailable)
         assert attempts > 1
+
+
+@pytest.mark.parametrize("fault", ["stream", "rollback", "unavailable", "expired", "none", "refused"])
+@pytest.mark.parametrize("call", ["take", "add"])
+def test_run_doubts_a_refusal_only_if_an_attempt_that_was_cut_off_had_taken_from_the_counter(
+    cluster: Cluster, db: leasehold.Client, key: str, call: str, fault: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A shard forgets a settled attempt when it likes, so a rival stands in for what that had taken."""
+    attempts = 0
+
+    def buy(txn: leasehold.Transaction) -> None:
+        nonlocal attempts
+        attempts += 1
+        if attempts == 1:
+            txn.lock([key + "order"])
+            with contextlib.suppress(leasehold.Insufficient):
+                txn.take(key, 3 if fault == "refused" else 1)
+            rival.take(key, 1)
+            if fault in ("unavailable", "expired"):
+                fail_the_next_call(monkeypatch, fault)
+            elif fault != "none":
+                proxy.reset()
+            if fault not in ("none", "rollback"):
+                txn.get(key + "other")
+            raise leasehold.Unavailable("again")
+        if attempts == 2:
+            monkeypatch.setattr("leasehold._transaction.Transaction._wait_for_copy", let_go)
+        txn.take(key, 2) if call == "take" else txn.add(key, -2)
+
+    async def let_go(txn: leasehold.aio.Transaction, *, has_ended: bool = False) -> None:
+        await rival._inner.rollback()
+        await wait_for_copy(txn, has_ended=has_ended)
+
+    wait_for_copy = leasehold.aio.Transaction._wait_for_copy
+    db.put(key, "2")
+    rival = db.transaction(lease=600)
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=600, timeout=60) as app:
+        if fault in ("none", "refused"):
+            with pytest.raises(leasehold.Insufficient):
+                app.run(buy)
+            assert attempts == 2
+        else:
+            monkeypatch.setattr("leasehold._transaction.now", itertools.count(now(), 5).__next__)
+            monkeypatch.setattr("leasehold._transaction._ASK_AGAIN_SECONDS", 0.02)
+            app.run(buy)
+            assert db.get(key) == b"0"
+    rival.rollback()
+
+
+def fail_the_next_call(monkeypatch: pytest.MonkeyPatch, kind: str) -> None:
+    """The call runs, but the gateway's answer is an error."""
+    receive = Stream.receive
+
+    async def fail(stream: Stream, *arguments: Any) -> gateway_pb2.Response:
+        monkeypatch.setattr(Stream, "receive", receive)
+        await receive(stream, *arguments)
+        return gateway_pb2.Response(error=gateway_pb2.Error(kind=kind, transient=True))
+
+    monkeypatch.setattr(Stream, "receive", fail)
+
+
+@pytest.mark.parametrize("call", ["take", "lock", "skip_locked"])
+def test_run_is_not_turned_away_by_a_first_call_that_was_answered_unavailable(
+    cluster: Cluster, db: leasehold.Client, key: str, call: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A rival stands in for what the gateway could not release."""
+    attempts = 0
+
+    def ask(txn: leasehold.Transaction) -> object:
+        if call == "skip_locked":
+            return txn.skip_locked([key], 1)
+        return txn.take(key, 1) if call == "take" else txn.lock([key], wait=0)
+
+    def buy(txn: leasehold.Transaction) -> None:
+        nonlocal attempts
+        attempts += 1
+        if attempts == 1:
+            fail_the_next_call(monkeypatch, "unavailable")
+        else:
+            monkeypatch.setattr("leasehold._transaction.now", lambda: now() + 70 * attempts)
+        ask(txn)
+
+    db.put(key, "1")
+    with db.transaction(lease=600) as rival, leasehold.Client(cluster.gateway, lease=600, timeout=60) as app:
+        ask(rival)
+        with pytest.raises(leasehold.Unavailable, match="perhaps by this transaction"):
+            app.run(buy, attempts=3)
 
 
 @pytest.mark.parametrize("end", ["commit", "detach"])

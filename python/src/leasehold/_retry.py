@@ -21,12 +21,12 @@ class Retries:
         self._copy = -math.inf, set[bytes]()
 
     def begin(self, txn: Transaction) -> None:
-        """An earlier attempt's unanswered call may still hold rows."""
+        """An earlier attempt that was cut off may still hold rows."""
         txn._copy_left_at, txn._copy_keys = self._copy
 
     async def prepare(self, txn: Transaction, error: errors.Error) -> bool:
         """Waits until the next attempt may begin. False if there must be none."""
-        self._copy = txn._copy_left_at, set(txn._copy_keys)
+        self._copy = txn._copy_for_next_attempt()
         if txn._may_have_committed or txn._detached:
             error.transient = False
         while error.transient and (failures := self._failures + 1) < self._attempts:

@@ -4,7 +4,7 @@ Invariant: from when a commit is sent until its outcome is known, every error is
 
 Invariant: a block ends well only if the transaction has committed or detached, or the application has given it up.
 
-Invariant: no answer is given that an earlier copy of the first call may have caused, by holding rows.
+Invariant: no answer is given that an earlier copy of the first call, or attempt of `run`, may have caused.
 
 No commit is sent without a token. If its answer is lost, any gateway can settle the token: it rolls
 the transaction back unless the commit got there first, and says which.
@@ -46,6 +46,8 @@ _FIRST_BYTES = 1 << 12
 _HANDOFF_SECONDS = 2.0
 """Locks come free within their lease and this."""
 _ASK_AGAIN_SECONDS = 0.25
+_CUT_OFF = {"unavailable", "unknown", "expired", "rolled_back"}
+"""The kinds of error after which a gateway may not have reached every shard."""
 
 _Item = TypeVar("_Item")
 
@@ -114,6 +116,9 @@ class Transaction:
         self._copy_keys: set[bytes] = set()
         self._locked: set[bytes] = set()
         """Kept only if there has been a copy."""
+        self._was_cut_off = False
+        self._beyond_settling: set[bytes] = set()
+        """The rows that it may go on holding if it was cut off, even once its token is settled."""
         self._writes: list[pb.Write] = []
         self._writes_sent = 0
         self._wrote = False
@@ -518,6 +523,8 @@ class Transaction:
         self._check_open()
         self._writes.append(write)
         self._wrote = True
+        if write.add < 0:
+            self._beyond_settling.add(write.key)
 
     def _wait_ms(self, wait: float | None) -> int:
         return milliseconds(self._lock_wait if wait is None else wait)
@@ -548,6 +555,12 @@ class Transaction:
     @property
     def _copy_gone_at(self) -> float:
         return self._copy_left_at + self._options.lease_ms / 1000 + _HANDOFF_SECONDS
+
+    def _copy_for_next_attempt(self) -> tuple[float, set[bytes]]:
+        """For one that has ended. What it may still hold counts as the copy's."""
+        if self._was_cut_off and self._beyond_settling:
+            return now(), self._copy_keys | self._beyond_settling
+        return self._copy_left_at, set(self._copy_keys)
 
     def _copy_may_hold(self, keys: Iterable[bytes], at: float) -> bool:
         return at <= self._copy_gone_at and not self._copy_keys.isdisjoint(keys)
@@ -682,6 +695,7 @@ class Transaction:
         except BaseException as error:
             self._on_drop()
             self._stream, self._spoke_at = None, stream.spoke_at
+            self._was_cut_off |= self._answered
             if isinstance(error, errors.Unavailable):
                 self._check_not_ended_meanwhile()
                 self._gateways.failed(self._channel, error)
@@ -694,7 +708,16 @@ class Transaction:
                     _offer_only_the_first(requests)
             raise
         self._answered = True
+        self._note_what_may_stay(requests, answers[-1])
         return answers
+
+    def _note_what_may_stay(self, requests: list[pb.Request], answer: pb.Response) -> None:
+        is_cut_off = not _CUT_OFF.isdisjoint((answer.error.kind, answer.ended.kind))
+        self._was_cut_off |= is_cut_off
+        if requests[-1].HasField("take") and (is_cut_off or not answer.HasField("error")):
+            self._beyond_settling.add(requests[-1].take.key)
+        if is_cut_off and not self._token:
+            self._beyond_settling.update(one.key for request in requests for one in request.lock.keys)
 
     async def _check_channel(self, channel: Channel, seconds: float) -> float:
         """Says how much of the time that has used up."""
