@@ -169,3 +169,29 @@ async fn a_cancelled_commit_has_one_outcome_and_leaves_no_lock() {
         }
     }
 }
+
+/// An open bug: journal/rust-run-meets-its-own-take.md.
+#[tokio::test]
+#[should_panic(expected = "the only buyer is refused")]
+async fn run_is_not_refused_by_what_its_earlier_attempt_took() {
+    let store = Store::small().await;
+    let builder = Client::builder().lease(Duration::from_secs(600)).timeout(Duration::from_secs(2));
+    let (db, links) = store.connect_through_proxies(builder).await;
+    let left = store.key("left", 1);
+    store.put(&left, "1").await;
+    let (store, links, left, mut attempts) = (&store, &links, &left, 0);
+    let bought = db.run(|mut txn| {
+        attempts += 1;
+        async move {
+            links.heal();
+            txn.lock([store.key(&format!("order {attempts}"), 0)]).await?;
+            txn.take(left, 1).await?;
+            if attempts == 1 {
+                links.set(Flow::Drop, Flow::Drop);
+                txn.get(store.key("price", 0)).await?;
+            }
+            Ok::<_, Error>(())
+        }
+    });
+    assert!(!matches!(bought.await, Err(Error::Insufficient { .. })), "the only buyer is refused");
+}
