@@ -111,7 +111,9 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
         let map = Survey::take(dialler)?.map;
         match map.groups().filter(|&group| map.replicas(group).contains(&node)).count() {
             0 => return Ok(format!("{address} has no replicas left. Run `leasehold remove-node {address}`.")),
-            left if shown.replace(left) != Some(left) => eprintln!("{} left on {address}", count(left, "replica")),
+            left if shown.replace(left) != Some(left) => {
+                output::note(format_args!("{} left on {address}", count(left, "replica")))
+            }
             _ => std::thread::sleep(POLL),
         }
     }

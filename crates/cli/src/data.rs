@@ -108,7 +108,7 @@ pub fn run(command: Data) -> Result<ExitCode> {
     if json {
         output::json(&output::failure(&error))?;
     } else {
-        eprintln!("error: {}", output::message(&error));
+        output::note(format_args!("error: {}", output::message(&error)));
     }
     let unknown = matches!(error.downcast_ref(), Some(leasehold::Error::Unknown { .. }));
     Ok(if unknown { UNKNOWN.into() } else { ExitCode::FAILURE })
@@ -122,7 +122,7 @@ async fn execute(db: &Client, command: Data, json: bool) -> Result<ExitCode> {
             Some(value) if raw => io::stdout().write_all(&value).and_then(|()| io::stdout().flush())?,
             Some(value) => output::line(spell(value))?,
             None => {
-                eprintln!("There is no row {}", spell(key));
+                output::note(format_args!("There is no row {}", spell(key)));
                 return Ok(ABSENT.into());
             }
         },

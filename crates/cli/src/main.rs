@@ -105,7 +105,7 @@ fn main() -> ExitCode {
     };
     result.unwrap_or_else(|error| {
         if !output::is_unread(&error) {
-            eprintln!("error: {}", output::message(&error));
+            output::note(format_args!("error: {}", output::message(&error)));
         }
         ExitCode::FAILURE
     })

@@ -8,6 +8,11 @@ pub fn line(text: impl std::fmt::Display) -> io::Result<()> {
     writeln!(io::stdout(), "{text}")
 }
 
+/// On standard error. Work goes on although that cannot be written, as on a full disk.
+pub fn note(text: impl std::fmt::Display) {
+    _ = writeln!(io::stderr(), "{text}");
+}
+
 pub fn json(report: &impl Serialize) -> io::Result<()> {
     line(json_text(report))
 }

@@ -72,7 +72,7 @@ pub async fn patiently<T>(mut call: impl AsyncFnMut() -> leasehold::Result<T>) -
         match call().await {
             Err(error) if error.is_transient() => {
                 if !std::mem::replace(&mut has_said, true) {
-                    eprintln!("Waiting for the cluster: {}", output::message(&error.into()));
+                    output::note(format_args!("Waiting for the cluster: {}", output::message(&error.into())));
                 }
                 tokio::time::sleep(Duration::from_millis(500)).await;
             }

@@ -78,7 +78,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     match result {
         Err(error) if args.common.json && !output::is_unread(&error) => {
             // Not among the commits, where a consumer might take it for one.
-            eprintln!("{}", output::failure(&error));
+            output::note(output::failure(&error));
             Ok(ExitCode::FAILURE)
         }
         result => result,

@@ -134,6 +134,17 @@ fn a_restore_that_is_repeated_after_the_folder_has_grown_mixes_no_two_moments() 
 }
 
 #[test]
+fn a_restore_goes_on_although_its_notes_cannot_be_written() {
+    let site = Site::start(1, 2);
+    site.ok(&["put", "seat", "ann"]);
+    follow(&site, "kept").0.process.kill();
+    site.ok(&["delete", "seat"]);
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    assert!(site.command(&["restore", "kept"]).stderr(full).output().unwrap().status.success());
+    assert_eq!(site.ok(&["scan"]), "seat\tann\n");
+}
+
+#[test]
 fn a_renamed_folder_keeps_its_consumer_and_a_copy_gets_its_own() {
     let site = Site::start(1, 2);
     let consumers = || site.report(&["status"])["consumers"].as_array().unwrap().len();

@@ -93,7 +93,7 @@ async fn open(db: &Client, folder: Folder, keep: Option<Duration>) -> Result<Fol
 }
 
 async fn write_base(db: Client, snapshot: Snapshot, file: File) -> Result<Summary> {
-    let summary = save::write(&db, snapshot, &[], WriteBehind::new(&file)).await.context(BASE)?;
+    let summary = save::write(&db, snapshot, &[], save::Outage::Wait, WriteBehind::new(&file)).await.context(BASE)?;
     sync_base(file).await.map(|()| summary)
 }
 

@@ -27,7 +27,7 @@ impl Progress {
     fn note(&mut self, line: impl FnOnce() -> String) {
         if self.0.elapsed() >= Duration::from_secs(2) {
             self.0 = Instant::now();
-            eprintln!("{}", line());
+            output::note(line());
         }
     }
 }

@@ -102,7 +102,7 @@ pub fn run(Args { file: path, until, before, check, overwrite, common }: Args) -
             let mut interrupts = Interrupts::catch()?;
             let moment = open_end.map(|(_, end)| format!(" --until {end}")).unwrap_or_default();
             if open_end.is_some() {
-                eprintln!("If this restore is interrupted, run it again with --overwrite{moment}");
+                output::note(format_args!("If this restore is interrupted, run it again with --overwrite{moment}"));
             }
             let loaded = tokio::select! {
                 loaded = source.load(db) => loaded,
@@ -126,7 +126,11 @@ pub fn run(Args { file: path, until, before, check, overwrite, common }: Args) -
         ))?
     }
     if let Some(damage) = contents.damage {
-        eprintln!("The folder is damaged after timestamp {}: {}", contents.through, output::message(&damage));
+        output::note(format_args!(
+            "The folder is damaged after timestamp {}: {}",
+            contents.through,
+            output::message(&damage)
+        ));
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -21,13 +21,14 @@ use std::io::{BufWriter, IsTerminal, Write, stdout};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// Each has a page on its way.
 const SHARDS_AT_ONCE: usize = 256;
 /// Few, since a shard serves nothing else while it reads a page. It also ends one at about a megabyte.
 const PAGE_ROWS: u32 = 250;
-/// How long a shard may refuse before the backup gives up.
+/// How long a shard may refuse before the backup gives up, or a follower says that it waits.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Write one consistent snapshot of a serving cluster to a file, or keep a folder current
@@ -48,6 +49,13 @@ pub struct Args {
     skip: Vec<Key>,
     #[command(flatten)]
     common: Common,
+}
+
+/// What a copy does about a shard that stays down.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Outage {
+    Fail,
+    Wait,
 }
 
 /// Rows of one shard to leave out.
@@ -86,10 +94,10 @@ pub fn run(Args { file, follow, keep, skip, common }: Args) -> Result<ExitCode> 
                     output::line(report("Saved", summary, common.json))?
                 }
                 FileArg::Standard => {
-                    let summary = write(db, db.snapshot().await?, skipped, stdout())
+                    let summary = write(db, db.snapshot().await?, skipped, Outage::Fail, stdout())
                         .await
                         .context("cannot back up to standard output")?;
-                    eprintln!("{}", report("Saved", summary, common.json))
+                    output::note(report("Saved", summary, common.json))
                 }
             }
             Ok(ExitCode::SUCCESS)
@@ -104,7 +112,7 @@ pub fn run(Args { file, follow, keep, skip, common }: Args) -> Result<ExitCode> 
 async fn save(db: &Client, skipped: &[Skipped], path: &Path) -> Result<Summary> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let partial = tempfile::Builder::new().prefix("leasehold-partial-").tempfile_in(folder)?;
-    let summary = write(db, db.snapshot().await?, skipped, WriteBehind::new(partial.as_file())).await?;
+    let summary = write(db, db.snapshot().await?, skipped, Outage::Fail, WriteBehind::new(partial.as_file())).await?;
     partial.as_file().sync_all()?;
     partial.persist_noclobber(path)?;
     File::open(folder)?.sync_all()?;
@@ -121,7 +129,13 @@ fn next_stretch(shard: GroupId, mut start: Key, skipped: &[Skipped]) -> (Key, Op
     (start, end)
 }
 
-pub async fn write(db: &Client, snapshot: Snapshot, skipped: &[Skipped], out: impl Write) -> Result<Summary> {
+pub async fn write(
+    db: &Client,
+    snapshot: Snapshot,
+    skipped: &[Skipped],
+    outage: Outage,
+    out: impl Write,
+) -> Result<Summary> {
     let at = snapshot.timestamp();
     let pages_of = |shard| {
         Box::pin(stream::try_unfold(Some(Key::new()), move |start| async move {
@@ -130,7 +144,7 @@ pub async fn write(db: &Client, snapshot: Snapshot, skipped: &[Skipped], out: im
             };
             let scan = Scan { at, start, end, limit: PAGE_ROWS };
             let place = || format!("shard {shard}, from the key \"{}\" on", spell(&scan.start));
-            let (rows, resume) = page(db, shard, &scan).await.with_context(place)?;
+            let (rows, resume) = repeat(outage, place, || page(db, shard, &scan)).await?;
             Ok(Some((rows, resume.or(scan.end))))
         }))
     };
@@ -145,17 +159,47 @@ pub async fn write(db: &Client, snapshot: Snapshot, skipped: &[Skipped], out: im
 
 /// A shard's rows, and where the next page starts.
 async fn page(db: &Client, shard: GroupId, scan: &Scan) -> Result<(Vec<(Key, Value)>, Option<Key>)> {
-    let deadline = Instant::now() + PATIENCE;
+    match db.call_leader(shard, Request::Scan(scan.clone())).await?.response {
+        Response::Rows { rows, resume, .. } => Ok((rows, resume)),
+        Response::TooOld => bail!(Error::TooOld),
+        Response::Overloaded => bail!(Error::Overloaded),
+        Response::Invalid(reason) => bail!(Error::Invalid(reason)),
+        _ => bail!("it did not answer with rows"),
+    }
+}
+
+async fn repeat<T, F>(outage: Outage, place: impl Fn() -> String, read: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    let mut deadline = Some(Instant::now() + PATIENCE);
     loop {
-        let error = match db.call_leader(shard, Request::Scan(scan.clone())).await.map(|reply| reply.response) {
-            Ok(Response::Rows { rows, resume, .. }) => return Ok((rows, resume)),
-            Ok(Response::TooOld) => Error::TooOld,
-            Ok(Response::Overloaded) => Error::Overloaded,
-            Ok(Response::Invalid(reason)) => Error::Invalid(reason),
-            Ok(_) => bail!("it did not answer with rows"),
-            Err(error) => error,
+        let error = match read().await.with_context(&place) {
+            Err(error) if error.downcast_ref().is_some_and(Error::is_transient) => error,
+            outcome => return outcome,
         };
-        ensure!(error.is_transient() && Instant::now() < deadline, error);
+        if deadline.take_if(|deadline| Instant::now() >= *deadline).is_some() {
+            ensure!(outage == Outage::Wait, error);
+            output::note(format_args!("Waiting for {}", output::message(&error)));
+        }
         tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_followers_copy_outlasts_a_long_outage() {
+        let outlasts = async |outage, down: Duration, error: Error| {
+            let back = Instant::now() + down;
+            let read = || std::future::ready(if Instant::now() < back { Err(error.clone().into()) } else { Ok(()) });
+            repeat(outage, String::new, read).await.is_ok()
+        };
+        assert!(outlasts(Outage::Fail, PATIENCE / 2, Error::Overloaded).await);
+        assert!(!outlasts(Outage::Fail, PATIENCE * 3, Error::Overloaded).await);
+        assert!(outlasts(Outage::Wait, PATIENCE * 3, Error::Overloaded).await);
+        assert!(!outlasts(Outage::Wait, PATIENCE / 2, Error::TooOld).await);
     }
 }

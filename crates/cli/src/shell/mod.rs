@@ -52,7 +52,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let mut session = Session::new(db.clone());
         let result = converse(&mut session, args.common.json, args.commit_despite_errors).await;
         if session.is_open() {
-            eprintln!("The open transaction was {}.", session.fate_if_dropped());
+            output::note(format_args!("The open transaction was {}.", session.fate_if_dropped()));
         }
         result
     })
@@ -62,7 +62,7 @@ async fn converse(session: &mut Session, json: bool, despite_errors: bool) -> Re
     let terminal = stdin().is_terminal();
     let (input, mut interrupts) = (Input::start(terminal)?, Interrupts::catch()?);
     if terminal {
-        eprintln!("Type help for the statements, and Ctrl-D to leave.");
+        output::note("Type help for the statements, and Ctrl-D to leave.");
     }
     let (mut failed, mut answered) = (false, false);
     loop {
@@ -112,7 +112,7 @@ async fn converse(session: &mut Session, json: bool, despite_errors: bool) -> Re
         answered = true;
     }
     if !terminal && !answered {
-        eprintln!("The input had no statement to run.");
+        output::note("The input had no statement to run.");
     }
     Ok(if failed || !terminal && session.in_transaction() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
