@@ -1,11 +1,15 @@
-# Rust's `run` can be told "sold out" by its own earlier attempt (open)
+# Rust's `run` was told "sold out" by its own earlier attempt
 
 **Found by** a developer who looked for [Python's bug](python-run-meets-its-own-take.md) in the Rust library.
 
-**How it shows.** An attempt takes from a counter, is cut off from the nodes, and fails with `Unavailable`. If the cut ends before the reservation does, the next attempt gets `Insufficient`, which is final. Nothing wrong is stored.
+**How it showed.** An attempt took from a counter, was cut off from the nodes, and failed with `Unavailable`. If the cut ended before the reservation did, the next attempt got `Insufficient`, which is final. Nothing wrong was stored.
 
 **Cause.** A rollback tells the other shards once, and that message can be lost. The counter's shard refuses first and asks the primary afterwards.
 
-**Not fixed.** No fix has been tried. The library has nothing like Python's wait for a copy. A shard could instead ask the debtors' primaries before it refuses, which would delay every true refusal.
+**Fix.** As in Python. After an attempt that was unavailable or rolled back, `run` remembers its counters for a lease and 2 s. A later `take` that one of them refuses asks again, and a commit waits and is tried again.
 
-**Tests.** `run_is_not_refused_by_what_its_earlier_attempt_took`, which is expected to fail.
+**Not chosen.** A shard could ask the debtors' primaries before it refuses, which would delay every true refusal. Repeating the rollback before the next attempt fails while the cut lasts.
+
+**Test.** `run_is_not_refused_by_what_its_earlier_attempt_took`.
+
+**Cost.** After such a fault, a true refusal of those counters comes up to a lease and 2 s later. `run` keeps a set of its counters, and a `take` and a commit in `run` read the clock once more. That was not timed.

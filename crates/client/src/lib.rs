@@ -22,6 +22,7 @@ mod dial;
 mod driver;
 mod failures;
 mod holds;
+mod leftovers;
 mod link;
 mod pool;
 mod run;

@@ -2,6 +2,7 @@
 //!
 //! Invariant: work runs again only if its last attempt is known not to have committed.
 
+use crate::leftovers::Leftovers;
 use crate::{Client, Error, Key, Transaction, TxnOptions};
 use leasehold_proto::{Request, Response, Txn, Verdict};
 use std::collections::BTreeSet;
@@ -9,6 +10,7 @@ use std::fmt::Debug;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 const ATTEMPTS: u32 = 10;
 
@@ -62,13 +64,14 @@ impl Client {
         E: From<Error> + Debug,
         F: Future<Output = Result<T, E>>,
     {
-        let mut contested = BTreeSet::new();
+        let (mut contested, mut leftovers) = (BTreeSet::new(), Leftovers::default());
         let mut attempts = 0;
         loop {
-            let Failure { error, cause, txn } = match self.attempt(&options, &contested, &mut work).await {
-                Ok(value) => return Ok(value),
-                Err(failure) => failure,
-            };
+            let Failure { error, cause, txn } =
+                match self.attempt(&options, &contested, &mut leftovers, &mut work).await {
+                    Ok(value) => return Ok(value),
+                    Err(failure) => failure,
+                };
             attempts += 1;
             let Some(cause) = cause.filter(|cause| cause.is_transient() && attempts < ATTEMPTS) else {
                 return Err(error);
@@ -99,6 +102,7 @@ impl Client {
         &self,
         options: &TxnOptions,
         contested: &BTreeSet<Key>,
+        leftovers: &mut Leftovers,
         work: &mut impl FnMut(Attempt) -> F,
     ) -> Result<T, Failure<E>>
     where
@@ -108,6 +112,7 @@ impl Client {
         let failed = |error: Error| Failure { error: E::from(error.clone()), cause: Some(error), txn: None };
         let mut txn = self.begin_with(options.clone()).await.map_err(failed)?;
         txn.lock(contested).await.map_err(failed)?;
+        txn.leftovers = Some(std::mem::take(leftovers));
         let (handle, (lender, mut returned)) = (txn.session.handle, oneshot::channel());
         let result = work(Attempt(Some((txn, lender)))).await;
         // The closure may have committed by itself, and then no other error may hide that.
@@ -117,10 +122,17 @@ impl Client {
             let kept = Error::Invalid("the closure given to `run` kept its transaction".into());
             return Err(failed(commit_error().unwrap_or(kept)));
         };
+        let asked = Instant::now();
         let failure = match result {
             Ok(value) => match txn.commit_in_place().await {
                 Ok(_) => return Ok(value),
                 Err(Error::Detached) if txn.session.status().is_some_and(|it| !it.refused_write) => return Ok(value),
+                // A commit cannot ask again, so the next attempt waits instead.
+                Err(error) if txn.is_in_doubt(&error, asked) => {
+                    let timeout = self.settings().timeout;
+                    while txn.is_in_doubt(&error, Instant::now()) && Leftovers::wait(asked, timeout).await {}
+                    failed(Leftovers::in_doubt())
+                }
                 Err(error) => failed(error),
             },
             Err(error) => {
@@ -128,6 +140,8 @@ impl Client {
                 commit_error().map_or(Failure { error, cause, txn: None }, failed)
             }
         };
+        let lease = Duration::from_millis(options.resolve(self.settings()).lease_ms.into());
+        *leftovers = txn.leftovers.take().unwrap_or_default().after(failure.cause.as_ref(), lease);
         Err(Failure { txn: txn.identity(), ..failure })
     }
 }

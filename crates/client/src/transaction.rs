@@ -2,16 +2,17 @@
 
 use crate::driver::{State, micros};
 use crate::failures::Failures;
+use crate::leftovers::Leftovers;
 use crate::session::{Session, ask, owned, owned_keys};
-use crate::{Client, ClientBuilder, Expect, HoldHandle, Key, Lease, Page, Range, Result, Timestamp, Token, Value};
+use crate::{
+    Client, ClientBuilder, Error, Expect, HoldHandle, Key, Lease, Page, Range, Result, Timestamp, Token, Value,
+};
 use leasehold_coordinator::{Op, Options};
 use leasehold_proto::{Nonce, Txn};
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::time::Duration;
-
-#[cfg(doc)]
-use crate::Error;
+use tokio::time::Instant;
 
 /// A larger write is held to the limits at once, or those past them could pile up in the inbox.
 const MAX_POSTED_BYTES: usize = 4 << 10;
@@ -94,6 +95,8 @@ pub struct Transaction {
     pub(crate) session: Session,
     lock_wait: Duration,
     pub(crate) failures: Failures,
+    /// For an attempt of `run`.
+    pub(crate) leftovers: Option<Leftovers>,
     /// The handle that it has resumed, and the secret of the next.
     resumed: Option<(HoldHandle, u128)>,
 }
@@ -105,7 +108,7 @@ impl Transaction {
             session.run(Op::StartTs).await?;
         }
         let lock_wait = options.lock_wait.unwrap_or(client.settings().lock_wait);
-        Ok(Transaction { session, lock_wait, failures: Failures::default(), resumed: None })
+        Ok(Transaction { session, lock_wait, failures: Failures::default(), leftovers: None, resumed: None })
     }
 
     pub(crate) async fn resume(client: &Client, handle: HoldHandle, options: TxnOptions) -> Result<Transaction> {
@@ -188,6 +191,7 @@ impl Transaction {
     pub fn add(&mut self, key: impl AsRef<[u8]>, amount: i64) {
         self.failures.carry_on();
         let (handle, key) = (self.session.handle, owned(key));
+        self.debit_if(amount < 0, &key);
         self.session
             .client
             .driver(handle)
@@ -196,9 +200,9 @@ impl Transaction {
 
     /// Like [`Transaction::add`], but what can be refused without asking a shard is refused now.
     pub fn try_add(&mut self, key: impl AsRef<[u8]>, amount: i64) -> Result<()> {
-        let handle = self.session.handle;
-        let result =
-            self.session.client.driver(handle).update(|state, _| state.coordinator.add(handle, owned(key), amount));
+        let (handle, key) = (self.session.handle, owned(key));
+        self.debit_if(amount < 0, &key);
+        let result = self.session.client.driver(handle).update(|state, _| state.coordinator.add(handle, key, amount));
         self.note(result)
     }
 
@@ -210,8 +214,29 @@ impl Transaction {
 
     /// Like [`Transaction::take`], with its own limit on the wait for a locked row.
     pub async fn take_within(&mut self, key: impl AsRef<[u8]>, amount: u64, wait: Duration) -> Result<()> {
-        let result = self.session.run(Op::Take { key: owned(key), amount, wait: micros(wait) }).await;
-        self.note(result.map(drop))
+        let (key, began) = (owned(key), Instant::now());
+        let mut asked = began;
+        let result = loop {
+            let op = Op::Take { key: key.clone(), amount, wait: micros(wait.saturating_sub(asked - began)) };
+            let result = self.session.run(op).await.map(drop);
+            self.debit_if(!matches!(result, Err(Error::Insufficient { .. })), &key);
+            if !result.as_ref().is_err_and(|error| self.is_in_doubt(error, asked)) {
+                break result;
+            } else if !Leftovers::wait(began, self.session.client.settings().timeout).await {
+                break Err(Leftovers::in_doubt());
+            }
+            asked = Instant::now();
+        };
+        self.note(result)
+    }
+
+    fn debit_if(&mut self, may_reserve: bool, key: &Key) {
+        self.leftovers.iter_mut().filter(|_| may_reserve).for_each(|leftovers| leftovers.debit(key));
+    }
+
+    /// Whether an earlier attempt of `run` may have caused this refusal.
+    pub(crate) fn is_in_doubt(&self, error: &Error, asked: Instant) -> bool {
+        self.leftovers.as_ref().is_some_and(|leftovers| leftovers.may_explain(error, asked))
     }
 
     fn write(&mut self, key: Key, value: Option<Value>) {
