@@ -12,3 +12,4 @@
 
 **The same mistake again.** The last recorded check found it for `TooOld`, in a transaction that had lived through a repair: `get` showed a failed `take`. Its commit failed, so nothing wrong was stored.
 The fix had listed the errors that leave the take standing. Now all do but the end of the transaction, as `a_take_that_has_been_applied_fails_only_with_its_transaction` shows.
+`a_take_that_has_been_applied_is_confirmed_although_its_token_is_refused` repairs a real cluster under a gateway's transaction. Without the fix, its `take` fails as `too_old` and `get` shows it.

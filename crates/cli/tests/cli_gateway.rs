@@ -3,7 +3,7 @@
 mod cli_support;
 mod server_support;
 
-use cli_support::{Site, Talk};
+use cli_support::{Site, Talk, eventually};
 use leasehold_gateway::api::gateway_client::GatewayClient;
 use leasehold_gateway::api::lock_key::Expect;
 use leasehold_gateway::api::{self, Empty, Request, Response, outcome::State, request::Call, response::Kind};
@@ -39,11 +39,20 @@ impl App {
     }
 
     async fn start(gateway: &mut GatewayClient<Channel>, options: api::Options, expect: Option<Expect>) -> App {
-        let ((requests, stream), options) = (mpsc::channel(8), Some(options));
         let lock = api::Lock { keys: vec![api::LockKey { key: "seat".into(), expect }], ..Default::default() };
-        requests.send(Request { options, call: Some(Call::Lock(lock)), ..Default::default() }).await.unwrap();
+        App::open(gateway, Request { options: Some(options), call: Some(Call::Lock(lock)), ..Default::default() }).await
+    }
+
+    async fn open(gateway: &mut GatewayClient<Channel>, first: Request) -> App {
+        let (requests, stream) = mpsc::channel(8);
+        requests.send(first).await.unwrap();
         let responses = gateway.transact(ReceiverStream::new(stream)).await.unwrap().into_inner();
         App { requests, responses, token: String::new() }
+    }
+
+    async fn call(&mut self, call: Call) -> Kind {
+        self.requests.send(Request { call: Some(call), ..Default::default() }).await.unwrap();
+        self.answer().await
     }
 
     async fn commit(&mut self, buyer: &'static str) -> Kind {
@@ -234,6 +243,39 @@ async fn an_application_that_has_read_an_error_or_does_not_care_goes_on() {
     assert!(matches!(cat.commit("cat").await, Kind::Error(_)));
     assert!(matches!(cat.answer().await, Kind::Committed(_)));
     assert_eq!(site.ok(&["get", "seat"]), "cat\n");
+}
+
+/// A take from the transaction's own write asks no shard. Its token does, and after a repair that is refused as too old.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_take_that_has_been_applied_is_confirmed_although_its_token_is_refused() {
+    let mut site = Site::start(3, 1);
+    site.cluster.kill(0);
+    eventually(|| site.run(&["put", "seat", "ann"]), |ran| ran.code == 0);
+    let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));
+    let mut gateway = GatewayClient::connect(format!("http://{}", process.listening_on())).await.unwrap();
+    let options = Some(api::Options { lease_ms: 600_000, ..Default::default() });
+    let first = Request { options, call: Some(Call::StartTs(Empty {})), ..write("left", "10") };
+    let mut ann = App::open(&mut gateway, first).await;
+    assert!(matches!(ann.answer().await, Kind::StartTs(_)));
+
+    let wiped = site.cluster.node(1).clone();
+    site.cluster.kill(1);
+    std::fs::remove_dir_all(&wiped.dir).unwrap();
+    site.cluster.restart(1).unwrap();
+    eventually(|| site.run(&["status"]), |ran| ran.out.contains(&format!("leasehold accept-risk {}", wiped.address)));
+    site.ok(&["accept-risk", &wiped.address, "--yes"]);
+    loop {
+        match ann.call(Call::Token(Empty {})).await {
+            Kind::Error(error) if error.kind == "too_old" => break,
+            Kind::Error(error) if ["unavailable", "overloaded"].contains(&&*error.kind) => {}
+            answer => panic!("the token is not refused as too old: {answer:?}"),
+        }
+    }
+
+    let answer = ann.call(Call::Take(api::Take { key: "left".into(), amount: 3, wait_ms: None })).await;
+    let Kind::Rows(seen) = ann.call(Call::Get(api::Get { keys: vec!["left".into()] })).await else { panic!() };
+    assert_eq!(seen.rows[0].value.as_deref(), Some(&b"7"[..]));
+    assert!(matches!(answer, Kind::Done(_)), "it has taken, and is told {answer:?}");
 }
 
 #[tokio::test]
