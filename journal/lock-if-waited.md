@@ -14,5 +14,5 @@ While the oracle is away, a row in doubt is still not judged, so that handoffs n
 
 **Cost.** A timestamp and a question to the holder's primary, for a request that is likely to be refused. One read a second for each shard that a waiting `lock_if` has missed.
 
-**Still open.** In the third case the refusal takes up to a second. Nothing quicker was tried: the call would have to listen at shards where it must not stand in line.
+**Still open.** In the third case the refusal takes up to a second. The call would have to listen at shards where it must not stand in line. A new request for that, of about 160 lines, was written but not checked in time, and was left out.
 `a_waiter_hears_at_once_that_a_row_on_another_shard_is_sold` is expected to fail.
