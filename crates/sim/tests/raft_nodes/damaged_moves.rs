@@ -102,6 +102,41 @@ fn a_move_that_waits_for_an_unusable_store_ends_once_that_node_is_emptied() {
     }
 }
 
+/// Node `old` is too far behind to catch up, and has the only sound copy of row 2.
+fn with_an_old_sound_store(old: NodeId) -> Cluster {
+    let mut cluster = Cluster::new(27);
+    (0..100).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    cluster.kill(old);
+    (100..500).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(2_000);
+    (1..=3).filter(|&id| id != old).for_each(|id| cluster.host(id).disk.medium().damage_row(SHARD, &key(2)));
+    cluster.start(old);
+    cluster
+}
+
+/// An open bug: journal/sound-row-in-an-old-store.md.
+#[test]
+#[should_panic(expected = "the row is unavailable")]
+fn a_row_is_read_although_its_only_sound_store_is_too_old() {
+    let mut cluster = with_an_old_sound_store(1);
+    let is_readable = are_readable(&mut cluster, [key(2).into()]);
+    assert!(are_readable(&mut cluster, [key(3).into()]), "the shard is down");
+    assert!(!cluster.host(1).disk.medium().rows(SHARD).is_empty(), "the old store is gone");
+    assert!(is_readable, "the row is unavailable");
+}
+
+/// An open bug: journal/sound-row-in-an-old-store.md.
+#[test]
+#[should_panic(expected = "the move still waits")]
+fn a_move_ends_although_a_store_that_stays_is_too_old() {
+    let mut cluster = with_an_old_sound_store(2);
+    cluster.add_node();
+    drain(&mut cluster);
+    cluster.pass(150_000);
+    assert_eq!(shards_move(&mut cluster), None, "the move still waits");
+}
+
 /// Node 1 has the only sound copy of a row, and is drained. Its successor's disk is wiped once the voters are these.
 /// Returns whether that row can be read after the move.
 fn survives_wipe(voters: &[NodeId], after_deletion: bool) -> bool {
