@@ -10,6 +10,9 @@
 
 **Not chosen.** A shard could ask the debtors' primaries before it refuses, which would delay every true refusal. Repeating the rollback before the next attempt fails while the cut lasts.
 
-**Test.** `run_is_not_refused_by_what_its_earlier_attempt_took`.
+**The first form caused two bugs,** which an independent tester of it found. An attempt that gave up waiting counted as cut off, so the wait began anew each time, and a true refusal became `Unavailable` after 64 to 92 s. And `take_within` waited past its limit.
+It also missed a cancelled `take`, and a commit or a detach that the closure makes itself. All four are fixed. The limit and the cancelled `take` were checked only by that tester's program.
+
+**Tests.** `run_is_not_refused_by_what_its_earlier_attempt_took` and `only_a_cut_makes_the_doubt_last_longer`.
 
 **Cost.** After such a fault, a true refusal of those counters comes up to a lease and 2 s later. `run` keeps a set of its counters, and a `take` and a commit in `run` read the clock once more. That was not timed.

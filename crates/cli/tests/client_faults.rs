@@ -173,33 +173,42 @@ async fn a_cancelled_commit_has_one_outcome_and_leaves_no_lock() {
 
 #[tokio::test]
 async fn run_is_not_refused_by_what_its_earlier_attempt_took() {
-    for adds in [false, true] {
-        let store = Store::small().await;
-        let builder = Client::builder().lease(Duration::from_secs(600)).timeout(Duration::from_secs(2));
-        let (db, links) = store.connect_through_proxies(builder).await;
-        let left = store.key("left", 1);
-        store.put(&left, "1").await;
-        let (db, store, links, left, first, mut attempts) = (&db, &store, &links, &left, &OnceLock::new(), 0);
-        let bought = db.run(|mut txn| {
-            attempts += 1;
-            async move {
-                links.heal();
-                txn.lock([store.key(&format!("order {attempts}"), 0)]).await?;
-                if let Some(&first) = first.get() {
-                    // In place of its long lease's end. The second attempt has to do without.
-                    if attempts > 2 {
-                        db.settle(first).await?;
-                    }
-                    return if adds { txn.try_add(left, -1) } else { txn.take(left, 1).await };
+    tokio::join!(buys_after_a_cut("take"), buys_after_a_cut("add"), buys_after_a_cut("add and commit"));
+}
+
+async fn buys_after_a_cut(way: &str) {
+    let store = Store::small().await;
+    let builder = Client::builder().lease(Duration::from_secs(600)).timeout(Duration::from_secs(2));
+    let (db, links) = store.connect_through_proxies(builder).await;
+    let left = store.key("left", 1);
+    store.put(&left, "1").await;
+    let (db, store, links, left, first, mut attempts) = (&db, &store, &links, &left, &OnceLock::new(), 0);
+    let bought = db.run(|mut txn| {
+        attempts += 1;
+        async move {
+            links.heal();
+            txn.lock([store.key(&format!("order {attempts}"), 0)]).await?;
+            if let Some(&first) = first.get() {
+                // In place of its long lease's end. The second attempt has to do without.
+                if attempts > 2 {
+                    db.settle(first).await?;
                 }
-                txn.take(left, 1).await?;
-                first.set(txn.token().await?).unwrap();
-                links.set(Flow::Drop, Flow::Drop);
-                txn.get(store.key("price", 0)).await.map(drop)
+                return match way {
+                    "take" => txn.take(left, 1).await,
+                    "add" => txn.try_add(left, -1),
+                    _ => {
+                        txn.add(left, -1);
+                        txn.commit_in_place().await.map(drop)
+                    }
+                };
             }
-        });
-        bought.await.expect("the only buyer is refused");
-        let sold_out = store.db.run(|mut txn| async move { txn.take(left, 1).await }).await;
-        assert!(matches!(sold_out, Err(Error::Insufficient { .. })), "{sold_out:?}");
-    }
+            txn.take(left, 1).await?;
+            first.set(txn.token().await?).unwrap();
+            links.set(Flow::Drop, Flow::Drop);
+            txn.get(store.key("price", 0)).await.map(drop)
+        }
+    });
+    bought.await.expect("the only buyer is refused");
+    let sold_out = store.db.run(|mut txn| async move { txn.take(left, 1).await }).await;
+    assert!(matches!(sold_out, Err(Error::Insufficient { .. })), "{sold_out:?}");
 }

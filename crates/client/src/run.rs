@@ -10,7 +10,6 @@ use std::fmt::Debug;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 const ATTEMPTS: u32 = 10;
 
@@ -122,17 +121,10 @@ impl Client {
             let kept = Error::Invalid("the closure given to `run` kept its transaction".into());
             return Err(failed(commit_error().unwrap_or(kept)));
         };
-        let asked = Instant::now();
         let failure = match result {
             Ok(value) => match txn.commit_in_place().await {
                 Ok(_) => return Ok(value),
                 Err(Error::Detached) if txn.session.status().is_some_and(|it| !it.refused_write) => return Ok(value),
-                // A commit cannot ask again, so the next attempt waits instead.
-                Err(error) if txn.is_in_doubt(&error, asked) => {
-                    let timeout = self.settings().timeout;
-                    while txn.is_in_doubt(&error, Instant::now()) && Leftovers::wait(asked, timeout).await {}
-                    failed(Leftovers::in_doubt())
-                }
                 Err(error) => failed(error),
             },
             Err(error) => {

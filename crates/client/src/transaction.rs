@@ -215,14 +215,14 @@ impl Transaction {
     /// Like [`Transaction::take`], with its own limit on the wait for a locked row.
     pub async fn take_within(&mut self, key: impl AsRef<[u8]>, amount: u64, wait: Duration) -> Result<()> {
         let (key, began) = (owned(key), Instant::now());
+        self.debit_if(true, &key);
         let mut asked = began;
         let result = loop {
             let op = Op::Take { key: key.clone(), amount, wait: micros(wait.saturating_sub(asked - began)) };
             let result = self.session.run(op).await.map(drop);
-            self.debit_if(!matches!(result, Err(Error::Insufficient { .. })), &key);
             if !result.as_ref().is_err_and(|error| self.is_in_doubt(error, asked)) {
                 break result;
-            } else if !Leftovers::wait(began, self.session.client.settings().timeout).await {
+            } else if !Leftovers::wait(began, wait.min(self.session.client.settings().timeout)).await {
                 break Err(Leftovers::in_doubt());
             }
             asked = Instant::now();
@@ -230,12 +230,24 @@ impl Transaction {
         self.note(result)
     }
 
+    /// A commit or a detach cannot ask again. It waits before it fails, so that the next attempt need not.
+    async fn unless_in_doubt<T>(&mut self, result: Result<T>, asked: Option<Instant>) -> Result<T> {
+        match (result, asked) {
+            (Err(refusal), Some(asked)) if self.is_in_doubt(&refusal, asked) => {
+                let timeout = self.session.client.settings().timeout;
+                while self.is_in_doubt(&refusal, Instant::now()) && Leftovers::wait(asked, timeout).await {}
+                Err(Leftovers::in_doubt())
+            }
+            (result, _) => result,
+        }
+    }
+
     fn debit_if(&mut self, may_reserve: bool, key: &Key) {
         self.leftovers.iter_mut().filter(|_| may_reserve).for_each(|leftovers| leftovers.debit(key));
     }
 
     /// Whether an earlier attempt of `run` may have caused this refusal.
-    pub(crate) fn is_in_doubt(&self, error: &Error, asked: Instant) -> bool {
+    fn is_in_doubt(&self, error: &Error, asked: Instant) -> bool {
         self.leftovers.as_ref().is_some_and(|leftovers| leftovers.may_explain(error, asked))
     }
 
@@ -263,7 +275,9 @@ impl Transaction {
     /// A second call only settles the outcome of the first.
     pub async fn commit_in_place(&mut self) -> Result<Timestamp> {
         let op = Op::Commit { wait: micros(self.lock_wait) };
+        let asked = self.leftovers.as_ref().map(|_| Instant::now());
         let result = ask!(self.session, op, Timestamp);
+        let result = self.unless_in_doubt(result, asked).await;
         let result = self.session.client.name_holder(result).await;
         self.note(result)
     }
@@ -277,7 +291,9 @@ impl Transaction {
         self.token().await?;
         let secret = self.resumed.map_or_else(rand::random, |(_, secret)| secret);
         let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait) };
+        let asked = self.leftovers.as_ref().map(|_| Instant::now());
         let result = ask!(self.session, op, Detached);
+        let result = self.unless_in_doubt(result, asked).await;
         let result = self.session.client.name_holder(result).await;
         self.note(result)
     }
