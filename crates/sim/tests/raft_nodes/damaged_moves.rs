@@ -228,6 +228,19 @@ fn a_move_copies_no_damage_that_stopped_a_snapshot_just_before_it() {
     await_sound_copy(&mut cluster, 70_000);
 }
 
+/// An open bug: journal/move-past-an-absent-sound-replica.md.
+#[test]
+#[should_panic(expected = "the damage was copied")]
+fn a_move_copies_no_damage_although_the_sound_replica_was_briefly_away() {
+    let mut cluster = with_damaged_leader();
+    cluster.host(2).disk.medium().damage_row(SHARD, &key(7));
+    cluster.kill(4);
+    drain(&mut cluster);
+    cluster.pass(2_000);
+    cluster.start(4);
+    await_sound_copy(&mut cluster, 150_000);
+}
+
 /// Nodes 1, 2 and 4 have the shard. Node 1 leads, and has yet to find that its row 7 is damaged.
 fn with_damaged_leader() -> Cluster {
     let mut cluster = Cluster::new(28);
