@@ -22,3 +22,6 @@ other two, nothing is missing. But a report says only that the wiped disk is bad
 
 That changes whom a replica trusts, and was not tried. The wait loses nothing, and `accept-risk --intact` on the rebooted node ends it.
 `a_leader_that_boots_while_it_refills_a_replica_needs_no_operator` is expected to fail.
+
+**Advice that costs more than it must.** With an old disk beside two rebooted machines, an independent tester saw `status` advise plain `accept-risk` on the old disk's node. That lost no row in two tries,
+but it ends holds, consumers and continuous backups, which the manual's `--intact` on the rebooted nodes does not. It was left as it is.
