@@ -9,7 +9,7 @@ use std::io;
 use std::time::Duration;
 
 pub const MAGIC: [u8; 4] = *b"LSHD";
-pub const VERSION: u16 = 5;
+pub const VERSION: u16 = 6;
 /// Either side gives up a client's connection on which what it sent has made no progress for this long. After a cut, a
 /// new connection is back sooner than TCP's next retransmission, which can be as far off as the cut was long.
 pub const STALL: Duration = Duration::from_secs(2);
