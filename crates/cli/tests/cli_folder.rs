@@ -187,9 +187,18 @@ fn an_unknown_local_zone_is_an_error() {
 
 /// `old_data/write-backups` made the archive.
 #[test]
-fn backups_from_the_last_release_restore_and_are_continued() {
+fn backups_from_0_2_0_restore_and_are_continued() {
+    restores_and_is_continued("0.2.0", "1da9202ba4de9095", "9025486849");
+}
+
+#[test]
+fn backups_from_0_3_0_restore_and_are_continued() {
+    restores_and_is_continued("0.3.0", "a7e759cd60ceb30e", "9510715393");
+}
+
+fn restores_and_is_continued(release: &str, cluster: &str, last_commit: &str) {
     let dir = tempfile::tempdir().unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/old_data/backups-0.2.0.tar.gz");
+    let archive = &format!("{}/tests/old_data/backups-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(
         Command::new("tar").args(["--no-same-owner", "-xzf", archive]).current_dir(&dir).status().unwrap().success()
     );
@@ -206,11 +215,11 @@ fn backups_from_the_last_release_restore_and_are_continued() {
 
     let whole = fs::read(folder.join("changes")).unwrap();
     fs::write(folder.join("changes"), &whole[..whole.len() - 1]).unwrap();
-    assert_eq!(restored(&folder, &["--before", "9025486849"]), "a\t2\nb\t1\n");
+    assert_eq!(restored(&folder, &["--before", last_commit]), "a\t2\nb\t1\n");
     fs::write(folder.join("changes"), whole).unwrap();
 
     // The marker of an earlier run would show the node's folder to be an old copy.
-    _ = fs::remove_file(format!("/dev/shm/leasehold-{}/1da9202ba4de9095-1", dir.path().metadata().unwrap().uid()));
+    _ = fs::remove_file(format!("/dev/shm/leasehold-{}/{cluster}-1", dir.path().metadata().unwrap().uid()));
     let mut node =
         Talk::start(command(&["node", "--dir", "node", "--listen", &address, "--advertise", "127.0.0.1:17461"]));
     node.listening_on();

@@ -4,6 +4,7 @@ mod server_support;
 
 use leasehold::{Client, Cursor, Error, Range};
 use leasehold_local::{Process, free_ports};
+use leasehold_net::BootInstant;
 use leasehold_proto::wire::{Hello, Lane};
 use serde_json::{Value, json};
 use server_support::*;
@@ -11,10 +12,11 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use tempfile::TempDir;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 fn row(prefix: &str, n: usize, width: usize) -> (String, String) {
     (format!("{prefix}/{n:03}"), format!("{prefix}-{n:0width$}"))
@@ -39,17 +41,39 @@ async fn all_rows(db: &Client) -> BTreeMap<String, String> {
     rows.iter().map(|(key, value)| (text(key), text(value))).collect()
 }
 
+fn format_file() -> String {
+    format!("leasehold-format-{}", leasehold_store::FORMAT)
+}
+
 fn text(bytes: &[u8]) -> String {
     String::from_utf8(bytes.to_vec()).unwrap()
 }
 
+fn marker(dir: &TempDir, cluster: &str, node: usize) -> PathBuf {
+    format!("/dev/shm/leasehold-{}/{cluster}-{node}", dir.path().metadata().unwrap().uid()).into()
+}
+
+/// As after a boot. The markers of an earlier run would show the folders to be old copies.
+fn unpack_without_markers(archive: &str, cluster: &str) -> TempDir {
+    let dir = unpack(archive);
+    (1..=3).for_each(|node| drop(fs::remove_file(marker(&dir, cluster, node))));
+    dir
+}
+
+/// Writes the two shards' lease clocks as format 4 leaves them on a machine that has not booted, at a reading shortly
+/// after the archive's last. No archive can hold them, since their checksums name the boot.
+fn leave_lease_clocks(marker: &Path) {
+    let boot = xxh3_64(&fs::read("/proc/sys/kernel/random/boot_id").unwrap());
+    let seed = xxh3_64_with_seed(&fs::read("/proc/self/timens_offsets").unwrap_or_default(), boot);
+    let (ms, term, at_micros) = ((3 << 32) + 60_000, 2, BootInstant::now().since_boot().as_micros() as u64);
+    let clock = [ms, term, at_micros].map(u64::to_le_bytes).concat();
+    let checked = [&clock[..], &xxh3_64_with_seed(&clock, seed).to_le_bytes()].concat();
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(marker.parent().unwrap()).unwrap();
+    fs::write(marker, [vec![0; (8 << 10) + 32], checked.repeat(2)].concat()).unwrap();
+}
+
 /// Each node comes with its folder and the address that it advertised. It opens them twice, with a commit in between.
-async fn check(dir: &TempDir, cluster: &str, nodes: &[(&str, &str)], mut expected: BTreeMap<String, String>) {
-    for node in 1..=nodes.len() {
-        // The marker of an earlier run would show this folder to be an old copy.
-        let _ =
-            fs::remove_file(format!("/dev/shm/leasehold-{}/{cluster}-{node}", dir.path().metadata().unwrap().uid()));
-    }
+async fn check(dir: &TempDir, nodes: &[(&str, &str)], mut expected: BTreeMap<String, String>) {
     let log = dir.path().join("nodes.log");
     let has_logged = |words: &str| fs::read_to_string(&log).unwrap().contains(words);
 
@@ -65,7 +89,7 @@ async fn check(dir: &TempDir, cluster: &str, nodes: &[(&str, &str)], mut expecte
         expected.insert("seat".into(), buyer.into());
     }
     assert!(!has_logged("damaged"));
-    assert!(nodes.iter().all(|(folder, _)| dir.path().join(folder).join("leasehold-format-4").exists()));
+    assert!(nodes.iter().all(|(folder, _)| dir.path().join(folder).join(format_file()).exists()));
 }
 
 async fn start(dir: &Path, nodes: &[(&str, &str)], log: &Path) -> (Vec<Process>, Client) {
@@ -86,7 +110,8 @@ async fn start(dir: &Path, nodes: &[(&str, &str)], log: &Path) -> (Vec<Process>,
 
 #[tokio::test]
 async fn a_folder_from_the_first_release_has_all_its_rows_and_its_open_transaction() {
-    check(&unpack("0.1.0.tar.gz"), "5241b8b6f858c4d8", &[("node", "old.invalid:7400")], committed_rows()).await;
+    let dir = unpack_without_markers("0.1.0.tar.gz", "5241b8b6f858c4d8");
+    check(&dir, &[("node", "old.invalid:7400")], committed_rows()).await;
 }
 
 /// One prewrite is in a log, and its verdict in the other node's tables. Another is in a checkpoint, and has no verdict.
@@ -95,8 +120,8 @@ async fn folders_of_format_2_finish_the_commits_that_they_were_in() {
     let mut rows = committed_rows();
     rows.extend((0..110).map(|n| row("{C}", n, if n < 100 { 1_000 } else { 3 })));
     rows.extend([("{C}/committed".into(), "paid-1".into()), ("{B}/committed".into(), "paid-2".into())]);
-    check(&unpack("format-2.tar.gz"), "34df9fa7d483846c", &[("a", "a.invalid:7400"), ("b", "b.invalid:7400")], rows)
-        .await;
+    let dir = unpack_without_markers("format-2.tar.gz", "34df9fa7d483846c");
+    check(&dir, &[("a", "a.invalid:7400"), ("b", "b.invalid:7400")], rows).await;
 }
 
 const THREE_NODES: [(&str, &str); 3] = [("a", "a.invalid:7400"), ("b", "b.invalid:7400"), ("c", "c.invalid:7400")];
@@ -105,26 +130,14 @@ const THREE_NODES: [(&str, &str); 3] = [("a", "a.invalid:7400"), ("b", "b.invali
 /// checkpoint, and the other only in the log. That build kept no lease clock through a stop of all nodes, so all four end.
 #[tokio::test]
 async fn folders_of_format_3_keep_their_feed_and_give_back_what_was_held() {
-    let (dir, mut rows) = (unpack("format-3.tar.gz"), committed_rows());
+    let (dir, mut rows) = (unpack_without_markers("format-3.tar.gz", "a4cb5812d0954515"), committed_rows());
     rows.extend([("tickets".into(), "19".into()), ("balance".into(), "11".into())]);
-    check(&dir, "a4cb5812d0954515", &THREE_NODES, rows.clone()).await;
+    check(&dir, &THREE_NODES, rows.clone()).await;
     rows.insert("seat".into(), "bob".into());
     let (_nodes, db) = start(dir.path(), &THREE_NODES, &dir.path().join("nodes.log")).await;
     let saved = |name: &str| fs::read_to_string(dir.path().join(name)).unwrap();
 
-    let lines: Vec<Value> = saved("watch.jsonl").lines().map(|line| line.parse().unwrap()).collect();
-    let commits: Vec<_> = lines.iter().filter(|line| line.get("writes").is_some()).collect();
-    assert_eq!(commits.len(), 417);
-    for (line, skipped) in [(&lines[0], 0), (commits[399], 400)] {
-        let cursor: Cursor = line["cursor"].as_str().unwrap().parse().unwrap();
-        let mut watch = db.watch(Range::prefix(""), cursor).await.unwrap();
-        for old in &commits[skipped..] {
-            let new = watch.next().await.unwrap();
-            let writes =
-                new.writes.iter().map(|(key, value)| json!({ "key": text(key), "value": value.as_deref().map(text) }));
-            assert_eq!((&json!(new.commit_ts.0), &writes.collect()), (&old["commit_ts"], &old["writes"]));
-        }
-    }
+    check_feed(&db, &saved("watch.jsonl")).await;
 
     for name in ["checkpointed", "logged"] {
         let handle = saved(&format!("{name}.handle")).trim().parse().unwrap();
@@ -138,6 +151,47 @@ async fn folders_of_format_3_keep_their_feed_and_give_back_what_was_held() {
     rival.commit().await.unwrap();
     rows.insert("tickets".into(), "0".into());
     assert_eq!(all_rows(&db).await, rows);
+}
+
+/// The same load as for format 3. The holds have also read two rows, and outlive the stop of all nodes.
+#[tokio::test]
+async fn folders_of_format_4_keep_their_feed_and_their_detached_holds() {
+    let cluster = "20e631c8efa69548";
+    let (dir, mut rows) = (unpack("format-4.tar.gz"), committed_rows());
+    (1..=3).for_each(|node| leave_lease_clocks(&marker(&dir, cluster, node)));
+    rows.extend([("tickets".into(), "19".into()), ("balance".into(), "11".into())]);
+    check(&dir, &THREE_NODES, rows.clone()).await;
+    rows.insert("seat".into(), "bob".into());
+    let (_nodes, db) = start(dir.path(), &THREE_NODES, &dir.path().join("nodes.log")).await;
+    let saved = |name: &str| fs::read_to_string(dir.path().join(name)).unwrap();
+    check_feed(&db, &saved("watch.jsonl")).await;
+
+    for name in ["checkpointed", "logged"] {
+        let mut hold = db.resume(saved(&format!("{name}.handle")).trim().parse().unwrap()).await.unwrap();
+        hold.put(format!("{{B}}/{name}"), "paid");
+        hold.commit().await.unwrap();
+        rows.extend([(format!("{{B}}/{name}"), "paid".into()), (format!("{{C}}/{name}"), format!("{name}-order"))]);
+    }
+    rows.insert("tickets".into(), "14".into());
+    assert_eq!(all_rows(&db).await, rows);
+}
+
+/// The cursors that an earlier build's `watch --json` printed lead to the commits that it printed.
+async fn check_feed(db: &Client, printed: &str) {
+    let lines: Vec<Value> = printed.lines().map(|line| line.parse().unwrap()).collect();
+    let commits: Vec<_> = lines.iter().filter(|line| line.get("writes").is_some()).collect();
+    assert_eq!(commits.len(), 417);
+    for (line, skipped) in [(&lines[0], 0), (commits[399], 400)] {
+        let cursor: Cursor = line["cursor"].as_str().unwrap().parse().unwrap();
+        let mut watch = db.watch(Range::prefix(""), cursor).await.unwrap();
+        for old in &commits[skipped..] {
+            let new = watch.next().await.unwrap();
+            let writes =
+                new.writes.iter().map(|(key, value)| json!({ "key": text(key), "value": value.as_deref().map(text) }));
+            assert_eq!(new.commit_ts.0.to_string(), old["commit_ts"].to_string().trim_matches('"'));
+            assert_eq!(writes.collect::<Value>(), old["writes"]);
+        }
+    }
 }
 
 fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -186,7 +240,7 @@ fn an_old_folder_that_has_lost_its_log_knows_no_peer_and_opens() {
         // Neither an old client nor a new node holds it up.
         dial(&address, &old_hello(None));
         dial(&address, &frame(&Hello::new(0, Some(2), Lane::Work)));
-        folder.join("leasehold-format-4").exists()
+        folder.join(format_file()).exists()
     });
 }
 
@@ -216,7 +270,7 @@ fn refuses_to_upgrade(dir: TempDir, peer: &str) {
 
     let said = || fs::read_to_string(&log).unwrap();
     eventually("it says what to do", || {
-        assert!(!folder.join("leasehold-format-4").exists(), "it has upgraded its folder");
+        assert!(!folder.join(format_file()).exists(), "it has upgraded its folder");
         dial(&address, &old_hello(Some(3)));
         said().contains("stop every node")
     });
