@@ -2,7 +2,7 @@
 
 use crate::frames::Size;
 use crate::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
-use crate::{Activity, ClusterMap, GroupId, NodeId};
+use crate::{Activity, ClusterMap, DamagedRange, GroupId, Integrity, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// Answered with [`crate::Response::Done`] once it is durable, or with [`crate::Response::Invalid`].
@@ -21,6 +21,11 @@ pub enum Command {
     RemoveNode { node: NodeId },
     /// To [`crate::META`]: forgets all parts of a consumer of the feed, and lets its history go.
     DropConsumer { name: String },
+    /// To one node, for its replica of the call's group: begins to check all its files. The status shows the progress.
+    Scrub,
+    /// To a shard's leader: drops what no replica can read in one of its [`Integrity::lost_ranges`], and the shard's history.
+    /// Refused while a replica that is away may have some of it.
+    GiveUp(DamagedRange),
 }
 
 /// A node's replicas stop waiting for proof that their disk is current. Commits that only the missing disks hold are lost.
@@ -88,6 +93,8 @@ impl NodeStatus {
                 oldest.clear();
                 handoffs.drain(..handoffs.len().saturating_sub(1));
             }
+            let listed = self.replicas.iter_mut().map(|replica| &mut replica.integrity.lost_ranges);
+            listed.filter(|ranges| !ranges.is_empty()).skip(1).for_each(Vec::clear);
         }
     }
 }
@@ -127,6 +134,7 @@ pub struct ReplicaStatus {
     pub waiting: Option<String>,
     /// What is wrong with a store that it goes on using, since no other replica could rebuild that.
     pub damage: Option<String>,
+    pub integrity: Integrity,
     /// Leaders that it has seen take office since the node started.
     pub elections: u64,
     pub activity: Activity,

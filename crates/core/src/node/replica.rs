@@ -265,6 +265,7 @@ impl Replica {
             checkpointed,
             waiting,
             damage,
+            integrity: Integrity::default(),
             elections: raft.elections(),
             activity,
         }

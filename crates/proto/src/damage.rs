@@ -1,0 +1,54 @@
+//! What nodes say of damage in their stores.
+
+use crate::Key;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// A replica's status lists no more of its lost ranges than this.
+pub const MAX_LISTED_RANGES: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contents {
+    Rows,
+    /// Verdicts and the change log. Their keys mean nothing to a user.
+    Records,
+}
+
+/// The keys `start..end` of one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DamagedRange {
+    pub contents: Contents,
+    pub start: Key,
+    pub end: Option<Key>,
+}
+
+impl fmt::Display for DamagedRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let start = self.start.escape_ascii();
+        match (self.contents, &self.end) {
+            (Contents::Records, _) => write!(f, "some verdicts or change records"),
+            (_, None) => write!(f, "the rows from \"{start}\" on"),
+            (_, Some(end)) if end.strip_suffix(&[0]) == Some(&self.start) => write!(f, "the row \"{start}\""),
+            (_, Some(end)) => write!(f, "the rows from \"{start}\" up to \"{}\"", end.escape_ascii()),
+        }
+    }
+}
+
+/// The state of one replica's store.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Integrity {
+    /// The ranges that it cannot read now. It mends them from the other replicas by itself.
+    pub holes: u32,
+    /// Those of them that no replica which answers can read.
+    pub lost: u32,
+    /// The first of those, for [`crate::Command::GiveUp`]. A limited certificate is shown none.
+    pub lost_ranges: Vec<DamagedRange>,
+    /// Ranges that it has mended since the node started.
+    pub mended: u64,
+    /// Whether a pass that [`crate::Command::Scrub`] or a move has asked for is yet to end. A restart forgets it.
+    pub is_scrubbing: bool,
+    /// The passes that have ended since the store was opened, and how far the present one has come.
+    pub scrubs: u64,
+    pub scrubbed_bytes: u64,
+    pub total_bytes: u64,
+}
