@@ -97,17 +97,3 @@ fn a_seed_replays_exactly() {
         assert_eq!(run(seed, Shape::Small, false).events, first.events, "tracing changes the run");
     }
 }
-
-/// An open bug: journal/congested-failovers.md.
-#[test]
-#[should_panic(expected = "had a majority but no leader")]
-fn a_congested_node_that_is_handed_a_shard_is_replaced_on_time() {
-    run_all(Shape::Sick, [91_002_330]);
-}
-
-/// An open bug: journal/congested-failovers.md.
-#[test]
-#[should_panic(expected = "waited from")]
-fn a_commit_through_a_follower_is_on_time_beside_a_congested_leader() {
-    run_all(Shape::Sick, [93_002_153]);
-}

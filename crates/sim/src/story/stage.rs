@@ -15,6 +15,7 @@
 //! | `reimage WHO` | Like `restore`, and its machine boots |
 //! | `cut WHO [from WHO..]`, `deafen ..`, `mute ..`, `heal WHO` | Both ways, inward, or outward |
 //! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, `sending` for one of 50 kB/s, or `leaders` for the processor while it leads |
+//! | `congest WHO to 4000 behind 100ms` | Until `heal`, it sends so many bytes a second, behind a queue of others' traffic |
 //! | `starve WHO` | Until `heal`, it runs only every 0.3 to 0.7 s |
 //! | `reset WHO` | Its peers see its connections close |
 //! | `jump ann 1h` | Moves her clock |
@@ -96,6 +97,11 @@ impl Story {
                     "network" => Sickness::SlowNetwork,
                     _ => panic!("a node has no {part}"),
                 };
+                self.strike(who, |host| Fault::Sick(node(host), sickness));
+            }
+            ["congest", who, "to", bytes, "behind", queue] => {
+                let (bytes, foreign) = (bytes.parse().expect("bytes a second"), words::duration(queue));
+                let sickness = Sickness::Congested { bytes, foreign, until: crate::time::NEVER };
                 self.strike(who, |host| Fault::Sick(node(host), sickness));
             }
             ["lose", "large", "packets", "of", who] => {

@@ -247,3 +247,29 @@ fn a_congested_leader_is_replaced_although_both_followers_disks_have_just_stalle
     let took = congested_failover_ms(&[2, 3]);
     assert!(took <= 1_000, "the congested leader stays for {took} ms");
 }
+
+/// The longest that the shard has no leader when node 1 is back, and is handed its share. If it `is_congested`, the entries
+/// that it sends wait for longer than the test.
+fn gap_of_a_handover_ms(is_congested: bool) -> u64 {
+    let mut cluster = Cluster::with_shards(0, 3);
+    cluster.kill(1);
+    cluster.pass(1_000);
+    cluster.start(1);
+    let (mut gap, mut longest) = (0, 0);
+    for _ in 0..5_000 {
+        cluster.step();
+        cluster.in_flight.retain(|it| !is_congested || it.from != 1 || !format!("{it:?}").contains("Append {"));
+        gap = if (0..3).all(|shard| cluster.leader(shard).is_some()) { 0 } else { gap + 1 };
+        longest = gap.max(longest);
+    }
+    longest
+}
+
+/// An open bug: journal/congested-failovers.md.
+#[test]
+#[should_panic(expected = "had a majority but no leader")]
+fn a_congested_node_that_is_handed_a_shard_is_replaced_on_time() {
+    assert!((1..=300).contains(&gap_of_a_handover_ms(false)));
+    let gap = gap_of_a_handover_ms(true);
+    assert!(gap <= 300, "a shard had a majority but no leader for {gap} ms");
+}
