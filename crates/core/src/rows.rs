@@ -27,6 +27,53 @@ impl Space {
     }
 }
 
+/// How a store divides its keys. Scans are mostly inside one `{tag}`, so rows with a tag are kept apart from the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+pub enum Part {
+    Plain,
+    Tagged,
+    Verdicts,
+}
+
+impl Part {
+    pub const ALL: [Part; 3] = [Part::Plain, Part::Tagged, Part::Verdicts];
+
+    pub fn of(space: Space, key: &[u8]) -> Part {
+        match space {
+            Space::Rows if key.contains(&b'}') => Part::Tagged,
+            Space::Rows => Part::Plain,
+            Space::Verdicts => Part::Verdicts,
+        }
+    }
+
+    pub fn space(self) -> Space {
+        if self == Part::Verdicts { Space::Verdicts } else { Space::Rows }
+    }
+}
+
+/// The keys of one part from `start` up to, and not including, `end`. See [`crate::node::holes`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+pub struct Hole {
+    pub part: Part,
+    pub start: Bytes,
+    pub end: Bytes,
+}
+
+impl Hole {
+    pub fn of_key(space: Space, key: &[u8]) -> Hole {
+        Hole { part: Part::of(space, key), start: Bytes::copy_from_slice(key), end: [key, &[0]].concat().into() }
+    }
+
+    /// For a row, `part` is [`Part::of`] its key.
+    pub fn contains(&self, part: Part, key: &[u8]) -> bool {
+        self.part == part && *self.start <= *key && *key < *self.end
+    }
+
+    pub fn overlaps(&self, other: &Hole) -> bool {
+        self.part == other.part && self.start < other.end && other.start < self.end
+    }
+}
+
 pub fn verdict_key(txn: TxnId) -> [u8; 16] {
     (u128::from(txn.coordinator) << 64 | u128::from(txn.number)).to_be_bytes()
 }
@@ -65,9 +112,12 @@ pub fn expired(value: &[u8], safe_point: Timestamp) -> bool {
     header(value).is_some_and(|(flags, at)| flags & EXPIRES != 0 && at < safe_point)
 }
 
-/// Why stored data cannot be used. Either way the replica must not answer from it.
+/// Why stored data cannot be used. The replica must not answer from it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
+    /// This read has met damage, and the rest of the store is still of use. A scan has visited every key before `key`.
+    #[error("{why}")]
+    Hole { part: Part, key: Bytes, why: String },
     /// What was read is not what was written. It is fetched again from the peers.
     #[error("{0}")]
     Damaged(String),

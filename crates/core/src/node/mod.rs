@@ -21,6 +21,7 @@ mod config;
 pub mod disk;
 mod exec;
 mod greetings;
+pub mod holes;
 mod identity;
 mod io;
 mod issued;

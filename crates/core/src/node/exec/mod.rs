@@ -190,7 +190,9 @@ impl Executor {
     fn give_up_store(&mut self, io: &mut Io, group: GroupId, error: StoreError) {
         self.state = Err(format!("its store is damaged: {error}"));
         match error {
-            StoreError::Damaged(error) => io.outputs.events.push(Event::Damaged { group, error }),
+            StoreError::Damaged(error) | StoreError::Hole { why: error, .. } => {
+                io.outputs.events.push(Event::Damaged { group, error })
+            }
             StoreError::Fatal(why) => io.disk.stop(&why),
         }
     }
