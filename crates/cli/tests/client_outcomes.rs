@@ -213,3 +213,23 @@ async fn run_does_not_repeat_an_aborted_attempt_that_failed_for_another_reason()
     });
     assert_eq!(result.await, Err(Error::RolledBack(AbortReason::Aborted)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn run_does_not_repeat_an_attempt_until_it_has_heard_that_nobody_aborted_it() {
+    let store = Store::small().await;
+    let (db, links) = store.connect_through_proxies(Client::builder().timeout(Duration::from_secs(1))).await;
+    let attempts = std::cell::Cell::new(0);
+    let run = db.run(async |mut txn| {
+        assert_eq!(attempts.replace(1), 0, "this is a second attempt");
+        txn.lock(["seat"]).await?;
+        links.set(Flow::Hold, Flow::Hold);
+        let Txn { id, primary, .. } = txn.identity().unwrap();
+        store.db.call_leader(primary, Request::Abort { txn: id }).await?;
+        txn.get("price").await
+    });
+    let heal = async {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        links.set(Flow::Pass, Flow::Pass);
+    };
+    assert_eq!(tokio::join!(run, heal).0, Err(Error::RolledBack(AbortReason::Aborted)));
+}

@@ -3,7 +3,7 @@
 //! Invariant: work runs again only if its last attempt is known not to have committed.
 
 use crate::leftovers::Leftovers;
-use crate::{Client, Error, Key, Transaction, TxnOptions};
+use crate::{Client, Error, Key, Timestamp, Transaction, TxnOptions};
 use leasehold_proto::{Request, Response, Txn, Verdict};
 use std::collections::BTreeSet;
 use std::fmt::Debug;
@@ -75,10 +75,16 @@ impl Client {
             let Some(cause) = cause.filter(|cause| cause.is_transient() && attempts < ATTEMPTS) else {
                 return Err(error);
             };
-            drop(error);
-            if let Some(ended) = self.ended_on_purpose(txn).await {
-                return Err(ended.into());
+            // An attempt can fail for another reason before it hears of an abort, or of the end of its `max_hold`.
+            loop {
+                match self.ended_on_purpose(txn).await {
+                    Ok(None) => break,
+                    Ok(Some(ended)) => return Err(ended.into()),
+                    Err(unanswered) if unanswered.is_transient() && attempts + 1 < ATTEMPTS => attempts += 1,
+                    Err(_) => return Err(error),
+                }
             }
+            drop(error);
             match cause {
                 Error::Conflict { keys } => contested.extend(keys),
                 _ => tokio::time::sleep(Duration::from_micros(rand::random_range(0..2_000 << attempts))).await,
@@ -86,15 +92,15 @@ impl Client {
         }
     }
 
-    /// An attempt can fail for another reason before it hears of an abort, or of the end of its `max_hold`.
-    async fn ended_on_purpose(&self, txn: Option<Txn>) -> Option<Error> {
-        let Txn { id, primary, .. } = txn?;
-        match self.call_leader(primary, Request::Outcome { txn: id, unopened: None }).await.ok()?.response {
+    /// It asks for the verdict, since an attempt that is still open could be aborted beside the next.
+    async fn ended_on_purpose(&self, txn: Option<(Txn, Timestamp)>) -> Result<Option<Error>, Error> {
+        let Some((Txn { id, primary, .. }, start_ts)) = txn else { return Ok(None) };
+        Ok(match self.call_leader(primary, Request::Rollback { txn: id, start_ts }).await?.response {
             Response::Decided(Verdict::RolledBack { reason, .. }) => {
                 Some(Error::RolledBack(reason)).filter(|error| !error.is_transient())
             }
             _ => None,
-        }
+        })
     }
 
     async fn attempt<T, E, F>(
@@ -110,7 +116,10 @@ impl Client {
     {
         let failed = |error: Error| Failure { error: E::from(error.clone()), cause: Some(error), txn: None };
         let mut txn = self.begin_with(options.clone()).await.map_err(failed)?;
-        txn.lock(contested).await.map_err(failed)?;
+        let named = |txn: &Transaction| Some((txn.identity()?, txn.start_ts().unwrap_or(Timestamp::NONE)));
+        if let Err(error) = txn.lock(contested).await {
+            return Err(Failure { txn: named(&txn), ..failed(error) });
+        }
         txn.leftovers = Some(std::mem::take(leftovers));
         let (handle, (lender, mut returned)) = (txn.session.handle, oneshot::channel());
         let result = work(Attempt(Some((txn, lender)))).await;
@@ -134,7 +143,7 @@ impl Client {
         };
         let lease = Duration::from_millis(options.resolve(self.settings()).lease_ms.into());
         *leftovers = txn.leftovers.take().unwrap_or_default().after(failure.cause.as_ref(), lease);
-        Err(Failure { txn: txn.identity(), ..failure })
+        Err(Failure { txn: named(&txn), ..failure })
     }
 }
 
@@ -143,5 +152,5 @@ struct Failure<E> {
     error: E,
     /// The store's error behind it.
     cause: Option<Error>,
-    txn: Option<Txn>,
+    txn: Option<(Txn, Timestamp)>,
 }
