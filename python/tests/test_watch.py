@@ -141,6 +141,25 @@ def test_a_name_goes_on_after_what_was_acknowledged_and_not_after_what_was_sent(
         db.watch(prefix="other/", name=key)
 
 
+@pytest.mark.parametrize("ending", ["watch closed", "watch dropped", "client closed"])
+def test_a_consumer_that_ends_in_good_order_gets_only_what_it_had_not_asked_past(
+    cluster: Cluster, db: leasehold.Client, key: str, ending: str
+) -> None:
+    db.watch(prefix=key, name=key).close()
+    for value in "abc":
+        db.put(key, value)
+    with leasehold.Client(cluster.gateway) as job:
+        commits = job.watch(prefix=key, name=key)
+        assert [next(commits).writes[0][1] for _ in range(3)] == [b"a", b"b", b"c"]
+        if ending == "watch closed":
+            commits.close()
+            assert next(db.watch(prefix=key, name=key)).writes[0][1] == b"c"
+        elif ending == "watch dropped":
+            del commits
+            assert next(job.watch(prefix=key, name=key)).writes[0][1] == b"c"
+    assert next(db.watch(prefix=key, name=key)).writes[0][1] == b"c"
+
+
 def test_a_dropped_watch_gives_its_place_back(db: leasehold.Client, key: str) -> None:
     gc.disable()
     try:

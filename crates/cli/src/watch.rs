@@ -12,8 +12,10 @@ use leasehold_flags as flags;
 use leasehold_local::Interrupts;
 use serde_json::json;
 use std::io::{self, Write};
+use std::mem::ManuallyDrop;
 use std::os::fd::AsFd;
 use std::process::ExitCode;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
@@ -23,6 +25,9 @@ const BETWEEN_PROGRESS: Duration = Duration::from_secs(1);
 
 /// After this long without an answer it says what it waits for.
 const STALLED: Duration = Duration::from_secs(5);
+
+/// How long a signal waits for lines that are being written.
+const LAST_WRITE: Duration = Duration::from_millis(250);
 
 const LOST: &str =
     "this name is lost, or after a repair may be: pass --from, or have it begin now with `leasehold drop-consumer`";
@@ -65,13 +70,30 @@ fn part(text: &str) -> Result<(usize, usize)> {
     text.split_once('/').and_then(parse).filter(|(index, of)| index < of).context("expected I/N, with I from 1 to N")
 }
 
+/// What a signal needs in order to acknowledge all that has been printed.
+#[derive(Default)]
+struct Printing {
+    db: OnceLock<Client>,
+    /// Held from writing a batch until that counts as handled.
+    turn: tokio::sync::Mutex<()>,
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
     let result = runtime(2)?.block_on(async {
         // A container's first process ignores the signals that it does not catch. A stuck reader must not delay this task.
         let mut interrupts = Interrupts::catch()?;
-        tokio::spawn(async move { std::process::exit(interrupts.next().await.status().into()) });
+        let printing = Arc::new(Printing::default());
+        let stopping = printing.clone();
+        tokio::spawn(async move {
+            let status = interrupts.next().await.status();
+            let _no_more_lines = timeout(LAST_WRITE, stopping.turn.lock()).await;
+            if let Some(db) = stopping.db.get() {
+                db.flush().await;
+            }
+            std::process::exit(status.into())
+        });
         tokio::select! {
-            result = print(&args) => result,
+            result = print(&args, &printing) => result,
             Ok(()) = reader_has_left() => Ok(ExitCode::SUCCESS),
         }
     });
@@ -92,16 +114,19 @@ async fn reader_has_left() -> io::Result<()> {
     pipe.ready(Interest::ERROR).await.map(drop)
 }
 
-async fn print(args: &Args) -> Result<ExitCode> {
+async fn print(args: &Args, printing: &Printing) -> Result<ExitCode> {
     let db = args.common.target.connect_when_up(Client::builder()).await?;
+    let db = printing.db.get_or_init(|| db);
     let (range, (index, of)) = (Range::prefix(args.prefix.clone().unwrap_or_default()), args.part);
     ensure!(of <= db.map().shards.len(), "--part: there can be at most one part for each shard");
     let options = WatchOptions::default().part(index, of).keep(*args.keep);
     let options = args.from.into_iter().fold(args.name.iter().fold(options, WatchOptions::name), WatchOptions::since);
-    let mut watch = match patiently(async || db.watch_with(range.clone(), options.clone()).await).await {
+    let watch = match patiently(async || db.watch_with(range.clone(), options.clone()).await).await {
         Err(error @ Error::TooOld) if args.name.is_some() && args.from.is_none() => return Err(error).context(LOST),
         opened => opened?,
     };
+    // A reader that has left may not have handled its last lines, so only a signal acknowledges those.
+    let mut watch = ManuallyDrop::new(watch);
     let (mut text, mut due, mut is_stalled) = (Vec::new(), Instant::now(), false);
     loop {
         if args.progress && Instant::now() >= due {
@@ -119,11 +144,15 @@ async fn print(args: &Args) -> Result<ExitCode> {
             continue;
         };
         is_stalled = false;
-        for committed in batch? {
+        let batch = batch?;
+        let Some(last) = batch.last().map(|committed| committed.cursor) else { continue };
+        for committed in batch {
             describe(&mut text, committed, args.common.json)?;
             due = Instant::now() + BETWEEN_PROGRESS;
         }
+        let _turn = printing.turn.lock().await;
         io::stdout().write_all(&std::mem::take(&mut text))?;
+        watch.consumer().acknowledge_later(last)?;
     }
 }
 

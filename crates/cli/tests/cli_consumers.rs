@@ -131,6 +131,45 @@ async fn an_outbox_goes_on_from_its_last_commit_after_a_quiet_night() {
     assert_eq!(watch(&["--from", &saved]).answer()["writes"][0]["key"], "order/2");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_consumer_that_ends_in_good_order_gets_only_what_it_had_not_asked_past() {
+    let site = site(Vec::new());
+    let connect = async || Client::connect(site.cluster.endpoints()).await.unwrap();
+    let open = async |db: &Client| db.watch_with(.., WatchOptions::default().name("outbox")).await.unwrap();
+    let db = connect().await;
+    drop(open(&db).await);
+    (0..5).for_each(|order| _ = site.ok(&["put", "order", &order.to_string()]));
+    let run = async |db: &Client, first: u32| {
+        let mut watch = open(db).await;
+        assert_eq!(
+            [next_value(&mut watch).await, next_value(&mut watch).await],
+            [first, first + 1].map(|n| n.to_string())
+        );
+        watch
+    };
+    drop(run(&db, 0).await);
+    drop(run(&db, 1).await);
+    db.close().await;
+    let db = connect().await;
+    let left_open = run(&db, 2).await;
+    db.close().await;
+    drop((run(&connect().await, 3).await, left_open));
+}
+
+#[test]
+fn watch_acknowledges_what_it_has_printed_when_it_is_stopped() {
+    let site = site(Vec::new());
+    for order in ["1", "2", "3"] {
+        let mut watch = Talk::start(site.command(&["watch", "--json", "--progress", "--name", "outbox"]));
+        watch.answer();
+        site.ok(&["put", "order", order]);
+        let commit = eventually(|| watch.answer(), |line| line["writes"].is_array());
+        assert_eq!(commit["writes"][0]["value"], order);
+        watch.process.terminate();
+        assert_eq!(watch.process.child.wait().unwrap().code(), Some(143));
+    }
+}
+
 #[test]
 fn watch_waits_for_nodes_that_are_down() {
     let mut site = site(Vec::new());

@@ -3,7 +3,7 @@
 use crate::driver::{Driver, LINGER};
 use crate::pool::Pool;
 use crate::session::{Session, ask};
-use crate::watch::Hubs;
+use crate::watch::{Consumers, Hubs};
 use crate::{
     ClientBuilder, Error, HoldHandle, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions,
 };
@@ -25,6 +25,7 @@ pub struct Client {
 struct Shared {
     pool: Pool,
     hubs: Hubs,
+    consumers: Consumers,
     settings: ClientBuilder,
 }
 
@@ -49,7 +50,7 @@ impl Client {
     pub(crate) fn new(pool: Pool, settings: ClientBuilder) -> Client {
         Client {
             permissions: pool.drivers[0].dialer.permissions(),
-            shared: Arc::new(Shared { pool, hubs: Hubs::default(), settings }),
+            shared: Arc::new(Shared { pool, hubs: Hubs::default(), consumers: Consumers::default(), settings }),
         }
     }
 
@@ -65,6 +66,10 @@ impl Client {
 
     pub(crate) fn hubs(&self) -> &Hubs {
         &self.shared.hubs
+    }
+
+    pub(crate) fn consumers(&self) -> &Consumers {
+        &self.shared.consumers
     }
 
     /// With the permissions of the client's own certificate.
@@ -148,10 +153,11 @@ impl Client {
         probes.join_all().await;
     }
 
-    /// Waits up to 2 s for the last rollbacks and verdicts to be delivered. Call it before the process
-    /// ends, or other transactions may have to wait for those locks.
+    /// Waits up to 2 s for the last rollbacks, verdicts and acknowledgements to be delivered. Call it before the process
+    /// ends, or other transactions may have to wait for those locks, and a named watch may get its last commits again.
     pub async fn flush(&self) {
         let deadline = Instant::now() + LINGER;
+        self.consumers().flush(None).await;
         for driver in &self.pool().drivers {
             driver.flush(deadline).await;
         }

@@ -143,10 +143,14 @@ impl Subscription {
         self.behind_at = now + self.period;
     }
 
+    /// The name's next run would get commits again that this one has handled.
+    pub fn has_news(&self) -> bool {
+        self.who.named && self.confirmed.is_none_or(|it| it.place < self.bookmark.quiet_since)
+    }
+
     /// When [`Subscription::call`] may next have one.
     pub fn next_call_at(&self) -> Micros {
-        let has_news = self.who.named && self.confirmed.is_none_or(|it| it.place < self.bookmark.quiet_since);
-        let pause = if has_news || self.has_failed { SOON.min(self.period) } else { self.period };
+        let pause = if self.has_news() || self.has_failed { SOON.min(self.period) } else { self.period };
         let earliest = self.called_at.map_or(0, |at| at + pause);
         if self.who.named || self.was_behind { earliest } else { earliest.max(self.behind_at) }
     }

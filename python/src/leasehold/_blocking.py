@@ -250,6 +250,7 @@ class Watch:
         return self
 
     def __next__(self) -> Committed:
+        self._inner._note_handled()
         while not self._inner._ready:
             _finish(self._inner._fill())
         return self._inner._pop()

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
 from leasehold import _order, _process, errors
+from leasehold._bookmark import Bookmark
 from leasehold._channel import Channel
 from leasehold._endpoint import Endpoint, Tls
 from leasehold._stream import now
@@ -53,6 +54,7 @@ class Gateways:
         self._replaced: dict[asyncio.Task[None], Channel] = {}
         self._settling: set[asyncio.Task[None]] = set()
         self.watches: weakref.WeakSet[Watch] = weakref.WeakSet()
+        self.bookmarks: set[Bookmark] = set()
         self.before_close: set[Callable[[], None]] = set()
         self._closed = False
 
@@ -126,6 +128,9 @@ class Gateways:
             self.failed(channel, error)
             raise
 
+    async def flush_bookmarks(self, name: str | None = None) -> None:
+        await asyncio.gather(*(one.flush() for one in list(self.bookmarks) if name in (None, one.name)))
+
     def roll_back(self, token: str) -> asyncio.Task[None]:
         """Frees, in the background, the locks of a transaction whose own stream cannot."""
 
@@ -161,6 +166,7 @@ class Gateways:
             self.enter()
             while self.before_close:
                 self.before_close.pop()()
+            await self.flush_bookmarks()
             if self._settling:
                 await asyncio.wait(self._settling, timeout=ROLLBACK_SECONDS)
         finally:

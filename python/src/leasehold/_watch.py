@@ -17,6 +17,7 @@ from typing import Self
 import grpc
 
 from leasehold import _process, errors
+from leasehold._bookmark import Bookmark
 from leasehold._channel import Channel, WatchCall
 from leasehold._gateways import MAY_BE_THE_GATEWAYS, Gateways
 from leasehold._stream import now
@@ -72,6 +73,8 @@ class Watch:
         each move begins anew."""
         self._last_commit = ""
         """Nothing has been returned between this and `cursor`."""
+        self._has_given = False
+        """A commit, since the application last asked for more."""
         self._manual_ack = manual_ack
         self._owes_ack = manual_ack and request.WhichOneof("from") is not None
         """The application may have had commits that it has yet to acknowledge by hand."""
@@ -82,6 +85,7 @@ class Watch:
         self._acknowledging: asyncio.Task[errors.Error | None] | None = None
         self._acknowledged = (now(), "")
         """When that last began, and the last commit by then."""
+        self._bookmark = Bookmark(gateways, request)
 
     def __del__(self) -> None:
         if not _process.is_forked():
@@ -89,6 +93,7 @@ class Watch:
             with contextlib.suppress(RuntimeError):
                 for running in filter(None, [self._open and self._open[1], self._keeper]):
                     self._loop.call_soon_threadsafe(running.cancel)
+                self._loop.call_soon_threadsafe(self._bookmark.flush_later)
 
     @property
     def cursor(self) -> str:
@@ -99,6 +104,7 @@ class Watch:
         return self
 
     async def __anext__(self) -> Committed:
+        self._note_handled()
         while not self._ready:
             await self._fill()
         return self._pop()
@@ -147,9 +153,10 @@ class Watch:
 
     async def close(self) -> None:
         self._closed = True
-        if self._acknowledging:
-            await asyncio.wait([self._acknowledging], timeout=_ACKNOWLEDGE_COMMITS_SECONDS)
-        self._stop()
+        try:
+            await self._bookmark.flush()
+        finally:
+            self._stop()
 
     def _stop(self) -> None:
         for task in filter(None, [self._acknowledging, self._keeper]):
@@ -159,7 +166,14 @@ class Watch:
         self._acknowledging = self._keeper = None
         self._drop()
 
+    def _note_handled(self) -> None:
+        """To ask for more is to be done with what came before, unless that waits to be acknowledged by hand."""
+        if self._has_given and self._request.name and not self._manual_ack and not self._closed:
+            self._has_given = False
+            self._bookmark.note(self._last_commit)
+
     def _pop(self) -> Committed:
+        self._has_given = True
         self._owes_ack = self._manual_ack
         self._before_ready = self._last_commit = self._ready[0].cursor
         return self._ready.popleft()
@@ -173,7 +187,7 @@ class Watch:
         return request
 
     def _acknowledge_if_due(self) -> None:
-        """To ask for more is to be done with what came before, unless that waits to be acknowledged by hand."""
+        self._note_handled()
         if self._acknowledging is not None:
             if not self._acknowledging.done():
                 return
@@ -185,7 +199,7 @@ class Watch:
         if self._request.name and self._last_commit and not self._owes_ack and now() >= began + pause:
             self._acknowledged = (now(), self._last_commit)
             request = self._acknowledgement(self.cursor, self._last_commit)
-            self._acknowledging = asyncio.create_task(_acknowledge(self._gateways, request))
+            self._acknowledging = asyncio.create_task(self._bookmark.report(request))
 
     async def _fill(self) -> None:
         """Takes in one message, unless commits are at hand. Tries each gateway in turn until the timeout."""
@@ -295,17 +309,6 @@ async def _read(channel: Channel, call: WatchCall, patience: float, to_diagnose:
         except TimeoutError:
             channel.silent = True
     return errors.Unavailable(f"the stream from gateway {channel.endpoint.address} has stopped")
-
-
-async def _acknowledge(gateways: Gateways, request: pb.AcknowledgeRequest) -> errors.Error | None:
-    """Gives a refusal that the next time will not make up for. If the history has gone, the feed says so."""
-    try:
-        await gateways.acknowledge(request, math.inf)
-    except (errors.Invalid, errors.Forbidden) as error:
-        return error.with_traceback(None)
-    except errors.Error:
-        pass
-    return None
 
 
 async def _keep_history(of: weakref.ref[Watch]) -> None:

@@ -110,6 +110,8 @@ class Client:
         unless `manual_ack` leaves that to `Watch.acknowledge`.
         """
         request = request_of(scan_of(start, end, prefix, None), since, part, parts, name, keep)
+        if name:
+            await self._gateways.flush_bookmarks(name)
         watch = Watch(self._gateways, request, manual_ack)
         await watch._fill()
         return watch

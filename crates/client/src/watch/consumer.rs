@@ -1,14 +1,15 @@
 //! Has the cluster keep a watch's history.
 
-use crate::driver::micros;
+use crate::driver::{LINGER, micros};
 use crate::{Client, Cursor, Error, Result};
 use leasehold_coordinator::{Micros, Subscription};
 use leasehold_net::BootInstant;
 use leasehold_proto::META;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 const BETWEEN_REPORTS: Duration = Duration::from_millis(100);
@@ -24,10 +25,41 @@ struct Shared {
     has_news: Notify,
 }
 
+/// A client's named consumers: those that are open, and those whose last report is on its way.
+#[derive(Default)]
+pub(crate) struct Consumers(Mutex<Vec<Weak<Shared>>>);
+
+impl Consumers {
+    /// Tells the cluster what those with this name, or else all of them, have handled.
+    pub async fn flush(&self, name: Option<&str>) {
+        let all: Vec<_> = self.0.lock().iter().filter_map(Weak::upgrade).collect();
+        let is_meant = |it: &Arc<Shared>| name.is_none_or(|name| it.subscription.lock().subscriber().name == name);
+        let reports: JoinSet<_> = all.into_iter().filter(is_meant).map(|it| Consumer(it).flush()).collect();
+        reports.join_all().await;
+    }
+}
+
 impl Consumer {
     pub(super) fn new(client: &Client, subscription: Subscription) -> Consumer {
         let (client, subscription) = (client.clone(), Mutex::new(subscription));
         Consumer(Arc::new(Shared { client, subscription, began: BootInstant::now(), has_news: Notify::new() }))
+    }
+
+    pub(super) fn register(self) -> Consumer {
+        if self.0.subscription.lock().subscriber().named {
+            let mut all = self.0.client.consumers().0.lock();
+            all.retain(|it| it.strong_count() > 0);
+            all.push(Arc::downgrade(&self.0));
+        }
+        self
+    }
+
+    /// One call, whose answer is not taken: a repeat that had heard of a later run would undo that run's replay.
+    pub(super) async fn flush(self) {
+        let request = Some(self.0.subscription.lock()).filter(|it| it.has_news()).map(|it| it.advance());
+        if let Some(request) = request {
+            _ = timeout(LINGER, self.0.client.call_leader(META, request)).await;
+        }
     }
 
     /// Says that all up to `cursor` has been handled, and returns once the cluster has recorded that. If it fails, an open

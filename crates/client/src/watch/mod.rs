@@ -7,6 +7,7 @@ mod open;
 mod reader;
 
 pub use consumer::Consumer;
+pub(crate) use consumer::Consumers;
 pub(crate) use hub::Hubs;
 pub use memory::WatchMemory;
 pub use open::{Since, WatchOptions};
@@ -57,6 +58,12 @@ impl fmt::Display for Stall {
             return write!(f, "other watches have had all the memory for {seconds} s");
         }
         write!(f, "the feed has had no answer from shard{plural} {} for {seconds} s", shards.join(", "))
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        self.reader.client.pool().drivers[0].runtime.spawn(self.consumer.clone().flush());
     }
 }
 

@@ -148,6 +148,7 @@ impl Client {
         let subscription = match from.filter(|_| !who.named) {
             Some(cursor) => Subscription::new(&map, who, cursor, 0)?,
             None => {
+                self.consumers().flush(Some(&who.name)).await;
                 let request = match options.acknowledged {
                     Some(handled) => Subscription::reopen(&map, &who, handled)?,
                     None => Subscription::open(&map, &who, from)?,
@@ -162,7 +163,7 @@ impl Client {
             .then(|| Reader::new(self.clone(), ranges.clone(), (0, 1), cursor, 1, None))
             .transpose()?;
         let reader = Reader::new(self.clone(), ranges, part, cursor, options.page, options.memory)?;
-        let mut watch = Watch::new(reader, Consumer::new(self, subscription), options.manual_ack && named);
+        let mut watch = Watch::new(reader, Consumer::new(self, subscription).register(), options.manual_ack && named);
         if let None | Some(Since::Now) = options.since {
             // A primary that has not been read at the new timestamp could still commit below it.
             let limit = self.settings().timeout;
