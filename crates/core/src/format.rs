@@ -6,11 +6,12 @@
 use crate::rows::StoreError;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 /// What follows the version byte.
 pub enum Stored<'a> {
     V1(&'a [u8]),
+    V2(&'a [u8]),
     Current(&'a [u8]),
 }
 
@@ -27,6 +28,7 @@ pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
 pub fn stored(bytes: &[u8]) -> Result<Stored<'_>, StoreError> {
     match bytes.split_first() {
         Some((1, body)) => Ok(Stored::V1(body)),
+        Some((2, body)) => Ok(Stored::V2(body)),
         Some((&VERSION, body)) => Ok(Stored::Current(body)),
         Some((version, _)) => {
             Err(StoreError::Fatal(format!("data in format {version}, but this release reads up to {VERSION}")))
@@ -37,12 +39,15 @@ pub fn stored(bytes: &[u8]) -> Result<Stored<'_>, StoreError> {
 
 /// For a type that is the same in every version.
 pub fn body(bytes: &[u8]) -> Result<&[u8], StoreError> {
-    stored(bytes).map(|(Stored::V1(body) | Stored::Current(body))| body)
+    stored(bytes).map(|(Stored::V1(body) | Stored::V2(body) | Stored::Current(body))| body)
 }
 
-/// For a type that is the same in every version.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StoreError> {
-    take(&mut body(bytes)?)
+/// For a type that versions 1 and 2 spelled as `Old`. Returns the bytes after it too.
+pub fn upgraded<Old: DeserializeOwned + Into<T>, T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), StoreError> {
+    match stored(bytes)? {
+        Stored::V1(mut body) | Stored::V2(mut body) => Ok((take::<Old>(&mut body)?.into(), body)),
+        Stored::Current(mut body) => Ok((take(&mut body)?, body)),
+    }
 }
 
 /// Takes one value from the front. After an error nothing is left.

@@ -213,7 +213,7 @@ pub trait Machine: Send {
     fn follow(&mut self);
 
     /// Any request but `Map`, `Timestamp`, `Probe` and those for the node itself.
-    fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result<(), StoreError>;
+    fn request(&mut self, cx: &Context, from: ReplyTo, request: Request, layout: Layout) -> Result<(), StoreError>;
 
     /// Whether it is a waiter's repeat, or the first to want a held row. No backlog may keep those out of line.
     fn is_part_of_handoff(&self, _request: &Request) -> bool {

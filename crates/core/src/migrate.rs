@@ -1,7 +1,7 @@
 //! Reads the log entries and checkpoints of earlier releases. No other part of the core knows their layout.
 //!
-//! Version 1 is what folders of disk formats 1 and 2 hold. Its types are frozen here. Those that are not here have
-//! not changed since, and [`format::body`] reads them from either version.
+//! Version 1 is what folders of disk formats 1 and 2 hold, and version 2 those of formats 3 and 4. Their types are frozen
+//! here. Those that are not here have not changed since, and [`format::body`] reads them from any version.
 
 use crate::format;
 use crate::retention::Retention;
@@ -12,6 +12,30 @@ use crate::shard::table::state::State;
 use leasehold_proto::*;
 use serde::Deserialize;
 use std::collections::BTreeMap;
+
+/// The cluster map of versions 1 and 2, before shards could split.
+#[derive(Deserialize)]
+pub struct MapV2 {
+    cluster: u64,
+    epoch: u64,
+    nodes: Vec<NodeInfo>,
+    meta: Vec<NodeId>,
+    shards: Vec<Vec<NodeId>>,
+    slots: Vec<GroupId>,
+    history_ms: u64,
+    moves: Vec<Move>,
+    last_node: NodeId,
+}
+
+impl From<MapV2> for ClusterMap {
+    fn from(MapV2 { cluster, epoch, nodes, meta, shards, slots, history_ms, moves, last_node }: MapV2) -> ClusterMap {
+        let (layout, parents) = (shards.len() as Layout, Vec::new());
+        ClusterMap { cluster, epoch, nodes, meta, shards, slots, history_ms, moves, last_node, layout, parents }
+    }
+}
+
+/// A node's number and map, then its founding map with the founders' starts.
+pub type NodeRecordV2 = (NodeId, MapV2, Option<(MapV2, Vec<u64>)>);
 
 #[derive(Deserialize)]
 #[serde(bound(deserialize = "'de: 'a"))]

@@ -14,13 +14,15 @@ pub struct Call {
     pub relay: bool,
     /// The highest that the client has had in a reply.
     pub issued: Issued,
+    /// Under which its keys were sorted by shard. A repeat names the same.
+    pub layout: Layout,
     pub request: Request,
 }
 
 impl Call {
-    /// Not to be relayed. A timestamp in it that is new to the shard is checked with the oracle.
+    /// Not to be relayed, and planned before any split. A timestamp in it that is new to the shard is checked with the oracle.
     pub fn new(id: u64, group: GroupId, request: Request) -> Call {
-        Call { id, group, relay: false, issued: Issued::default(), request }
+        Call { id, group, relay: false, issued: Issued::default(), layout: 0, request }
     }
 }
 
@@ -150,6 +152,17 @@ impl Request {
     /// Whether only an operator may send it. The server checks this, since it knows who is connected.
     pub fn needs_operator(&self) -> bool {
         matches!(self, Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_))
+    }
+
+    /// Whether it is about a shard's rows or its feed, so that a split changes what it means. Records never move.
+    pub fn depends_on_layout(&self) -> bool {
+        use Request::*;
+        match self {
+            Lock(lock) => !lock.keys.is_empty(),
+            Release(_) | Prewrite(_) | Commit(_) | Resolve { .. } | Prepare(_) => true,
+            Get(_) | Scan(_) | ListCommits(_) | ListWrites(_) | Locks { .. } | Held { .. } => true,
+            _ => false,
+        }
     }
 
     /// The bytes in the longest bound of the ranges that it names.
@@ -404,6 +417,11 @@ pub enum Response {
     BeyondPrefixes,
     /// With a timestamp that was issued after the ticket had arrived.
     Stamped(Ticket, Timestamp),
+    /// The shard has split since the call's layout. Plan the call again under this one, or a later one. An earlier copy of
+    /// it may have been served.
+    Moved {
+        layout: Layout,
+    },
 }
 
 impl Notice {

@@ -258,6 +258,7 @@ impl Permissions {
             | Response::Decided(_)
             | Response::Undecided
             | Response::Answer(_)
+            | Response::Moved { .. }
             | Response::Stamped(..)
             | Response::Sealed(_)
             | Response::Noted

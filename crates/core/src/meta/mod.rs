@@ -14,8 +14,9 @@ mod timeline;
 
 pub(crate) use planner::Health;
 
-use crate::format;
+use crate::format::{self, Stored};
 use crate::machine::*;
+use crate::migrate::MapV2;
 use crate::retention::Retention;
 use crate::rows::{Put, StoreError};
 use consumers::{Bookmarks, Consumers};
@@ -32,34 +33,49 @@ const FURTHEST_SKIP: Timestamp = Timestamp(u64::MAX / 2);
 
 type Result<T = ()> = std::result::Result<T, StoreError>;
 
-#[derive(Serialize, Deserialize)]
 struct MetaState {
     map: ClusterMap,
     /// No tick at or above this has been issued.
     bound: u64,
     clock: LeaseTime,
-    /// The term of the last repair that `bound` has made up for. From here on, fields follow the rest in a checkpoint.
-    #[serde(skip)]
+    /// The term of the last repair that `bound` has made up for.
     repaired: u64,
-    #[serde(skip)]
     bookmarks: Bookmarks,
-    #[serde(skip)]
     marks: Marks,
-    #[serde(skip)]
     pinned: AllPinned,
-    #[serde(skip)]
     absences: Absences,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Effect {
+enum Effect<Map = ClusterMap> {
     Bound(u64),
-    Map(Box<ClusterMap>),
+    Map(Box<Map>),
     Repaired(u64),
     Consumer(consumers::Update),
     Mark(Mark),
     Pins(pins::Update),
     Absences(Absences),
+}
+
+impl MetaState {
+    fn apply<Map: Into<ClusterMap>>(&mut self, (clock, effects): (LeaseTime, Vec<Effect<Map>>)) -> Result {
+        self.clock = self.clock.max(clock);
+        for effect in effects {
+            match effect {
+                Effect::Bound(bound) => self.bound = self.bound.max(bound),
+                Effect::Map(map) => {
+                    let map = Some((*map).into()).filter(ClusterMap::is_valid);
+                    self.map = map.ok_or_else(|| format::malformed("the cluster map is not valid"))?;
+                }
+                Effect::Repaired(term) => self.repaired = term,
+                Effect::Consumer(update) => self.bookmarks.apply(update),
+                Effect::Mark(mark) => self.marks.add(mark),
+                Effect::Pins(update) => self.pinned.apply(update),
+                Effect::Absences(absences) => self.absences = absences,
+            }
+        }
+        Ok(())
+    }
 }
 
 struct Leader {
@@ -169,32 +185,21 @@ impl Leader {
 
 impl Machine for Meta {
     fn apply(&mut self, entry: &[u8], _: &mut Vec<Put>) -> Result {
-        let (clock, effects): (LeaseTime, Vec<Effect>) = format::decode(entry)?;
-        self.applied.clock = self.applied.clock.max(clock);
-        for effect in effects {
-            match effect {
-                Effect::Bound(bound) => self.applied.bound = self.applied.bound.max(bound),
-                Effect::Map(map) if map.is_valid() => self.applied.map = *map,
-                Effect::Repaired(term) => self.applied.repaired = term,
-                Effect::Consumer(update) => self.applied.bookmarks.apply(update),
-                Effect::Mark(mark) => self.applied.marks.add(mark),
-                Effect::Pins(update) => self.applied.pinned.apply(update),
-                Effect::Absences(absences) => self.applied.absences = absences,
-                Effect::Map(_) => return Err(format::malformed("the cluster map is not valid")),
-            }
+        match format::stored(entry)? {
+            Stored::V1(mut body) | Stored::V2(mut body) => self.applied.apply::<MapV2>(format::take(&mut body)?),
+            Stored::Current(mut body) => self.applied.apply::<ClusterMap>(format::take(&mut body)?),
         }
-        Ok(())
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        let MetaState { repaired, bookmarks, marks, pinned, absences, .. } = &self.applied;
-        format::encode(&(&self.applied, repaired, bookmarks, marks, pinned, absences)).into()
+        let MetaState { map, bound, clock, repaired, bookmarks, marks, pinned, absences } = &self.applied;
+        format::encode(&(map, bound, clock, repaired, bookmarks, marks, pinned, absences)).into()
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
-        self.follow();
-        let mut rest = format::body(checkpoint)?;
-        self.applied = format::take(&mut rest)?;
+        let (map, mut rest) = format::upgraded::<MapV2, _>(checkpoint)?;
+        *self = Meta::new(map);
+        (self.applied.bound, self.applied.clock) = format::take(&mut rest)?;
         // One from disk format 1 or 2 ends here, and one from format 3 after the next field.
         if !rest.is_empty() {
             self.applied.repaired = format::take(&mut rest)?;
@@ -246,7 +251,7 @@ impl Machine for Meta {
         self.leader = None;
     }
 
-    fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result {
+    fn request(&mut self, cx: &Context, from: ReplyTo, request: Request, _: Layout) -> Result {
         let Some(leader) = &mut self.leader else { return Ok(()) };
         let response = match request {
             Request::Timestamp => match leader.timestamp(cx) {
@@ -290,7 +295,7 @@ impl Machine for Meta {
     }
 
     fn heartbeat(&mut self, cx: &Context, from: ReplyTo, beat: Heartbeat, _: LeaseTime) -> Result {
-        self.request(cx, from, Request::Heartbeat(beat))
+        self.request(cx, from, Request::Heartbeat(beat), 0)
     }
 
     fn message(&mut self, cx: &Context, message: GroupMessage) -> Result {

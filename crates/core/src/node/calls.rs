@@ -11,7 +11,7 @@ impl PeerMessage {
     /// The group of the first call that it relays, and where the replies go.
     pub fn relayed_for(&self) -> Option<(GroupId, ReplyTo)> {
         self.parts.iter().find_map(|part| match part {
-            Part::ForLeader { group, work: Work::Call(from, _), .. } => Some((*group, *from)),
+            Part::ForLeader { group, work: Work::Call(from, ..), .. } => Some((*group, *from)),
             _ => None,
         })
     }
@@ -34,7 +34,7 @@ impl Node {
         if let Some(owner) = self.other_reactor_for(&call) {
             return self.io.outputs.mail.push((owner, Mail::Call(connection, call)));
         }
-        let Call { id, group, relay, issued, request } = call;
+        let Call { id, group, relay, issued, layout, request } = call;
         self.io.traffic.calls += 1;
         self.io.issued.hear(self.io.map.cluster, issued);
         let from = ReplyTo { caller: self.io.caller(connection), id };
@@ -67,7 +67,7 @@ impl Node {
             Request::Check { .. } if !self.replicas.contains_key(&group) => {
                 Response::NotLeader { leader: self.leader_of(group), epoch: self.io.map.epoch }
             }
-            request => return self.for_leader(group, group, u8::from(relay), Work::Call(from, request)),
+            request => return self.for_leader(group, group, u8::from(relay), Work::Call(from, request, layout)),
         };
         self.reply(from, group, response);
     }
@@ -112,14 +112,14 @@ impl Node {
         }
         match (leader.filter(|_| hops > 0), work) {
             (Some(leader), work) => {
-                let caller = if let Work::Call(from, _) = &work { Some(from.caller) } else { None };
+                let caller = if let Work::Call(from, ..) = &work { Some(from.caller) } else { None };
                 let part = Part::ForLeader { group, hops: hops - 1, work };
                 match caller.filter(|caller| caller.node == self.io.id) {
                     Some(caller) => self.relay.pass_on(caller, group, leader, part),
                     None => self.io.send_for(sender, leader, part),
                 }
             }
-            (None, Work::Call(from, _)) => {
+            (None, Work::Call(from, ..)) => {
                 self.reply(from, group, Response::NotLeader { leader, epoch: self.io.map.epoch });
             }
             (None, _) => {}

@@ -30,7 +30,7 @@ impl Node {
         let mut rng = SmallRng::seed_from_u64(config.seed);
         let recovered = disk.recover()?;
         let NodeRecord { id, map, founding } = match &recovered.node {
-            Some(bytes) => record::decode(bytes)?.0,
+            Some(bytes) => NodeRecord::decode(bytes)?,
             None => NodeRecord { id: 0, map: ClusterMap::default(), founding: None },
         };
         let marker = if id == 0 { None } else { disk.marker(map.cluster, id) };
@@ -140,7 +140,7 @@ impl Node {
             return Ok(self.save());
         } else if self.io.id != 0 {
             return Err(format!("this node already belongs to cluster {cluster:016x}"));
-        } else if !founding.map.is_valid() || !founding.map.moves.is_empty() {
+        } else if !founding.map.is_valid() || !founding.map.moves.is_empty() || !founding.map.parents.is_empty() {
             return Err("the cluster map is not valid".into());
         }
         let own = founding.map.nodes.iter().zip(&founding.starts).find(|(_, start)| **start == self.io.start);

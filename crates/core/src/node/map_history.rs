@@ -22,6 +22,9 @@ pub(in crate::node) struct MapDelta {
     last_node: NodeId,
     groups: Vec<(GroupId, Vec<NodeId>)>,
     moves: Vec<Move>,
+    layout: Layout,
+    /// The parent and the slots of each new shard.
+    splits: Vec<(GroupId, Slots)>,
 }
 
 fn checksum(map: &ClusterMap) -> u64 {
@@ -31,6 +34,7 @@ fn checksum(map: &ClusterMap) -> u64 {
 impl MapDelta {
     fn between(old: &ClusterMap, new: &ClusterMap) -> MapDelta {
         let changed = new.groups().filter(|&group| old.replicas(group) != new.replicas(group));
+        let children = old.shards.len() as GroupId..new.shards.len() as GroupId;
         MapDelta {
             from_epoch: old.epoch,
             epoch: new.epoch,
@@ -40,15 +44,23 @@ impl MapDelta {
             last_node: new.last_node,
             groups: changed.map(|group| (group, new.replicas(group).to_vec())).collect(),
             moves: new.moves.clone(),
+            layout: new.layout,
+            splits: children.filter_map(|child| Some((new.parent(child)?, new.slots_of(child, child + 1)))).collect(),
         }
     }
 
     /// The map that follows from `map`, unless this was made from another.
     pub fn apply(self, map: &ClusterMap) -> Option<ClusterMap> {
-        if self.from_epoch != map.epoch || self.groups.iter().any(|(group, _)| map.replicas(*group).is_empty()) {
+        let MapDelta { epoch, last_node, moves, layout, .. } = self;
+        let mut map =
+            (self.from_epoch == map.epoch).then(|| ClusterMap { epoch, last_node, moves, layout, ..map.clone() })?;
+        for (parent, slots) in self.splits {
+            map.shards.get(parent as usize).filter(|_| map.shards.len() < MAX_SHARDS as usize)?;
+            map.plan_split(parent, slots.iter());
+        }
+        if self.groups.iter().any(|(group, _)| map.replicas(*group).is_empty()) {
             return None;
         }
-        let mut map = ClusterMap { epoch: self.epoch, last_node: self.last_node, moves: self.moves, ..map.clone() };
         map.nodes.retain(|node| !self.removed.contains(&node.id));
         for node in self.nodes {
             match map.nodes.binary_search_by_key(&node.id, |other| other.id) {
@@ -98,6 +110,9 @@ mod tests {
             command(&mut new, change).unwrap();
         }
         new.meta.push(8);
+        new.plan_split(0, 0..100);
+        new.plan_split(1, 50..60);
+        new.layout = 2;
         let delta = MapDelta::between(&old, &new);
         assert_eq!(delta.clone().apply(&old), Some(new));
 

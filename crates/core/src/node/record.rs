@@ -3,6 +3,7 @@
 use super::raft::Known;
 use super::transport::message::MAX_NUMBER;
 use crate::format;
+use crate::migrate::NodeRecordV2;
 use crate::rows::StoreError;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -23,6 +24,18 @@ pub(super) struct NodeRecord {
     pub map: ClusterMap,
     /// If it was there when the cluster was created. The meta group's log starts from that map.
     pub founding: Option<Founding>,
+}
+
+impl NodeRecord {
+    pub fn decode(bytes: &[u8]) -> Result<NodeRecord, StoreError> {
+        Ok(format::upgraded::<NodeRecordV2, _>(bytes)?.0)
+    }
+}
+
+impl From<NodeRecordV2> for NodeRecord {
+    fn from((id, map, founding): NodeRecordV2) -> NodeRecord {
+        NodeRecord { id, map: map.into(), founding: founding.map(|(map, starts)| Founding { map: map.into(), starts }) }
+    }
 }
 
 /// An entry, or the log that ends with it. The greater of two logs is the newer.

@@ -109,7 +109,7 @@ impl Machine for Shard {
     fn apply(&mut self, entry: &[u8], puts: &mut Vec<Put>) -> Result {
         let clock = match format::stored(entry)? {
             Stored::V1(body) => migrate::shard_entry(&mut self.applied, body, &mut self.puts)?,
-            Stored::Current(body) => {
+            Stored::V2(body) | Stored::Current(body) => {
                 let (clock, mut effects) = effect::decode(body)?;
                 effects.try_for_each(|effect| effect.map(|effect| self.applied.apply(&effect, &mut self.puts)))?;
                 clock
@@ -136,7 +136,7 @@ impl Machine for Shard {
         let empty = State::new(self.applied.table.step_bytes());
         self.applied = match format::stored(checkpoint)? {
             Stored::V1(body) => migrate::shard_checkpoint(empty, body)?,
-            Stored::Current(body) => checkpoint::read(empty, body)?,
+            Stored::V2(body) | Stored::Current(body) => checkpoint::read(empty, body)?,
         };
         self.charge.set(&self.applied.memory());
         Ok(())
@@ -177,8 +177,8 @@ impl Machine for Shard {
         }
     }
 
-    fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result {
-        self.step(cx, |leader| leader.request(cx, from, request))
+    fn request(&mut self, cx: &Context, from: ReplyTo, request: Request, layout: Layout) -> Result {
+        self.step(cx, |leader| leader.request(cx, from, request, layout))
     }
 
     fn is_part_of_handoff(&self, request: &Request) -> bool {

@@ -186,7 +186,7 @@ impl Rig {
     }
 
     fn send(&mut self, id: u64, request: Request) {
-        self.with(|shard, cx| shard.request(cx, reply_to(id), request)).unwrap();
+        self.with(|shard, cx| shard.request(cx, reply_to(id), request, 0)).unwrap();
     }
 
     /// A transaction's first request, which opens its record if this is its primary.

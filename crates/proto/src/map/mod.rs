@@ -1,6 +1,9 @@
 //! Where keys and replicas live.
 
+mod layout;
 mod spread;
+
+pub use layout::{Layout, Slots};
 
 use crate::{GroupId, META, NodeId};
 use serde::{Deserialize, Serialize};
@@ -67,13 +70,17 @@ pub struct ClusterMap {
     pub meta: Vec<NodeId>,
     /// Each shard's replicas. The first leads at the start, and again whenever the load is uneven.
     pub shards: Vec<Vec<NodeId>>,
-    /// The shard of each of the [`SLOTS`].
+    /// The shard of each of the [`SLOTS`], once a planned split is done.
     pub slots: Vec<GroupId>,
     /// How long old versions and verdicts are kept.
     pub history_ms: u64,
     pub moves: Vec<Move>,
     /// The highest number that a node has ever had.
     pub last_node: NodeId,
+    /// One less than `shards` lists while a split is under way.
+    pub layout: Layout,
+    /// Of the last shards, which were split off.
+    pub parents: Vec<GroupId>,
 }
 
 impl ClusterMap {
@@ -115,6 +122,8 @@ impl ClusterMap {
             slots: (0..SLOTS as GroupId).map(|slot| slot % shards).collect(),
             history_ms,
             moves: Vec::new(),
+            layout: shards,
+            parents: Vec::new(),
         };
         map.place(shards, replicas);
         Ok(map)
@@ -126,7 +135,7 @@ impl ClusterMap {
         zone(node).map_or(0, |own| others.iter().filter(|&&other| other != node && zone(other) == Some(own)).count())
     }
 
-    /// The shards, then [`META`].
+    /// The shards, also one that is planned, then [`META`].
     pub fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
         (0..self.shards.len() as GroupId).chain([META])
     }
@@ -142,13 +151,14 @@ impl ClusterMap {
             && self.nodes.iter().all(|node| node.id != 0)
             && self.nodes.is_sorted_by(|a, b| a.id < b.id)
             && self.shards.len() <= MAX_SHARDS as usize
+            && self.has_valid_layout()
             && self.slots.len() == SLOTS
             && self.slots.iter().all(|&shard| (shard as usize) < self.shards.len())
             && self.groups().all(|group| placed(self.replicas(group)))
     }
 
     pub fn shard_of(&self, key: &[u8]) -> GroupId {
-        self.slots[slot(key)]
+        self.owner(key, self.layout)
     }
 
     /// The one shard that holds every key of `start..end`, if they all share a tag.

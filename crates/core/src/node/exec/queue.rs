@@ -62,6 +62,6 @@ impl Queue {
     }
 
     pub fn forget(&mut self, caller: Caller) {
-        self.extract(|work| matches!(work, Work::Call(from, _) if from.caller == caller));
+        self.extract(|work| matches!(work, Work::Call(from, ..) if from.caller == caller));
     }
 }

@@ -59,15 +59,15 @@ impl Leader {
 }
 
 fn is_heartbeat(work: &Work) -> bool {
-    matches!(work, Work::Call(_, Request::Heartbeat(_)))
+    matches!(work, Work::Call(_, Request::Heartbeat(_), _))
 }
 
 /// Of a call that begins a transaction at its primary, or a read. A lock on another shard never waits, since its rollback
 /// would pass it.
 fn newcomers_priority(work: &Work) -> Option<Priority> {
     match work {
-        Work::Call(_, Request::Lock(Lock { open: None, .. })) => None,
-        Work::Call(from, request) => Priority::of_call(from.id, request),
+        Work::Call(_, Request::Lock(Lock { open: None, .. }), _) => None,
+        Work::Call(from, request, _) => Priority::of_call(from.id, request),
         _ => None,
     }
 }
@@ -87,7 +87,7 @@ enum Rank {
 
 fn rank(machine: &dyn Machine, work: &Work) -> Rank {
     match work {
-        Work::Call(_, request) if is_heartbeat(work) || machine.is_part_of_handoff(request) => Rank::Urgent,
+        Work::Call(_, request, _) if is_heartbeat(work) || machine.is_part_of_handoff(request) => Rank::Urgent,
         Work::Call(..) if newcomers_priority(work).is_some() => Rank::Newcomer,
         Work::Call(..) => Rank::Ordinary,
         _ => Rank::Urgent,
@@ -194,10 +194,10 @@ impl Executor {
 
     pub fn work(&mut self, io: &mut Io, raft: &mut Consensus, work: Work) {
         let work = match work {
-            Work::Call(from, request) if self.leader.is_some() => {
+            Work::Call(from, request, layout) if self.leader.is_some() => {
                 let header = (raft.group, self.term_and_clock(io, raft));
                 let Some(request) = self.front.take(io, from, request, header) else { return };
-                Work::Call(from, request)
+                Work::Call(from, request, layout)
             }
             work => work,
         };
@@ -246,10 +246,10 @@ impl Executor {
 
     fn take_up(&mut self, io: &mut Io, raft: &mut Consensus, work: Work) {
         match work {
-            Work::Call(from, Request::Heartbeat(beat)) => self.heartbeat(io, raft, from, beat),
-            Work::Call(_, Request::Map | Request::Status | Request::Probe | Request::Timestamp) => {}
-            Work::Call(from, request) => {
-                _ = self.with_machine(io, raft, |machine, cx| machine.request(cx, from, request))
+            Work::Call(from, Request::Heartbeat(beat), _) => self.heartbeat(io, raft, from, beat),
+            Work::Call(_, Request::Map | Request::Status | Request::Probe | Request::Timestamp, _) => {}
+            Work::Call(from, request, layout) => {
+                _ = self.with_machine(io, raft, |machine, cx| machine.request(cx, from, request, layout))
             }
             Work::Message(_, message) => _ = self.with_machine(io, raft, |machine, cx| machine.message(cx, message)),
             Work::Moved(done) => _ = self.serving_meta().map(|meta| meta.moved(done)),
@@ -258,13 +258,13 @@ impl Executor {
             Work::Timestamp { asker, id, witness } => {
                 let witnessed = witness.is_some_and(|witness| raft.is_majority_with(witness));
                 let from = ReplyTo { caller: Caller { node: asker, connection: Asker { witnessed }.connection() }, id };
-                self.with_machine(io, raft, |machine, cx| machine.request(cx, from, Request::Timestamp));
+                self.with_machine(io, raft, |machine, cx| machine.request(cx, from, Request::Timestamp, 0));
             }
         }
     }
 
     fn turn_away(&mut self, io: &mut Io, raft: &Consensus, work: Work) {
-        if let Work::Call(from, _) = work {
+        if let Work::Call(from, ..) = work {
             self.front.turned_away(from);
             let leader = raft.leader().filter(|&leader| leader != io.id);
             let response = Response::NotLeader { leader, epoch: io.map.epoch };

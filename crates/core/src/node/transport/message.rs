@@ -170,7 +170,7 @@ pub(in crate::node) struct Leadership {
 /// What only a leader can do.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) enum Work {
-    Call(ReplyTo, Request),
+    Call(ReplyTo, Request, Layout),
     /// With its sender, to which an answer may go.
     Message(Leadership, GroupMessage),
     /// For the meta group: a group's members have completed this move.
@@ -352,7 +352,7 @@ pub(in crate::node) enum ChunkAck {
 impl Part {
     fn relayed(&self) -> Option<(GroupId, &Request)> {
         match self {
-            Part::ForLeader { group, work: Work::Call(_, request), .. } => Some((*group, request)),
+            Part::ForLeader { group, work: Work::Call(_, request, _), .. } => Some((*group, request)),
             _ => None,
         }
     }
@@ -391,7 +391,7 @@ mod tests {
     #[test]
     fn only_the_chosen_calls_leave_a_message() {
         let from = ReplyTo { caller: Caller { node: 2, connection: 16 }, id: 9 };
-        let call = |group| Part::ForLeader { group, hops: 0, work: Work::Call(from, Request::Activity) };
+        let call = |group| Part::ForLeader { group, hops: 0, work: Work::Call(from, Request::Activity, 0) };
         let message = |parts| PeerMessage {
             cluster: 7,
             from: 2,

@@ -158,7 +158,7 @@ fn the_largest_calls_are_taken() {
         let call: Call = largest(seed);
         assert_taken(seed, &call, Size::CALL);
         let from = ReplyTo { caller: Caller { node: u64::MAX, connection: u64::MAX }, id: call.id };
-        let relayed = Part::ForLeader { group: call.group, hops: 1, work: Work::Call(from, call.request) };
+        let relayed = Part::ForLeader { group: call.group, hops: 1, work: Work::Call(from, call.request, call.layout) };
         assert_taken(seed, &between_nodes(relayed), Size::PEER);
     }
 }

@@ -8,7 +8,9 @@ impl PeerMessage {
     pub fn subjects(&self) -> impl Iterator<Item = (GroupId, Option<&Heartbeat>)> {
         self.parts.iter().filter_map(|part| match part {
             Part::Replica { group, body: Body::LeaseHeartbeat(noted), .. } => Some((*group, Some(&noted.beat))),
-            Part::ForLeader { group, work: Work::Call(_, Request::Heartbeat(beat)), .. } => Some((*group, Some(beat))),
+            Part::ForLeader { group, work: Work::Call(_, Request::Heartbeat(beat), _), .. } => {
+                Some((*group, Some(beat)))
+            }
             Part::Replica { group, .. } | Part::ForLeader { group, .. } => Some((*group, None)),
             _ => None,
         })

@@ -12,11 +12,11 @@ const MAX_LOGGED_BYTES: usize = 4 * CHUNK_BYTES;
 /// Each costs a read of the store, and other requests wait meanwhile.
 const MAX_ROWS: usize = 4_096;
 
-pub fn request(request: &Request, shard: GroupId, map: &ClusterMap) -> Checked {
+pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layout) -> Checked {
     let key_of = |shard: GroupId, key: &Key| {
         require(!key.is_empty(), "a key cannot be empty")?;
         at_most("bytes in a key", key.len(), MAX_KEY_BYTES)?;
-        require(map.shard_of(key) == shard, "the key belongs to another shard")
+        require(map.owner(key, layout) == shard, "the key belongs to another shard")
     };
     let key = |key: &Key| key_of(shard, key);
     let rows = |shard: GroupId, writes: &[Mutation]| {

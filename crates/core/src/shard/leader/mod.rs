@@ -154,10 +154,10 @@ impl Leader {
             || table.is_indexed() && self.graph().would_be_next(self.id, lock)
     }
 
-    pub fn request(&mut self, cx: &Context, from: ReplyTo, request: Request) -> Result {
+    pub fn request(&mut self, cx: &Context, from: ReplyTo, request: Request, layout: Layout) -> Result {
         self.questions.errands.called(from.caller);
         match request {
-            _ if let Err(problem) = validate::request(&request, self.id, cx.map) => {
+            _ if let Err(problem) = validate::request(&request, self.id, cx.map, layout) => {
                 self.out.reply_now(from, Response::Invalid(problem));
             }
             Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now)?,

@@ -189,7 +189,7 @@ fn a_silent_primary_costs_a_caller_a_bounded_number_of_errands_and_each_has_its_
 /// Sends the request on a connection of its own.
 fn call(rig: &mut Rig, connection: u64, request: Request) {
     let from = ReplyTo { caller: Caller { node: 1, connection }, id: connection };
-    rig.with(|shard, cx| shard.request(cx, from, request)).unwrap();
+    rig.with(|shard, cx| shard.request(cx, from, request, 0)).unwrap();
 }
 
 fn read(rig: &mut Rig, connection: u64, keys: Vec<Key>) {
@@ -290,7 +290,7 @@ fn carry_until_answered(rig: &mut Rig, connection: u64, fate: impl Fn(&Rig, u64)
         for number in errands {
             let answer = CarriedAnswer { shard: 0, txn: txn(number, 1).id, fate: fate(rig, number) };
             let from = ReplyTo { caller: Caller { node: 1, connection }, id: 0 };
-            rig.with(|shard, cx| shard.request(cx, from, Request::Answer(Box::new(answer)))).unwrap();
+            rig.with(|shard, cx| shard.request(cx, from, Request::Answer(Box::new(answer)), 0)).unwrap();
         }
     }
 }
