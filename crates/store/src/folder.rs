@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 
 /// The format is in a file's name, where no damage to contents can change it.
 const FORMAT_PREFIX: &str = "leasehold-format-";
-pub const FORMAT: &str = "4";
+pub const FORMAT: &str = "5";
 /// What they hold is converted as it is read.
-const OLD_FORMATS: [&str; 3] = ["1", "2", "3"];
+const OLD_FORMATS: [&str; 4] = ["1", "2", "3", "4"];
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
