@@ -180,12 +180,14 @@ fn change_authority_with_lists(issue: fn(PathBuf) -> PathBuf) {
     for (certs, name) in [&old, &new].into_iter().flat_map(|certs| ["node", "client", "gateway"].map(|it| (certs, it)))
     {
         std::fs::write(certs.join(name).join("ca.pem"), both("authority/ca.pem")).unwrap();
+        std::fs::write(certs.join(name).join("revoked.pem"), both("revoked.pem")).unwrap();
     }
     // The first round with the old list, and the second with both.
     for (node, lists, new_gateway) in [(&old, read(&old, "revoked.pem"), true), (&new, both("revoked.pem"), false)] {
         std::fs::write(node.join("node/revoked.pem"), lists).unwrap();
         let data = tempfile::tempdir().unwrap();
         std::fs::write(node.join("operator/ca.pem"), both("authority/ca.pem")).unwrap();
+        std::fs::write(node.join("operator/revoked.pem"), both("revoked.pem")).unwrap();
         let cluster = Cluster::start(Options { certs: Some(node.clone()), ..options(data.path(), 1) }).unwrap();
         let admits =
             |folder| Session::open(&cluster.node(0).address, Some(&Tls::load(folder).unwrap()), PATIENCE).is_ok();
@@ -243,7 +245,10 @@ fn every_list_in_the_file_of_revoked_certificates_counts() {
     let mut first = revoke("client");
     for (way, name) in ["a", "b", "c"].into_iter().enumerate() {
         server_support::issue(&certs, &["--role", "client", "--name", name]);
+        // The node is to see only the lists that it is given here.
+        std::fs::rename(certs.join("node/cert.pem"), certs.join("node/aside")).unwrap();
         let second = revoke(name);
+        std::fs::rename(certs.join("node/aside"), certs.join("node/cert.pem")).unwrap();
         let appended =
             [format!("{first}{second}"), format!("{second}{first}"), format!("{}\u{feff}{second}", first.trim())];
         for (text, admitted) in [(&first, true), (&appended[way], false)] {
@@ -303,6 +308,9 @@ fn a_list_that_is_older_missing_or_from_a_copy_of_the_authority_is_refused() {
     let (older, ours) = (revoke("monitor"), revoke("client"));
     // As a copy of the authority's folder would be that was made before those.
     std::fs::remove_file(certs.join("authority/revoked-certificates.pem")).unwrap();
+    for folder in ["", "node", "operator", "client", "gateway"] {
+        std::fs::remove_file(certs.join(folder).join("revoked.pem")).unwrap();
+    }
     let (diverging, path) = (revoke("gateway"), certs.join("node/revoked.pem"));
     std::fs::write(&path, &ours).unwrap();
     let running = load(&certs, "node");

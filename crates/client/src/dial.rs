@@ -12,8 +12,9 @@
 
 use crate::causes::dial_error;
 use crate::socket::{Backoff, Socket};
+use crate::trust::Trust;
 use crate::{ClientBuilder, Error, Result};
-use leasehold_net::{Routes, TLS_VARIABLE, Tls, explain, most_telling};
+use leasehold_net::{Credential, Routes, TLS_VARIABLE, Tls, explain, most_telling, withdrawn};
 use leasehold_proto::wire::{self, Hello, Lane, Purpose, Refusal, STALL};
 use leasehold_proto::{Call, GroupId, Notice, Permissions, Request, Response};
 use parking_lot::Mutex;
@@ -46,7 +47,7 @@ pub(crate) type Connection = (Frames, WriteHalf<Box<dyn Stream>>);
 
 pub(crate) struct Dialer {
     routes: Routes,
-    tls: Option<Tls>,
+    trust: Option<Arc<Trust>>,
     purpose: Purpose,
     last_answered: Mutex<FxHashMap<String, SocketAddr>>,
     slow: Arc<Mutex<Vec<Attempt>>>,
@@ -93,29 +94,46 @@ impl Dialer {
             .map_err(|error| Error::Invalid(error.to_string()))?;
         let (last_answered, slow, pressure) = Default::default();
         let data_at = Mutex::new(Instant::now());
-        Ok(Dialer { routes, tls, purpose: settings.purpose, last_answered, slow, data_at, pressure })
+        Ok(Dialer {
+            routes,
+            trust: tls.map(Trust::new),
+            purpose: settings.purpose,
+            last_answered,
+            slow,
+            data_at,
+            pressure,
+        })
     }
 
     /// Those of its certificate, if they are limited.
     pub fn permissions(&self) -> Option<Arc<Permissions>> {
-        self.tls.as_ref().map(|tls| tls.own().access.permissions.clone()).filter(|permissions| permissions.is_limited())
+        self.trust
+            .as_ref()
+            .map(|trust| trust.tls.own().access.permissions.clone())
+            .filter(|permissions| permissions.is_limited())
     }
 
     pub async fn dial(&self, address: &str, hello: Hello) -> io::Result<Connection> {
-        if let Some(Err(error)) = self.tls.as_ref().map(Tls::reload) {
-            tracing::warn!(%error, "keeping the old TLS files");
-        }
+        self.trust.iter().for_each(|trust| trust.look());
         let name = self.routes.resolve(address);
         let race = || self.race(name, lookup_host(name), Hello { purpose: self.purpose, ..hello.clone() });
-        match (race().await, &self.tls) {
-            (Err(error), Some(tls))
-                if matches!(Refusal::of(&error), Some(Refusal::Certificate(_)))
-                    && tls.reload_after_refusal() == Ok(true) =>
+        match (race().await, &self.trust) {
+            (Err(error), Some(trust))
+                if matches!(Refusal::of(&error), Some(Refusal::Certificate(_))) && trust.look_after_refusal() =>
             {
                 race().await
             }
             (outcome, _) => outcome,
         }
+    }
+
+    /// Returns once the certificate of a connection's node is no longer accepted.
+    pub async fn until_withdrawn(&self, credential: Option<Arc<Credential>>) -> io::Error {
+        match self.trust.as_ref().zip(credential) {
+            Some((trust, credential)) => trust.until_withdrawn(&credential).await,
+            None => std::future::pending().await,
+        }
+        withdrawn()
     }
 
     async fn race(
@@ -130,8 +148,8 @@ impl Dialer {
         let (mut lookup, mut due) = (std::pin::pin!(lookup), true);
         loop {
             if due && let Some(target) = untried.pop() {
-                let attempt =
-                    attempt(self.slow.clone(), target, self.tls.clone(), hello.clone(), self.pressure.clone());
+                let tls = self.trust.as_ref().map(|trust| trust.tls.clone());
+                let attempt = attempt(self.slow.clone(), target, tls, hello.clone(), self.pressure.clone());
                 attempts.spawn(async move { Ok((target, attempt.await?)) });
                 due = false;
             }
@@ -196,7 +214,9 @@ async fn attempt(
         tokio::select! {
             outcome = &mut own.task => return outcome?,
             Some(outcome) = async { Some((&mut earlier.as_mut()?.task).await) } => match outcome {
-                Ok(Ok(connection)) => return Ok(connection),
+                Ok(Ok(connection)) if !connection.0.credential.as_ref().is_some_and(|it| it.is_withdrawn()) => {
+                    return Ok(connection);
+                }
                 _ => earlier = None,
             },
             () = sleep_until(own.began + STALL) => break,
@@ -237,13 +257,17 @@ async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello, pressure: P
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL))?;
     let socket = Socket::new(socket);
-    let stream: Box<dyn Stream> = match tls {
-        Some(tls) => Box::new(TlsConnector::from(tls.client_config()).connect(Tls::server_name(), socket).await?),
-        None => Box::new(socket),
+    let (stream, credential): (Box<dyn Stream>, _) = match tls {
+        Some(tls) => {
+            let stream = TlsConnector::from(tls.client_config()).connect(Tls::server_name(), socket).await?;
+            let credential = tls.credential(stream.get_ref().1).ok_or_else(withdrawn)?;
+            (Box::new(stream), Some(credential))
+        }
+        None => (Box::new(socket), None),
     };
     let (reader, mut writer) = tokio::io::split(stream);
     send(&mut writer, &hello).await?;
-    let mut frames = Frames { reader, buffer: Vec::new(), reactors: 1, backoff };
+    let mut frames = Frames { reader, buffer: Vec::new(), reactors: 1, backoff, credential };
     let theirs = frames.hello().await?;
     theirs.check(hello.cluster)?;
     if theirs.cluster == 0 && hello.cluster != 0 {
@@ -268,6 +292,8 @@ pub(crate) struct Frames {
     pub reactors: usize,
     /// Of what is sent to it.
     pub backoff: Backoff,
+    /// The node's.
+    pub credential: Option<Arc<Credential>>,
 }
 
 impl Frames {

@@ -33,6 +33,7 @@ mod socket;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transaction;
+mod trust;
 mod watch;
 
 pub use builder::ClientBuilder;

@@ -145,6 +145,7 @@ async fn serve(
         let is_stuck = || is_pressed() && backoff.has_begun() && !outbox.lock().is_shared;
         let ended = tokio::select! {
             biased;
+            error = driver.dialer.until_withdrawn(frames.credential.clone()) => Err(error),
             ended = read(&driver, id, frames) => ended,
             ended = write(&outbox, writer, is_stuck) => ended,
         };

@@ -16,4 +16,4 @@ pub use credential::Credential;
 pub use routes::{BadRoute, ROUTES_VARIABLE, Routes};
 pub use rustls;
 pub use session::{Session, most_telling, wait_until_serving};
-pub use tls::{TLS_VARIABLE, Tls, TlsError, explain};
+pub use tls::{TLS_VARIABLE, Tls, TlsError, explain, pem, withdrawn};

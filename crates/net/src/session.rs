@@ -1,6 +1,6 @@
 //! A blocking connection to one node, one call at a time, for tools that create and watch clusters.
 
-use crate::{Credential, Tls, explain};
+use crate::{Credential, Tls, explain, withdrawn};
 use leasehold_proto::wire::{self, Hello, Lane, Purpose};
 use leasehold_proto::{
     Call, ClusterMap, GroupId, META, NodeId, NodeStatus, Notice, ReplicaStatus, Request, Response, Role,
@@ -64,8 +64,8 @@ impl Session {
         stream
             .flush()
             .map_err(|error| if error.kind() == ErrorKind::WouldBlock { ErrorKind::TimedOut.into() } else { error })?;
-        let credential = tls.credential(&stream.conn);
-        Session::greet(Box::new(stream), credential)
+        let credential = tls.credential(&stream.conn).ok_or_else(withdrawn)?;
+        Session::greet(Box::new(stream), Some(credential))
     }
 
     fn greet(stream: Box<dyn Stream>, credential: Option<Arc<Credential>>) -> io::Result<Session> {
@@ -116,6 +116,9 @@ impl Session {
     }
 
     fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        if self.credential.as_ref().is_some_and(|credential| credential.is_withdrawn()) {
+            return Err(withdrawn());
+        }
         let mut frame = Vec::new();
         wire::encode(message, &mut frame);
         self.stream.write_all(&frame)

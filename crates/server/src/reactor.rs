@@ -153,7 +153,7 @@ impl Reactor {
                     mailed => self.mailed.push(mailed),
                 },
                 Letter::Mail(mail) => self.intake.mail(now, mail),
-                Letter::Notice(id, notice) => self.callers.notify(id, now, notice),
+                Letter::Notice(id, notice) => self.callers.notify(id, now, &self.intake.node, notice),
                 Letter::Broadcast(notice) => self.callers.broadcast(&notice),
                 Letter::Connection(connection) => _ = self.callers.adopt(*connection),
                 Letter::ClientClosed(id) => {
@@ -192,7 +192,7 @@ impl Reactor {
         outputs.mail.drain(..).for_each(|(to, mail)| self.letters[to].push(Letter::Mail(mail)));
         for (id, notice) in outputs.notices.drain(..) {
             match (id % reactors) as usize {
-                owner if owner == self.number => self.callers.notify(id, now, notice),
+                owner if owner == self.number => self.callers.notify(id, now, &self.intake.node, notice),
                 owner => self.letters[owner].push(Letter::Notice(id, notice)),
             }
         }

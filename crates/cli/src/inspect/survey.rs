@@ -38,6 +38,8 @@ struct Contact {
 
 impl Survey {
     pub fn take(dialler: &Dialler) -> Result<Survey> {
+        // A command may wait for hours, and a node be revoked meanwhile.
+        dialler.tls.iter().for_each(|tls| _ = tls.reload());
         let mut contacts = contact_all(dialler, dialler.endpoints.clone());
         let mut map = newest_map(&contacts)?;
         let cluster = map.cluster;

@@ -1,25 +1,15 @@
-//! Reads a folder's PEM files.
-//!
-//! Invariant: nothing in a file is passed over in silence.
+//! Reads a folder's files, and matches its revocation lists to its authorities.
 
+use super::pem::{self, Result, RevocationList, sections, text};
 use super::{Chain, Tls, TlsError, attempt};
-use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
-use std::collections::{BTreeMap, BTreeSet};
-use std::error::Error;
+use std::collections::BTreeMap;
 use std::path::Path;
 use x509_cert::Certificate;
-use x509_cert::crl::CertificateList;
 use x509_cert::der::Decode;
-use x509_cert::der::oid::AssociatedOid;
-use x509_cert::ext::pkix::{AuthorityKeyIdentifier, BasicConstraints, SubjectKeyIdentifier};
+use x509_cert::ext::pkix::{BasicConstraints, SubjectKeyIdentifier};
 use x509_cert::name::Name;
 use x509_cert::spki::SubjectPublicKeyInfoOwned;
-
-const BEGIN: &str = "-----BEGIN ";
-const END: &str = "-----END ";
-
-type Result<T, E = Box<dyn Error>> = std::result::Result<T, E>;
 
 #[derive(PartialEq)]
 pub struct Files {
@@ -33,14 +23,13 @@ pub struct Files {
 /// One authority's revocation list.
 #[derive(PartialEq)]
 pub struct Revoked {
-    pub list: CertificateRevocationListDer<'static>,
+    list: RevocationList,
     authority: CertificateDer<'static>,
-    serials: BTreeSet<Vec<u8>>,
 }
 
 impl Revoked {
     fn includes(&self, other: &Revoked) -> bool {
-        self.authority == other.authority && self.serials.is_superset(&other.serials)
+        self.authority == other.authority && self.list.serials.is_superset(&other.list.serials)
     }
 }
 
@@ -70,7 +59,7 @@ impl Files {
         let mut lists = Vec::new();
         for revoked in &self.revoked {
             let (own, signer) = (Authority::read(authority)?, Authority::read(&revoked.authority)?);
-            lists.extend((signer.is(&own) || signer.name != own.name).then(|| revoked.list.clone()));
+            lists.extend((signer.is(&own) || signer.name != own.name).then(|| revoked.list.der.clone()));
         }
         Ok(lists)
     }
@@ -78,7 +67,7 @@ impl Files {
     /// A certificate stays revoked for as long as its authority is trusted.
     pub fn check_keeps_revoked(&self, old: &Files) -> Result<(), &'static str> {
         let mut needed =
-            old.revoked.iter().filter(|it| self.authorities.contains(&it.authority) && !it.serials.is_empty());
+            old.revoked.iter().filter(|it| self.authorities.contains(&it.authority) && !it.list.serials.is_empty());
         let are_kept = needed.all(|old| self.revoked.iter().any(|new| new.includes(old)));
         are_kept
             .then_some(())
@@ -86,33 +75,24 @@ impl Files {
     }
 
     pub fn read(dir: &Path) -> Result<Files, TlsError> {
-        let revoked = dir.join(Tls::REVOKED_FILE);
-        let authorities = attempt(dir.join(Tls::AUTHORITY_FILE), |path| sections(&text(path)?))?;
+        let authorities = attempt(dir.join(Tls::AUTHORITY_FILE), pem::certificates)?;
         Ok(Files {
             chain: attempt(dir.join(Tls::CERTIFICATE_FILE), |path| chain(&text(path)?))?,
             key: attempt(dir.join(Tls::KEY_FILE), |path| key(&text(path)?))?,
-            revoked: (attempt(revoked.clone(), Path::try_exists)?)
-                .then(|| attempt(revoked, |path| lists(&text(path)?, &authorities)))
-                .transpose()?
-                .unwrap_or_default(),
+            revoked: lists(dir, &authorities)?,
             authorities,
         })
     }
-}
 
-fn text(path: &Path) -> Result<String> {
-    // The parser skips a section that does not begin its line: after a byte order mark, or appended to an unended line.
-    let text = String::from_utf8_lossy(&std::fs::read(path)?).replace(BEGIN, &format!("\n{BEGIN}"));
-    if text.matches(BEGIN).count() != text.matches(END).count() {
-        return Err("a part of it is cut short".into());
+    /// These files, with the folder's revocation lists in place of their own.
+    pub fn with_lists_of(&self, dir: &Path) -> Result<Files, TlsError> {
+        let (authorities, chain, key) = (self.authorities.clone(), self.chain.clone(), self.key.clone_key());
+        Ok(Files { revoked: lists(dir, &authorities)?, authorities, chain, key })
     }
-    Ok(text)
 }
 
-/// At least one.
-fn sections<T: PemObject>(text: &str) -> Result<Vec<T>> {
-    let sections: Vec<T> = T::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?;
-    if sections.is_empty() { Err("it holds nothing of the kind, in PEM".into()) } else { Ok(sections) }
+fn lists(dir: &Path, authorities: &Chain) -> Result<Vec<Revoked>, TlsError> {
+    attempt(dir.join(Tls::REVOKED_FILE), |path| assign(RevocationList::read_all(path)?, authorities))
 }
 
 fn chain(text: &str) -> Result<Chain> {
@@ -132,24 +112,14 @@ fn key(text: &str) -> Result<PrivateKeyDer<'static>> {
 }
 
 /// rustls consults only the first list of an authority. Each list that `leasehold certs` writes includes the one before.
-fn lists(text: &str, authorities: &Chain) -> Result<Vec<Revoked>> {
-    let lists: Vec<CertificateRevocationListDer> = sections(text)?;
-    if lists.len() != text.matches(BEGIN).count() {
-        return Err("it holds something other than revocation lists".into());
-    }
+pub fn assign(lists: Vec<RevocationList>, authorities: &[CertificateDer<'static>]) -> Result<Vec<Revoked>> {
     let known: Vec<_> = authorities.iter().map(Authority::read).collect::<Result<_>>()?;
     let mut by_authority = BTreeMap::<usize, Vec<_>>::new();
     for list in lists {
-        let CertificateList { tbs_cert_list: parsed, .. }: CertificateList = CertificateList::from_der(&list)?;
-        let signer = parsed.crl_extensions.iter().flatten().find(|it| it.extn_id == AuthorityKeyIdentifier::OID);
-        let signer = signer.map(|it| AuthorityKeyIdentifier::from_der(it.extn_value.as_bytes())).transpose()?;
-        let key_id = signer.and_then(|it| it.key_identifier).map(SubjectKeyIdentifier);
-        let named = (0..known.len()).filter(|&place| known[place].name == parsed.issuer);
-        let place = named.min_by_key(|&place| known[place].key_id != key_id);
+        let named = (0..known.len()).filter(|&place| known[place].name == list.issuer);
+        let place = named.min_by_key(|&place| known[place].key_id != list.key_id);
         let place = place.ok_or("a list in revoked.pem is not from an authority in ca.pem")?;
-        let serials = parsed.revoked_certificates.iter().flatten().map(|it| it.serial_number.as_bytes().to_vec());
-        let revoked = Revoked { list, authority: authorities[place].clone(), serials: serials.collect() };
-        by_authority.entry(place).or_default().push(revoked);
+        by_authority.entry(place).or_default().push(Revoked { list, authority: authorities[place].clone() });
     }
     // A process that starts has no earlier files to compare with. But a new authority is appended to the old, so this is
     // how a folder looks when its list has been copied over the old one's.

@@ -6,9 +6,11 @@
 //! New files must accept their own certificate. And since the other processes may still have the old ones, old and new must
 //! accept each other's: an authority changes in rounds. They must also revoke all that the old ones did, or drop its authority.
 //!
-//! A certificate that merely expires keeps them, so that a missed renewal does not stop everything at one instant.
+//! A certificate that merely expires keeps its connections, so that a missed renewal does not stop everything at one instant.
+//! Neither that nor a fault in the other files keeps a new revocation list from taking effect.
 
 mod files;
+pub mod pem;
 mod signing;
 mod verifier;
 
@@ -37,6 +39,8 @@ use verifier::InTurn;
 pub const TLS_VARIABLE: &str = "LEASEHOLD_TLS";
 
 type Chain = Vec<CertificateDer<'static>>;
+/// Of new files, against the old.
+type Check = fn(&Loaded, &Loaded) -> Result<(), String>;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error("cannot use {} for TLS: {reason}", path.display())]
@@ -50,6 +54,8 @@ pub struct TlsError {
 pub struct Tls {
     dir: Arc<Path>,
     state: Arc<Mutex<State>>,
+    /// Held while the folder is read again, so that older files cannot overtake newer ones.
+    reloading: Arc<Mutex<()>>,
 }
 
 struct State {
@@ -89,33 +95,47 @@ impl Tls {
         let dir = dir.as_ref();
         let files = Files::read(dir)?;
         let loaded = Arc::new(attempt(dir.to_owned(), |_| Loaded::new(files))?);
+        attempt(dir.to_owned(), |_| loaded.check_unexpired())?;
         // The nodes tell a client what is wrong with its certificate, but nobody would tell them.
         if loaded.own.access.role == Role::Node {
             attempt(dir.to_owned(), |_| loaded.check_own())?;
         }
-        Ok(Tls { dir: dir.into(), state: Arc::new(Mutex::new(State { loaded, seen: HashMap::new() })) })
+        let state = Arc::new(Mutex::new(State { loaded, seen: HashMap::new() }));
+        // The process may change its directory.
+        let dir = attempt(dir.to_owned(), |dir| std::path::absolute(dir))?.into();
+        Ok(Tls { dir, state, reloading: Arc::default() })
     }
 
-    /// Reads the folder again, and says whether it has changed. After an error all is as before.
+    /// Reads the folder again, and says whether it has changed. After an error all is as before, but for a usable new list.
     pub fn reload(&self) -> Result<bool, TlsError> {
         self.replace(Loaded::check_same_authority)
     }
 
-    /// For a client that a node has refused. It reads its folder only when it dials, and so may have missed some rounds.
+    /// For a client that a node has refused. It may have missed some rounds.
     pub fn reload_after_refusal(&self) -> Result<bool, TlsError> {
         self.replace(|_, _| Ok(()))
     }
 
-    fn replace(&self, check: impl FnOnce(&Loaded, &Loaded) -> Result<(), String>) -> Result<bool, TlsError> {
-        let (files, old) = (Files::read(&self.dir)?, self.loaded());
+    fn replace(&self, check: Check) -> Result<bool, TlsError> {
+        let _turn = self.reloading.lock();
+        let old = self.loaded();
+        Files::read(&self.dir).and_then(|files| self.take_up(files, &old, check)).inspect_err(|_| {
+            _ = old.files.with_lists_of(&self.dir).and_then(|files| self.take_up(files, &old, check));
+        })
+    }
+
+    fn take_up(&self, files: Files, old: &Loaded, check: Check) -> Result<bool, TlsError> {
         if files == old.files {
             return Ok(false);
         }
         let loaded = Arc::new(attempt(self.dir.to_path_buf(), |_| Loaded::new(files))?);
         attempt(self.dir.to_path_buf(), |_| {
+            if loaded.files.chain != old.files.chain {
+                loaded.check_unexpired()?;
+            }
             loaded.check_own()?;
             loaded.own.check_replaces(&old.own)?;
-            check(&loaded, &old)
+            check(&loaded, old)
         })?;
         attempt(self.dir.join(Tls::REVOKED_FILE), |_| loaded.files.check_keeps_revoked(&old.files))?;
         let seen: Vec<_> = {
@@ -182,7 +202,7 @@ impl Tls {
         key
     }
 
-    /// This process's own.
+    /// This process's own. It is another `Arc` after each change of the files.
     pub fn own(&self) -> Arc<Credential> {
         self.loaded().own.clone()
     }
@@ -205,9 +225,6 @@ impl fmt::Debug for Tls {
 impl Loaded {
     fn new(files: Files) -> Result<Loaded, Box<dyn std::error::Error>> {
         let own = Credential::read(&files.chain[0])?;
-        if own.expires < SystemTime::now() {
-            return Err(format!("certificate {:?} has expired", own.name).into());
-        }
         let mut roots = RootCertStore::empty();
         files.authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let (roots, provider) = (Arc::new(roots), provider()?);
@@ -259,6 +276,11 @@ impl Loaded {
         })
     }
 
+    fn check_unexpired(&self) -> Result<(), String> {
+        let Credential { expires, name, .. } = &*self.own;
+        (*expires >= SystemTime::now()).then_some(()).ok_or_else(|| format!("certificate {name:?} has expired"))
+    }
+
     fn check_own(&self) -> Result<(), String> {
         let (chain, name) = (&self.files.chain, &self.own.name);
         verify(&*self.authorities, chain, &self.own).map_err(|error| match error {
@@ -290,6 +312,11 @@ impl Loaded {
 fn verify(verifier: &dyn ClientCertVerifier, chain: &[CertificateDer], of: &Credential) -> Result<(), rustls::Error> {
     let at = SystemTime::now().min(of.expires).duration_since(UNIX_EPOCH).unwrap_or_default();
     verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::since_unix_epoch(at)).map(drop)
+}
+
+/// The error of a dialled connection whose node is no longer accepted.
+pub fn withdrawn() -> io::Error {
+    Refusal::Certificate("its certificate has been revoked".into()).into()
 }
 
 /// Turns a dialled connection's TLS error into the [`Refusal`] behind it. Leaves any other error as it is.

@@ -1,6 +1,6 @@
 //! Lets a limited certificate carry questions and answers about others' transactions or the time, between groups that are cut apart.
 //!
-//! Invariant: it can pass on only what a group has said, unread, unchanged and to the group that it is for.
+//! Invariant: it can pass on only what a group has said, unread, unchanged and to the cluster and group that it is for.
 //!
 //! It can repeat or delay them, as any coordinator can. Shards take that into account.
 //!
@@ -33,7 +33,7 @@ pub enum Opened {
 pub struct Opener<'a> {
     pub tls: &'a Tls,
     pub pairs: &'a mut Pairs,
-    /// Other clusters may have the same authority.
+    /// Other clusters may have the same authority, and even the same certificates.
     pub cluster: u64,
     /// The highest that the caller has been told.
     pub issued: Issued,
@@ -41,7 +41,7 @@ pub struct Opener<'a> {
 }
 
 /// Seals a notice that asks for a request which these permissions do not cover.
-pub fn seal(tls: &Tls, permissions: &Permissions, notice: &mut Notice) {
+pub fn seal(tls: &Tls, cluster: u64, permissions: &Permissions, notice: &mut Notice) {
     let Some((to, request)) = notice.errand().filter(|(_, request)| permissions.check(request).is_err()) else {
         return;
     };
@@ -50,7 +50,7 @@ pub fn seal(tls: &Tls, permissions: &Permissions, notice: &mut Notice) {
         Notice::Unstamped(ticket) => ticket.shard,
         _ => return,
     };
-    let sealed = encrypt(&tls.envelope_key(), &to.to_le_bytes(), encode(&request));
+    let sealed = encrypt(&tls.envelope_key(), &encode(&(cluster, to)), encode(&request));
     let envelope = Contents::First { from, sealed: &sealed }.addressed(to);
     match notice {
         Notice::Reply(Reply { response, .. }) => *response = Response::Sealed(envelope),
@@ -61,7 +61,7 @@ pub fn seal(tls: &Tls, permissions: &Permissions, notice: &mut Notice) {
 impl Opener<'_> {
     pub fn open(self, group: GroupId, bytes: &[u8]) -> Option<Opened> {
         let Opener { tls, pairs, cluster, issued, now } = self;
-        let with_own_key = |to: GroupId, sealed| decrypt(&tls.envelope_key(), &to.to_le_bytes(), sealed);
+        let with_own_key = |to: GroupId, sealed| decrypt(&tls.envelope_key(), &encode(&(cluster, to)), sealed);
         Some(match postcard::from_bytes(bytes).ok()? {
             Contents::First { from, sealed } => match with_own_key(group, sealed) {
                 Some(request) => Opened::Request(postcard::from_bytes(&request).ok()?, Issued::default()),
@@ -158,7 +158,7 @@ mod tests {
             let response = Response::Answer(answer());
             let mut notice =
                 Notice::Reply(Reply { id: 1, group: 0, term: 1, clock: 1, issued: ISSUED, ways: None, response });
-            seal(&self.tls, &Permissions::new(false, vec!["seat/".into()]), &mut notice);
+            seal(&self.tls, self.cluster, &Permissions::new(false, vec!["seat/".into()]), &mut notice);
             let Notice::Reply(Reply { response: Response::Sealed(envelope), .. }) = notice else {
                 panic!("{notice:?}")
             };
@@ -210,6 +210,17 @@ mod tests {
         assert!(!node.takes(&Envelope { to: 2, ..envelope.clone() }));
         // The first two bytes say only where to send it back.
         assert!(!damaged(&envelope, 2..envelope.bytes.len()).any(|it| node.takes(&it)));
+    }
+
+    #[test]
+    fn another_cluster_with_the_same_certificate_neither_opens_an_envelope_nor_seals_it_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let [mut ours, mut renewed] = ["node", "renewed"].map(|name| Node::new(dir.path(), "node", name));
+        let mut theirs = Node { tls: ours.tls.clone(), pairs: Pairs::default(), cluster: 2, now: 0 };
+        let envelope = ours.seal();
+        assert!(ours.takes(&envelope) && !theirs.takes(&envelope));
+        let back = renewed.pass_on(&envelope).unwrap();
+        assert!(ours.pass_on(&back).is_some() && theirs.pass_on(&back).is_none());
     }
 
     #[test]

@@ -193,7 +193,7 @@ impl Callers {
         }
     }
 
-    pub fn notify(&mut self, id: u64, now: u64, mut notice: Notice) {
+    pub fn notify(&mut self, id: u64, now: u64, node: &Node, mut notice: Notice) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if let Notice::Reply(Reply { id: call, issued, response, .. }) = &mut notice {
             self.stopwatch.stop(id, *call, response, now);
@@ -212,7 +212,8 @@ impl Callers {
             }
         }
         if let Some(tls) = connection.link.sealer() {
-            envelopes::seal(tls, &connection.link.access().permissions, &mut notice);
+            let cluster = node.map().map_or(0, |map| map.cluster);
+            envelopes::seal(tls, cluster, &connection.link.access().permissions, &mut notice);
         }
         connection.link.push(&notice);
         connection.mark_dirty(id, &mut self.dirty);

@@ -3,4 +3,3 @@
 pub mod certs;
 pub mod init;
 pub mod node;
-mod scopes;

@@ -7,8 +7,7 @@ use leasehold_net::rustls::pki_types::{CertificateDer, pem::PemObject};
 use leasehold_net::{Access, Credential, Tls};
 use leasehold_proto::Permissions;
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::path::Path;
 
 /// In the authority's folder.
@@ -17,13 +16,13 @@ const FILE: &str = "scopes.json";
 /// Each with its prefixes.
 type Scopes = BTreeMap<u64, Vec<String>>;
 
-/// Gives `wanted` the scope that its prefixes have had, or else a free one. `dir` has the certificates, and `home` the authority.
+/// Gives `wanted` the scope that its prefixes have had, or else a free one. `dir` has the certificates, and `home` the authority,
+/// whose lock the caller holds.
 pub fn assign(dir: &Path, home: &Path, wanted: Permissions) -> Result<Permissions> {
     if wanted.prefixes().is_empty() {
         return Ok(wanted);
     }
-    let (path, folder) = (home.join(FILE), File::open(home)?);
-    folder.lock()?;
+    let path = home.join(FILE);
     let mut scopes = if path.try_exists()? {
         serde_json::from_slice(&fs::read(&path)?).with_context(|| format!("{} is damaged", path.display()))?
     } else {
@@ -35,13 +34,7 @@ pub fn assign(dir: &Path, home: &Path, wanted: Permissions) -> Result<Permission
     let assigned = known.or_else(free).and_then(|scope| wanted.with_scope(scope));
     let assigned = assigned.with_context(|| format!("{} has no scope for these prefixes", path.display()))?;
     scopes.insert(assigned.scope(), prefixes);
-
-    let draft = path.with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(&serde_json::to_vec_pretty(&scopes)?)?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    folder.sync_all()?;
+    super::replace(&path, &serde_json::to_string_pretty(&scopes)?)?;
     Ok(assigned)
 }
 

@@ -1,17 +1,20 @@
 //! `leasehold certs`.
 //!
-//! Invariant: a certificate names exactly one role, and no file that exists is ever replaced but the list of
-//! revoked ones, which only grows.
+//! Invariant: a certificate names exactly one role, and no file that exists is ever replaced but the authority's
+//! records and the lists of revoked certificates, which only grow.
 
-use super::scopes;
-use anyhow::{Context, Result, anyhow, bail, ensure};
+mod register;
+mod scopes;
+
+use anyhow::{Context, Result, bail, ensure};
 use leasehold_flags::{self as flags, List, spelling};
-use leasehold_net::rustls::pki_types::{CertificateDer, pem::PemObject};
-use leasehold_net::{Access, Credential, Role, Tls};
+use leasehold_net::rustls::pki_types::CertificateDer;
+use leasehold_net::{Access, Credential, Role, Tls, pem};
 use leasehold_proto::{Key, Permissions};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::PublicKeyData;
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType};
-use rcgen::{CertificateRevocationListParams, KeyIdMethod, PublicKeyData, RevokedCertParams};
+use register::Register;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -20,8 +23,6 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 const AUTHORITY: &str = "authority";
-/// In the authority's folder: every certificate that it has revoked.
-const REVOKED_CERTIFICATES: &str = "revoked-certificates.pem";
 const AUTHORITY_DAYS: u32 = 30 * 365;
 /// So that a certificate fits the handshake of any TLS library.
 const MAX_PREFIXES: usize = 64;
@@ -66,7 +67,7 @@ pub struct Args {
     /// Let this client use only keys that start with this. Repeat it for more prefixes
     #[arg(long = "prefix", requires = "role", value_name = "PREFIX", value_parser = spelling::parse)]
     pub prefixes: Vec<Key>,
-    /// Issue nothing, and add this certificate to the folder's revoked.pem
+    /// Issue nothing, and add the certificate with this name, or at this path, to revoked.pem
     #[arg(long, value_name = "NAME", conflicts_with_all = ["role", "hosts", "days"])]
     pub revoke: Option<String>,
 }
@@ -93,75 +94,44 @@ pub fn run(args: Args) -> Result<ExitCode> {
         write_folder(&home, &[(Tls::AUTHORITY_FILE, &certificate), (Tls::KEY_FILE, &key.serialize_pem())])?;
         println!("{}: the authority. Whoever has its key can issue certificates.", home.display());
     }
-    let read =
-        |file| fs::read_to_string(home.join(file)).with_context(|| format!("cannot read {file} in {}", home.display()));
+    let lock = File::open(&home).with_context(|| format!("there is no authority in {}", args.dir.display()))?;
+    lock.lock()?;
+    let unreadable = |file| format!("cannot read {file} in {}", home.display());
+    let read = |file| fs::read_to_string(home.join(file)).with_context(|| unreadable(file));
     let (trusted, key) = (read(Tls::AUTHORITY_FILE)?, KeyPair::from_pem(&read(Tls::KEY_FILE)?)?);
-    let name = own_name(&trusted, &key).with_context(|| format!("cannot use the authority in {}", home.display()))?;
-    let issuer = Issuer::new(authority(&name), key);
-    if let Some(name) = &args.revoke {
-        return revoke(&args.dir, name, &issuer);
+    let authorities = pem::certificates(&home.join(Tls::AUTHORITY_FILE)).map_err(register::plain);
+    let authorities = authorities.with_context(|| unreadable(Tls::AUTHORITY_FILE))?;
+    let own = own(&authorities, &key).with_context(|| format!("cannot use the authority in {}", home.display()))?;
+    let issuer = Issuer::new(authority(&Credential::name_in(&own).map_err(register::plain)?), key);
+    let mut register = Register::open(&args.dir, own, &issuer)?;
+    if let Some(which) = &args.revoke {
+        return register.revoke(which).map(|()| ExitCode::SUCCESS);
     }
 
+    let revoked = register.lists_for_new_folder(&authorities)?;
     let permissions = scopes::assign(&args.dir, &home, Permissions::new(args.read_only, args.prefixes.clone()))?;
     let all = [Holder::Node, Holder::Operator, Holder::Client, Holder::Gateway, Holder::Monitor];
     for holder in all.into_iter().filter(|&holder| args.role.is_none_or(|role| role == holder)) {
         let role = format!("{holder:?}").to_lowercase();
         let name = args.name.as_ref().unwrap_or(&role);
         let key = KeyPair::generate()?;
-        let certificate = leaf(holder, name, &permissions, &args)?.signed_by(&key, &issuer)?.pem();
-        let folder = args.dir.join(name);
-        let key = key.serialize_pem();
-        write_folder(
-            &folder,
-            &[(Tls::AUTHORITY_FILE, &trusted), (Tls::CERTIFICATE_FILE, &certificate), (Tls::KEY_FILE, &key)],
-        )?;
+        let certificate = leaf(holder, name, &permissions, &args)?.signed_by(&key, &issuer)?;
+        let (folder, pem, key) = (args.dir.join(name), certificate.pem(), key.serialize_pem());
+        // A folder that is cut short lacks its key, and not its list.
+        let mut files = Vec::from_iter(revoked.as_deref().map(|lists| (Tls::REVOKED_FILE, lists)));
+        files.extend([(Tls::AUTHORITY_FILE, &*trusted), (Tls::CERTIFICATE_FILE, &pem), (Tls::KEY_FILE, &key)]);
+        write_folder(&folder, &files)?;
+        register.add(certificate.into())?;
         println!("{}: {role}, valid for {} days. Pass this folder as --tls.", folder.display(), args.days);
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn revoke(dir: &Path, name: &str, issuer: &Issuer<KeyPair>) -> Result<ExitCode> {
-    let path = dir.join(name).join(Tls::CERTIFICATE_FILE);
-    let certificate = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    revocation(&CertificateDer::from_pem_slice(certificate.as_bytes())?)
-        .with_context(|| format!("{} is damaged", path.display()))?;
-    let record = dir.join(AUTHORITY).join(REVOKED_CERTIFICATES);
-    let mut file = File::options().append(true).create(true).open(&record)?;
-    file.write_all(certificate.as_bytes())?;
-    file.sync_all()?;
-
-    let revoked_certs: Vec<_> =
-        CertificateDer::pem_file_iter(&record)?.map(|certificate| revocation(&certificate?)).collect::<Result<_>>()?;
-    let list = CertificateRevocationListParams {
-        this_update: SystemTime::now().into(),
-        next_update: (SystemTime::now() + DAY * AUTHORITY_DAYS).into(),
-        crl_number: (revoked_certs.len() as u64).into(),
-        issuing_distribution_point: None,
-        revoked_certs,
-        key_identifier_method: KeyIdMethod::Sha256,
-    };
-    let path = dir.join(Tls::REVOKED_FILE);
-    fs::write(&path, list.signed_by(issuer)?.pem()?)?;
-    println!("{}: copy it into the --tls folder of each node and gateway.", path.display());
-    Ok(ExitCode::SUCCESS)
-}
-
-fn revocation(certificate: &CertificateDer) -> Result<RevokedCertParams> {
-    let serial_number = webpki::EndEntityCert::try_from(certificate)?.serial().to_vec().into();
-    Ok(RevokedCertParams {
-        serial_number,
-        revocation_time: SystemTime::now().into(),
-        reason_code: None,
-        invalidity_date: None,
-    })
-}
-
 /// While the authority changes, its own ca.pem may hold another's certificate too.
-fn own_name(trusted: &str, key: &KeyPair) -> Result<String> {
-    for certificate in CertificateDer::pem_slice_iter(trusted.as_bytes()) {
-        let certificate = certificate?;
-        if *webpki::EndEntityCert::try_from(&certificate)?.subject_public_key_info() == *key.subject_public_key_info() {
-            return Credential::name_in(&certificate).map_err(|error| anyhow!("{error}"));
+fn own(trusted: &[CertificateDer<'static>], key: &KeyPair) -> Result<CertificateDer<'static>> {
+    for certificate in trusted {
+        if *webpki::EndEntityCert::try_from(certificate)?.subject_public_key_info() == *key.subject_public_key_info() {
+            return Ok(certificate.clone());
         }
     }
     bail!("{} has no certificate for {}", Tls::AUTHORITY_FILE, Tls::KEY_FILE)
@@ -216,4 +186,17 @@ fn write_folder(folder: &Path, files: &[(&str, &str)]) -> Result<()> {
         file.sync_all()?;
     }
     Ok(())
+}
+
+/// A reader sees the old file or the new one, also after a crash.
+fn replace(path: &Path, text: &str) -> Result<()> {
+    let write = || {
+        let draft = path.with_extension("new");
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o644).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        File::open(path.parent().expect("a file has a folder"))?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }
