@@ -337,7 +337,7 @@ fn the_store_does_not_recover() {
 
 #[test]
 fn an_empty_check_says_so() {
-    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 14);
+    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 15);
     let text = held().at(20_000).commit_is("ann", "expired").text;
     let unvouched: String = text.split_inclusive('\n').filter(|line| !line.contains("cluster")).collect();
     let report = check_text(&unvouched).unwrap();
@@ -504,4 +504,22 @@ fn timestamps_are_written_as_strings_and_read_as_either() {
     let large = (1u64 << 53) + 1;
     assert_eq!(read(json!(large)), read(json!(large.to_string())));
     assert_eq!(json!(read(json!(large))), line(json!(large.to_string())));
+}
+
+#[test]
+fn a_grant_misses_the_commit_of_a_holder_that_did_not_write_the_key() {
+    let guarded = || Story::new().lock("ann", 1, "guard", "").put("ann", "x");
+    let next = |ts| {
+        guarded().step("bob", json!({"type": "lock", "keys": ["guard"], "wait_ms": 900})).commit("ann", 10).rows(
+            "bob",
+            ts,
+            &[("guard", "")],
+        )
+    };
+    assert_eq!(next(10).passes().judged.grants, 1);
+    next(9).shows(&[Kind::StaleSnapshot]);
+    // He asked first, and heard so late that he may have had it before her.
+    let late = || Story::new().ask("bob", "guard", 900).lock("ann", 5, "guard", "").put("ann", "x").commit("ann", 10);
+    late().rows("bob", 2, &[("guard", "")]).passes();
+    late().rows("bob", 2, &[("guard", "")]).put("bob", "y").commit("bob", 20).shows(&[Kind::StaleSnapshot]);
 }

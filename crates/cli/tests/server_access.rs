@@ -88,7 +88,7 @@ fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
             seq: 99,
             open: None,
             start_ts,
-            pinned: false,
+            pinned: Pinned::No,
             keys,
             wait: Wait::No,
             yielding: false,

@@ -25,7 +25,7 @@ async fn buyers_who_hang_up_as_they_ask_do_not_get_the_seat() {
             seq: 1,
             open: Some(Open { reading: LeaseTime::MAX, name: String::new(), address: None, max_hold_ms: None }),
             start_ts: Timestamp::NONE,
-            pinned: false,
+            pinned: Pinned::No,
             keys: vec![("seat".into(), Expect::Any)],
             wait: Wait::InLine { holding: Holding::Nothing, within_ms: 30_000, place: None },
             yielding: false,

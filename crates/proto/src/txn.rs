@@ -87,8 +87,7 @@ pub struct Lock {
     pub open: Option<Open>,
     /// If this is `NONE`, the shard takes a timestamp from the oracle: see [`Granted::fresh`].
     pub start_ts: Timestamp,
-    /// The start timestamp cannot move, so a newer row is a conflict.
-    pub pinned: bool,
+    pub pinned: Pinned,
     /// Distinct keys.
     pub keys: Vec<(Key, Expect)>,
     pub wait: Wait,
@@ -97,7 +96,25 @@ pub struct Lock {
     pub terms: Terms,
 }
 
+/// What a lock request does about the commits of its keys' earlier holders, if they are above its start timestamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pinned {
+    /// The start timestamp moves up to them.
+    No,
+    /// It has read these rows, so one that was written is a conflict. It moves for a holder that did not write.
+    ToRows,
+    /// Any of them is a conflict.
+    Wholly,
+    /// A row that was written is a conflict. The transaction reads nothing more, so other holders do not matter.
+    ForCommit,
+}
+
 impl Lock {
+    /// Whether a row that is newer than the start timestamp is a conflict.
+    pub fn is_pinned(&self) -> bool {
+        self.pinned != Pinned::No
+    }
+
     /// The place in line that it has had before.
     pub fn place(&self) -> Option<Place> {
         if let Wait::InLine { place, .. } = self.wait { place } else { None }
@@ -193,8 +210,8 @@ pub enum Holding {
 /// Sent once the locks are durable.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Granted {
-    /// The request's start timestamp, raised to the newest of these rows. From the primary it is
-    /// confirmed. One that a secondary raised must be confirmed at the primary before any value is used.
+    /// The request's start timestamp, raised to the last commit that wrote or held one of these keys. From the primary it
+    /// is confirmed. One that a secondary raised must be confirmed at the primary before any value is used.
     pub start_ts: Timestamp,
     /// For a request with no start timestamp: `NONE`, or one that the oracle issued while the rows were held. They do
     /// not change up to it, whatever becomes of the transaction. A primary gives it here or in `start_ts`.

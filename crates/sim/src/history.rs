@@ -89,6 +89,7 @@ pub struct TxnRecord {
     pub reads: Vec<Read>,
     /// The keys that it was told it holds, and since when.
     pub locks: Vec<(Key, Micros)>,
+    pub grants: Vec<Grant>,
     /// The keys that it was not given, and has not asked for again.
     pub asked: Vec<Asked>,
     pub refusals: Vec<Refusal>,
@@ -110,6 +111,14 @@ pub struct TxnRecord {
     pub ended: Option<Micros>,
     /// Everything that anybody was told of its outcome.
     pub told: Vec<(Told, Micros)>,
+}
+
+/// A key that a call has newly locked, with the start timestamp after that call.
+#[derive(Clone, Debug)]
+pub struct Grant {
+    pub key: Key,
+    pub heard: Micros,
+    pub start_ts: Timestamp,
 }
 
 #[derive(Clone, Debug)]

@@ -21,6 +21,7 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
         "judged: reads",
         "judged: refreshed scans",
         "judged: refusals",
+        "judged: grants after a holder that did not write",
         "judged: handoffs",
         "judged: locks freed on time",
         "judged: locks freed on time, through noise",

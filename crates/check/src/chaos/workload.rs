@@ -36,6 +36,9 @@ const ROOMS: Table = ("room/", 40);
 const ARCHIVE: [Table; 2] = [("archive/", 1_500), ("archive{c}/", 1_500)];
 /// Only added to and taken from, and now and then locked.
 const COUNTERS: Table = ("counter/", 3);
+/// Locked and never written. Whoever has one may change the tickets of its number.
+const GUARDS: Table = ("guard/", 4);
+const TICKETS: Table = ("ticket/", 16);
 const BUSY: [Table; 5] = [ACCOUNTS, HOT, NOTES, SHOWS[0], SHOWS[1]];
 
 /// All the keys of a run start with this.
@@ -90,7 +93,8 @@ impl<'a> Workload<'a> {
             return self.finish(txn, Some(Vec::new())).await;
         }
         let to_write = match shape {
-            ..40 => self.payment(&mut txn).await?,
+            ..34 => self.payment(&mut txn).await?,
+            34..40 => self.guarded(&mut txn).await?,
             40..55 => self.checkout(&mut txn).await?,
             55..63 => Some(self.some_keys()),
             63..70 => txn.get(&self.some_keys()).await?.map(keys_of),
@@ -245,6 +249,21 @@ impl<'a> Workload<'a> {
         let Some(account) = txn.lock(&self.keys(ACCOUNTS, 1), self.mode()).await? else { return Ok(None) };
         sleep(self.millis(0..20)).await;
         Ok(Some(keys_of([seats, account].concat())))
+    }
+
+    /// Keeps a rule about a range by locking one agreed key.
+    async fn guarded(&mut self, txn: &mut Recorded<'_>) -> Result<Option<Vec<String>>> {
+        if self.chance(0.3) {
+            self.read(txn).await?;
+        }
+        let (guard, each) = (self.rng.random_range(0..GUARDS.1), TICKETS.1 / GUARDS.1);
+        let mode = if self.chance(0.2) { Mode::SkipLocked(1) } else { self.mode() };
+        if txn.lock(&[self.key(GUARDS, guard)], mode).await?.is_none_or(|rows| rows.is_empty()) {
+            return Ok(None);
+        }
+        let tickets = txn.scan(&self.key(TICKETS, guard * each), &self.key(TICKETS, (guard + 1) * each), each).await?;
+        let ticket = guard * each + self.rng.random_range(0..each);
+        Ok(tickets.map(|_| vec![self.key(TICKETS, ticket)]))
     }
 
     /// Reads without locks, and later locks a row that has most likely changed, so that the reads are refreshed.

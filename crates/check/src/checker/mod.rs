@@ -6,6 +6,7 @@
 mod conditions;
 mod counters;
 mod feed;
+mod guards;
 mod handoff;
 mod holders;
 mod load;
@@ -37,6 +38,7 @@ pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
     counters::check(&history, &counters, &mut findings);
     feed::check(&history, &counters, &mut findings);
     writes::check(&history, &versions, &mut findings);
+    guards::check(&history, &versions, &mut findings);
     holders::check(&history, &versions, &conditions, &mut findings);
     owners::check(&history, &conditions, &mut findings);
     handoff::check(&history, &conditions, &mut findings);

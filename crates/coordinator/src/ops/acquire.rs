@@ -5,7 +5,7 @@
 //! transaction, whose rows were still its own then. Or, in a first call, each shard has covered it by itself.
 //!
 //! If that timestamp is later than the one of earlier plain reads, those are refreshed. If one has changed, the
-//! transaction is pinned and the call starts again, so that the shards refuse or skip exactly the newer rows.
+//! transaction is pinned and the call starts again, so that the shards refuse or skip exactly the keys with newer commits.
 //!
 //! A call is all or nothing. A failed first call takes its identity with it, and a later one gives
 //! back each key that it asked for. Values are counted as they arrive, so a call for too many bytes fails
@@ -25,7 +25,7 @@ use leasehold_proto::*;
 /// Where one call leaves the start timestamp.
 #[derive(Clone, Copy)]
 pub(super) struct StartTs {
-    /// The start timestamp, raised to the newest row granted so far.
+    /// The start timestamp, raised to the last commit that held a key granted so far.
     raised: Timestamp,
     /// The highest that the primary has confirmed.
     confirmed: Option<Timestamp>,

@@ -249,6 +249,12 @@ impl Transaction {
         let Options { ref name, address, max_hold_ms, .. } = self.options;
         let open = opens.then(|| Open { reading: identity.reading, name: name.clone(), address, max_hold_ms });
         let (txn, seq) = (identity.txn, identity.seq);
+        let pinned = match pinned {
+            false => Pinned::No,
+            true if self.phase == Phase::Ending => Pinned::ForCommit,
+            true if self.pinned => Pinned::Wholly,
+            true => Pinned::ToRows,
+        };
         Lock {
             txn,
             seq,

@@ -193,7 +193,7 @@ impl Rig {
     fn lock_request(&self, txn: Txn, keys: Vec<(Key, Expect)>, wait: Wait) -> Lock {
         let open = (txn.primary == 0).then(|| Open { reading: self.now, ..Open::default() });
         let (start_ts, terms) = (self.timestamp(), Terms::default());
-        Lock { txn, seq: 1, open, start_ts, pinned: false, keys, wait, yielding: false, terms }
+        Lock { txn, seq: 1, open, start_ts, pinned: Pinned::No, keys, wait, yielding: false, terms }
     }
 
     fn lock(&mut self, txn: Txn, expect: Expect) {

@@ -4,6 +4,7 @@ mod counters;
 mod deadlocks;
 mod feed;
 mod freed;
+mod guards;
 mod holds;
 mod leases;
 mod order;
@@ -87,6 +88,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     outcomes::check(history, findings);
     let versions = versions::Versions::new(history);
     snapshots::check(history, &versions, findings);
+    guards::check(history, findings);
     counters::check(history, &versions, findings);
     order::check(history, timeline, findings);
     feed::check(history, &versions, findings);

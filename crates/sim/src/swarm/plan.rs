@@ -17,6 +17,8 @@ pub enum Kind {
     Payment,
     /// Two lock calls, which can deadlock.
     TwoCalls,
+    /// Locks keys that it does not write, and then reads and writes others. It may have read beforehand.
+    Guarded,
     /// Gives up on some rows, and asks for them again.
     Insistent,
     BestAvailable,
@@ -41,12 +43,13 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 13] = {
+    pub const ALL: [Kind; 14] = {
         use Kind::*;
         [
             Checkout,
             Payment,
             TwoCalls,
+            Guarded,
             Insistent,
             BestAvailable,
             Optimistic,
@@ -98,6 +101,11 @@ impl Planner<'_> {
             Kind::Checkout => vec![self.lock(0.5), self.hold(), WriteHeld, self.write(), self.finish()],
             Kind::Payment => vec![self.lock(0.0), WriteHeld, self.finish()],
             Kind::TwoCalls => vec![self.lock(0.1), self.hold(), self.lock(0.1), WriteHeld, self.finish()],
+            Kind::Guarded => {
+                let before = if self.rng.random_ratio(1, 3) { vec![self.read(), self.nap()] } else { Vec::new() };
+                let guard = if self.rng.random_ratio(1, 5) { self.skip_locked() } else { self.lock(0.0) };
+                [before, vec![guard, self.read(), self.nap(), self.write(), self.finish()]].concat()
+            }
             Kind::Browsing => {
                 vec![self.lock(0.0), self.read(), self.hold(), self.lock(0.0), WriteHeld, self.write(), self.finish()]
             }

@@ -1,7 +1,7 @@
 //! Runs a driver's operations, and records what the application saw.
 
 use super::{Happening, World};
-use crate::history::{Asked, Listing, LockWait, Read, Refusal, Seen, Told, TxnRecord};
+use crate::history::{Asked, Grant, Listing, LockWait, Read, Refusal, Seen, Told, TxnRecord};
 use crate::time::{MS, Micros, NEVER};
 use leasehold_coordinator::{Answer, Error, Handle, Op, Options, Outcome, PAGE_BYTES, Status, Step};
 use leasehold_proto::{AbortReason, Key, Request, Response, Timestamp, TxnId, Value, Verdict};
@@ -285,6 +285,7 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
     let mut take = |key: Key, value: &Option<Value>| {
         if !txn.locks.iter().any(|(held, _)| *held == key) {
             txn.locks.push((key.clone(), now));
+            txn.grants.push(Grant { key: key.clone(), heard: now, start_ts: at });
         }
         Seen::Value(key, value.clone())
     };

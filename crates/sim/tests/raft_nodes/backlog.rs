@@ -11,7 +11,7 @@ fn first_lock(cluster: &mut Cluster, node: NodeId, number: u64, key: &str) -> u6
         seq: 1,
         open: Some(Open { reading: cluster.reading, ..Open::default() }),
         start_ts: Timestamp::NONE,
-        pinned: false,
+        pinned: Pinned::No,
         keys: vec![(Key::from(key.to_owned()), Expect::Any)],
         wait: Wait::InLine { holding: Holding::Nothing, within_ms: 30_000, place: None },
         yielding: false,

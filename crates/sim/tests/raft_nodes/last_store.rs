@@ -288,7 +288,7 @@ fn die_in_commit(cluster: &mut Cluster, is_carried: bool, meanwhile: impl FnOnce
     for (shard, key, open) in [(SHARD, &order, Some(open)), (OTHER, &seat, None)] {
         let (keys, terms) = (vec![(key.clone(), Expect::Any)], Terms::default());
         let lock =
-            Lock { txn: ANN, seq: 1, open, start_ts, pinned: false, keys, wait: Wait::No, yielding: false, terms };
+            Lock { txn: ANN, seq: 1, open, start_ts, pinned: Pinned::No, keys, wait: Wait::No, yielding: false, terms };
         let answer = ask(cluster, shard, Request::Lock(lock));
         assert!(matches!(answer, Some(Response::Granted(_))), "{answer:?}");
     }

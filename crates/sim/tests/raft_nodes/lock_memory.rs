@@ -13,7 +13,7 @@ fn fill(cluster: &mut Cluster, coordinator: u64) -> usize {
             seq: 1,
             open: Some(Open { reading: cluster.reading, ..Open::default() }),
             start_ts: Timestamp::NONE,
-            pinned: false,
+            pinned: Pinned::No,
             keys: (0..50).map(|n| (key(n), Expect::Any)).collect(),
             wait: Wait::No,
             yielding: false,

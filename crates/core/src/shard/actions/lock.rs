@@ -7,6 +7,9 @@
 //! primary answers with the verdict; another shard may grant a stray lock, which carries no value and
 //! is cleared by a watch.
 //!
+//! A grant moves the start timestamp up to the commit of each key's last holder, which is the row's version unless that
+//! holder left it [unwritten](crate::shard::table::unwritten).
+//!
 //! A first grant is logged while its start timestamp is still being fetched. No log knows that timestamp, so each shard
 //! that grants asks the oracle itself, and treats the answer as a read of its rows: it raises `max_read_ts`, and is handed
 //! out only under the read ceiling. The coordinator starts at the lowest answer, which all the shards have covered.
@@ -166,7 +169,7 @@ fn begin(
             *call.fresh.as_ref().inspect(|&&fresh| fx.change(txn.id, Change::Start(fresh))).ok_or(Until::Timestamp)?
         }
         // A late copy of the first request may have given the record a later timestamp than the transaction's.
-        TxnStatus::Open { .. } if lock.pinned && !lacks_start_ts => lock.start_ts,
+        TxnStatus::Open { .. } if lock.is_pinned() && !lacks_start_ts => lock.start_ts,
         TxnStatus::Open { start_ts } => lock.start_ts.max(start_ts),
         TxnStatus::Overdue => return Err(Until::GraceEnds.into()),
         TxnStatus::Decided(verdict) => return Err(Response::Decided(verdict).into()),
@@ -234,8 +237,28 @@ fn newest(s: &Snapshot, key: &[u8], held: Option<Held>) -> Result<Option<Row>> {
 /// The row of the request's key number `index`, if it is as the request wants it.
 fn judge(s: &Snapshot, lock: &Lock, index: usize, held: Option<Held>) -> Act<Option<Row>> {
     let row = newest(s, &lock.keys[index].0, held)?;
-    let refusal = objection(lock, index, row.as_ref().and_then(Row::bytes), version(&row));
+    let held_until = match lock.pinned {
+        Pinned::Wholly => s.state.unwritten.last_commit(&lock.keys[index].0),
+        Pinned::No | Pinned::ToRows | Pinned::ForCommit => Timestamp::NONE,
+    };
+    let refusal = objection(lock, index, row.as_ref().and_then(Row::bytes), version(&row).max(held_until));
     refusal.map_or(Ok(row), |refusal| Err(refusal.into()))
+}
+
+/// The last commit that may have held any key of this shard without writing it.
+fn last_unknown_holder(s: &Snapshot) -> Timestamp {
+    let is_clearing = s.state.table.decided().is_some_and(|it| matches!(it.verdict, Some(Verdict::Committed(_))));
+    s.state.unwritten.of_any_key(is_clearing)
+}
+
+/// Refuses a transaction that cannot move, and is older than what this shard knows of its keys' holders. Even a call that
+/// skips keys fails, since to skip them all would say that none is free.
+fn check_holders_are_known(s: &Snapshot, Ask { lock, start_ts, .. }: Ask) -> Act<()> {
+    if lock.pinned != Pinned::Wholly || start_ts >= last_unknown_holder(s) {
+        return Ok(());
+    }
+    let row = lock.keys.iter().find(|(_, expect)| expect.share().is_none());
+    row.map_or(Ok(()), |(key, _)| Err(Response::Conflict { key: key.clone() }.into()))
 }
 
 /// Refuses a blocked request that could not be granted anyway.
@@ -245,7 +268,7 @@ fn judge(s: &Snapshot, lock: &Lock, index: usize, held: Option<Held>) -> Act<Opt
 fn check_expectations(s: &Snapshot, call: &Call, lock: &Lock, held: &[Option<Held>]) -> Act<()> {
     let at = call.fresh.unwrap_or(Share::HIGHEST_FLOOR);
     for (index, ((key, expect), &held)) in lock.keys.iter().zip(held).enumerate() {
-        if *expect == Expect::Any && !lock.pinned || expect.share().is_some() {
+        if *expect == Expect::Any && !lock.is_pinned() || expect.share().is_some() {
             continue;
         }
         let Err(refusal) = judge(s, lock, index, held) else { continue };
@@ -294,10 +317,11 @@ impl<'a> Taking<'a> {
 
 fn take_all<'a, 's>(
     s: &Snapshot,
-    Ask { lock, .. }: Ask<'a, '_>,
+    ask @ Ask { lock, .. }: Ask<'a, '_>,
     held: impl Iterator<Item = Option<Held<'s>>>,
     fx: &mut Effects<'a>,
 ) -> Act<Taking<'a>> {
+    check_holders_are_known(s, ask)?;
     let mut taking = Taking::default();
     for (index, ((key, expect), held)) in lock.keys.iter().zip(held).enumerate() {
         match Claim::of(expect) {
@@ -312,10 +336,11 @@ fn take_all<'a, 's>(
 fn take_first<'a>(
     s: &Snapshot,
     call: &Call,
-    Ask { lock, .. }: Ask<'a, '_>,
+    ask @ Ask { lock, .. }: Ask<'a, '_>,
     limit: usize,
     fx: &mut Effects,
 ) -> Act<Taking<'a>> {
+    check_holders_are_known(s, ask)?;
     let mut taking = Taking::default();
     for (index, (key, _)) in lock.keys.iter().enumerate() {
         if taking.rows.len() >= limit {
@@ -365,7 +390,10 @@ fn grant<'a>(
 
 /// An absent row may have been deleted at any time before the oldest deletion that is kept, so the grant is true only from there.
 fn granted(s: &Snapshot, ask: Ask, rows: &[(usize, Option<Row>)]) -> Granted {
-    let versions = rows.iter().map(|(_, row)| version(row));
+    let follows_holders = matches!(ask.lock.pinned, Pinned::No | Pinned::ToRows) && !rows.is_empty();
+    let holders = rows.iter().map(|(index, _)| s.state.unwritten.last_commit(&ask.lock.keys[*index].0));
+    let holders = follows_holders.then(|| holders.fold(last_unknown_holder(s), Ord::max));
+    let versions = rows.iter().map(|(_, row)| version(row)).chain(holders);
     let start_ts = lasting_start(s, ask, versions.fold(ask.start_ts.max(s.state.header.retention.oldest), Ord::max));
     let mut bytes = 0;
     let rows = rows.iter().map(|(index, row)| {
@@ -387,7 +415,8 @@ fn granted(s: &Snapshot, ask: Ask, rows: &[(usize, Option<Row>)]) -> Granted {
 /// coordinator can pin it moves on to the present. Another transaction's pin of the same timestamp may lapse.
 fn lasting_start(s: &Snapshot, Ask { lock, start_ts, .. }: Ask, at: Timestamp) -> Timestamp {
     let is_pinned = || at == start_ts && s.state.header.retention.snapshots.binary_search(&at).is_ok();
-    let stays = start_ts == Timestamp::NONE || lock.pinned || at >= s.timestamps.aging(s.cx) || is_pinned();
+    let cannot_move = lock.is_pinned() && (lock.pinned != Pinned::ToRows || at == start_ts);
+    let stays = start_ts == Timestamp::NONE || cannot_move || at >= s.timestamps.aging(s.cx) || is_pinned();
     if stays { at } else { s.timestamps.max_read_ts() }
 }
 

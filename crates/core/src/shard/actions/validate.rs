@@ -59,7 +59,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
             sequence(lock.seq)?;
             all_keys(lock.keys.iter().map(|(key, _)| key))?;
             at_most("bytes in a name", lock.open.as_ref().map_or(0, |open| open.name.len()), MAX_NAME_BYTES)?;
-            require(!lock.pinned || lock.start_ts != Timestamp::NONE, "a pinned lock needs a start timestamp")?;
+            require(!lock.is_pinned() || lock.start_ts != Timestamp::NONE, "a pinned lock needs a start timestamp")?;
             lock.keys.iter().try_for_each(|(wanted, _)| key(wanted))
         }
         Request::Release(release) => {

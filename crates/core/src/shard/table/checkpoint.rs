@@ -1,11 +1,12 @@
 //! A shard's state as bytes: the format version, the header, the counters, each transaction followed by its locks,
-//! carried values, the holds that have been resumed, and repairs.
+//! carried values, the holds that have been resumed, repairs, and the keys that commits held and did not write.
 //!
 //! Invariant: a checkpoint is of the moment at which it was begun, however much later its pieces are asked for.
 
 use super::effect::Prepared;
 use super::holds::Hold;
 use super::state::{Repairs, State};
+use super::unwritten::Unwritten;
 use super::{Blob, Lease, RowLock, START, TxnState};
 use crate::format;
 use crate::shard::Result;
@@ -21,6 +22,7 @@ enum Item<T, L> {
     Hold(TxnId, Hold),
     Repairs(Repairs),
     Repeats(TxnId, u32),
+    Unwritten(Unwritten),
 }
 
 /// Each piece is one step's work.
@@ -43,8 +45,8 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         let repeats = (hold.repeats > 0).then_some(Item::Repeats(txn, hold.repeats));
         std::iter::once(Item::<(), ()>::Hold(txn, hold)).chain(repeats)
     });
-    let repairs = [Item::Repairs(state.repairs.clone())];
-    let (mut items, step_bytes) = (carried.chain(holds).chain(repairs), state.table.txns().step_bytes);
+    let last = [Item::Repairs(state.repairs.clone()), Item::Unwritten(state.unwritten.clone())];
+    let (mut items, step_bytes) = (carried.chain(holds).chain(last), state.table.txns().step_bytes);
     let rest = std::iter::from_fn(move || {
         let mut piece = Vec::new();
         while piece.len() < step_bytes
@@ -81,6 +83,7 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             Item::Hold(txn, hold) => state.holds.insert(txn, hold),
             Item::Repeats(txn, repeats) => state.holds.set_repeats(txn, repeats),
             Item::Repairs(repairs) => state.repairs = repairs,
+            Item::Unwritten(unwritten) => state.unwritten = unwritten,
             Item::Lock(lock) => {
                 let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;
                 state.table.edit(txn, |edit| edit.push(lock));

@@ -71,6 +71,7 @@ impl RowLock {
         let value_bytes = self.intent().flatten().map_or(0, <[u8]>::len);
         Size {
             held: usize::from(!self.is_released()),
+            intents: usize::from(self.has_intent()),
             key_bytes: self.key.len(),
             write_bytes: if self.has_intent() { self.key.len() + value_bytes } else { 0 },
             memory: LOCK_BYTES + self.key.len() + value_bytes,
@@ -86,6 +87,7 @@ impl RowLock {
 #[derive(Clone, Copy, Default)]
 pub struct Size {
     pub held: usize,
+    pub intents: usize,
     pub key_bytes: usize,
     /// The keys and values of the intents.
     pub write_bytes: usize,
@@ -95,6 +97,7 @@ pub struct Size {
 impl Size {
     fn change(&mut self, from: Size, to: Size) {
         self.held = self.held + to.held - from.held;
+        self.intents = self.intents + to.intents - from.intents;
         self.key_bytes = self.key_bytes + to.key_bytes - from.key_bytes;
         self.write_bytes = self.write_bytes + to.write_bytes - from.write_bytes;
         self.memory = self.memory + to.memory - from.memory;

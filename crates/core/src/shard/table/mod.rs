@@ -20,6 +20,7 @@ pub mod state;
 pub mod sweep;
 mod txn;
 mod txns;
+pub mod unwritten;
 
 pub use blob::Blob;
 pub use index::Held;

@@ -11,6 +11,7 @@ use super::counters::{CounterTable, Share};
 use super::effect::{Change, Effect, Prepared, Record, Target, Values, Write};
 use super::holds::Detached;
 use super::holds::Holds;
+use super::unwritten::Unwritten;
 use super::{Blob, Kind, LockTable, RowLock, TxnState};
 use crate::migrate;
 use crate::retention::Retention;
@@ -61,6 +62,7 @@ pub struct State {
     pub carried: Carried,
     pub counters: CounterTable,
     pub holds: Holds,
+    pub unwritten: Unwritten,
     /// Named by the last [`Effect::Txn`].
     selected: Option<TxnId>,
     /// It adds commits to the change log. A speculative state does not.
@@ -76,6 +78,7 @@ impl State {
             carried: Carried::default(),
             counters: CounterTable::default(),
             holds: Holds::default(),
+            unwritten: Unwritten::default(),
             selected: None,
             logs_changes: true,
         }
@@ -90,6 +93,7 @@ impl State {
             carried: self.carried.clone(),
             counters: self.counters.clone(),
             holds: self.holds.clone(),
+            unwritten: self.unwritten.clone(),
             selected: None,
             logs_changes: false,
         }
@@ -116,6 +120,7 @@ impl State {
             }
             Effect::Retain { ref retention, max_read_ts } => {
                 header.retention.clone_from(retention);
+                self.unwritten.drop_before(retention.oldest);
                 header.high = header.high.max(max_read_ts);
             }
             Effect::Delivered { shard, ref txns } => txns.iter().for_each(|&txn| self.carried.remove(shard, txn)),
@@ -230,7 +235,11 @@ impl State {
                     puts.verdict(id, verdict);
                 }
                 let commit_ts = if let Verdict::Committed(at) = verdict { Some(at) } else { None };
+                let step_bytes = table.step_bytes();
                 table.clear(id, verdict, keep as usize, |holder| {
+                    if let Some((holder, at)) = holder.zip(commit_ts) {
+                        self.unwritten.note(holder, writes, keep as usize, at, step_bytes);
+                    }
                     if let Some(at) = commit_ts.filter(|_| self.logs_changes) {
                         let shares = holder.into_iter().flat_map(|holder| holder.counters.iter());
                         let added = shares.filter(|key| counters.adds_to(id, key, at)).map(|key| &key[..]);

@@ -17,7 +17,8 @@ impl Rig {
         let open = Some(Open { reading: self.now, ..Open::default() });
         let keys = vec![(Key::from(number.to_string()), Expect::Any)];
         let (txn, terms) = (txn(number, 0), Terms::default());
-        let lock = Lock { txn, seq: 1, open, start_ts, pinned: false, keys, wait: Wait::No, yielding: false, terms };
+        let lock =
+            Lock { txn, seq: 1, open, start_ts, pinned: Pinned::No, keys, wait: Wait::No, yielding: false, terms };
         self.send(number, Request::Lock(lock));
     }
 

@@ -7,7 +7,7 @@ use leasehold_proto::limits::*;
 const MOST_MESSAGE_BYTES: usize = 4_000_000;
 
 fn open(rig: &mut Rig, txn: Txn, start_ts: Timestamp, keys: Vec<(Key, Expect)>) {
-    rig.send(1, Request::Lock(Lock { start_ts, pinned: true, ..rig.lock_request(txn, keys, Wait::No) }));
+    rig.send(1, Request::Lock(Lock { start_ts, pinned: Pinned::Wholly, ..rig.lock_request(txn, keys, Wait::No) }));
 }
 
 #[test]
@@ -173,7 +173,7 @@ fn a_lock_that_was_parked_is_not_granted_once_its_caller_has_gone() {
     let arrived = rig.now + 4_000;
     rig.now += 5_100;
     let lock = rig.lock_request(txn(1, 0), vec![(SEAT, Expect::Any)], in_line(Holding::Nothing));
-    rig.send(1, Request::Lock(Lock { seq: 2, open: None, start_ts: Timestamp(1), pinned: true, ..lock }));
+    rig.send(1, Request::Lock(Lock { seq: 2, open: None, start_ts: Timestamp(1), pinned: Pinned::Wholly, ..lock }));
     rig.with(|shard, cx| shard.disconnected(cx, reply_to(1).caller)).unwrap();
     let beat = Heartbeat { coordinator: 1, reading: arrived, numbers: vec![1], ..Heartbeat::default() };
     rig.with(|shard, cx| shard.heartbeat(cx, reply_to(0), beat, arrived)).unwrap();

@@ -47,7 +47,7 @@ pub fn objection(lock: &Lock, index: usize, value: Option<&[u8]>, version: Times
     let (key, expect) = &lock.keys[index];
     if !expect.allows(value) {
         Some(Response::Unexpected { key: key.clone() })
-    } else if lock.pinned && version > lock.start_ts && expect.share().is_none() {
+    } else if lock.is_pinned() && version > lock.start_ts && expect.share().is_none() {
         Some(Response::Conflict { key: key.clone() })
     } else {
         None
@@ -194,7 +194,7 @@ impl WaitQueues {
             if queue.kept && queue.waiters().next() == Some(txn) {
                 self.offers.push_back(Blob::from(&key[..]));
             }
-            if request.pinned || *expect != Expect::Any {
+            if request.is_pinned() || *expect != Expect::Any {
                 queue.picky.insert(place, (txn, index));
             }
         }
