@@ -47,8 +47,9 @@ struct Part {
     asked: usize,
     state: State,
     wanted: bool,
-    /// The key at which its shard last found somebody in the way.
-    blocked_at: usize,
+    /// The key at which its shard has found somebody in the way, since its last grant. Keys that the call has given back, or
+    /// has not asked for, are missing without that.
+    blocked_at: Option<usize>,
     /// The open read of its rows, and the key that this or the next one starts at.
     look: (Option<u64>, usize),
 }
@@ -60,6 +61,10 @@ impl Part {
 
     fn is_blocked(&self) -> bool {
         matches!(self.state, State::Missed | State::Asking { queued: true, .. })
+    }
+
+    fn is_in_line(&self) -> bool {
+        matches!(self.state, State::Asking { wait: Wait::InLine { .. }, .. })
     }
 
     fn give_back(&mut self, txn: &mut Transaction, world: &mut World) {
@@ -100,8 +105,8 @@ pub(super) struct InOrder {
     prefix: usize,
     /// `None` for a call that does not wait.
     wait_until: Option<Micros>,
-    /// Once the wait has run out: when the last try is given up, and a key that was waited for.
-    last_try: Option<(Micros, Key)>,
+    /// Once the wait has run out: when the last try is given up.
+    last_try: Option<Micros>,
     /// The transaction holds keys from before this call.
     earlier: bool,
     /// Its last sequence number from before this call.
@@ -122,7 +127,7 @@ impl InOrder {
             asked: 0,
             state: State::Idle,
             wanted: false,
-            blocked_at: 0,
+            blocked_at: None,
             look: (None, 0),
         };
         let parts = by_shard(world, keys.into_iter(), |(key, _)| key).into_iter().map(part).collect();
@@ -173,7 +178,7 @@ impl InOrder {
             .iter()
             .map_while(|(_, expect)| expect.share().map_or_else(|| rows.next(), |_| Some(Found::Absent)));
         part.found.extend(found.take(part.asked - part.found.len()));
-        part.state = State::Idle;
+        (part.state, part.blocked_at) = (State::Idle, None);
         if granted.wanted {
             self.wanted(world, shard);
         }
@@ -188,7 +193,7 @@ impl InOrder {
 
     pub fn queued(&mut self, world: &mut World, shard: GroupId, behind: usize) {
         if let Some(part @ Part { state: State::Asking { queued: false, .. }, .. }) = self.part(shard) {
-            part.blocked_at = (part.found.len() + behind).min(part.keys.len() - 1);
+            part.blocked_at = Some((part.found.len() + behind).min(part.keys.len() - 1));
             part.note_contention(world);
             if let State::Asking { queued, .. } = &mut part.state {
                 *queued = true;
@@ -199,7 +204,7 @@ impl InOrder {
     pub fn missed(&mut self, world: &mut World, shard: GroupId, key: Key, holder: Box<Holder>) -> Result<(), Error> {
         world.contention.note(&key);
         let was = self.part(shard).map(|part| {
-            part.blocked_at = part.keys.binary_search_by_key(&&key, |(key, _)| key).unwrap_or(part.blocked_at);
+            part.blocked_at = part.keys.binary_search_by_key(&&key, |(key, _)| key).ok().or(part.blocked_at);
             std::mem::replace(&mut part.state, State::Missed)
         });
         let holder = Some(holder);
@@ -278,9 +283,11 @@ impl InOrder {
         if self.wait_until.is_some_and(|end| now >= end) {
             self.stop_waiting(txn, world);
         }
-        let wake = match &self.last_try {
-            Some((end, key)) if now >= *end => return Err(Error::LockTimeout { key: key.clone(), holder: None }),
-            Some((end, _)) => *end,
+        // If no key is known to be held, the last try is a call like any other.
+        let last_try = self.last_try.and_then(|end| Some((end, self.held_key()?)));
+        let wake = match last_try {
+            Some((end, key)) if now >= end => return Err(Error::LockTimeout { key: key.clone(), holder: None }),
+            Some((end, _)) => end,
             None => self.wait_until.filter(|_| self.parts.iter().any(Part::is_blocked)).unwrap_or(Micros::MAX),
         };
         self.is_blocked |= self.parts[prefix].is_blocked() && txn.identity().opened;
@@ -291,30 +298,38 @@ impl InOrder {
             self.ask(txn, world, start, index);
         }
         let queued = self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. }));
-        if queued || self.last_try.is_some() {
+        if queued || self.last_try.is_some() && self.held_key().is_some() {
             return Ok(Progress::Until(wake.min(self.look(txn, world))));
         }
         pending::<()>(world, give_up_at).map(|_| Progress::Until(wake.min(give_up_at)))
     }
 
-    /// Asks again, without waiting, wherever the call is blocked.
+    /// The first key that a shard has refused, or has made the call wait for.
+    fn held_key(&self) -> Option<&Key> {
+        self.parts.iter().find_map(|part| Some(&part.keys[part.blocked_at?].0))
+    }
+
+    /// Asks again, without waiting, wherever the call is blocked or may be about to stand in line.
     fn stop_waiting(&mut self, txn: &mut Transaction, world: &mut World) {
-        for part in self.parts.iter_mut().filter(|part| part.is_blocked()) {
+        if !self.parts.iter().any(Part::is_blocked) {
+            return;
+        }
+        // Only one request may open the record.
+        let is_opened = txn.identity().opened;
+        for part in self.parts.iter_mut().filter(|part| part.is_blocked() || is_opened && part.is_in_line()) {
             if let State::Asking { call, .. } = std::mem::replace(&mut part.state, State::Idle) {
                 txn.close_call(world, call);
             }
-            self.last_try.get_or_insert((world.now() + LAST_TRY, part.keys[part.blocked_at].0.clone()));
-            (self.wait_until, self.is_blocked) = (None, false);
         }
+        (self.last_try, self.wait_until, self.is_blocked) = (Some(world.now() + LAST_TRY), None, false);
     }
 
     /// Before waiting at the lowest missing shard: leaves any other line, and gives back what should
     /// not be held meanwhile.
     fn make_way(&mut self, txn: &mut Transaction, world: &mut World) {
         for part in &mut self.parts[self.prefix + 1..] {
-            let in_line = matches!(part.state, State::Asking { wait: Wait::InLine { .. }, .. });
             // Even a request that was refused may be granted, if a copy of it is still on its way.
-            if in_line || (part.asked > 0 && (part.wanted || self.earlier)) {
+            if part.is_in_line() || (part.asked > 0 && (part.wanted || self.earlier)) {
                 world.router.stats.yields += 1;
                 part.give_back(txn, world);
             } else if self.earlier {
@@ -339,11 +354,11 @@ impl InOrder {
         if part.is_complete() || txn.is_releasing(part.shard) {
             return;
         }
-        let in_line = |part: &Part| matches!(part.state, State::Asking { wait: Wait::InLine { .. }, .. });
         let identity = txn.identity();
         // Until the record is durable only the primary may queue.
         let turn = if identity.opened { index == self.prefix } else { part.shard == identity.txn.primary };
-        let may_wait = turn && self.wait_until.is_some() && (in_line(part) || !self.parts.iter().any(in_line));
+        let may_wait =
+            turn && self.wait_until.is_some() && (part.is_in_line() || !self.parts.iter().any(Part::is_in_line));
         let left = self.wait_until.filter(|_| may_wait).map(|end| end.saturating_sub(world.now()));
         let at_once = if self.wait_until.is_none() && self.last_try.is_none() { Wait::Never } else { Wait::No };
         let wait = left.map_or(at_once, |left| self.in_line(index, left, earlier_seq));

@@ -1,0 +1,27 @@
+# Bob is refused the account, and gives back the order. His wait ends before he hears that he stands in line.
+ann: lock account/1
+bob: lock seat/0
+hold bob's lock to account
+bob: lock seat/1 account/1 order/1 wait:1s
+deliver &
+hold bob's lock to account &
+advance 2s
+lose
+---
+ann: holds account/1=free
+bob: holds seat/0=free
+bob: gives up on account/1 unanswered
+
+# Cat gets the seat at the last moment. All that she lacks then is the order, which she has given back herself.
+dan: lock seat/2
+cat: lock account/cat
+hold cat's release to order
+cat: lock seat/2 order/2 wait:1s
+dan: rollback
+advance 2s
+deliver
+---
+dan: holds seat/2=free
+cat: holds account/cat=free
+dan: rolled back
+cat: holds seat/2=free order/2=free
