@@ -37,6 +37,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up. Run leasehold status."
 
+      # A node that has been removed, or is in no cluster yet, has a wrong count.
+      - alert: LeaseholdReplicasCrowded
+        expr: quantile(0.5, leasehold_crowded_groups) >= 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The loss of one zone would stop {{ $value }} groups. Run leasehold status."
+
       - alert: LeaseholdOverloaded
         expr: avg_over_time(leasehold_overloaded[5m]) > 0.5
         for: 5m

@@ -5,7 +5,7 @@ use crate::http::{Page, StatusCode};
 use crate::mailbox::Letter;
 use crate::shared::Shared;
 use leasehold_net::Tls;
-use leasehold_proto::{ConsumerInfo, META, NodeId, NodeStatus, ReplicaStatus, Role};
+use leasehold_proto::{ClusterMap, ConsumerInfo, META, NodeId, NodeStatus, ReplicaStatus, Role};
 use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,13 +22,28 @@ pub struct Report {
     connections: usize,
     buffered: usize,
     busy_micros: u64,
+    crowded_groups: usize,
 }
 
 impl Report {
-    /// `reached` are the peers to which the reactor's own connections work.
-    pub fn new(status: NodeStatus, reached: &[NodeId], callers: &Callers, busy_micros: u64) -> Report {
+    /// `reached` are the peers to which the reactor's own connections work. One reactor's `map` is enough.
+    pub fn new(
+        status: NodeStatus,
+        map: Option<&ClusterMap>,
+        reached: &[NodeId],
+        callers: &Callers,
+        busy_micros: u64,
+    ) -> Report {
         let waiting = not_ready(&status, reached);
-        Report { status, waiting, connections: callers.count(), buffered: callers.buffered(), busy_micros }
+        let crowded_groups = map.map_or(0, |map| map.crowded_groups().len());
+        Report {
+            status,
+            waiting,
+            connections: callers.count(),
+            buffered: callers.buffered(),
+            busy_micros,
+            crowded_groups,
+        }
     }
 
     fn merge(mut self, other: Report) -> Report {
@@ -39,6 +54,7 @@ impl Report {
             connections: self.connections + other.connections,
             buffered: self.buffered + other.buffered,
             busy_micros: self.busy_micros.max(other.busy_micros),
+            crowded_groups: self.crowded_groups.max(other.crowded_groups),
         }
     }
 }
@@ -85,6 +101,11 @@ impl Endpoints {
         let mut whole = vec![
             ("uptime_seconds", "Time since the node started", status.uptime_ms / 1000),
             ("overloaded", "1 while new transactions are refused", status.overloaded.into()),
+            (
+                "crowded_groups",
+                "Groups that would stop with one zone, and could be spread",
+                report.crowded_groups as u64,
+            ),
             ("connections", "Accepted connections", report.connections as u64),
             ("buffered_bytes", "Requests and replies in connections' buffers", report.buffered as u64),
             (

@@ -240,6 +240,7 @@ impl Reactor {
     }
 
     fn report(&self) -> Report {
-        Report::new(self.intake.node.status(), &self.peers.reached(), &self.callers, self.busy_micros)
+        let map = self.intake.node.map().filter(|_| self.number == 0);
+        Report::new(self.intake.node.status(), map, &self.peers.reached(), &self.callers, self.busy_micros)
     }
 }

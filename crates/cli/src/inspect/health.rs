@@ -120,6 +120,9 @@ impl Health {
                 alike.entry((group.leader.is_some(), problem)).or_default().push(group);
             }
         }
+        for (id, zone) in survey.map.crowded_groups() {
+            alike.entry((true, zone_problem(zone))).or_default().push(shards.get(id as usize).unwrap_or(&meta));
+        }
         for ((_, (what, advice)), groups) in alike {
             problems.push(Problem { what: format!("{}: {what}", names(&groups)), advice });
         }
@@ -304,6 +307,13 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
             if down.is_empty() { "Check the network between the nodes.".into() } else { format!("Start {down}.") },
         ),
     })
+}
+
+fn zone_problem(zone: &str) -> (String, String) {
+    (
+        format!("too many replicas are in zone {}, and its loss would leave no majority.", spell(zone)),
+        "Start any node that is down, and wait for the replicas to spread before you stop a zone.".into(),
+    )
 }
 
 fn node_problem(survey: &Survey, node: &Node) -> Option<Problem> {

@@ -2,6 +2,7 @@
 
 mod layout;
 mod spread;
+mod zones;
 
 pub use layout::{Layout, Slots};
 

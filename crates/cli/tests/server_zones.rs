@@ -1,0 +1,35 @@
+//! `status` and the metrics say when one zone has the majority of a group.
+
+mod server_support;
+
+use leasehold_local::Process;
+use leasehold_net::Session;
+use leasehold_proto::{Command, META, Request, Response};
+use server_support::*;
+use std::process::Stdio;
+
+#[test]
+fn a_cluster_is_not_healthy_until_its_replicas_have_spread_over_the_zones() {
+    let dir = tempfile::tempdir().unwrap();
+    let [nodes, metrics] = [(); 2].map(|()| [(); 4].map(|()| free_address()));
+    let start = |at: usize| {
+        let mut command = std::process::Command::new(BINARY);
+        command.args(["node", "--cores", "1", "--zone", ["a", "a", "b", "c"][at], "--listen", &nodes[at]]);
+        command.args(["--metrics", &metrics[at], "--dir"]).arg(dir.path().join(at.to_string()));
+        command.stdout(Stdio::null()).stderr(Stdio::null());
+        Process::spawn(command).unwrap()
+    };
+    let _first = [0, 1, 2].map(start);
+    assert!(run(&["init", "--nodes", &nodes[..3].join(","), "--shards", "2"]).status.success());
+    let says = |words| String::from_utf8(run(&["status", "--endpoints", &nodes[0]]).stdout).unwrap().contains(words);
+    let counts = |groups| http_get(&metrics[0], "/metrics").contains(&format!("\nleasehold_crowded_groups {groups}\n"));
+    eventually("two zones are as good as it gets", || says("is healthy"));
+
+    let add = Request::Command(Command::AddNode { address: nodes[3].clone(), zone: "c".into() }.into());
+    let adds = |node: &String| Session::open(node, None, PATIENCE).unwrap().call(META, add.clone()).unwrap();
+    eventually("there is a third zone", || nodes[..3].iter().any(|node| adds(node) == Response::Done));
+    eventually("it is named", || says("Shards 0-1 and the meta group: too many replicas are in zone a") && counts(3));
+
+    let _third_zone = start(3);
+    eventually("they have spread", || says("is healthy") && counts(0));
+}
