@@ -50,4 +50,5 @@ Letting them stand was not tried. Followers that have both been paused can look 
 **Other seeds.** Before this fix, three of 3,000 further `sick` seeds failed. In 91001767 a handoff was late while the congested leader was sending a snapshot, which is the cost of [another fix](congested-rebuild.md).
 It passes now, as does 91000151, but perhaps only because the run differs. 91002330 missed the time for a failover and still fails, and in 93002153 a call waits for 2.6 s. Both are open, and no fix was tried.
 In the first, leadership is handed to a node whose link has just become congested, and `a_congested_node_that_is_handed_a_shard_is_replaced_on_time` is expected to fail.
+That test is now a script, in which the node's entries are lost and the shard has no leader for 311 ms, where a transfer may take 300. In the seed it was 0.8 s.
 In the second, a coordinator reaches only one follower, and its congested leader is replaced 1.8 s into the commit. `a_commit_through_a_follower_is_on_time_beside_a_congested_leader` is expected to fail.

@@ -46,10 +46,8 @@ accepted, and one that loses an older entry discards its store.
 
 ## The cost
 
-Rejoining in a higher term deposes the leader, so a rebooted node costs each of its groups an election.
-Resetting the leader's record of that follower would avoid it, but an acknowledgement from before the reboot
-could still be on its way. Instead the deposed leader stands again at once, and its followers grant it the
-pre-vote. In the simulator's traces the group serves again after about 10 ms.
+At first a replica rejoined in a higher term, so a rebooted node cost each of its groups an election of about 10 ms.
+That was meant to void its old acknowledgements, and [did not](what-a-peer-said-before.md). It now rejoins in the same term.
 
 ## A folder that was left behind
 

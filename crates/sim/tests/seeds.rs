@@ -37,6 +37,7 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
         "judged: leaders",
         "fault: bad disk",
         "fault: power loss",
+        "fault: relapse",
         "fault: application paused behind a gateway",
         "replicas moved",
         "commits sent through a follower",

@@ -22,7 +22,7 @@ impl Run {
     fn recover(&mut self) -> Step {
         // A coordinator's long silence runs its course, since the checks want to see it wake.
         self.await_that("the faults end", 20 * SECOND, |run| {
-            run.terminating == 0 && run.faults.iter().all(Option::is_none)
+            run.pending == 0 && run.faults.iter().all(Option::is_none)
         })?;
         self.attend_to_disks()?;
         self.await_whole()?;

@@ -7,6 +7,7 @@ mod mix;
 mod nemesis;
 mod operator;
 mod plan;
+mod relapse;
 
 pub use mix::Shape;
 
@@ -44,8 +45,8 @@ enum Cue {
     AppFault,
     Noise,
     Operate,
-    /// Ends a node that has been transferring leaders.
-    Terminate(NodeId, Micros),
+    /// A fault that was drawn earlier, and for how long.
+    Strike(Fault, Micros),
     Relieve(usize),
     Inspect,
 }
@@ -63,8 +64,8 @@ struct Run {
     gossip: plan::Gossip,
     /// Those in force.
     faults: Vec<Option<Fault>>,
-    /// Nodes that are transferring leaders, and have yet to be ended.
-    terminating: usize,
+    /// How many have been drawn, and have yet to strike.
+    pending: usize,
     /// The second of two nodes whose disks are bad.
     mislaid: Option<NodeId>,
     /// Strikes the next transaction that reaches a drawn step of the protocol.
@@ -87,7 +88,7 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
         gateways: BTreeSet::new(),
         gossip: plan::Gossip::default(),
         faults: Vec::new(),
-        terminating: 0,
+        pending: 0,
         mislaid: None,
         ambush: None,
         calm: false,
@@ -203,7 +204,7 @@ impl Run {
             Cue::Ping(txn) => self.ping(txn),
             Cue::Relieve(fault) => self.relieve(fault),
             Cue::Inspect => self.world.inspect(),
-            Cue::Terminate(node, lasting) => self.terminate(node, lasting),
+            Cue::Strike(fault, lasting) => self.strike_if_possible(fault, lasting),
             _ if self.calm => {}
             Cue::NodeFault => self.node_fault(),
             Cue::AppFault => self.app_fault(),

@@ -149,6 +149,11 @@ impl Run {
             NodeFault::BadDisk if !self.world.has_bad_disk() && self.mix.overlapping && lasting % 4 == 0 => {
                 return self.two_bad_disks(node, &replicas, longest);
             }
+            NodeFault::BadDisk | NodeFault::StallLog
+                if !self.world.has_bad_disk() && self.mix.overlapping && lasting % 2 == 1 =>
+            {
+                return self.relapse(node, &replicas);
+            }
             NodeFault::Move if !self.world.has_bad_disk() => {
                 let back = self.world.has_moved(node) && self.world.rng.random_ratio(3, 4);
                 Fault::Crash {
@@ -163,9 +168,9 @@ impl Run {
             NodeFault::Rot if !self.world.has_bad_disk() => return self.world.damage_store(node),
             NodeFault::Terminate => {
                 self.world.transfer_leaders(node);
-                self.terminating += 1;
-                let patience = self.within(200 * MS);
-                return self.cues.push(self.world.now + patience, Cue::Terminate(node, lasting));
+                self.pending += 1;
+                let (patience, end) = (self.within(200 * MS), Fault::Crash { node, power: false, damage: None });
+                return self.cues.push(self.world.now + patience, Cue::Strike(end, lasting));
             }
             NodeFault::PowerLoss => Fault::Crash { node, power: true, damage: None },
             NodeFault::Kill | NodeFault::Blackout | NodeFault::BadDisk | NodeFault::Move | NodeFault::Rot => {
@@ -199,13 +204,6 @@ impl Run {
             NodeFault::StallStores => Fault::StallStores(node),
         };
         self.strike(fault, lasting);
-    }
-
-    pub(super) fn terminate(&mut self, node: NodeId, lasting: Micros) {
-        self.terminating -= 1;
-        if self.world.status(node).is_some() {
-            self.strike(Fault::Crash { node, power: false, damage: None }, lasting);
-        }
     }
 
     fn estrange(&mut self, replicas: &[NodeId]) {

@@ -1,4 +1,4 @@
-# The leader is waiting for seat1 to catch up and take over, when seat3 rejoins in a later term.
+# The leader is waiting for seat1 to catch up and take over, when seat3 rejoins.
 kill seat1
 restart seat1
 ann: lock seat/A1

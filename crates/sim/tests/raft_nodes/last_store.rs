@@ -93,6 +93,7 @@ fn a_sound_store_that_is_away_is_waited_for() {
     cluster.wipe(3);
     cluster.wait_for(2_000, |cluster| cluster.replica(3, SHARD).is_some_and(|it| it.term > 0));
     cluster.kill(2);
+    cluster.wait_for(10_000, |cluster| cluster.replica(1, SHARD).unwrap().damage.is_some());
     cluster.pass(5_000);
     assert!(cluster.replica(1, SHARD).unwrap().damage.is_some());
     assert_eq!(cluster.replica(3, SHARD).unwrap().last_index, 0);

@@ -11,6 +11,7 @@ mod greetings;
 mod last_store;
 mod lock_memory;
 mod repairs;
+mod restarts;
 mod scale;
 mod snapshots;
 mod timestamps;
@@ -121,8 +122,11 @@ fn a_rejoining_replica_costs_no_election_timeout_after_congestion() {
     });
     cluster.in_flight.extend(queue.into_iter().map(|(_, message)| message));
     cluster.cuts.clear();
-    cluster.wait_for(600, |cluster| cluster.leader(SHARD).is_none());
-    cluster.wait_for(200, |cluster| cluster.leader(SHARD).is_some());
+    for _ in 0..600 {
+        cluster.step();
+        cluster.wait_for(200, |cluster| cluster.leader(SHARD).is_some());
+    }
+    assert_eq!(cluster.replica(wiped, SHARD).unwrap().waiting, None);
 }
 
 #[test]

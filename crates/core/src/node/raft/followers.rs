@@ -43,6 +43,17 @@ impl Consensus {
         }
     }
 
+    /// Nothing that the follower has said counts any more, towards a commit, a read or a change of members.
+    pub(super) fn forget_follower(&mut self, id: NodeId) {
+        let last = self.log_end().index;
+        let Some(follower) = self.followers.iter_mut().find(|follower| follower.id == id) else { return };
+        *follower = Follower { id, heard_at: follower.heard_at, ..Follower::default() };
+        self.read_index.forget(id);
+        let progress = self.raft.mut_prs().get_mut(id).expect("it is a member");
+        progress.become_probe();
+        (progress.matched, progress.next_idx) = (0, last + 1);
+    }
+
     pub fn followers(&self) -> &[Follower] {
         &self.followers
     }
@@ -130,10 +141,7 @@ impl Consensus {
                 let stuck = std::mem::replace(&mut follower.matched_at_heartbeat, matched) == matched;
                 follower.catch_up.is_stuck = stuck;
                 let progress = self.raft.mut_prs().get_mut(from).expect("it is a member");
-                if ack.lost {
-                    progress.become_probe();
-                    (progress.matched, progress.next_idx) = (0, last + 1);
-                } else if stuck && progress.ins.count() > 0 && progress.next_idx < first_cached {
+                if stuck && progress.ins.count() > 0 && progress.next_idx < first_cached {
                     // Raft finds a loss by sending the next entry, which it cannot do once that has left the cache.
                     progress.become_probe();
                 }
@@ -152,12 +160,8 @@ impl Consensus {
         let (base, committed, round) = (self.log().base().index, self.committed(), self.read_index.round());
         for at in 0..self.followers.len() {
             let to = self.followers[at].id;
-            let matched = self.matched(to);
-            let commit = self.log().at(matched.min(self.committed())).unwrap_or_default();
-            self.send(
-                to,
-                Body::Heartbeat(RaftHeartbeat { commit, committed, matched, everyone, has_store, base, round }),
-            );
+            let commit = self.log().at(self.matched(to).min(committed)).unwrap_or_default();
+            self.send(to, Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, has_store, base, round }));
         }
     }
 

@@ -33,6 +33,10 @@ impl ReadIndex {
         }
     }
 
+    pub fn forget(&mut self, follower: NodeId) {
+        self.confirmed.retain(|(id, _)| *id != follower);
+    }
+
     pub fn has_confirmed(&self, follower: NodeId, round: u64) -> bool {
         self.confirmed.iter().any(|&(id, last)| id == follower && last >= round)
     }

@@ -69,7 +69,7 @@ impl Consensus {
         match body {
             Body::Append { prev, commit, entries } => self.append(io, from, prev, commit, entries),
             Body::LogStart { at, members } => self.hear_log_start(io, from, at, members),
-            Body::Heartbeat(RaftHeartbeat { commit, committed, matched, everyone, has_store, base, round }) => {
+            Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, has_store, base, round }) => {
                 self.lag.hear(io.now, committed, self.execution.applied.unwrap_or(0));
                 if has_store && self.execution.applied.is_none() {
                     self.actions.push_back(Action::SnapshotAvailable);
@@ -80,7 +80,6 @@ impl Consensus {
                 (self.everyone, self.leaders_base) = (everyone, base);
                 let ack = HeartbeatAck {
                     round,
-                    lost: self.log_end().index < matched,
                     fit: self.is_fit(io),
                     votes: self.is_ready_to_vote(io),
                     resting: self.transfer.is_resting(io.now),

@@ -5,8 +5,12 @@
 //!
 //! It takes no part until every other voter has reported its term and its log. Whatever it
 //! acknowledged is in one of those logs, and whoever it voted for has one of those terms. So it rejoins
-//! in a term above them all, and votes only for a log as new as the best. Its record says "unproven"
+//! in the highest, with its vote spent, and later votes only for a log as new as the best. Its record says "unproven"
 //! until its own log is that new, so a restart in between makes it ask again.
+//!
+//! A report misses the entries that reach its sender afterwards, so none of those may commit by an acknowledgement from
+//! before the restart. Whoever has reported tells of the restart in every later message, its acknowledgements too. The leader
+//! then forgets all that the replica has said, and ignores what is still on its way. So the leader can stay.
 //!
 //! If one disk is known to be bad and a second lacks proof, a commit may have been on those alone. Both replicas wait.
 //!
@@ -45,7 +49,7 @@ const LATEST: u64 = 1 << 49;
 pub(super) struct Recovery {
     state: RecoveryState,
     risked: u64,
-    /// Once it has rejoined, it votes only for a log at least this new.
+    /// Once it has rejoined, it votes only for a log at least this new. When it has caught up, its own log sees to that.
     floor: Option<LogEnd>,
     /// Reports must echo it, so they were made after the replica started.
     nonce: u64,
@@ -114,7 +118,7 @@ impl Recovery {
     pub fn check_caught_up(&mut self, log: LogEnd, write: u64) -> bool {
         let caught_up = !self.is_proven() && self.allows(log);
         if caught_up {
-            (self.state, self.recorded_in) = (RecoveryState::Proven, write);
+            (self.state, self.floor, self.recorded_in) = (RecoveryState::Proven, Some(LogEnd::default()), write);
         }
         caught_up
     }
@@ -158,8 +162,8 @@ impl Recovery {
         members.max_by_key(|members| members.index).expect("some log is the best")
     }
 
-    /// Whether it has been a voter in the members that count, or else what is missing to know that.
-    fn weigh(&self, own: &Own) -> Result<bool, Lack> {
+    /// Whether the reports cover all that it can have acknowledged as a voter.
+    fn weigh(&self, own: &Own) -> Result<(), Lack> {
         let (reports, newest) = (&self.reports, self.newest_members(own));
         let proposed = self.memberships(own).flat_map(|(_, proposed)| proposed);
         let possible = proposed.filter(|members| members.index > newest.index).chain([newest]);
@@ -171,7 +175,7 @@ impl Recovery {
         let reported = |id| reports.get(&id).map(|it| if it.gave_up { RecoveryState::Proven } else { it.disk });
         let sound = |id: &&NodeId| reported(**id).is_some_and(|disk| disk != RecoveryState::Bad);
         if !voters.contains(&own.id) && newest.voters.iter().filter(sound).count() >= newest.majority() {
-            return Ok(false);
+            return Ok(());
         }
         let disk = |id: NodeId| if id == own.id { Some(self.state) } else { reported(id) };
         let doubted: Vec<NodeId> =
@@ -184,7 +188,7 @@ impl Recovery {
         } else if !silent.is_empty() {
             Err(Lack::Answers(silent))
         } else {
-            Ok(true)
+            Ok(())
         }
     }
 
@@ -221,7 +225,7 @@ impl Recovery {
         if !is_sure && (!may_give_up || now < *self.give_up_at.get_or_insert(now + LAST_CALL)) {
             return None;
         }
-        let mut term = self.highest_term(own.term) + u64::from(!matches!(weighed, Ok(false)));
+        let mut term = self.highest_term(own.term);
         if let Some(Risk { unix_micros, .. }) = self.consent.take().filter(|_| weighed.is_err()) {
             // All at once, since its next report may let the others elect a leader, which must know.
             term = term.max(self.risked) + rng.random_range(LEAP..2 * LEAP);
@@ -291,14 +295,7 @@ impl Consensus {
     /// Returns whether to act on the message.
     pub fn hear_incarnations(&mut self, io: &mut Io, from: NodeId, gossip: &Known, body: &Body) -> bool {
         let News { restarted, superseded, fenced } = self.incarnations.hear(&io.wal, from, gossip);
-        // What they said before may have come from a disk that was superseded even then.
-        for id in restarted {
-            self.stable.changed = true;
-            self.recovery.reports.remove(&id);
-            if self.leader().is_none() && self.raft.prs().votes().contains_key(&id) {
-                self.become_follower(io, self.term(), 0);
-            }
-        }
+        restarted.into_iter().for_each(|id| self.forget_peer(io, id));
         if superseded {
             self.start_over(io);
         }
@@ -306,6 +303,16 @@ impl Consensus {
             self.send(from, Body::Superseded);
         }
         !fenced
+    }
+
+    /// The peer has started again, perhaps on an older disk. Or what it said came from a disk that was superseded even then.
+    fn forget_peer(&mut self, io: &mut Io, id: NodeId) {
+        self.stable.changed = true;
+        self.recovery.reports.remove(&id);
+        self.forget_follower(id);
+        if self.leader().is_none() && self.raft.prs().votes().contains_key(&id) {
+            self.become_follower(io, self.term(), 0);
+        }
     }
 
     /// It has run from another disk. Nothing that it has yet to send may pass for the new incarnation's.
@@ -384,6 +391,8 @@ impl Consensus {
             self.incarnations.pass(self.risked(), &io.wal, &mut io.rng);
             self.stable.changed = true;
             self.become_follower(io, term, 0);
+            // It may have voted in this term.
+            self.raft.vote = if self.raft.vote == 0 { io.id } else { self.raft.vote };
             self.start_election_timer(io);
         }
     }
@@ -435,7 +444,7 @@ mod tests {
         }
         assert_eq!(recovery.try_to_rejoin(MS, &own, rng), None);
         recovery.hear(4, recovery.nonce, report(30, members(20, &[1, 2, 4])));
-        assert_eq!(recovery.try_to_rejoin(2 * MS, &own, rng), Some(2));
+        assert_eq!(recovery.try_to_rejoin(2 * MS, &own, rng), Some(1));
         assert!(!recovery.allows(LogEnd { term: 1, index: 10 }));
     }
 

@@ -97,7 +97,7 @@ impl Consensus {
     }
 
     /// Somebody who does not lead has a later term. A leader stands again at once: most likely that is
-    /// a replica which has rejoined, and nobody else is standing. One that has invited a transferee knows better.
+    /// a replica which has been away, and nobody else is standing. One that has invited a transferee knows better.
     pub(super) fn outdated(&mut self, io: &mut Io, term: u64) {
         let deposed = self.is_leader() && !self.transfer.explains(term);
         self.become_follower(io, term, 0);

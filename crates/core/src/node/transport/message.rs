@@ -268,8 +268,6 @@ pub(in crate::node) struct RaftHeartbeat {
     pub commit: LogEnd,
     /// The leader's commit index, which may be past the receiver's log.
     pub committed: u64,
-    /// How much log the receiver has acknowledged.
-    pub matched: u64,
     /// How much log every member has acknowledged.
     pub everyone: u64,
     /// The leader could send a snapshot.
@@ -294,8 +292,6 @@ pub(in crate::node) struct Congestion {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) struct HeartbeatAck {
     pub round: u64,
-    /// Its log is shorter than what it acknowledged.
-    pub lost: bool,
     /// It could serve at once.
     pub fit: bool,
     /// Fit or not, it would vote at once for a log as long as its own, and could stand against a shorter one.

@@ -1,0 +1,120 @@
+//! Nothing that a replica said before it restarted counts afterwards, since its disk may have gone back.
+
+use crate::cluster::{Cluster, SHARD};
+use leasehold_proto::NodeId;
+
+/// Node 1 leads.
+fn settled(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed);
+    cluster.pass(2_000);
+    assert!(cluster.leader(SHARD) == Some(1) && cluster.put(1, "before"));
+    cluster
+}
+
+fn reboot(cluster: &mut Cluster, id: NodeId) {
+    cluster.kill(id);
+    cluster.host(id).disk.medium().tmpfs = Default::default();
+    cluster.start(id);
+}
+
+fn term(cluster: &Cluster, id: NodeId) -> u64 {
+    cluster.replica(id, SHARD).unwrap().term
+}
+
+/// What becomes of node 2's messages to its leader.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Link {
+    Prompt,
+    /// From its restart on, so the leader hears of that only from node 3.
+    Lost,
+    /// And its acknowledgement arrives just before node 3's.
+    LateBefore,
+    /// Or just after.
+    LateAfter,
+}
+
+/// Node 2 acknowledges a commit, and starts on a copy from before. Node 3 reports to it, and only then gets the commit.
+/// The leader dies before its own sync, and meets node 2 while node 3 is away.
+fn loses_an_acknowledged_commit(seed: u64, link: Link) -> bool {
+    let mut cluster = settled(seed);
+    let copy = cluster.host(2).disk.medium().folder.clone();
+    cluster.host(1).log_stalled = true;
+    let write = cluster.writing("seat");
+    let (call, mut entries, mut acks) = (cluster.send(1, SHARD, write), Vec::new(), Vec::new());
+    for ms in 0..80 {
+        if ms == 10 {
+            cluster.kill(2);
+            cluster.host(2).disk.medium().folder = copy.clone();
+            cluster.start(2);
+            cluster.cuts.extend((link != Link::Prompt).then_some((2, 1)));
+        }
+        cluster.step();
+        entries.extend(cluster.in_flight.extract_if(.., |it| (it.from, it.to) == (1, 3)));
+        let is_late = ms < 10 && matches!(link, Link::LateBefore | Link::LateAfter);
+        acks.extend(cluster.in_flight.extract_if(.., |it| is_late && (it.from, it.to) == (2, 1)));
+    }
+    cluster.cuts.push((3, 2));
+    cluster.in_flight.extend(entries);
+    cluster.pass(if link == Link::LateAfter { 5 } else { 0 });
+    let micros = cluster.now_ms * 1_000;
+    acks.into_iter().for_each(|ack| cluster.node(1).peer(micros, ack));
+    cluster.pass(10);
+    let acknowledged = format!("{:?}", cluster.replies.get(&call)).contains("Committed");
+
+    cluster.kill(1);
+    cluster.host(1).log_stalled = false;
+    cluster.cuts = vec![(3, 1), (1, 3), (3, 2)];
+    cluster.start(1);
+    cluster.pass(2_000);
+    cluster.cuts.clear();
+    cluster.pass(2_000);
+    acknowledged && !cluster.has(1, "seat")
+}
+
+#[test]
+fn an_acknowledgement_from_before_a_disk_went_back_commits_nothing() {
+    let losses = |link| (link, (0..10).filter(|&seed| loses_an_acknowledged_commit(seed, link)).count());
+    let losses = [Link::Prompt, Link::Lost, Link::LateBefore, Link::LateAfter].map(losses);
+    assert!(losses.iter().all(|(_, seeds)| *seeds == 0), "seeds that lost an acknowledged commit: {losses:?}");
+}
+
+#[test]
+fn a_follower_that_boots_or_is_wiped_deposes_nobody() {
+    let mut cluster = settled(1);
+    let before = term(&cluster, 1);
+    for (start, row) in [(reboot as fn(&mut Cluster, NodeId), "booted"), (Cluster::wipe, "wiped")] {
+        start(&mut cluster, 2);
+        cluster.wait_for(3_000, |cluster| cluster.replica(2, SHARD).is_some_and(|it| it.waiting.is_none()));
+        cluster.host(3).log_stalled = true;
+        assert!(cluster.put(1, row));
+        cluster.host(3).log_stalled = false;
+        assert_eq!((cluster.leader(SHARD), term(&cluster, 1)), (Some(1), before));
+    }
+}
+
+#[test]
+fn a_replica_gives_no_vote_in_the_term_that_it_rejoins_in() {
+    let is_granted = |restarts: bool| {
+        let mut cluster = settled(2);
+        let (before, mut requests) = (term(&cluster, 1), Vec::new());
+        cluster.node(1).transfer_leaders();
+        // Node 2 stands. Its requests wait, and the others' answers to them show any vote.
+        let mut step = |cluster: &mut Cluster| {
+            cluster.step();
+            requests.extend(cluster.in_flight.extract_if(.., |it| format!("{it:?}").contains("AskVote { pre: false")));
+        };
+        while term(&cluster, 2) == before {
+            step(&mut cluster);
+        }
+        (0..2).for_each(|_| step(&mut cluster));
+        if restarts {
+            reboot(&mut cluster, 3);
+        }
+        (0..60).for_each(|_| step(&mut cluster));
+        assert!(cluster.replica(3, SHARD).unwrap().waiting.is_none());
+        cluster.in_flight.extend(requests.into_iter().filter(|it| it.to == 3));
+        cluster.pass(10);
+        cluster.leader(SHARD) == Some(2)
+    };
+    assert_eq!([false, true].map(is_granted), [true, false]);
+}
