@@ -6,8 +6,8 @@ use client_support::{LEASE, Store, some};
 use leasehold::testing::Step;
 use leasehold::{AbortReason, Client, Error, Lease, Outcome};
 use leasehold_local::Flow;
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -182,17 +182,12 @@ async fn buys_after_a_cut(way: &str) {
     let (db, links) = store.connect_through_proxies(builder).await;
     let left = store.key("left", 1);
     store.put(&left, "1").await;
-    let (db, store, links, left, first, mut attempts) = (&db, &store, &links, &left, &OnceLock::new(), 0);
+    let (db, store, links, left, has_failed, mut attempts) = (&db, &store, &links, &left, &Notify::new(), 0);
     let bought = db.run(|mut txn| {
         attempts += 1;
         async move {
-            links.heal();
             txn.lock([store.key(&format!("order {attempts}"), 0)]).await?;
-            if let Some(&first) = first.get() {
-                // In place of its long lease's end. The second attempt has to do without.
-                if attempts > 2 {
-                    db.settle(first).await?;
-                }
+            if attempts > 1 {
                 return match way {
                     "take" => txn.take(left, 1).await,
                     "add" => txn.try_add(left, -1),
@@ -203,12 +198,19 @@ async fn buys_after_a_cut(way: &str) {
                 };
             }
             txn.take(left, 1).await?;
-            first.set(txn.token().await?).unwrap();
             links.set(Flow::Drop, Flow::Drop);
-            txn.get(store.key("price", 0)).await.map(drop)
+            let price = txn.get(store.key("price", 0)).await;
+            has_failed.notify_one();
+            price.map(drop)
         }
     });
-    bought.await.expect("the only buyer is refused");
+    // By then the word of the rollback to the counter's shard is lost.
+    let heal = async {
+        has_failed.notified().await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        links.heal();
+    };
+    tokio::join!(bought, heal).0.expect("the only buyer is refused");
     let sold_out = store.db.run(|mut txn| async move { txn.take(left, 1).await }).await;
     assert!(matches!(sold_out, Err(Error::Insufficient { .. })), "{sold_out:?}");
 }
