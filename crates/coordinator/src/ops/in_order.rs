@@ -280,7 +280,7 @@ impl InOrder {
             let missed = self.parts[prefix + 1..].iter_mut().filter(|part| part.state == State::Missed);
             missed.for_each(|part| part.state = State::Idle);
         }
-        if self.wait_until.is_some_and(|end| now >= end) {
+        if self.last_try.is_some() || self.wait_until.is_some_and(|end| now >= end) {
             self.stop_waiting(txn, world);
         }
         // If no key is known to be held, the last try is a call like any other.
@@ -321,7 +321,8 @@ impl InOrder {
                 txn.close_call(world, call);
             }
         }
-        (self.last_try, self.wait_until, self.is_blocked) = (Some(world.now() + LAST_TRY), None, false);
+        self.last_try.get_or_insert(world.now() + LAST_TRY);
+        (self.wait_until, self.is_blocked) = (None, false);
     }
 
     /// Before waiting at the lowest missing shard: leaves any other line, and gives back what should

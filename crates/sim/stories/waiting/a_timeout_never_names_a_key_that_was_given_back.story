@@ -25,3 +25,20 @@ dan: holds seat/2=free
 cat: holds account/cat=free
 dan: rolled back
 cat: holds seat/2=free order/2=free
+
+# Gus's first call joins the line for the seat only after its wait has ended. It leaves at once, and names the seat's holder.
+eve: lock seat/3
+fay: lock order/3
+gus: get seat/3
+hold gus's lock to seat
+gus: lock seat/3=free order/3 wait:100ms
+let through &
+fay: rollback &
+advance 100ms
+deliver
+---
+eve: holds seat/3=free
+fay: holds order/3=free
+gus: reads seat/3=free
+fay: rolled back
+gus: fails (lock timeout)
