@@ -38,3 +38,5 @@ caught up still ignored requests for votes below its floor, and so did not learn
 ## Why no seed had found it
 
 It takes six faults within about 0.2 s, in order, and the seeds draw one every second or so. They now also draw them together, as a *relapse*, with every time at random.
+
+**Result.** With the old count planted again, `stormy` seed 584 was the first to fail. Without it, 3,000 `stormy` and 3,000 `small` seeds passed, with 2,893 relapses.

@@ -240,11 +240,17 @@ impl Node {
             self.next_greeting = now + GREETING;
             self.begin_greetings();
             self.destroy_orphans();
-            if self.io.id != 0 && self.io.place.is_first() && self.io.disk.is_nearly_full() {
+            if self.needs_room_for_history() && self.io.disk.is_nearly_full() {
                 self.io.unrouted.push((META, META, Work::DiskNearlyFull));
             }
         }
         self.greet();
+    }
+
+    /// Whether some shard counts on a store here. Otherwise no consumer should lose its place for this disk.
+    fn needs_room_for_history(&self) -> bool {
+        let mut shards = self.replicas.iter().filter(|(group, _)| **group != META).map(|(_, replica)| replica);
+        shards.any(|replica| replica.exec.lack_of_store().is_none() && replica.raft.is_counted_on(&self.io))
     }
 
     fn settle_woken(&mut self) {

@@ -67,6 +67,13 @@ impl Consensus {
         self.members().epoch > io.map.epoch && self.members.names(io.id)
     }
 
+    /// Whether it votes, unless its node is being drained and the voters that stay are a majority.
+    pub fn is_counted_on(&self, io: &Io) -> bool {
+        let stays = |id: &&NodeId| io.map.node(**id).is_some_and(|node| !node.draining);
+        let voters = &self.members().voters;
+        voters.contains(&io.id) && (stays(&&io.id) || voters.iter().filter(stays).count() < self.members().majority())
+    }
+
     /// Whether the leader and this follower are a majority, with no change of members under way.
     pub fn is_majority_with(&self, follower: NodeId) -> bool {
         self.members.proposed.is_empty() && self.has_majority(|it| it.id == follower)
