@@ -12,6 +12,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 const PATIENCE: Duration = Duration::from_secs(10);
+const STARTING: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
@@ -76,8 +77,13 @@ pub fn run(command: Admin) -> Result<ExitCode> {
 
 fn add(dialler: &Dialler, address: &str) -> Result<String> {
     let ask = |address| dialler.open(address, PATIENCE).and_then(|mut session| node_status(&mut session));
-    let status =
-        ask(address).with_context(|| format!("{address} does not answer: start `leasehold node` there first"))?;
+    // It may have been started a moment ago.
+    let (deadline, mut status) = (Instant::now() + STARTING, ask(address));
+    while status.is_err() && Instant::now() < deadline {
+        std::thread::sleep(POLL);
+        status = ask(address);
+    }
+    let status = status.with_context(|| format!("{address} does not answer: start `leasehold node` there first"))?;
     let map = Survey::take(dialler)?.map;
     // The cluster knows a node by the address that it advertises.
     let listed = map.nodes.iter().find(|node| node.address == status.address);
