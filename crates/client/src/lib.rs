@@ -22,7 +22,6 @@ mod dial;
 mod driver;
 mod failures;
 mod holds;
-mod leftovers;
 mod link;
 mod pool;
 mod run;
@@ -38,6 +37,8 @@ mod watch;
 
 pub use builder::ClientBuilder;
 pub use client::Client;
+#[doc(hidden)]
+pub use leasehold_coordinator::Retry;
 pub use leasehold_coordinator::{Committed, Cursor, Error, HoldHandle, Lease, Outcome, Stats, Token};
 pub use leasehold_proto as proto;
 pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, Timestamp, Value, limits};

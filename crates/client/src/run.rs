@@ -1,17 +1,13 @@
 //! The retry loop.
 //!
-//! Invariant: work runs again only if its last attempt is known not to have committed.
+//! [`Retry`] decides, and this only carries that out.
 
-use crate::leftovers::Leftovers;
-use crate::{Client, Error, Key, Timestamp, Transaction, TxnOptions};
-use leasehold_proto::{Request, Response, Txn, Verdict};
-use std::collections::BTreeSet;
+use crate::driver::micros;
+use crate::{Client, Error, Retry, Token, Transaction, TxnOptions};
 use std::fmt::Debug;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 use tokio::sync::oneshot;
-
-const ATTEMPTS: u32 = 10;
 
 /// The transaction that [`Client::run`] lends to its closure, and gets back when this is dropped.
 //
@@ -63,64 +59,37 @@ impl Client {
         E: From<Error> + Debug,
         F: Future<Output = Result<T, E>>,
     {
-        let (mut contested, mut leftovers) = (BTreeSet::new(), Leftovers::default());
-        let mut attempts = 0;
+        let (run_id, mut retry, mut last) = (rand::random(), Retry::default(), None);
         loop {
-            let Failure { error, cause, txn } =
-                match self.attempt(&options, &contested, &mut leftovers, &mut work).await {
-                    Ok(value) => return Ok(value),
-                    Err(failure) => failure,
-                };
-            attempts += 1;
-            let Some(cause) = cause.filter(|cause| cause.is_transient() && attempts < ATTEMPTS) else {
-                return Err(error);
+            let options = options.clone().attempt(run_id, retry.failures());
+            let Failure { error, cause } = match self.attempt(options, &retry, &mut last, &mut work).await {
+                Ok(value) => return Ok(value),
+                Err(failure) => failure,
             };
-            // An attempt can fail for another reason before it hears of an abort, or of the end of its `max_hold`.
-            loop {
-                match self.ended_on_purpose(txn).await {
-                    Ok(None) => break,
-                    Ok(Some(ended)) => return Err(ended.into()),
-                    Err(unanswered) if unanswered.is_transient() && attempts + 1 < ATTEMPTS => attempts += 1,
-                    Err(_) => return Err(error),
-                }
-            }
+            let pause = cause.and_then(|cause| retry.after(&cause, rand::random()));
+            let Some(pause) = pause.filter(|_| retry.failures() < Retry::ATTEMPTS) else { return Err(error) };
             drop(error);
-            match cause {
-                Error::Conflict { keys } => contested.extend(keys),
-                _ => tokio::time::sleep(Duration::from_micros(rand::random_range(0..2_000 << attempts))).await,
+            if pause > 0 {
+                tokio::time::sleep(Duration::from_micros(pause)).await;
             }
         }
     }
 
-    /// It asks for the verdict, since an attempt that is still open could be aborted beside the next.
-    async fn ended_on_purpose(&self, txn: Option<(Txn, Timestamp)>) -> Result<Option<Error>, Error> {
-        let Some((Txn { id, primary, .. }, start_ts)) = txn else { return Ok(None) };
-        Ok(match self.call_leader(primary, Request::Rollback { txn: id, start_ts }).await?.response {
-            Response::Decided(Verdict::RolledBack { reason, .. }) => {
-                Some(Error::RolledBack(reason)).filter(|error| !error.is_transient())
-            }
-            _ => None,
-        })
-    }
-
+    /// After a failure, `last` is the token that the next attempt must settle.
     async fn attempt<T, E, F>(
         &self,
-        options: &TxnOptions,
-        contested: &BTreeSet<Key>,
-        leftovers: &mut Leftovers,
+        options: TxnOptions,
+        retry: &Retry,
+        last: &mut Option<Token>,
         work: &mut impl FnMut(Attempt) -> F,
     ) -> Result<T, Failure<E>>
     where
         E: From<Error> + Debug,
         F: Future<Output = Result<T, E>>,
     {
-        let failed = |error: Error| Failure { error: E::from(error.clone()), cause: Some(error), txn: None };
-        let mut txn = self.begin_with(options.clone()).await.map_err(failed)?;
-        let named = |txn: &Transaction| Some((txn.identity()?, txn.start_ts().unwrap_or(Timestamp::NONE)));
-        if let Err(error) = txn.lock(contested).await {
-            return Err(Failure { txn: named(&txn), ..failed(error) });
-        }
-        txn.leftovers = Some(std::mem::take(leftovers));
+        let failed = |error: Error| Failure { error: E::from(error.clone()), cause: Some(error) };
+        let mut txn = self.begin_with(options).await.map_err(failed)?;
+        txn.follow(retry, *last).await.map_err(failed)?;
         let (handle, (lender, mut returned)) = (txn.session.handle, oneshot::channel());
         let result = work(Attempt(Some((txn, lender)))).await;
         // The closure may have committed by itself, and then no other error may hide that.
@@ -138,12 +107,23 @@ impl Client {
             },
             Err(error) => {
                 let cause = txn.failures.cause_of(&error);
-                commit_error().map_or(Failure { error, cause, txn: None }, failed)
+                commit_error().map_or(Failure { error, cause }, failed)
             }
         };
-        let lease = Duration::from_millis(options.resolve(self.settings()).lease_ms.into());
-        *leftovers = txn.leftovers.take().unwrap_or_default().after(failure.cause.as_ref(), lease);
-        Err(Failure { txn: named(&txn), ..failure })
+        *last = txn.session.status().and_then(|status| status.token);
+        Err(failure)
+    }
+}
+
+impl Transaction {
+    /// As its first call: makes sure that the work may run again, and locks what was contested.
+    #[doc(hidden)]
+    pub async fn follow(&mut self, retry: &Retry, last: Option<Token>) -> Result<(), Error> {
+        for op in retry.opening(last, micros(self.lock_wait)) {
+            let result = self.session.run(op).await;
+            Retry::judge(self.session.client.name_holder(result).await)?;
+        }
+        Ok(())
     }
 }
 
@@ -152,5 +132,4 @@ struct Failure<E> {
     error: E,
     /// The store's error behind it.
     cause: Option<Error>,
-    txn: Option<(Txn, Timestamp)>,
 }

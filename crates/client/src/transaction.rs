@@ -1,18 +1,16 @@
 //! A transaction, as the application sees it.
 
+#[cfg(doc)]
+use crate::Error;
 use crate::driver::{State, micros};
 use crate::failures::Failures;
-use crate::leftovers::Leftovers;
 use crate::session::{Session, ask, owned, owned_keys};
-use crate::{
-    Client, ClientBuilder, Error, Expect, HoldHandle, Key, Lease, Page, Range, Result, Timestamp, Token, Value,
-};
+use crate::{Client, ClientBuilder, Expect, HoldHandle, Key, Lease, Page, Range, Result, Timestamp, Token, Value};
 use leasehold_coordinator::{Op, Options};
 use leasehold_proto::{Nonce, Txn};
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::time::Duration;
-use tokio::time::Instant;
 
 /// A larger write is held to the limits at once, or those past them could pile up in the inbox.
 const MAX_POSTED_BYTES: usize = 4 << 10;
@@ -53,10 +51,10 @@ impl TxnOptions {
         TxnOptions { address: Some(address), ..self }
     }
 
-    /// For a resume that is made for somebody else, who draws `random`. A resume with the same `random` is a repeat and no
-    /// rival: it takes the place of the attempts up to its own.
-    pub fn resume_nonce(self, random: u64, attempt: u32) -> Self {
-        TxnOptions { nonce: Some(Nonce { random, attempt }), ..self }
+    /// For a resume or some work that may be repeated, by any client. Draw `run_id` at random, and raise `attempt` each time.
+    /// A repeat is then no rival: it ends the earlier attempts that are in its way. [`Client::run`] does this by itself.
+    pub fn attempt(self, run_id: u64, attempt: u32) -> Self {
+        TxnOptions { nonce: Some(Nonce { random: run_id, attempt }), ..self }
     }
 
     /// The resume fails if any other nonce has had the hold since that [`Transaction::turn`].
@@ -93,10 +91,8 @@ impl TxnOptions {
 /// Dropping it rolls it back, or gives back the hold that it has resumed.
 pub struct Transaction {
     pub(crate) session: Session,
-    lock_wait: Duration,
+    pub(crate) lock_wait: Duration,
     pub(crate) failures: Failures,
-    /// For an attempt of `run`.
-    pub(crate) leftovers: Option<Leftovers>,
     /// The handle that it has resumed, and the secret of the next.
     resumed: Option<(HoldHandle, u128)>,
 }
@@ -108,7 +104,7 @@ impl Transaction {
             session.run(Op::StartTs).await?;
         }
         let lock_wait = options.lock_wait.unwrap_or(client.settings().lock_wait);
-        Ok(Transaction { session, lock_wait, failures: Failures::default(), leftovers: None, resumed: None })
+        Ok(Transaction { session, lock_wait, failures: Failures::default(), resumed: None })
     }
 
     pub(crate) async fn resume(client: &Client, handle: HoldHandle, options: TxnOptions) -> Result<Transaction> {
@@ -191,7 +187,6 @@ impl Transaction {
     pub fn add(&mut self, key: impl AsRef<[u8]>, amount: i64) {
         self.failures.carry_on();
         let (handle, key) = (self.session.handle, owned(key));
-        self.debit_if(amount < 0, &key);
         self.session
             .client
             .driver(handle)
@@ -201,7 +196,6 @@ impl Transaction {
     /// Like [`Transaction::add`], but what can be refused without asking a shard is refused now.
     pub fn try_add(&mut self, key: impl AsRef<[u8]>, amount: i64) -> Result<()> {
         let (handle, key) = (self.session.handle, owned(key));
-        self.debit_if(amount < 0, &key);
         let result = self.session.client.driver(handle).update(|state, _| state.coordinator.add(handle, key, amount));
         self.note(result)
     }
@@ -214,41 +208,8 @@ impl Transaction {
 
     /// Like [`Transaction::take`], with its own limit on the wait for a locked row.
     pub async fn take_within(&mut self, key: impl AsRef<[u8]>, amount: u64, wait: Duration) -> Result<()> {
-        let (key, began) = (owned(key), Instant::now());
-        self.debit_if(true, &key);
-        let mut asked = began;
-        let result = loop {
-            let op = Op::Take { key: key.clone(), amount, wait: micros(wait.saturating_sub(asked - began)) };
-            let result = self.session.run(op).await.map(drop);
-            if !result.as_ref().is_err_and(|error| self.is_in_doubt(error, asked)) {
-                break result;
-            } else if !Leftovers::wait(began, wait.min(self.session.client.settings().timeout)).await {
-                break Err(Leftovers::in_doubt());
-            }
-            asked = Instant::now();
-        };
+        let result = self.session.run(Op::Take { key: owned(key), amount, wait: micros(wait) }).await.map(drop);
         self.note(result)
-    }
-
-    /// A commit or a detach cannot ask again. It waits before it fails, so that the next attempt need not.
-    async fn unless_in_doubt<T>(&mut self, result: Result<T>, asked: Option<Instant>) -> Result<T> {
-        match (result, asked) {
-            (Err(refusal), Some(asked)) if self.is_in_doubt(&refusal, asked) => {
-                let timeout = self.session.client.settings().timeout;
-                while self.is_in_doubt(&refusal, Instant::now()) && Leftovers::wait(asked, timeout).await {}
-                Err(Leftovers::in_doubt())
-            }
-            (result, _) => result,
-        }
-    }
-
-    fn debit_if(&mut self, may_reserve: bool, key: &Key) {
-        self.leftovers.iter_mut().filter(|_| may_reserve).for_each(|leftovers| leftovers.debit(key));
-    }
-
-    /// Whether an earlier attempt of `run` may have caused this refusal.
-    fn is_in_doubt(&self, error: &Error, asked: Instant) -> bool {
-        self.leftovers.as_ref().is_some_and(|leftovers| leftovers.may_explain(error, asked))
     }
 
     fn write(&mut self, key: Key, value: Option<Value>) {
@@ -275,9 +236,7 @@ impl Transaction {
     /// A second call only settles the outcome of the first.
     pub async fn commit_in_place(&mut self) -> Result<Timestamp> {
         let op = Op::Commit { wait: micros(self.lock_wait) };
-        let asked = self.leftovers.as_ref().map(|_| Instant::now());
         let result = ask!(self.session, op, Timestamp);
-        let result = self.unless_in_doubt(result, asked).await;
         let result = self.session.client.name_holder(result).await;
         self.note(result)
     }
@@ -291,9 +250,7 @@ impl Transaction {
         self.token().await?;
         let secret = self.resumed.map_or_else(rand::random, |(_, secret)| secret);
         let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait) };
-        let asked = self.leftovers.as_ref().map(|_| Instant::now());
         let result = ask!(self.session, op, Detached);
-        let result = self.unless_in_doubt(result, asked).await;
         let result = self.session.client.name_holder(result).await;
         self.note(result)
     }

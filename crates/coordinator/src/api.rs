@@ -50,7 +50,7 @@ pub struct Options {
     pub max_hold_ms: Option<u64>,
     /// Of the application, if it is not this process. Shown to operators.
     pub address: Option<std::net::SocketAddr>,
-    /// For a resume that is made for somebody else, who may repeat it through another coordinator.
+    /// For a resume, or an attempt at some work, that may be repeated through any coordinator.
     pub nonce: Option<Nonce>,
     /// As in [`leasehold_proto::Resume::repeats_turn`].
     pub repeats_turn: Option<u32>,
@@ -172,6 +172,7 @@ pub enum Outcome {
 }
 
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "most are calls, and a box would cost each an allocation")]
 pub enum Output {
     /// May be lost. If there is no connection, make one or report [`crate::Coordinator::disconnected`].
     Send { node: NodeId, lane: Lane, call: Call },
@@ -189,6 +190,8 @@ pub struct Status {
     /// The current identity and its primary, once chosen. They are final after a lock call or
     /// [`Op::Token`] has succeeded.
     pub identity: Option<Txn>,
+    /// Once its record is known to be durable.
+    pub token: Option<Token>,
     /// The hold that it has resumed.
     pub hold: Option<TxnId>,
     /// How many times that has been resumed, with this.

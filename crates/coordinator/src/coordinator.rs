@@ -286,6 +286,7 @@ impl Coordinator {
         let now = self.own_time(now);
         Some(Status {
             identity: txn.identity.as_ref().map(|identity| identity.txn),
+            token: txn.identity.as_ref().filter(|identity| identity.opened).map(|_| txn.token()),
             hold: txn.turn().map(|turn| turn.hold),
             turn: txn.turn().map(|turn| turn.number),
             start_ts: txn.start_ts,
@@ -322,7 +323,7 @@ impl Coordinator {
                     None => world.router.hurry(group),
                 }
             }
-            Notice::Unanswered { .. } | Notice::Unstamped(_) | Notice::Sealed(_) => {}
+            Notice::Unanswered { .. } | Notice::Unstamped(_) | Notice::Sealed(_) | Notice::Superseded(_) => {}
             Notice::Leader { .. } | Notice::Awaited { .. } => {}
         }
         // After the reply that has it, whose word of what is issued goes along.

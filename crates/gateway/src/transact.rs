@@ -200,8 +200,7 @@ async fn open(
     let Some(handle) = handle else {
         return Ok((db.begin_with(if asked.pinned { options.pinned() } else { options }).await?, None));
     };
-    let options =
-        asked.resume_nonce.into_iter().fold(options, |it, nonce| it.resume_nonce(nonce, asked.resume_attempt));
+    let options = asked.resume_nonce.into_iter().fold(options, |it, nonce| it.attempt(nonce, asked.resume_attempt));
     let options = asked.resume_turn.into_iter().fold(options, TxnOptions::resume_turn);
     let mut txn = db.resume_with(handle.parse()?, options).await?;
     let (next_handle, turn) = txn.next_handle().zip(txn.turn()).expect("it has resumed a hold");

@@ -225,6 +225,8 @@ pub enum Notice {
     Sealed(Envelope),
     /// A call waits for a timestamp, and its shard gets no answer from the oracle. Advice to send a [`Request::Stamp`].
     Unstamped(Ticket),
+    /// A call waits for an earlier attempt of its own run to end. Advice to send that one's primary a [`Request::Rollback`].
+    Superseded(Txn),
 }
 
 /// One of a shard's questions to the oracle.
@@ -428,6 +430,7 @@ impl Notice {
     /// What its receiver is to take to which group, for a shard that cannot reach that. It may be a question or the answer.
     pub fn errand(&self) -> Option<(GroupId, Request)> {
         Some(match self {
+            &Notice::Superseded(txn) => (txn.primary, Request::Rollback { txn: txn.id, start_ts: Timestamp::NONE }),
             &Notice::Unanswered { group, txn, primary } => (primary, Request::Question { txn, shard: group }),
             &Notice::Unstamped(ticket) => (META, Request::Stamp(ticket)),
             Notice::Reply(Reply { response: Response::Answer(it), .. }) => (it.shard, Request::Answer(it.clone())),

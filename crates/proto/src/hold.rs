@@ -13,6 +13,15 @@ pub struct Terms {
     pub resumes: Option<Turn>,
     /// Its primary may end it while its lease is being renewed.
     pub has_max_hold: bool,
+    /// Which attempt at its work it is. It ends earlier ones that are in its way.
+    pub attempt: Option<Nonce>,
+}
+
+impl Terms {
+    /// Whether it lasts for as long as its coordinator renews it.
+    pub fn is_ordinary(&self) -> bool {
+        self.resumes.is_none() && !self.has_max_hold
+    }
 }
 
 /// One resumer's turn at a hold. It proves that all earlier resumers have been rolled back.
@@ -59,12 +68,12 @@ pub struct Detach {
     pub secret: Option<u128>,
 }
 
-/// Tells the repeat of a resume, through another coordinator, from a rival.
+/// Tells the repeat of a resume or of some work, through any coordinator, from a rival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nonce {
-    /// Drawn by the caller, for one resume.
+    /// Drawn by the caller, for one resume or run.
     pub random: u64,
-    /// A repeat takes the place of the attempts up to its own.
+    /// A repeat takes the place of the attempts before it, and a resume also of one with the same number.
     pub attempt: u32,
 }
 

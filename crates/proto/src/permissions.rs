@@ -106,7 +106,7 @@ impl Permissions {
     }
 
     fn act_on<'a>(&self, txn: &Txn, terms: &Terms, keys: impl IntoIterator<Item = &'a Key>) -> Check {
-        let Terms { resumes, has_max_hold: _ } = terms;
+        let Terms { resumes, has_max_hold: _, attempt: _ } = terms;
         self.act(txn.id, keys).and_then(|()| resumes.iter().try_for_each(|turn| self.observe(turn.hold)))
     }
 

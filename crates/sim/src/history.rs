@@ -35,6 +35,8 @@ pub struct History {
     /// When each request to resume a hold, or to detach, reached a node, in order. The first has its resumer.
     pub resumes_arrived: FxHashMap<TxnId, Vec<(TxnId, Micros)>>,
     pub detaches_arrived: FxHashMap<TxnId, Vec<Micros>>,
+    /// When each application was told to have a transaction rolled back, as its own earlier attempt.
+    pub superseded: Vec<(usize, TxnId, Micros)>,
     pub aborts_arrived: FxHashSet<TxnId>,
     /// From an operator's command that may have given commits up, until all nodes were whole again.
     pub repairs: Vec<(Micros, Micros)>,
@@ -79,6 +81,7 @@ pub struct TxnRecord {
     pub historic: bool,
     pub pinned: bool,
     pub max_hold: Option<Micros>,
+    pub attempt: Option<Nonce>,
     /// If it began with a resume: when that succeeded, or `NEVER`.
     pub resumed: Option<Micros>,
     /// The hold that it has tried to resume.

@@ -40,6 +40,11 @@ fn anomalies() {
 }
 
 #[test]
+fn attempts() {
+    tell_all("attempts");
+}
+
+#[test]
 fn costs() {
     tell_all("costs");
 }

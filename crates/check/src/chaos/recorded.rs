@@ -38,6 +38,8 @@ pub enum Start {
     Now,
     /// As usual, with a `max_hold` of one lease.
     Limited,
+    /// As usual, as this attempt of this run.
+    Attempt(u64, u32),
 }
 
 /// How to lock.
@@ -99,6 +101,7 @@ impl Session {
             Start::Usual => TxnOptions::default(),
             Start::Pinned => TxnOptions::default().pinned(),
             Start::Now => TxnOptions::default().start_now(),
+            Start::Attempt(run, attempt) => TxnOptions::default().attempt(run, attempt),
             Start::Limited => TxnOptions::default().max_hold(lease),
         };
         let txn = self.db.begin_with(options.lease(lease)).await.ok();
@@ -347,6 +350,32 @@ impl Recorded<'_> {
         self.record(|t, txn| Event::Detach { t, txn, ttl_ms: ttl.as_millis() as u32 })?;
         let Ok(handle) = self.txn()?.detach(ttl).await else { return self.rollback(false).await.map(|()| None) };
         self.record(|t, txn| Event::Detached { t, txn }).map(|()| Some(handle))
+    }
+
+    /// Gives it up without a word to the store, as an application does whose connection to a gateway is stuck. It keeps its
+    /// rows for as long as the result lives.
+    pub fn lose(self) -> Result<impl Sized + use<>> {
+        self.record(|t, txn| Event::Rollback { t, txn, keeps_hold: true })?;
+        Ok(self.view)
+    }
+
+    /// Locks rows without waiting. Its own `earlier` attempt must not be what refuses it.
+    pub async fn lock_again(&mut self, keys: &[String], earlier: Txn) -> Result<Option<Rows>> {
+        self.record(|t, txn| Event::Lock {
+            t,
+            txn,
+            keys: keys.to_vec(),
+            wait_ms: 0,
+            expect: <_>::default(),
+            take: None,
+        })?;
+        let values = self.txn()?.lock(keys).no_wait().await;
+        if let Err(error) = &values
+            && error.holder().is_some_and(|holder| holder.txn == earlier.id)
+        {
+            anyhow::bail!("{} was refused by its own earlier attempt: {error}", self.name);
+        }
+        self.reply(values.map(|values| paired(keys, values)))
     }
 
     /// Rolls back and waits for the verdict, or just drops the transaction.

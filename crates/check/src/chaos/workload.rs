@@ -84,6 +84,9 @@ impl<'a> Workload<'a> {
         if shape < 3 {
             return self.webhook().await;
         }
+        if shape < 5 {
+            return self.repeated().await;
+        }
         if shape < 15 {
             return self.snapshot(Duration::ZERO).await;
         }
@@ -109,6 +112,20 @@ impl<'a> Workload<'a> {
             (1, keys) => self.finish_while_aborted(txn, keys).await,
             (_, keys) => self.finish(txn, keys).await,
         }
+    }
+
+    /// An attempt is lost with its rows, and the next asks for the same.
+    async fn repeated(&mut self) -> Result<()> {
+        let run = self.rng.random();
+        let Some(mut first) = self.session.begin(LEASE, Start::Attempt(run, 0)).await? else { return Ok(()) };
+        let keys = [self.keys(ACCOUNTS, 2), self.keys(NOTES, 1)].concat();
+        let (Some(_), Some(earlier)) = (first.lock(&keys, self.mode()).await?, first.identity()?) else {
+            return first.rollback(false).await;
+        };
+        let _lost = first.lose()?;
+        let Some(mut second) = self.session.begin(LEASE, Start::Attempt(run, 1)).await? else { return Ok(()) };
+        let to_write = second.lock_again(&keys[1..], earlier).await?.map(keys_of);
+        self.finish(second, to_write).await
     }
 
     /// Tries the latest handle that any coordinator has published, as others do.

@@ -279,7 +279,9 @@ impl Committing {
                 shards.iter().max_by_key(|&(_, writes)| world.contention.rank(writes.iter().map(|write| &write.key)));
             let &(primary, _) = best.expect("a commit without an identity has writes");
             // A repeat of a one-shot commit is told by its verdict, which an old snapshot does not keep.
-            self.one_shot = !txn.is_old(world, world.now())
+            // Nor does it carry a nonce, so an earlier attempt's reservation could refuse it.
+            let is_repeat = txn.options.nonce.is_some_and(|it| it.attempt > 0);
+            self.one_shot = !(txn.is_old(world, world.now()) || is_repeat && txn.deltas().any(|(_, delta)| delta < 0))
                 && matches!(&shards[..], [(_, writes)] if chunk::first(writes).len() == writes.len());
             if self.one_shot {
                 txn.identify(world, primary);

@@ -99,8 +99,8 @@ impl Transaction {
         self.identity.as_mut().expect("an identity is chosen before it is used")
     }
 
-    pub fn token(&mut self) -> Token {
-        let Identity { txn, cluster, opened, .. } = *self.identity();
+    pub fn token(&self) -> Token {
+        let Identity { txn, cluster, opened, .. } = *self.identity.as_ref().expect("a token names an identity");
         let hold = self.turn().map(|turn| turn.hold);
         Token { cluster: Some(cluster), txn: txn.id, primary: txn.primary, start_ts: self.start_ts, opened, hold }
     }
@@ -110,7 +110,9 @@ impl Transaction {
     }
 
     pub fn terms(&self) -> Terms {
-        Terms { resumes: self.turn(), has_max_hold: self.options.max_hold_ms.is_some() }
+        let (resumes, has_max_hold) = (self.turn(), self.options.max_hold_ms.is_some());
+        // A resumer's nonce is for its resume.
+        Terms { resumes, has_max_hold, attempt: self.options.nonce.filter(|_| resumes.is_none()) }
     }
 
     /// A resumer's rollback is not its hold's, and an application that took it for that would refund a card.
@@ -148,7 +150,7 @@ impl Transaction {
 
     /// Makes a call that may leave something of the identity on `shard`.
     pub fn call_shard(&mut self, world: &mut World, shard: GroupId, request: Request) -> u64 {
-        let (is_ordinary, identity) = (self.terms() == Terms::default(), self.identity());
+        let (is_ordinary, identity) = (self.terms().is_ordinary(), self.identity());
         if shard != identity.txn.primary && !identity.secondaries.contains(&shard) {
             identity.secondaries.push(shard);
             // Others wait for a resumer's hold, so nobody would say that this one is awaited.

@@ -1,5 +1,6 @@
 //! What a shard's work costs, counted in messages and log entries. The simulator checks the promises.
 
+mod attempts;
 mod backlogs;
 mod counters;
 mod couriers;

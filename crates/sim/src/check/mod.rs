@@ -1,5 +1,6 @@
 //! Judges a finished run against the promises. Nothing here shares logic with the store.
 
+mod attempts;
 mod counters;
 mod deadlocks;
 mod feed;
@@ -96,6 +97,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     strays::check(history, timeline, findings);
     leases::check(history, timeline, findings);
     holds::check(history, timeline, findings);
+    attempts::check(history, findings);
     deadlocks::check(history, timeline, findings);
     service::check(history, timeline, findings);
 }

@@ -3,7 +3,7 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `begin [pinned] [lease:2s] [hold:9s] [as of bob]` | Drops the last transaction, and begins another |
+//! | `begin [pinned] [lease:2s] [hold:9s] [attempt:1] [run:8] [as of bob]` | Drops the last transaction, and begins another. Attempts are of one run unless they name another |
 //! | `lock KEY[=VALUE\|=free].. [wait:3s]` | Waits a minute unless told otherwise |
 //! | `take N of KEY..` | Skips locked rows |
 //! | `add N to KEY`, `take N from KEY` | Change a counter |
@@ -149,7 +149,7 @@ impl Story {
         options.lease_ms = words.duration("lease").map_or(options.lease_ms, |lease| (lease / MS) as u32);
         options.max_hold_ms = words.duration("hold").map(|hold| hold / MS);
         let attempt = words.number("attempt");
-        options.nonce = attempt.map(|attempt| Nonce { random: 7, attempt });
+        options.nonce = attempt.map(|attempt| Nonce { random: words.number("run").map_or(7, u64::from), attempt });
         options.repeats_turn = words.number("turn");
         if let [.., "as", "of", other] = words.plain[..] {
             options.start_ts = self.first_read_of(other);

@@ -2,6 +2,7 @@
 
 use super::mix::pick;
 use super::plan::{Action, Planner};
+use super::retries::Repeated;
 use super::{Cue, Run};
 use crate::check::{GIVEN_BACK, HANDOFF};
 use crate::time::{MS, SECOND};
@@ -17,6 +18,7 @@ pub(super) struct Worker {
     steps: VecDeque<Action>,
     /// The operation under way.
     running: Option<Op>,
+    repeated: Option<Repeated>,
     /// Only the cue with this number counts.
     turn: u64,
 }
@@ -31,7 +33,14 @@ impl Run {
         let app = self.world.add_app(speed, check_lease);
         self.gateways.extend(gateway.then_some(app));
         for _ in 0..self.mix.workers_per_app {
-            self.workers.push(Worker { app, txn: None, steps: VecDeque::new(), running: None, turn: 0 });
+            self.workers.push(Worker {
+                app,
+                txn: None,
+                steps: VecDeque::new(),
+                running: None,
+                repeated: None,
+                turn: 0,
+            });
             let think = self.world.rng.random_range(0..=self.mix.think);
             self.cue_worker(self.workers.len() - 1, think);
         }
@@ -93,6 +102,11 @@ impl Run {
                     }
                     continue;
                 }
+                Some(Action::Lose) => {
+                    self.world.abandon(txn);
+                    self.workers[index].repeated.iter_mut().for_each(|it| it.lose(&mut self.world.rng));
+                    break;
+                }
                 None => break,
             };
             self.workers[index].running = Some(op.clone());
@@ -100,8 +114,10 @@ impl Run {
             return self.world.submit(txn, op);
         }
         self.world.end(txn);
-        self.workers[index].txn = None;
-        let think = self.world.rng.random_range(0..=self.mix.think);
+        let worker = &mut self.workers[index];
+        (worker.txn, worker.repeated) = (None, worker.repeated.take().filter(|it| it.pause().is_some()));
+        let pause = worker.repeated.as_ref().and_then(Repeated::pause);
+        let think = pause.unwrap_or_else(|| self.world.rng.random_range(0..=self.mix.think));
         self.cue_worker(index, think);
     }
 
@@ -115,7 +131,9 @@ impl Run {
             return;
         }
         let (options, steps) = Planner { rng: &mut self.world.rng, mix: &self.mix, gossip: &self.gossip }.plan();
-        let worker = &mut self.workers[index];
+        let (worker, rng) = (&mut self.workers[index], &mut self.world.rng);
+        worker.repeated = worker.repeated.take().or_else(|| Repeated::draw(rng, &options, &steps));
+        let (options, steps) = worker.repeated.as_mut().map_or((options, steps), |it| it.attempt(rng));
         let txn = self.world.begin(worker.app, options);
         (worker.txn, worker.steps) = (Some(txn), steps);
         self.owners.insert(txn, index);
@@ -148,7 +166,10 @@ impl Run {
         if matches!(result, Err(Error::Locked { .. } | Error::Unexpected { .. })) && self.world.rng.random_ratio(1, 8) {
             self.cues.push(self.world.now + GIVEN_BACK, Cue::Inspect);
         }
-        let worker = &mut self.workers[index];
+        let (worker, token) = (&mut self.workers[index], self.world.txn_status(txn).and_then(|status| status.token));
+        if worker.repeated.as_mut().is_some_and(|it| it.hear(&mut self.world.rng, &result, token)) {
+            worker.steps.clear();
+        }
         match (worker.running.take().expect("an operation under way"), result) {
             (Op::Commit { .. }, Ok(_)) => {
                 for (key, value) in &self.world.history.txns[txn].writes {

@@ -8,6 +8,7 @@ mod nemesis;
 mod operator;
 mod plan;
 mod relapse;
+mod retries;
 
 pub use mix::Shape;
 

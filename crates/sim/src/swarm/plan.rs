@@ -74,6 +74,8 @@ pub enum Action {
     /// Writes most of the keys that the transaction holds.
     WriteHeld,
     Sleep(Micros),
+    /// The coordinator forgets the transaction, and tells nobody.
+    Lose,
 }
 
 /// What workers have learned, for later transactions to use.
@@ -131,8 +133,10 @@ impl Planner<'_> {
             Kind::Webhook => {
                 // Some are taken for repeats of each other.
                 let attempt = self.rng.random_range(0..12);
-                options.nonce = (attempt < 3).then_some(Nonce { random: 7, attempt });
-                return (options, self.webhook().into());
+                let steps = self.webhook();
+                let resumes = matches!(steps[0], Run(Op::Resume(_)) | Impatiently(Op::Resume(_), _));
+                options.nonce = (resumes && attempt < 3).then_some(Nonce { random: 7, attempt });
+                return (options, steps.into());
             }
             Kind::Operator => vec![self.operation()],
             Kind::Erratic => {

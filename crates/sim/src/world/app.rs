@@ -6,7 +6,7 @@ use crate::net::Host;
 use crate::trouble::Trouble;
 use leasehold_coordinator::{Config, Coordinator, Handle, Output, Stats};
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{NodeId, Request, TxnId};
+use leasehold_proto::{NodeId, Notice, Request, TxnId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -83,6 +83,9 @@ impl World {
             let current = app.connections.get(&(node, packet.lane)).copied();
             match packet.message {
                 Message::Notice(connection, notice) if current == Some(connection) => {
+                    if let Notice::Superseded(earlier) = notice {
+                        self.history.superseded.push((index, earlier.id, self.now));
+                    }
                     coordinator.receive(now, node, notice);
                 }
                 Message::Closed(connection) if current == Some(connection) => {

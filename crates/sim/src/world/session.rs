@@ -21,7 +21,7 @@ pub(super) struct Session {
 impl World {
     pub fn begin(&mut self, app: usize, options: Options) -> TxnIndex {
         let (max_hold, historic) = (options.max_hold_ms.map(|ms| ms * MS), options.start_ts != Timestamp::NONE);
-        let pinned = options.pinned;
+        let (pinned, attempt) = (options.pinned, options.nonce);
         let handle = self.coordinate(app, |coordinator, _| coordinator.begin(options)).expect("valid options");
         let txn = self.sessions.len();
         self.sessions.push(Session { app, handle, running: None, wait: None, cancels_at_answer: false });
@@ -33,6 +33,7 @@ impl World {
             historic,
             pinned,
             max_hold,
+            attempt,
             began: self.now,
             ..TxnRecord::default()
         });

@@ -172,7 +172,12 @@ pub fn await_couriers(s: &Snapshot, call: &Call, txn: TxnId) -> Act<()> {
     if s.questions.errands.is_empty() {
         return Ok(());
     }
-    let short = |(key, claim): (&Key, Claim)| s.state.counters.get(key).filter(|it| shortfall(s, claim, it, txn) > 0);
-    let debtors = claims(&call.request).filter_map(short).flat_map(Counter::shares).filter(|(_, it)| it.debit() > 0);
-    await_word_of(s, call, debtors.map(|(&it, _)| it).filter(|&it| s.questions.needs_courier(s.cx.now, it)))
+    await_word_of(s, call, debtors(s, &call.request, txn).filter(|&it| s.questions.needs_courier(s.cx.now, it)))
+}
+
+/// Those who are subtracting from a counter that has too little for the request.
+pub fn debtors(s: &Snapshot, request: &Request, txn: TxnId) -> impl Iterator<Item = TxnId> {
+    let short =
+        move |(key, claim): (&Key, Claim)| s.state.counters.get(key).filter(|it| shortfall(s, claim, it, txn) > 0);
+    claims(request).filter_map(short).flat_map(Counter::shares).filter(|(_, it)| it.debit() > 0).map(|(&it, _)| it)
 }

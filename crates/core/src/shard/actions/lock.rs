@@ -120,7 +120,9 @@ pub fn hand_over<'a>(s: &Snapshot, waiter: &'a Waiter, fx: &mut Effects<'a>) -> 
     // The safe point may have passed it while it stood in line.
     check_age(s, ask)?;
     let taking = take_all(s, ask, lock.keys.iter().map(|(key, _)| s.state.table.find(key)), fx)?;
-    Ok(Response::Granted(grant(s, ask, None, taking, Some(waiter.since), fx).0).into())
+    let (granted, _) = grant(s, ask, None, taking, Some(waiter.since), fx);
+    super::attempts::name(s, lock.txn.id, lock.terms, fx);
+    Ok(Response::Granted(granted).into())
 }
 
 /// Answers a first grant, now that its timestamp has come. Had the transaction lost its rows and taken them again, with a

@@ -6,6 +6,7 @@
 //! is harmless when it is repeated, as it must be anyway for a request that arrives late or twice.
 #![expect(clippy::result_large_err, reason = "an early outcome is as large as any other")]
 
+mod attempts;
 mod commit;
 mod counter;
 mod detach;
@@ -159,7 +160,7 @@ fn invalid(problem: impl Into<String>) -> Outcome {
 
 pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Effects<'a>) -> Act {
     let slot = admit(s, call, fx)?;
-    match &call.request {
+    let outcome = match &call.request {
         Request::Lock(lock) => match waited {
             Some(Until::StartTimestamp { granted, entry, oldest }) => {
                 lock::stamp(s, call, lock, slot, (granted, entry, oldest), fx)
@@ -191,7 +192,9 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         Request::Locks { prefix, limit } => inspect::locks(s, prefix, *limit, waited),
         Request::Leases { txns } => Ok(Response::Leases(inspect::leases(s, txns)).into()),
         _ => Ok(invalid("a shard does not take this request")),
-    }
+    };
+    validate::terms_of(&call.request).into_iter().for_each(|(txn, terms)| attempts::name(s, txn.id, terms, fx));
+    outcome
 }
 
 /// What is checked of every request. Returns what its transaction has here.
@@ -243,6 +246,7 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
     if let Some((txn, Terms { resumes: Some(turn), .. })) = validate::terms_of(request) {
         detach::follow_turn(s, txn, turn, fx)?;
     }
+    attempts::end_earlier(s, request, slot, fx)?;
     txn.map_or(Ok(()), |txn| counter::await_credits(s, call, txn.id))?;
     txn.map_or(Ok(()), |txn| counter::await_couriers(s, call, txn.id))?;
     Ok(slot)

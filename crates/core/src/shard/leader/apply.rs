@@ -45,7 +45,7 @@ impl Leader {
         {
             let awaited = holder.notices.given_to(caller, yields);
             self.notify(awaited, Notice::Awaited { group: self.id, txn: txn.id });
-            if terms != Terms::default() {
+            if !terms.is_ordinary() {
                 // Its primary may end it while its lease is being renewed.
                 self.questions.may_end(cx.now, txn, None);
             }

@@ -289,6 +289,10 @@ impl Leader {
                 Some(Event::News(holder))
             }
             &mut Until::Verdict(txn) => Some(Event::News(txn)),
+            &mut Until::EarlierAttempt { txn, .. } => {
+                self.out.send_now([Output::Notice(call.from.caller, Notice::Superseded(txn))]);
+                Some(Event::News(txn.id))
+            }
             Until::GraceEnds => Some(Event::GraceEnds),
             Until::Indexed | Until::Cleared => Some(Event::TableReady),
             Until::Ordered(keys) => {

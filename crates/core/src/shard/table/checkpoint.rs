@@ -10,7 +10,7 @@ use super::unwritten::Unwritten;
 use super::{Blob, Lease, RowLock, START, TxnState};
 use crate::format;
 use crate::shard::Result;
-use leasehold_proto::{GroupId, TxnId};
+use leasehold_proto::{GroupId, Nonce, TxnId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -23,6 +23,7 @@ enum Item<T, L> {
     Repairs(Repairs),
     Repeats(TxnId, u32),
     Unwritten(Unwritten),
+    Attempt(Nonce),
 }
 
 /// Each piece is one step's work.
@@ -35,6 +36,7 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
             if numbers.start == 0 {
                 add(Item::Txn(&slot.state, slot.lease));
                 slot.state.prepared.into_iter().for_each(|prepared| add(Item::Prepared(prepared)));
+                slot.state.attempt.into_iter().for_each(|nonce| add(Item::Attempt(nonce)));
             }
             slot.state.locks.range(numbers).for_each(|lock| add(Item::Lock(lock)));
         });
@@ -79,6 +81,9 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             Item::Carried(shard, txn, writes) => state.carried.insert(shard, txn, writes),
             Item::Prepared(prepared) => {
                 txn.into_iter().for_each(|txn| state.table.edit(txn, |edit| edit.txn.prepared = Some(prepared)));
+            }
+            Item::Attempt(nonce) => {
+                txn.into_iter().for_each(|txn| state.table.edit(txn, |edit| edit.txn.attempt = Some(nonce)));
             }
             Item::Hold(txn, hold) => state.holds.insert(txn, hold),
             Item::Repeats(txn, repeats) => state.holds.set_repeats(txn, repeats),

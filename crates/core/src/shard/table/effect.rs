@@ -136,6 +136,8 @@ pub enum Change<'a> {
         turn: u32,
         nonce: Option<Nonce>,
     },
+    /// Says which attempt at its work it is.
+    Attempt(Nonce),
 }
 
 /// What a shard keeps for a transaction that is being detached.

@@ -275,6 +275,7 @@ impl State {
             }
             Change::Prepare(prepared) => table.edit(id, |edit| edit.txn.prepared = Some(prepared)),
             Change::Resumes { hold, turn, nonce } => self.holds.resume(hold, id, turn, nonce),
+            Change::Attempt(nonce) => table.get_mut(id).into_iter().for_each(|holder| holder.attempt = Some(nonce)),
             Change::BackdateV2(_) => {}
             Change::Share { key, stored, share } => table.edit(id, |edit| {
                 if counters.share(id, key, stored, share) {

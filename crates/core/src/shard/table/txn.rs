@@ -76,6 +76,9 @@ pub struct TxnState {
     /// A checkpoint has it after the rest.
     #[serde(skip)]
     pub prepared: Option<Prepared>,
+    /// Which attempt at its work it is. A checkpoint has it after the rest.
+    #[serde(skip)]
+    pub attempt: Option<Nonce>,
     /// In a leader's copy: the primary has promised to commit above this.
     #[serde(skip)]
     pub commits_above: Timestamp,
@@ -129,6 +132,7 @@ impl TxnState {
             counters: CounterKeys::default(),
             locks: Locks::default(),
             prepared: None,
+            attempt: None,
             commits_above: Timestamp::NONE,
             notices: Notices::default(),
         }

@@ -138,7 +138,7 @@ fn a_limited_certificate_cannot_drop_what_another_has_prewritten_for_its_hold() 
         let (hold, resumer) = (txn(limited.number(1), 1), txn(2, 1));
         let mut rig = Rig::with_holder(hold);
         let turn = Turn { hold: hold.id, number: 1, floor: Timestamp::NONE };
-        let (terms, start_ts) = (Terms { resumes: Some(turn), has_max_hold: false }, rig.timestamp());
+        let (terms, start_ts) = (Terms { resumes: Some(turn), ..Terms::default() }, rig.timestamp());
         let writes = vec![Mutation { held: false, ..write("account", 1) }];
         rig.send(1, Request::Prewrite(Prewrite { txn: resumer, terms, start_ts, writes }));
         let Response::Prewritten { min_commit } = only_reply(&mut rig) else { panic!("it is refused") };

@@ -59,6 +59,9 @@ pub enum Until {
     Courier { holder: TxnId, until: u64, is_first: bool },
     /// This resumer has its verdict here. It was about to detach, so a later one cannot tell what the hold has.
     Verdict(TxnId),
+    /// This earlier attempt of the request's own run has its verdict here, or it is this time on the node's clock. The caller is
+    /// told to have it rolled back.
+    EarlierAttempt { txn: Txn, until: u64 },
     /// A new or stalled leader has [collected heartbeats](super::lease), and knows whether an overdue lease has ended.
     GraceEnds,
     /// A new leader has indexed the locks.

@@ -1,0 +1,130 @@
+//! When work runs again, for the Rust client, the gateway and the simulator alike.
+//!
+//! Invariant: work runs again only once its last attempt's primary has said that it never commits, and was not ended on purpose.
+//!
+//! A *run* is one piece of work, and each transaction that tries it is an *attempt*. All carry the run's
+//! [`Nonce`](leasehold_proto::Nonce), so that shards end an earlier attempt that is in a later one's way. After a failure:
+//!
+//! 1. [`Retry::after`] says whether to go on, and how long to pause.
+//! 2. The next attempt begins with the operations of [`Retry::opening`], and passes each result to [`Retry::judge`].
+//! 3. If one fails, that is this attempt's failure, and the token to settle is still the earlier one. Otherwise the work runs.
+
+use crate::{Answer, Error, MS, Micros, Op, Outcome, Token};
+use leasehold_proto::{Expect, Key};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The longest pause doubles with each failure, from this.
+const FIRST_PAUSE: Micros = 4 * MS;
+const DOUBLINGS: u32 = 8;
+/// The contested keys are a hint, so only this many bytes of them travel.
+const ENCODED_KEY_BYTES: usize = 256 << 10;
+
+/// What a run has learnt from its failures.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Retry {
+    failures: u32,
+    /// Locked first, so that the next attempt waits in line and does not conflict again.
+    contested: BTreeSet<Key>,
+}
+
+impl Retry {
+    /// How many attempts `run` makes by default.
+    pub const ATTEMPTS: u32 = 10;
+
+    pub fn failures(&self) -> u32 {
+        self.failures
+    }
+
+    /// Notes an attempt's failure. Gives the pause before the next, or `None` if there must be none.
+    pub fn after(&mut self, error: &Error, random: u64) -> Option<Micros> {
+        let longest = FIRST_PAUSE << self.failures.min(DOUBLINGS);
+        self.failures = self.failures.saturating_add(1);
+        match error {
+            _ if !error.is_transient() => None,
+            Error::Conflict { keys } => {
+                self.contested.extend(keys.iter().cloned());
+                Some(0)
+            }
+            _ => Some(random % longest),
+        }
+    }
+
+    /// `last` is the latest token that an attempt has had. That one can have failed for another reason before it heard of an
+    /// abort, or of the end of its `max_hold`. And while it is open, it could be aborted beside the next.
+    pub fn opening(&self, last: Option<Token>, wait: Micros) -> impl Iterator<Item = Op> + use<> {
+        let keys = Vec::from_iter(self.contested.iter().map(|key| (key.clone(), Expect::Any)));
+        last.map(Op::Settle).into_iter().chain((!keys.is_empty()).then_some(Op::Lock { keys, wait }))
+    }
+
+    pub fn judge(result: Result<Answer, Error>) -> Result<(), Error> {
+        match result {
+            Ok(Answer::Outcome(Outcome::Committed(at))) => Err(Error::Committed { at }),
+            Ok(Answer::Outcome(Outcome::RolledBack(reason))) if !Error::RolledBack(reason).is_transient() => {
+                Err(Error::RolledBack(reason))
+            }
+            Ok(Answer::Outcome(Outcome::Undecided)) | Err(Error::Unknown { .. }) => {
+                Err(Error::Unavailable("the last attempt's primary has not said how it ended".into()))
+            }
+            other => other.map(drop),
+        }
+    }
+
+    /// For an application to bring to another gateway.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = 0;
+        let fits = |key: &&Key| {
+            bytes += key.len() + 2;
+            bytes <= ENCODED_KEY_BYTES
+        };
+        let contested = self.contested.iter().take_while(fits).cloned().collect();
+        postcard::to_stdvec(&Retry { contested, ..*self }).expect("writing to memory cannot fail")
+    }
+
+    /// No bytes stand for a run that has learnt nothing.
+    pub fn decode(bytes: &[u8]) -> Result<Retry, Error> {
+        if bytes.is_empty() {
+            return Ok(Retry::default());
+        }
+        let retry = (bytes.len() <= 2 * ENCODED_KEY_BYTES).then(|| postcard::from_bytes(bytes).ok());
+        retry.flatten().ok_or_else(|| Error::Invalid("that is not the state of an error's retry".into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use leasehold_proto::{AbortReason, Timestamp};
+
+    #[test]
+    fn pauses_grow_up_to_a_second_and_only_a_conflict_needs_none() {
+        let mut retry = Retry::default();
+        assert_eq!(retry.after(&Error::Conflict { keys: vec!["seat".into()] }, u64::MAX), Some(0));
+        let longest = |retry: &Retry| (0..2_000).filter_map(|n| retry.clone().after(&Error::Deadlock, n * MS)).max();
+        assert_eq!(longest(&retry), Some(7 * MS));
+        (0..100).for_each(|_| _ = retry.after(&Error::Overloaded, 0));
+        assert_eq!(longest(&retry), Some(1_023 * MS));
+        assert_eq!(retry.after(&Error::RolledBack(AbortReason::Aborted), 0), None);
+    }
+
+    #[test]
+    fn only_a_rollback_that_nobody_meant_lets_the_work_run_again() {
+        let judge = |outcome| Retry::judge(Ok(Answer::Outcome(outcome))).map_err(|it| (it.kind(), it.is_transient()));
+        assert_eq!(judge(Outcome::RolledBack(AbortReason::Expired)), Ok(()));
+        assert_eq!(judge(Outcome::RolledBack(AbortReason::Aborted)), Err(("rolled_back", false)));
+        assert_eq!(judge(Outcome::RolledBack(AbortReason::MaxHold)), Err(("expired", false)));
+        assert_eq!(judge(Outcome::Committed(Timestamp(7))), Err(("committed", false)));
+        assert_eq!(judge(Outcome::Undecided), Err(("unavailable", true)));
+    }
+
+    #[test]
+    fn a_state_travels_with_as_many_keys_as_fit() {
+        let mut retry = Retry::default();
+        retry.after(&Error::Conflict { keys: vec!["seat".into()] }, 0);
+        assert_eq!(Retry::decode(&retry.encode()), Ok(retry.clone()));
+        retry.after(&Error::Conflict { keys: (0..100_000).map(|n| format!("ticket/{n}").into()).collect() }, 0);
+        let travelled = Retry::decode(&retry.encode()).unwrap();
+        assert!((10_000..100_000).contains(&travelled.contested.len()) && travelled.failures == 2);
+        assert!(matches!(Retry::decode(b"\x01\x05"), Err(Error::Invalid(_))));
+    }
+}

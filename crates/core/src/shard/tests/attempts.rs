@@ -1,0 +1,33 @@
+//! What a run's nonce costs, and whom it can end.
+
+use super::*;
+
+/// Asks for the seat without waiting, under a certificate of this scope.
+fn attempt(rig: &mut Rig, scope: u64, attempt: u32) -> Response {
+    let permissions = Permissions::new(false, vec![SEAT]).with_scope(scope).unwrap_or(Permissions::ALL);
+    let txn = txn(permissions.number(1 + u64::from(attempt)), 0);
+    let terms = Terms { attempt: Some(Nonce { random: 7, attempt }), ..Terms::default() };
+    rig.send(1, Request::Lock(Lock { terms, ..rig.lock_request(txn, vec![(SEAT, Expect::Any)], Wait::Never) }));
+    only_reply(rig)
+}
+
+#[test]
+fn a_run_id_ends_nothing_that_began_under_other_prefixes() {
+    let mut rig = Rig::new();
+    assert!(matches!(attempt(&mut rig, 5, 0), Response::Granted(_)));
+    for (stranger, number) in [(6, 1), (0, 2)] {
+        assert!(matches!(attempt(&mut rig, stranger, number), Response::Blocked { .. }));
+    }
+    rig.restart();
+    rig.advance(1_000);
+    assert!(matches!(attempt(&mut rig, 5, 3), Response::Granted(_)));
+}
+
+#[test]
+fn a_nonce_costs_no_entry() {
+    let [mut plain, mut named] = [Rig::new(), Rig::new()];
+    plain.lock(txn(1, 0), Expect::Any);
+    plain.settle();
+    attempt(&mut named, 0, 0);
+    assert_eq!(named.entries, plain.entries);
+}
