@@ -392,6 +392,19 @@ fn a_resumer_that_fails_leaves_the_hold_as_it_was_detached() {
 }
 
 #[test]
+fn a_resumer_has_a_snapshot_of_its_own_and_overwrites_nothing_that_was_read() {
+    let basket = || held().get("ann", 1, "y", "").detach("ann", 30_000);
+    let resumed = |changed| basket().put("cat", changed).commit("cat", 5).resume("bob", "ann");
+    resumed("y").get("bob", 1, "y", "").shows(&[Kind::StaleSnapshot]);
+    resumed("y").get("bob", 6, "y", "cat").put("bob", "y").commit("bob", 10).passes();
+    resumed("y").put("bob", "y").commit("bob", 10).shows(&[Kind::LostUpdate]);
+    resumed("y").get("bob", 6, "z", "").put("bob", "y").commit("bob", 10).shows(&[Kind::LostUpdate]);
+    resumed("z").put("bob", "y").put("bob", "z").commit("bob", 10).passes();
+    let scanned = held().scan("ann", 1, 9, &[("x", "ann")]).detach("ann", 30_000).put("cat", "y").commit("cat", 5);
+    scanned.resume("bob", "ann").put("bob", "y").commit("bob", 10).shows(&[Kind::LostUpdate]);
+}
+
+#[test]
 fn a_detached_hold_lasts_for_its_time_and_no_longer() {
     let detached = || held().detach("ann", 30_000);
     detached().at(20_000).try_resume("bob", "ann").failed("bob", "lapsed").shows(&[Kind::LostLiveLock]);

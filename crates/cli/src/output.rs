@@ -36,11 +36,12 @@ pub fn message(error: &anyhow::Error) -> String {
 pub fn failure(error: &anyhow::Error) -> serde_json::Value {
     let cause = error.downcast_ref::<leasehold::Error>();
     let kind = cause.map_or("invalid", leasehold::Error::kind);
-    let mut failure = serde_json::json!({ "ok": false, "error": message(error), "kind": kind });
+    let transient = cause.is_some_and(leasehold::Error::is_transient);
+    let mut failure = serde_json::json!({ "ok": false, "error": message(error), "kind": kind, "transient": transient });
     if let Some(leasehold::Error::Unknown { token }) = cause {
         failure["token"] = token.to_string().into();
     }
-    if let Some(leasehold::Error::Insufficient { key }) = cause {
+    if let Some(leasehold::Error::Insufficient { key } | leasehold::Error::StaleWrite { key }) = cause {
         failure["key"] = spell(key).into();
     }
     if let Some(leasehold::Error::Locked { key, holder } | leasehold::Error::LockTimeout { key, holder }) = cause {

@@ -66,12 +66,16 @@ async fn a_large_transaction_is_handed_on_twice_with_its_reads_and_its_old_owner
     let new = second.next_handle().unwrap();
     assert_eq!(second.detach(MINUTE).await, Ok(new));
     assert_eq!((first.commit().await, second.rollback().await), (Err(Error::Detached), Err(Error::Detached)));
-    assert_eq!(store.db.resume(old).await.err(), Some(Error::AlreadyResumed));
+    assert_eq!(store.db.resume(old).await.err(), Some(Error::HandleReplaced));
 
     store.put("price", "dearer").await;
     store.put("counter", "1").await;
     let mut third = store.db.resume(new).await.unwrap();
-    assert!(matches!(third.lock(["counter"]).await, Err(Error::Conflict { .. })), "it has read the old price");
+    third.put("price", "as quoted");
+    assert_eq!(third.commit().await, Err(Error::StaleWrite { key: "price".into() }), "it has read the old price");
+    let mut third = store.db.resume(new).await.unwrap();
+    assert_eq!(third.lock(["counter"]).await, Ok(vec![Some("1".into())]));
+    assert_eq!(third.get("price").await, Ok(Some("dearer".into())));
     third.commit().await.unwrap();
     let stored = store.db.snapshot().await.unwrap().scan(Range::prefix("row/"), 10).await.unwrap();
     assert!(stored.iter().map(|(_, value)| value).eq(rows.iter().map(|(_, value)| value)));

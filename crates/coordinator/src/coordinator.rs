@@ -52,9 +52,6 @@ pub struct Coordinator {
     pin_at: Option<Micros>,
     /// The meta group keeps its last pins until it is told otherwise.
     has_pins: bool,
-    /// The old snapshots of transactions that it has detached, with their names, and until when it pins them. Their
-    /// primaries take that over only at their next report.
-    handed_on: Vec<(Timestamp, String, Micros)>,
     /// Why no node will talk to this coordinator.
     shut_out: Option<Error>,
 }
@@ -78,7 +75,6 @@ impl Coordinator {
             given: now,
             pin_at: None,
             has_pins: false,
-            handed_on: Vec::new(),
             shut_out: None,
         }
     }
@@ -269,13 +265,9 @@ impl Coordinator {
         self.world.router.frozen.remove(&handle);
         let entry = self.entries.remove(&handle)?;
         self.world.config.memory.locked_values.remove(entry.txn.locked_bytes);
-        self.world.config.memory.read_sets.remove(entry.txn.reads.bytes);
-        let (txn, until) = (&entry.txn, self.world.now() + PIN_MS * MS);
-        if txn.phase == Phase::Detached && txn.is_old(&self.world, until) {
-            self.handed_on.push((txn.start_ts, txn.options.name.clone(), until));
-        }
+        self.world.config.memory.read_sets.remove(entry.txn.reads.bytes + entry.txn.footprint.bytes);
         // The process may be about to end.
-        if self.has_pins && self.entries.is_empty() && self.handed_on.is_empty() {
+        if self.has_pins && self.entries.is_empty() {
             self.pin_history();
         }
         Some(entry)
@@ -289,7 +281,7 @@ impl Coordinator {
             token: txn.identity.as_ref().filter(|identity| identity.opened).map(|_| txn.token()),
             hold: txn.turn().map(|turn| turn.hold),
             turn: txn.turn().map(|turn| turn.number),
-            start_ts: txn.start_ts,
+            start_ts: if txn.lacks_snapshot { Timestamp::NONE } else { txn.start_ts },
             lease: txn.lease(&self.world, now),
             lease_left: txn.lease_end(&self.world).saturating_sub(now),
             lease_ms: txn.options.lease_ms,
@@ -425,6 +417,7 @@ impl Coordinator {
                     (entry.running, result) = (None, Some(Ok(answer)));
                 }
                 Some(Err(error)) => {
+                    let error = txn.of_guard(error);
                     txn.unknown |= matches!(txn.commit_error(), Some(Error::Unknown { .. }));
                     entry.running.take().expect("it has just run").give_up(txn, world);
                     result = Some(Err(error));
@@ -496,17 +489,15 @@ impl Coordinator {
     /// Keeps the old snapshots readable.
     fn pin_history(&mut self) {
         let (now, period) = (self.world.now(), self.pin_period());
-        self.handed_on.retain(|&(.., until)| now < until);
-        self.pin_at = (!self.entries.is_empty() || !self.handed_on.is_empty()).then_some(now + period);
-        let (world, live) = (&self.world, self.entries.values_mut().filter(|entry| !entry.txn.frozen));
+        self.pin_at = (!self.entries.is_empty()).then_some(now + period);
+        let may_read = |entry: &&mut Box<Entry>| !entry.txn.frozen && entry.txn.phase != Phase::Detached;
+        let (world, live) = (&self.world, self.entries.values_mut().filter(may_read));
         let old = live.flat_map(|entry| {
             let (txn, next) = (&entry.txn, entry.running.as_mut().and_then(|it| it.acquire()?.next_start_ts()));
             let next = next.filter(|&at| world.router.age_of(at) >= world.pin_age());
             txn.is_old(world, now).then_some(txn.start_ts).into_iter().chain(next).map(|at| (at, &txn.options.name))
         });
-        let handed_on = self.handed_on.iter().map(|(at, name, _)| (*at, name));
-        let held = old.chain(handed_on);
-        let pins = Pins::of(held.map(|(at, name)| (at, self.world.config.id, &**name)));
+        let pins = Pins::of(old.map(|(at, name)| (at, self.world.config.id, &**name)));
         let had_pins = std::mem::replace(&mut self.has_pins, !pins.snapshots.is_empty());
         if had_pins || self.has_pins {
             let until = if self.has_pins { now + period } else { self.world.give_up_at() };

@@ -35,6 +35,13 @@ pub enum Error {
     /// changed too. `keys` has that row among others that may have changed.
     #[error("write conflict: a row changed after the transaction's start timestamp")]
     Conflict { keys: Vec<Key> },
+    /// A resumer has written, without reading or locking it, a row that an earlier owner had read and that has changed since.
+    /// The same work would fail again.
+    #[error(
+        "write conflict: \"{}\" has changed since it was read before the detach, so lock or read it before you write it",
+        .key.escape_ascii()
+    )]
+    StaleWrite { key: Key },
     /// The lock call was part of a cycle. The transaction keeps its earlier locks.
     #[error("deadlock: the lock call was part of a cycle of waiting transactions")]
     Deadlock,
@@ -56,6 +63,9 @@ pub enum Error {
     /// Another has resumed the hold, and may yet commit it or give it back. Try again later.
     #[error("the hold has been resumed by another, which may yet commit it or give it back: try again later")]
     AlreadyResumed,
+    /// A resumer has detached the hold again, which gave it another handle.
+    #[error("this handle has been replaced: the hold was resumed and detached again, and only its latest handle works")]
+    HandleReplaced,
     /// The call came after the transaction's commit, which took effect.
     #[error("the transaction has already committed")]
     Committed { at: Timestamp },
@@ -92,6 +102,7 @@ impl Debug for Error {
             Error::Unexpected { key } => f.debug_struct("Unexpected").field("key", key).finish(),
             Error::Insufficient { key } => f.debug_struct("Insufficient").field("key", key).finish(),
             Error::Conflict { keys } => f.debug_struct("Conflict").field("keys", keys).finish(),
+            Error::StaleWrite { key } => f.debug_struct("StaleWrite").field("key", key).finish(),
             Error::Deadlock => f.write_str("Deadlock"),
             Error::RolledBack(reason) => f.debug_tuple("RolledBack").field(reason).finish(),
             Error::Overloaded => f.write_str("Overloaded"),
@@ -100,6 +111,7 @@ impl Debug for Error {
             Error::Unknown { token } => f.debug_struct("Unknown").field("token", token).finish(),
             Error::Detached => f.write_str("Detached"),
             Error::AlreadyResumed => f.write_str("AlreadyResumed"),
+            Error::HandleReplaced => f.write_str("HandleReplaced"),
             Error::Committed { at } => f.debug_struct("Committed").field("at", at).finish(),
             Error::ForeignToken { token } => f.debug_struct("ForeignToken").field("token", token).finish(),
             Error::Forbidden(why) => f.debug_tuple("Forbidden").field(why).finish(),
@@ -126,18 +138,38 @@ impl Error {
         !unanswered && !matches!(self, Error::Unknown { .. } | Error::Committed { .. } | Error::Detached)
     }
 
-    /// Running the transaction again is safe, and may well succeed.
+    /// Running the transaction again, from its begin or its resume, is safe and may well succeed.
+    //
+    // Every interface takes this from here. It names each error, so that a new one does not compile until it is judged.
     pub fn is_transient(&self) -> bool {
-        !self.is_deliberate()
-            && matches!(
-                self,
-                Error::Conflict { .. }
-                    | Error::Deadlock
-                    | Error::RolledBack(_)
-                    | Error::AlreadyResumed
-                    | Error::Overloaded
-                    | Error::Unavailable(_)
-            )
+        use AbortReason::*;
+        match self {
+            Error::Conflict { .. } | Error::Deadlock | Error::AlreadyResumed => true,
+            Error::Overloaded | Error::Unavailable(_) => true,
+            Error::RolledBack(Requested | Expired | NeverOpened | Conflict | Blocked) => true,
+            // Somebody wanted it to end.
+            Error::RolledBack(Aborted | MaxHold) => false,
+            // The hold is gone, or is no longer this caller's.
+            Error::RolledBack(HoldExpired | HoldRolledBack | Detached) | Error::HandleReplaced | Error::Detached => {
+                false
+            }
+            // The application has asked for this answer, and decides what follows.
+            Error::Locked { .. } | Error::LockTimeout { .. } => false,
+            Error::Unexpected { .. } | Error::Insufficient { .. } => false,
+            // The same call would fail in the same way.
+            Error::Invalid(_) | Error::StaleWrite { .. } | Error::Forbidden(_) | Error::Incompatible(_) => false,
+            // It has committed, or may have.
+            Error::Committed { .. } | Error::Unknown { .. } | Error::ForeignToken { .. } | Error::TooOld => false,
+        }
+    }
+
+    /// What a resume is told of a hold that was rolled back for this reason. No repeat brings that back.
+    pub(crate) fn hold_ended(reason: AbortReason) -> Error {
+        Error::RolledBack(match reason {
+            AbortReason::Expired => AbortReason::HoldExpired,
+            _ if Error::RolledBack(reason).is_transient() => AbortReason::HoldRolledBack,
+            _ => reason,
+        })
     }
 
     /// What a resumer is told when it has ended and its hold may not have.
@@ -168,9 +200,9 @@ impl Error {
             Error::LockTimeout { .. } => "lock_timeout",
             Error::Unexpected { .. } => "unexpected",
             Error::Insufficient { .. } => "insufficient",
-            Error::Conflict { .. } => "conflict",
+            Error::Conflict { .. } | Error::StaleWrite { .. } => "conflict",
             Error::Deadlock => "deadlock",
-            Error::RolledBack(AbortReason::Expired | AbortReason::MaxHold) => "expired",
+            Error::RolledBack(AbortReason::Expired | AbortReason::MaxHold | AbortReason::HoldExpired) => "expired",
             Error::RolledBack(_) => "rolled_back",
             Error::Overloaded => "overloaded",
             Error::Unavailable(_) => "unavailable",
@@ -178,6 +210,7 @@ impl Error {
             Error::Unknown { .. } => "unknown",
             Error::Detached => "detached",
             Error::AlreadyResumed => "already_resumed",
+            Error::HandleReplaced => "replaced",
             Error::Committed { .. } => "committed",
             Error::ForeignToken { .. } => "foreign_token",
             Error::Forbidden(_) => "forbidden",
@@ -200,5 +233,7 @@ fn explain(reason: AbortReason) -> &'static str {
         AbortReason::MaxHold => "it was open for longer than its max_hold",
         AbortReason::Detached => "it was detached again",
         AbortReason::Blocked => "a row that it wrote was locked",
+        AbortReason::HoldExpired => "the hold's lease expired, since nobody resumed it within its ttl",
+        AbortReason::HoldRolledBack => "a rollback of the hold was requested",
     }
 }

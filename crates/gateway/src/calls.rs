@@ -142,6 +142,7 @@ impl From<Error> for api::Error {
             Error::Locked { key, .. }
             | Error::LockTimeout { key, .. }
             | Error::Unexpected { key }
+            | Error::StaleWrite { key }
             | Error::Insufficient { key } => vec![key.clone()],
             Error::Conflict { keys } => keys.iter().take(MAX_KEYS).cloned().collect(),
             _ => Vec::new(),

@@ -376,8 +376,10 @@ pub enum Response {
     Undecided,
     Answer(Box<CarriedAnswer>),
     Resumed(Resumed),
-    /// Another has resumed the hold, and has it still or has detached it again.
+    /// Another has resumed the hold, and has it still or has had it since.
     NotDetached,
+    /// A later detach has given the hold another secret.
+    Replaced,
 
     /// A follower has noted the heartbeat and passes it on. The leader's reply may follow.
     Noted,

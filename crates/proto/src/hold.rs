@@ -58,7 +58,7 @@ pub struct Detach {
     /// The last reading heard from the shard. The time to live counts as a lease does.
     pub reading: LeaseTime,
     pub ttl_ms: u32,
-    /// The shard keeps this snapshot, since no coordinator will.
+    /// What the owner has read is true up to here, so a resumer's rollback is no lower.
     pub start_ts: Timestamp,
     /// Counted from zero.
     pub part: u32,
@@ -78,8 +78,8 @@ pub struct Nonce {
 }
 
 /// To the primary: opens a resumer, and fetches a part of the hold's state. [`crate::Response::Resumed`],
-/// [`crate::Response::NotDetached`], [`crate::Response::BeyondPrefixes`], the hold's verdict, or
-/// [`crate::Response::LockLost`] if this resumer has ended.
+/// [`crate::Response::NotDetached`], [`crate::Response::Replaced`], [`crate::Response::BeyondPrefixes`], the hold's
+/// verdict, or [`crate::Response::LockLost`] if this resumer has ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Resume {
     pub hold: TxnId,
@@ -103,6 +103,8 @@ pub struct Resumed {
     /// What is left of it.
     pub max_hold_ms: Option<u64>,
     pub turn: Turn,
+    /// The resumer's, which the oracle issued after the request had arrived. `NONE` if the oracle is away.
+    pub start_ts: Timestamp,
     pub saved: Bytes,
     pub is_last: bool,
 }

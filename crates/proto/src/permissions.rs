@@ -244,6 +244,7 @@ impl Permissions {
             | Response::Queued { .. }
             | Response::Resumed(_)
             | Response::NotDetached
+            | Response::Replaced
             | Response::BeyondPrefixes
             | Response::Held { .. }
             | Response::Unexpected { .. }

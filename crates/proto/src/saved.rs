@@ -5,7 +5,7 @@
 //! The layout is that of the coordinator's `Saved`, whose tests keep the two in step.
 
 use crate::limits::{MAX_BOUND_BYTES, MAX_LOCKS};
-use crate::{Permissions, Timestamp};
+use crate::{GroupId, Permissions, Timestamp};
 use serde::de::DeserializeOwned;
 use std::io::{self, Read};
 
@@ -26,6 +26,11 @@ struct Parts<'a, I> {
 }
 
 impl<'a, I: Iterator<Item = &'a [u8]>> Parts<'a, I> {
+    fn next_part(&mut self) -> &[u8] {
+        self.current = self.rest.find(|part| !part.is_empty()).unwrap_or_default();
+        self.current
+    }
+
     fn skip(&mut self, mut bytes: usize) -> Option<()> {
         while bytes > self.current.len() {
             bytes -= self.current.len();
@@ -38,7 +43,7 @@ impl<'a, I: Iterator<Item = &'a [u8]>> Parts<'a, I> {
 impl<'a, I: Iterator<Item = &'a [u8]>> Read for Parts<'a, I> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.current.is_empty() {
-            self.current = self.rest.find(|part| !part.is_empty()).unwrap_or_default();
+            self.next_part();
         }
         self.current.read(buffer)
     }
@@ -56,13 +61,22 @@ impl<'a, I: Iterator<Item = &'a [u8]>> Judge<'_, 'a, I> {
     fn saved(&mut self) -> Option<()> {
         let (_start_ts, _pinned): (Timestamp, bool) = self.take()?;
         self.each(Self::row)?;
-        self.each(Self::range)?;
+        self.each(|judge| judge.range(1))?;
         let _read_bytes: usize = self.take()?;
         self.each(Self::row)?;
         let _locked_bytes: usize = self.take()?;
         self.each(Self::row)?;
         let (_write_bytes, _unheld_writes): (usize, usize) = self.take()?;
-        self.each(Self::counter)
+        self.each(Self::counter)?;
+        let _met_holder: bool = self.take()?;
+        self.each(|judge| judge.take::<GroupId>().map(drop))?;
+        // Releases up to 0.3.0 wrote no footprint.
+        if self.parts.current.is_empty() && self.parts.next_part().is_empty() {
+            return Some(());
+        }
+        self.each(|judge| judge.key().and(judge.take::<(Timestamp, bool)>()).map(drop))?;
+        self.each(|judge| judge.range(size_of::<u64>()))?;
+        self.take::<Option<Timestamp>>().map(drop)
     }
 
     fn take<T: DeserializeOwned>(&mut self) -> Option<T> {
@@ -86,12 +100,13 @@ impl<'a, I: Iterator<Item = &'a [u8]>> Judge<'_, 'a, I> {
         self.parts.skip(value_bytes.unwrap_or(0))
     }
 
-    fn range(&mut self) -> Option<()> {
+    /// It ends with a number, and a list of items of this size.
+    fn range(&mut self, item_bytes: usize) -> Option<()> {
         let ((start, end), _) = postcard::from_io((&mut self.parts, &mut self.scratch)).ok()?;
         self.permissions.read_range(start, end).ok()?;
         self.each(Self::key)?;
-        let (_rows, bytes): (usize, usize) = self.take()?;
-        self.parts.skip(bytes)
+        let (_, items): (u64, usize) = self.take()?;
+        self.parts.skip(items.checked_mul(item_bytes)?)
     }
 
     fn counter(&mut self) -> Option<()> {

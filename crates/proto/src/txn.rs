@@ -55,6 +55,11 @@ pub enum AbortReason {
     /// A resumer has detached its hold again, and that goes on. Applications are never told this.
     #[doc(hidden)]
     Detached,
+    /// The hold that was to be resumed has run out of time. No verdict says this or the next: a coordinator does, in place
+    /// of a reason that invites another try.
+    HoldExpired,
+    /// The hold that was to be resumed has been rolled back or settled.
+    HoldRolledBack,
 }
 
 /// Creates the primary's record, and starts the lease.
@@ -135,16 +140,29 @@ pub enum Expect {
     /// The row has this value once the transaction's own delta is added to it.
     #[doc(hidden)]
     Sum(i64, Box<Value>),
+    /// The row has had no commit since it was read then, whatever its value. A deletion may have been collected.
+    #[doc(hidden)]
+    Unchanged {
+        since: Timestamp,
+        was_present: bool,
+    },
 }
 
 impl Expect {
     pub fn allows(&self, value: Option<&[u8]>) -> bool {
         match self {
             Expect::Any | Expect::Share(_) | Expect::Overdraft(_) => true,
+            Expect::Unchanged { was_present, .. } => value.is_some() || !was_present,
             Expect::Absent => value.is_none(),
             Expect::Equals(expected) => value == Some(expected),
             Expect::Sum(delta, expected) => crate::counter::plus(value, *delta).as_deref().or(value) == Some(expected),
         }
+    }
+
+    /// Whether it allows a row whose last commit was then.
+    #[doc(hidden)]
+    pub fn allows_version(&self, version: Timestamp) -> bool {
+        !matches!(*self, Expect::Unchanged { since, .. } if version > since)
     }
 
     /// The size of the value that it names.
@@ -153,7 +171,7 @@ impl Expect {
         match self {
             Expect::Equals(value) => value.len(),
             Expect::Sum(_, value) => value.len(),
-            Expect::Any | Expect::Absent | Expect::Share(_) | Expect::Overdraft(_) => 0,
+            Expect::Any | Expect::Absent | Expect::Share(_) | Expect::Overdraft(_) | Expect::Unchanged { .. } => 0,
         }
     }
 

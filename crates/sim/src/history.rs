@@ -1,5 +1,6 @@
 //! The record of a run, which the checks judge once it is over.
 
+use crate::inherited::Inherited;
 use crate::time::{Micros, NEVER};
 use leasehold_coordinator::{Committed, Error, HoldHandle};
 use leasehold_proto::*;
@@ -86,6 +87,10 @@ pub struct TxnRecord {
     pub resumed: Option<Micros>,
     /// The hold that it has tried to resume.
     pub hold: Option<TxnId>,
+    /// A later detach had been answered before it tried that.
+    pub has_replaced_handle: bool,
+    pub refused_resume: Option<(Error, Micros)>,
+    pub inherited: Inherited,
     pub detach: Option<Detach>,
     /// Its identities, each with its primary. Only the last can have held what the application saw.
     pub identities: Vec<(TxnId, GroupId)>,

@@ -8,6 +8,7 @@ pub mod check;
 pub mod crowd;
 pub mod disk;
 mod history;
+mod inherited;
 mod net;
 #[cfg(test)]
 mod own_deltas;

@@ -26,13 +26,14 @@ fn a_paused_holder_keeps_her_snapshot_however_long_her_shard_has_been_cut_off() 
     assert!(reads_after("720s"), "her snapshot is gone");
 }
 
-/// The snapshot is older than the window by the time of the detach, so only a pin keeps it.
+/// The basket's snapshot is older than the window by the time of the detach, and nothing keeps it afterwards.
 #[test]
-fn a_hold_keeps_an_old_snapshot_however_long_its_shard_has_been_cut_off() {
+fn a_resumer_reads_and_commits_however_long_its_shard_has_been_cut_off() {
     let script = "own machines\nhistory 3s\ncat: put account/price 10\ncat: commit\ncut seat from meta order account\n\
         ann: get order/7\nann: lock seat/A1\nadvance 2s\ncat: put account/price 20\ncat: commit\nadvance 720s\n\
         ann: detach 5m\nadvance 2s\nann: begin\nadvance 30s\nkill meta.leader\nadvance 60s\n\
-        bob: resume ann\nbob: get account/price\nadvance 2s\n---\n";
+        bob: resume ann\nadvance 2s\nbob: get account/price\nadvance 2s\nbob: put order/7 paid\nbob: commit\n\
+        advance 3s\n---\n";
     let told = leasehold_sim::story::tell(script, false).script;
-    assert!(told.contains("bob: reads account/price=10"), "{told}");
+    assert!(told.contains("bob: reads account/price=20\nbob: committed"), "{told}");
 }

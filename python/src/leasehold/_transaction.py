@@ -384,8 +384,8 @@ class Transaction:
     async def _resume_to_end(self) -> "Transaction":
         try:
             return await self._resume_again(self._handle, self._turn)
-        except errors.AlreadyResumed as error:
-            if self._may_have_detached and self._next_handle and error.transient:
+        except errors.HandleReplaced:
+            if self._may_have_detached and self._next_handle:
                 # A detach spends the old handle, and takes a turn.
                 with contextlib.suppress(errors.Invalid):
                     await (await self._resume_again(self._next_handle, self._turn + 1)).give_back()

@@ -58,7 +58,10 @@ class Deadlock(Error):
 
 
 class RolledBack(Error):
-    """The transaction has lost its locks and can never commit. Not transient after an abort or its `max_hold`."""
+    """The transaction has lost its locks and can never commit.
+
+    Not transient after an abort or its `max_hold`, or if it is a hold.
+    """
 
     transient = True
 
@@ -107,6 +110,12 @@ class AlreadyCommitted(AlreadyResumed):
     transient = False
 
 
+class HandleReplaced(AlreadyResumed):
+    """Another has resumed the handle and detached the transaction again. Only the handle that it got works."""
+
+    transient = False
+
+
 class CommitUnknown(Error):
     """The commit may have happened. Ask `Client.outcome(error.token)` before doing the work again."""
 
@@ -133,6 +142,7 @@ _KINDS: dict[str, type[Error]] = {
     "too_old": TooOld,
     "already_resumed": AlreadyResumed,
     "committed": AlreadyCommitted,
+    "replaced": HandleReplaced,
     "forbidden": Forbidden,
     "incompatible": Incompatible,
 }

@@ -132,7 +132,7 @@ impl Session {
             Err(error) => {
                 let detail = error.to_string();
                 let error = match error {
-                    Error::AlreadyResumed | Error::Committed { .. } => Failure::Resumed,
+                    Error::AlreadyResumed | Error::HandleReplaced | Error::Committed { .. } => Failure::Resumed,
                     Error::RolledBack(_) | Error::TooOld => Failure::Lapsed,
                     error => failure(&error),
                 };
@@ -414,7 +414,7 @@ fn failure(error: &Error) -> Failure {
         Error::Locked { .. } | Error::LockTimeout { .. } => Failure::Busy,
         Error::Unexpected { .. } => Failure::Condition,
         Error::Insufficient { .. } => Failure::Insufficient,
-        Error::Conflict { .. } => Failure::Conflict,
+        Error::Conflict { .. } | Error::StaleWrite { .. } => Failure::Conflict,
         Error::Deadlock => Failure::Deadlock,
         Error::RolledBack(AbortReason::Aborted | AbortReason::MaxHold) => Failure::Aborted,
         Error::RolledBack(_) => Failure::Expired,

@@ -272,7 +272,8 @@ impl Loader {
 
     fn call(&mut self, name: &str, sent: Moment, request: Request) -> Result<()> {
         let txn = self.idle(name)?;
-        let call = Call { sent, request, reply: None, writes_before: txn.writes.len() };
+        let resumed = txn.resume.as_ref().map(|resume| resume.asked);
+        let call = Call { sent, request, reply: None, writes_before: txn.writes.len(), resumed };
         ensure!(
             txn.lease.is_some() || call.claims().is_empty(),
             "{name:?} locks, but its \"begin\" line has no lease_ms"

@@ -196,6 +196,8 @@ pub struct Call {
     pub reply: Option<(Moment, Reply)>,
     /// How many of the transaction's writes came before it.
     pub writes_before: usize,
+    /// When its owner asked to resume the transaction, unless that is the first.
+    pub resumed: Option<Moment>,
 }
 
 #[derive(Clone)]
@@ -220,6 +222,17 @@ pub struct Read<'a> {
     pub answered: Moment,
     pub ts: Ts,
     pub rows: &'a [(Key, Value)],
+}
+
+impl Read<'_> {
+    /// What it shows of this row, if it covers it.
+    pub fn shows(&self, history: &History, key: Key) -> Option<Value> {
+        let listed = self.rows.iter().find(|row| row.0 == key).map(|row| row.1);
+        let Request::Scan { from, to, limit } = &self.call.request else { return listed };
+        let full = limit.is_some_and(|limit| self.rows.len() >= limit as usize);
+        let to = if full { self.rows.last().map_or(&**from, |row| history.key(row.0)) } else { to };
+        listed.or((&**from..to).contains(&history.key(key)).then_some(None))
+    }
 }
 
 impl Call {
@@ -279,6 +292,11 @@ impl Txn {
 
     pub fn reads(&self) -> impl DoubleEndedIterator<Item = Read<'_>> {
         self.calls.iter().filter_map(Call::read)
+    }
+
+    /// The calls of each owner that made any. Each has a snapshot of its own.
+    pub fn calls_by_owner(&self) -> impl Iterator<Item = &[Call]> {
+        self.calls.chunk_by(|a, b| a.resumed == b.resumed)
     }
 
     /// The lock calls that were granted at least one row.

@@ -1,7 +1,7 @@
 //! Transactions that pass from one owner to the next, and those that are ended on purpose.
 //!
-//! Each owner has a name of its own in the history. [`join`] gives each resumer all that was detached, so that its reads
-//! and its commit are judged as those of one transaction. Leases are judged owner by owner.
+//! Each owner has a name of its own in the history. [`join`] gives each resumer all that was detached, so that its locks
+//! and its commit are judged as those of one transaction. Snapshots and leases are judged owner by owner.
 
 use super::conditions::{Conditions, HANDOFF};
 use super::model::{Call, History, Txn, TxnId};
@@ -36,8 +36,7 @@ pub fn join(history: &mut History) {
 fn hand_on(old: &mut Txn, new: &mut Txn, is_heir: bool) {
     new.calls.iter_mut().for_each(|call| call.writes_before += old.writes.len());
     new.inherited = old.calls.len();
-    // A detach takes the start timestamp, if no call has.
-    new.start_now = old.start_now || old.calls.is_empty();
+    new.start_now = old.start_now;
     new.calls.splice(..0, old.calls.iter().cloned());
     new.writes.splice(..0, old.writes.iter().cloned());
     new.first_held = if old.first_held.is_some() { new.resumed() } else { new.first_held };

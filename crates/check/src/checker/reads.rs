@@ -2,12 +2,12 @@
 //!
 //! It makes no difference whether the read took a lock, or whether the reader went on to commit.
 //! A start timestamp may move up unless it is pinned, and all earlier reads must
-//! still be true at the new one.
+//! still be true at the new one. Each resumer starts afresh, at its resume.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::counters::Counters;
-use super::model::{History, Key, Line, Moment, Read, Request, Ts, Txn, TxnId, Value};
+use super::model::{Call, History, Key, Line, Moment, Read, Request, Ts, Txn, TxnId, Value};
 use super::report::{Findings, Kind};
 use super::versions::{Version, Versions};
 use crate::history::{Failure, Micros};
@@ -23,13 +23,15 @@ pub fn check(history: &History, versions: &Versions, counters: &Counters, findin
     let mut judge = Judge { history, versions, counters, findings, last_seen, read_back: FxHashSet::default() };
     let acknowledged = newest_acknowledged(history);
     for (id, txn) in history.each_txn() {
-        let Some(last) = txn.reads().next_back() else { continue };
-        judge.timestamps(txn, &acknowledged);
-        for read in txn.reads() {
-            judge.shape(txn, read);
-            judge.rows(id, read, read);
-            if read.ts < last.ts {
-                judge.rows(id, read, last);
+        for calls in txn.calls_by_owner() {
+            let Some(last) = calls.iter().rev().find_map(Call::read) else { continue };
+            judge.timestamps(txn, calls, &acknowledged);
+            for read in calls.iter().filter_map(Call::read) {
+                judge.shape(txn, read);
+                judge.rows(id, read, read);
+                if read.ts < last.ts {
+                    judge.rows(id, read, last);
+                }
             }
         }
     }
@@ -58,18 +60,20 @@ struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    fn timestamps(&mut self, txn: &Txn, acknowledged: &[(Moment, Ts)]) {
-        let started = if txn.start_now { txn.began } else { txn.calls[0].sent };
+    /// For the calls of one owner.
+    fn timestamps(&mut self, txn: &Txn, calls: &[Call], acknowledged: &[(Moment, Ts)]) {
+        let (resumed, reads) = (calls[0].resumed, || calls.iter().filter_map(Call::read));
+        let started = resumed.unwrap_or(if txn.start_now { txn.began } else { calls[0].sent });
         let earlier = acknowledged.partition_point(|(ack, _)| self.history.before(ack.t, started.t));
-        if let (Some((ack, commit_ts)), Some(first)) = (acknowledged[..earlier].last(), txn.reads().next())
+        if let (Some((ack, commit_ts)), Some(first)) = (acknowledged[..earlier].last(), reads().next())
             && first.ts < *commit_ts
         {
             let message =
                 format!("{:?} read at {}, after a commit at {commit_ts} was acknowledged", txn.name, first.ts);
             self.findings.violation(Kind::StaleSnapshot, message, [ack.line, started.line, first.answered.line]);
         }
-        for (earlier, later) in txn.reads().zip(txn.reads().skip(1)) {
-            if later.ts < earlier.ts || (txn.pinned && later.ts > earlier.ts) {
+        for (earlier, later) in reads().zip(reads().skip(1)) {
+            if later.ts < earlier.ts || (txn.pinned && resumed.is_none() && later.ts > earlier.ts) {
                 let message =
                     format!("the start timestamp of {:?} moved from {} to {}", txn.name, earlier.ts, later.ts);
                 self.findings.violation(Kind::TornSnapshot, message, [earlier.answered.line, later.answered.line]);

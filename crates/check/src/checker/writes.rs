@@ -2,9 +2,10 @@
 //! it locked that row, or wrote it after a plain read.
 //!
 //! A blind write before any plain read is exempt, because the start timestamp may still move up
-//! unrecorded. Commits on unrelated rows may share a timestamp; commits on one row may not.
+//! unrecorded. So is a resumer's, unless an earlier owner has read that row: then nobody commits to it from that owner's
+//! start on. Commits on unrelated rows may share a timestamp; commits on one row may not.
 
-use super::model::{History, Key, Line, TxnId};
+use super::model::{Call, History, Key, Line, Read, Txn, TxnId};
 use super::report::{Findings, Kind};
 use super::versions::{Version, Versions};
 
@@ -27,18 +28,18 @@ fn check_txn(history: &History, versions: &Versions, findings: &mut Findings, id
         let message = format!("{:?} committed by {}, not above its start at {}", txn.name, commit.latest, last.ts);
         findings.violation(Kind::TornSnapshot, message, [last.answered.line, commit.proof]);
     }
-    let mut guarded: Vec<(Key, Line)> =
-        txn.grants().flat_map(|grant| grant.rows.iter().map(move |row| (row.0, grant.answered.line))).collect();
-    if txn.reads().any(|read| txn.is_plain(&read)) {
-        guarded.extend(txn.writes.iter().filter(|write| write.delta.is_none()).map(|write| (write.key, write.line)));
-    }
-    guarded.sort_unstable();
-    guarded.dedup_by_key(|(key, _)| *key);
-    for (key, line) in guarded {
+    let mut guarded = guarded(history, txn);
+    guarded.sort_by_key(|guard| (guard.key, guard.may_come_and_go, guard.start.ts));
+    guarded.dedup_by_key(|guard| (guard.key, guard.may_come_and_go));
+    for Guard { key, line, start: last, may_come_and_go } in guarded {
         findings.judged.updates += 1;
         let between = |v: &&Version| v.txn != id && last.ts < v.earliest && v.latest < commit.earliest;
-        let next = versions.split(key, last.ts).1.first();
-        if let Some(rival) = next.into_iter().chain(versions.unsettled(key)).find(between) {
+        let later = || versions.split(key, last.ts).1.iter();
+        let sooner = later().take_while(|v| v.latest < commit.latest);
+        if may_come_and_go && sooner.chain(versions.unsettled(key)).any(|v| v.txn != id && v.value.is_none()) {
+            continue;
+        }
+        if let Some(rival) = later().take(1).chain(versions.unsettled(key)).find(between) {
             let message = format!(
                 "{:?} started at {} and committed at {}, but {:?} wrote {:?} in between",
                 txn.name,
@@ -51,4 +52,35 @@ fn check_txn(history: &History, versions: &Versions, findings: &mut Findings, id
             findings.violation(Kind::LostUpdate, message, lines);
         }
     }
+}
+
+/// A row that nobody else may commit to after `start`, which is the last read of one of the transaction's owners.
+struct Guard<'a> {
+    key: Key,
+    line: Line,
+    start: Read<'a>,
+    /// An earlier owner saw no row. If there is none again, that need not be noticed.
+    may_come_and_go: bool,
+}
+
+fn guarded<'a>(history: &History, txn: &'a Txn) -> Vec<Guard<'a>> {
+    let mut guarded = Vec::new();
+    let puts = || txn.writes.iter().enumerate().filter(|(_, write)| write.delta.is_none());
+    let start_of = |owner| txn.reads().rfind(|read| read.call.resumed == owner);
+    for grant in txn.grants() {
+        let (line, start) = (grant.answered.line, start_of(grant.call.resumed).unwrap_or(grant));
+        guarded.extend(grant.rows.iter().map(|&(key, _)| Guard { key, line, start, may_come_and_go: false }));
+    }
+    let own = || txn.own_calls().iter().filter_map(Call::read);
+    if let Some(start) = own().next_back().filter(|_| own().any(|read| txn.is_plain(&read))) {
+        guarded.extend(puts().map(|(_, it)| Guard { key: it.key, line: it.line, start, may_come_and_go: false }));
+    }
+    for (index, write) in puts().filter(|_| txn.inherited > 0) {
+        let mut before = txn.reads().rev().filter(|read| read.call.writes_before <= index);
+        if let Some((read, seen)) = before.find_map(|read| Some((read, read.shows(history, write.key)?))) {
+            let start = start_of(read.call.resumed).unwrap_or(read);
+            guarded.push(Guard { key: write.key, line: write.line, start, may_come_and_go: seen.is_none() });
+        }
+    }
+    guarded
 }

@@ -147,7 +147,7 @@ impl Acquire {
     /// Locks written keys, in key order, for a detach or for a commit that met a holder.
     pub fn for_commit(txn: &Transaction, world: &World, mut keys: Vec<Key>, wait: Micros, pinned: bool) -> Acquire {
         keys.sort();
-        let expect = |key: &Key| txn.delta(key).map_or(Expect::Any, |_| Expect::Share(0));
+        let expect = |key: &Key| txn.delta(key).map_or_else(|| txn.guard(key), |_| Expect::Share(0));
         let keys = keys.iter().map(|key| (key.clone(), expect(key))).collect();
         // A commit that has prewritten anything holds rows too, or it would have locked all its keys first.
         let plan = InOrder::new(world, keys, wait, txn.holds_any());

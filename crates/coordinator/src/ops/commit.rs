@@ -11,7 +11,8 @@
 //! Written keys that are not held are locked as they are written. If one has a holder, a transaction
 //! that has shown no identity starts again and locks all its keys in order. Any other keeps what it
 //! has, and waits for the keys that it lacks. A prewrite cannot be given back, so if those keys are in several requests, it
-//! locks them in order beforehand: it could otherwise deadlock with a single lock call.
+//! locks them in order beforehand: it could otherwise deadlock with a single lock call. So does a resumer whose blind writes are
+//! guarded, since only a lock request carries an expectation.
 
 use super::acquire::Acquire;
 use super::prewrite::{self, Prewrites};
@@ -291,7 +292,7 @@ impl Committing {
             } else {
                 return false;
             }
-        } else if !self.has_locked && lacks_keys_in_several_requests(txn, &shards) {
+        } else if !self.has_locked && (lacks_keys_in_several_requests(txn, &shards) || txn.has_guarded_writes()) {
             self.locks_first = true;
             self.lock(txn, world, shards.iter().flat_map(|(_, writes)| unheld(txn, writes)).collect());
             return true;

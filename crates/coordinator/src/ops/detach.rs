@@ -164,6 +164,8 @@ pub(crate) struct Resuming {
     id: TxnId,
     /// When the request that may have won was first sent, and with which reading.
     sent: Option<(Micros, Reading)>,
+    /// As in [`Resumed::start_ts`].
+    start_ts: Timestamp,
     saved: Vec<u8>,
     parts: u32,
     is_whole: bool,
@@ -180,32 +182,37 @@ impl Resuming {
             return Err(Error::Invalid("a resume must be a transaction's first call".into()));
         }
         let (id, give_up_at) = (world.next_txn(&txn.options), world.give_up_at());
-        Ok(Resuming { handle, id, sent: None, saved: Vec::new(), parts: 0, is_whole: false, failure: None, give_up_at })
+        let (start_ts, saved) = (Timestamp::NONE, Vec::new());
+        Ok(Resuming { handle, id, sent: None, start_ts, saved, parts: 0, is_whole: false, failure: None, give_up_at })
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         match reply.response {
-            Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, saved, is_last }) => {
+            Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, start_ts, saved, is_last }) => {
                 if let (None, Some((sent_at, reading))) = (&txn.identity, self.sent) {
                     let since = sent_at.min(reading.heard_at + heartbeats::interval(lease_ms));
                     txn.take_over(world, Txn { id: self.id, primary: self.handle.primary, lease_ms }, turn, since);
                     txn.identity().hold_until = hold_until(sent_at, max_hold_ms);
                 }
+                self.start_ts = start_ts;
                 self.saved.extend_from_slice(&saved);
                 (self.parts, self.is_whole, self.give_up_at) = (self.parts + 1, is_last, world.give_up_at());
             }
             Response::Stale => {}
             Response::LockLost => self.failure = Some(Error::given_back()),
+            Response::Decided(Verdict::RolledBack { reason, .. }) => {
+                (self.failure, self.sent) = (Some(Error::hold_ended(reason)), None);
+            }
             response => (self.failure, self.sent) = (Some(refusal(response)), None),
         }
     }
 
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<()> {
-        if let Some(error) = txn.verdict().map(ended).or(self.failure.take()) {
+        if let Some(error) = self.failure.take().or(txn.verdict().map(ended)) {
             return Err(error);
         }
         if self.is_whole {
-            return txn.restore(world, &self.saved).map(Progress::Done);
+            return txn.restore(world, &self.saved, self.start_ts).map(Progress::Done);
         }
         let progress = pending(world, self.give_up_at)?;
         if !txn.has_calls() {

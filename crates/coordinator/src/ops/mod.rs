@@ -15,6 +15,7 @@ mod read;
 mod refresh;
 mod scan;
 mod skip;
+mod stamp;
 
 use crate::router::Target;
 use crate::txn::{Phase, Transaction};
@@ -27,6 +28,7 @@ use detach::{Detaching, Resuming};
 use leasehold_proto::*;
 use read::Read;
 use scan::Merge;
+use stamp::Stamping;
 
 pub(crate) enum Progress<T> {
     Done(T),
@@ -64,6 +66,7 @@ pub(crate) fn refusal(response: Response) -> Error {
         Response::TooOld => Error::TooOld,
         Response::Blocked { key, holder } => Error::Locked { key, holder: Some(holder) },
         Response::NotDetached => Error::AlreadyResumed,
+        Response::Replaced => Error::HandleReplaced,
         Response::BeyondPrefixes => crate::txn::beyond_prefixes(),
         Response::Unexpected { key } => Error::Unexpected { key },
         Response::Insufficient { key } => Error::Insufficient { key },
@@ -108,6 +111,7 @@ pub(crate) enum Running {
     Commit(Committing),
     Detach(Box<Detaching>),
     Resume(Box<Resuming>),
+    Stamp(Box<Stamping>),
 }
 
 impl Running {
@@ -119,6 +123,9 @@ impl Running {
             txn.check_usable()?;
         }
         admit::check(&op, txn, world)?;
+        if Stamping::is_needed(txn, &op) {
+            return Ok(Running::Stamp(Stamping::new(world, op).into()));
+        }
         match op {
             Op::Token => txn.has_only_a_token |= txn.start_ts == Timestamp::NONE,
             Op::Commit { .. } => {}
@@ -194,6 +201,7 @@ impl Running {
             Running::Commit(commit) => commit.reply(txn, world, reply),
             Running::Detach(detach) => detach.reply(world, reply.response),
             Running::Resume(resume) => resume.reply(txn, world, reply),
+            Running::Stamp(stamp) => stamp.reply(reply.response),
         }
     }
 
@@ -206,7 +214,7 @@ impl Running {
             | Running::Token(acquire) => Some(acquire),
             Running::Commit(commit) => commit.locking(),
             Running::Detach(detach) => detach.locking(),
-            Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Resume(_) => None,
+            Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Resume(_) | Running::Stamp(_) => None,
         }
     }
 
@@ -236,6 +244,13 @@ impl Running {
             Running::Commit(commit) => commit.advance(txn, world)?.map(Answer::Timestamp),
             Running::Detach(detach) => detach.advance(txn, world)?.map(Answer::Detached),
             Running::Resume(resume) => resume.advance(txn, world)?.map(|()| Answer::Done),
+            Running::Stamp(stamp) => match stamp.advance(txn, world)? {
+                Progress::Done(op) => {
+                    *self = Running::start(op, txn, world)?;
+                    return self.advance(txn, world);
+                }
+                Progress::Until(at) => Progress::Until(at),
+            },
         };
         if let Progress::Done(_) = progress {
             txn.shrink_if_ended(world);
@@ -255,7 +270,7 @@ impl Running {
             Running::Detach(detach) => detach.undo(txn, world),
             Running::Resume(resume) => resume.undo(txn, world),
             Running::Ask(ask) if ask.is_rollback() => txn.abort(world),
-            Running::Ask(_) | Running::Read(_) | Running::Scan(_) => {}
+            Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Stamp(_) => {}
         }
         txn.shrink_if_ended(world);
     }

@@ -106,7 +106,7 @@ impl Transaction {
     /// What to ask of a row's committed value, for the transaction to see what it expects. `None` if it cannot.
     pub fn expect_committed(&self, key: &Key, expect: Expect) -> Option<Expect> {
         match (self.known(key), self.delta(key), expect) {
-            (Some(value), _, expect) => expect.allows(value.as_deref()).then_some(Expect::Any),
+            (Some(value), _, expect) => expect.allows(value.as_deref()).then(|| self.guard(key)),
             (None, Some(_), Expect::Absent) => None,
             (None, Some(delta), Expect::Equals(value)) => Some(Expect::Sum(delta, value.into())),
             (None, _, expect) => Some(expect),

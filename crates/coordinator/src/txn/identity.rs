@@ -117,9 +117,11 @@ impl Transaction {
 
     /// A resumer's rollback is not its hold's, and an application that took it for that would refund a card.
     pub fn of_hold(&self, error: Error) -> Error {
-        let resumes = self.identity.as_ref().and_then(|identity| identity.resumes.as_ref());
-        let may_be_open = resumes.is_some_and(|hold| !hold.has_ended) && !error.is_deliberate();
-        if may_be_open && matches!(error, Error::RolledBack(_)) { Error::given_back() } else { error }
+        match (self.identity.as_ref().and_then(|identity| identity.resumes.as_ref()), &error) {
+            (Some(hold), &Error::RolledBack(reason)) if hold.has_ended => Error::hold_ended(reason),
+            (Some(_), Error::RolledBack(_)) if error.is_transient() => Error::given_back(),
+            _ => error,
+        }
     }
 
     /// Tells the other shards of the hold that it has resumed, once.

@@ -1,6 +1,7 @@
 //! What a coordinator keeps for one transaction: its rows, its open calls and its lease.
 
 mod counters;
+mod footprint;
 mod identity;
 mod read_set;
 mod saved;
@@ -11,6 +12,7 @@ use crate::router::{Owner, Target};
 use crate::world::World;
 use crate::*;
 use counters::Counter;
+use footprint::Footprint;
 use identity::Identity;
 pub(crate) use identity::hold_until;
 use leasehold_proto::limits::*;
@@ -45,7 +47,10 @@ pub(crate) struct Transaction {
     pub pinned: bool,
     /// It has a start timestamp only because its token needs one, so nothing has been read at that.
     pub has_only_a_token: bool,
+    /// It is a resumer whose start timestamp is good for a commit, but may be from before the resume.
+    pub lacks_snapshot: bool,
     pub reads: ReadSet,
+    pub footprint: Footprint,
     pub identity: Option<Identity>,
     /// The number under which it passed the gate, for its first identity.
     pub admitted_as: Option<TxnId>,
@@ -81,6 +86,7 @@ impl Transaction {
         // Other shards start to watch the primary after a lease, so that must not be long after the hold has ended.
         let max_hold_ms = options.max_hold_ms.and_then(|ms| ms.try_into().ok()).unwrap_or(u32::MAX);
         options.lease_ms = options.lease_ms.min(max_hold_ms.max(MIN_LEASE_MS));
+        let is_snapshot = options.pinned && options.start_ts != Timestamp::NONE;
         Transaction {
             handle,
             phase: Phase::Fresh,
@@ -88,7 +94,9 @@ impl Transaction {
             started_at: now,
             pinned: options.pinned,
             has_only_a_token: false,
+            lacks_snapshot: false,
             reads: ReadSet::default(),
+            footprint: if is_snapshot { Footprint::unkept() } else { Footprint::default() },
             options,
             identity: None,
             admitted_as: None,
@@ -180,6 +188,7 @@ impl Transaction {
         if self.check_usable().is_err() || self.verdict().is_some() {
             self.held.values_mut().for_each(|value| *value = None);
             self.set_locked_bytes(world, 0);
+            self.edit_footprint(world, |footprint| *footprint = Footprint::unkept());
             self.pin(world);
         }
     }

@@ -28,7 +28,7 @@ pub(crate) struct RangeRead {
     pub start: Key,
     pub end: Option<Key>,
     /// The keys that the transaction had written itself, in order. It did not see their committed rows.
-    written: Vec<Key>,
+    pub written: Vec<Key>,
     count: usize,
     /// In one buffer, since sharing each key and value with the application would cost an allocation.
     rows: Vec<u8>,
@@ -38,6 +38,16 @@ impl RangeRead {
     /// A scan that finds this many rows has found a new one.
     pub fn limit(&self) -> usize {
         self.count + self.written.len() + 1
+    }
+
+    /// Those that had rows.
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.rows[..];
+        let parts = std::iter::from_fn(move || {
+            let length = rest.split_off(..size_of::<u32>())?.try_into().ok()?;
+            rest.split_off(..u32::from_le_bytes(length) as usize)
+        });
+        parts.step_by(2)
     }
 
     pub fn matches(&self, rows: &[(Key, Value)]) -> bool {
@@ -79,19 +89,29 @@ impl Transaction {
         if !self.reads.keys.contains_key(key) && self.make_room_in_read_set(world, bytes) {
             self.reads.keys.insert(key.clone(), value.clone());
         }
+        if self.needs_footprint() {
+            self.edit_footprint(world, |footprint| footprint.add_key(key, value.is_some()));
+        }
     }
 
     /// `rows` are all that the transaction sees in `start..end`, with its own writes.
     pub fn remember_range(&mut self, world: &mut World, start: Key, end: Option<Key>, rows: &[(Key, Value)]) {
-        if self.pinned {
-            return;
-        }
         let after = self.writes.range(start.clone()..).map(|(key, _)| key);
         let written: Vec<Key> = after.take_while(|&key| end.as_ref().is_none_or(|end| key < end)).cloned().collect();
         let bounds = start.len() + end.as_ref().map_or(0, Key::len) + (1 + written.len()) * ROW_BYTES;
-        if self.make_room_in_read_set(world, bounds + packed_bytes(rows)) {
+        let has_room = !self.pinned && self.make_room_in_read_set(world, bounds + packed_bytes(rows));
+        if self.needs_footprint() {
+            let present = rows.iter().map(|(key, _)| &key[..]);
+            self.edit_footprint(world, |footprint| footprint.add_range((&start, &end), &written, present));
+        }
+        if has_room {
             self.reads.ranges.push(RangeRead { start, end, count: rows.len(), rows: pack(rows, &written), written });
         }
+    }
+
+    /// Any other gets its footprint from the read set, and only if it is pinned or detached.
+    pub(super) fn needs_footprint(&self) -> bool {
+        self.pinned || self.turn().is_some()
     }
 
     /// Pins the transaction if there is none.
@@ -108,7 +128,11 @@ impl Transaction {
 
     /// From now on the start timestamp cannot move.
     pub fn pin(&mut self, world: &mut World) {
+        let reads = std::mem::take(&mut self.reads);
+        world.config.memory.read_sets.remove(reads.bytes);
+        if !self.needs_footprint() && !reads.is_empty() {
+            self.edit_footprint(world, |footprint| footprint.add_all(&reads));
+        }
         self.pinned = true;
-        world.config.memory.read_sets.remove(std::mem::take(&mut self.reads).bytes);
     }
 }

@@ -1,11 +1,12 @@
 //! What a detached transaction leaves in its record for the coordinator that resumes it.
 //!
-//! Invariant: a transaction that is saved and restored goes on as it would have.
+//! Invariant: a resumer has the locks and writes that were saved, and a snapshot of its own.
 //!
 //! The resumer may be of a later build, so the layout may change only at its end. [`Transaction::save`] names every field, so that a new one does not compile until it is saved or left out.
 //! A field with keys or values must also be judged by [`Permissions::covers_saved`].
 
 use super::counters::Counter;
+use super::footprint::Footprint;
 use super::read_set::ReadSet;
 use super::{Phase, Transaction};
 use crate::world::World;
@@ -16,11 +17,12 @@ use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
+/// A [`Footprint`] follows it. Releases up to 0.3.0 wrote none, and used `pinned` and `reads` instead.
 #[derive(Serialize, Deserialize)]
 struct Saved<'a> {
     start_ts: Timestamp,
     pinned: bool,
-    reads: Cow<'a, ReadSet>,
+    reads: ReadSet,
     held: FxHashMap<Key, Option<Value>>,
     locked_bytes: usize,
     writes: Cow<'a, BTreeMap<Key, Option<Value>>>,
@@ -41,8 +43,8 @@ impl Transaction {
     pub fn save(&self) -> Bytes {
         let &Transaction {
             start_ts,
-            pinned,
             ref reads,
+            ref footprint,
             ref held,
             ref writes,
             write_bytes,
@@ -62,7 +64,9 @@ impl Transaction {
             unknown: _,
             calls: _,
             unheard: _,
+            pinned: _,
             has_only_a_token: _,
+            lacks_snapshot: _,
             frozen: _,
             stop_at: _,
         } = self;
@@ -71,26 +75,31 @@ impl Transaction {
             |(key, value): (&Key, &Option<Value>)| (key.clone(), value.clone().filter(|_| !writes.contains_key(key)));
         let held: FxHashMap<_, _> = held.iter().map(kept).collect();
         let locked_bytes = held.values().flatten().map(Value::len).sum();
-        let (reads, writes) = (Cow::Borrowed(reads), Cow::Borrowed(writes));
+        let mut footprint = footprint.clone();
+        if !self.needs_footprint() {
+            footprint.add_all(reads);
+        }
+        footprint.hand_on(start_ts);
         let saved = Saved {
             start_ts,
-            pinned,
-            reads,
+            pinned: false,
+            reads: ReadSet::default(),
             held,
             locked_bytes,
-            writes,
+            writes: Cow::Borrowed(writes),
             write_bytes,
             unheld_writes,
             counters: Cow::Borrowed(counters),
             met_holder,
             secondaries: identity.as_ref().expect("it is established").all_secondaries(),
         };
-        postcard::to_stdvec(&saved).expect("writing to memory cannot fail").into()
+        postcard::to_stdvec(&(saved, footprint)).expect("writing to memory cannot fail").into()
     }
 
-    /// For a transaction that has done nothing but take the identity over.
-    pub fn restore(&mut self, world: &mut World, saved: &[u8]) -> Result<(), Error> {
+    /// For a transaction that has done nothing but take the identity over. `own_ts` is as in [`Resumed::start_ts`].
+    pub fn restore(&mut self, world: &mut World, saved: &[u8], own_ts: Timestamp) -> Result<(), Error> {
         let unreadable = |_| Error::Invalid("the transaction was detached by a client of another version".into());
+        let (saved, rest) = postcard::take_from_bytes(saved).map_err(unreadable)?;
         let Saved {
             start_ts,
             pinned,
@@ -103,20 +112,30 @@ impl Transaction {
             counters,
             met_holder,
             secondaries,
-        } = postcard::from_bytes(saved).map_err(unreadable)?;
+        } = saved;
+        let mut footprint = match rest {
+            [] if pinned => Footprint::unkept(),
+            [] => Footprint::default(),
+            rest => postcard::from_bytes(rest).map_err(unreadable)?,
+        };
+        footprint.add_all(&reads);
+        footprint.hand_on(start_ts);
         // Whoever detached it chose these bytes, and a gateway would act on them with its own certificate.
         let permissions = self.options.permissions();
-        let keys = writes.keys().chain(held.keys()).chain(counters.keys()).chain(reads.keys.keys());
-        let mut ranges = reads.ranges.iter().map(|range| permissions.read_range(&range.start, range.end.as_deref()));
-        if permissions.write(keys).is_err() || ranges.any(|check| check.is_err()) {
+        let keys = writes.keys().chain(held.keys()).chain(counters.keys()).chain(footprint.keys());
+        let has_forbidden_range = footprint.ranges().any(|(start, end)| permissions.read_range(start, end).is_err());
+        if permissions.write(keys).is_err() || has_forbidden_range {
             return Err(beyond_prefixes());
         }
-        (self.phase, self.start_ts, self.pinned, self.met_holder) = (Phase::Established, start_ts, pinned, met_holder);
-        (self.reads, self.held, self.writes) = (reads.into_owned(), held, writes.into_owned());
+        self.lacks_snapshot = own_ts == Timestamp::NONE;
+        let floor = self.turn().filter(|_| self.lacks_snapshot).map_or(own_ts, |turn| turn.floor);
+        self.set_start_ts(world, start_ts.max(floor));
+        (self.phase, self.met_holder) = (Phase::Established, met_holder);
+        (self.held, self.writes) = (held, writes.into_owned());
         (self.write_bytes, self.unheld_writes, self.counters) = (write_bytes, unheld_writes, counters.into_owned());
         self.identity().resumes.as_mut().expect("it has resumed a hold").secondaries = secondaries;
         self.set_locked_bytes(world, locked_bytes);
-        world.config.memory.read_sets.add(self.reads.bytes);
+        self.edit_footprint(world, |own| *own = footprint);
         Ok(())
     }
 }
@@ -125,8 +144,8 @@ impl Transaction {
 mod tests {
     use super::*;
 
-    /// Has a key in each of five places, and the one of this number is outside `seat/`.
-    fn saved(outside: usize) -> Vec<u8> {
+    /// Has a key in each of seven places, and the one of this number is outside `seat/`.
+    fn saved(outside: usize) -> [Vec<u8>; 2] {
         let key = |place| Key::from(if place == outside { "show/1" } else { "seat/1" });
         let row = |place| [(key(place), Some(Value::from(vec![255; 300]))), ("seat/2".into(), None)];
         let range = (key(1), prefix_end(&key(1)), vec![key(1)], 1usize, vec![255u8; 300]);
@@ -134,7 +153,7 @@ mod tests {
         let saved = Saved {
             start_ts: Timestamp(u64::MAX),
             pinned: true,
-            reads: Cow::Owned(ReadSet { keys: row(0).into_iter().collect(), ranges, bytes: 1 << 20 }),
+            reads: ReadSet { keys: row(0).into_iter().collect(), ranges, bytes: 1 << 20 },
             held: row(2).into_iter().collect(),
             locked_bytes: 300,
             writes: Cow::Owned(row(3).into()),
@@ -146,16 +165,21 @@ mod tests {
             met_holder: true,
             secondaries: vec![1],
         };
-        postcard::to_stdvec(&saved).unwrap()
+        let mut footprint = Footprint::default();
+        footprint.add_key(&key(5), true);
+        footprint.add_range((&key(6), &prefix_end(&key(6))), &[key(6)], [&key(6)[..]; 40].into_iter());
+        [postcard::to_stdvec(&saved).unwrap(), postcard::to_stdvec(&footprint).unwrap()]
     }
 
     #[test]
     fn a_node_finds_every_saved_key_wherever_the_parts_end() {
         let seats = Permissions::new(false, vec!["seat/".into()]);
-        for (outside, part_bytes) in (0..=5).flat_map(|outside| [1, 7, 100, 9_999].map(|bytes| (outside, bytes))) {
-            assert_eq!(seats.covers_saved(saved(outside).chunks(part_bytes)), outside == 5, "{outside}, {part_bytes}");
+        for (outside, part_bytes) in (0..=7).flat_map(|outside| [1, 7, 100, 9_999].map(|bytes| (outside, bytes))) {
+            let (whole, [as_in_0_3_0, _]) = (saved(outside).concat(), saved(outside));
+            assert_eq!(seats.covers_saved(whole.chunks(part_bytes)), outside == 7, "{outside}, {part_bytes}");
+            assert_eq!(seats.covers_saved(as_in_0_3_0.chunks(part_bytes)), outside >= 5, "{outside}, {part_bytes}");
         }
-        let whole = saved(5);
-        assert!((0..whole.len() - 3).all(|end| !seats.covers_saved([&whole[..end]])));
+        let (whole, [as_in_0_3_0, _]) = (saved(7).concat(), saved(7));
+        assert!((0..whole.len()).all(|end| seats.covers_saved([&whole[..end]]) == (end == as_in_0_3_0.len())));
     }
 }

@@ -6,7 +6,7 @@
 //! have one was last heard from: each shard, and each coordinator with a lease that still runs. A new leader waits until
 //! it has heard from all shards.
 //!
-//! A shard that has been away for longer than any lease or hold lasts is silent. It may still be opening transactions, so the window
+//! A shard that has been away for longer than any lease lasts is silent. It may still be opening transactions, so the window
 //! then moves on, but stays a lease behind. The shard also holds back verdicts, which its locks may need, and last deletions, which
 //! its transactions' commits are checked against. An absence is logged, so an election does not begin it anew.
 
@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 /// A report may be a late copy for this long after a newer one.
 const LATE_COPY_MS: u64 = 15_000;
 
-/// How far the window stays behind while a shard is silent: a little more than a lease or a hold lasts.
+/// How far the window stays behind while a shard is silent: a little more than a lease lasts.
 const BEHIND_MS: u64 = limits::MAX_LEASE_MS as u64 + 30_000;
 
 /// The reports are gone through no more often than this, however many shards there are.

@@ -3,8 +3,11 @@
 //! Invariant: an open transaction can read at its start timestamp, and a verdict outlasts its transaction's locks.
 //!
 //! A young transaction simply holds the safe point back. An old one is reported by itself, so that it keeps only its
-//! snapshot and its verdict. Only its coordinator knows exactly where it reads, and pins that, until a detach tells the record. So
+//! snapshot and its verdict. Only its coordinator knows exactly where it reads, and pins that. So
 //! while a coordinator is silent and its lease runs, the history window stands still.
+//!
+//! A hold keeps nothing. It never reads or writes again, and each resumer is a transaction of its own. If its verdict is
+//! collected before another shard has heard it, the rollback that stands in for that frees the same locks.
 
 use super::Result;
 use super::mvcc::overlay::View;
@@ -70,7 +73,10 @@ impl Reports {
         }
         sweep.step(state.table.txns(), |slot| {
             holders.visit(&slot.state);
-            if let Some(lease) = slot.lease.filter(|_| !slot.state.has_no_owner()) {
+            if is_hold(state, &slot.state) {
+                return;
+            }
+            if let Some(lease) = slot.lease {
                 let left = lease.deadline.saturating_sub(cx.now).try_into().unwrap_or(u32::MAX);
                 *unrenewed_ms = lease.ms.saturating_sub(left).max(*unrenewed_ms);
             }
@@ -106,10 +112,15 @@ impl Reports {
     }
 }
 
-/// As far as this shard knows it. That of a detach may be below `oldest`, since it may have come from another shard.
+/// Another shard than the primary does not hear of a detach, but what has prepared for one never commits by itself.
+fn is_hold(state: &State, holder: &TxnState) -> bool {
+    let has_prepared = || holder.prepared.is_some() && state.holds.hold_of(holder.txn.id).is_none();
+    holder.has_no_owner() || holder.record.is_none() && has_prepared()
+}
+
+/// As far as this shard knows it.
 fn start_ts(holder: &TxnState) -> Timestamp {
-    let detached = holder.detached().map(|detached| detached.start_ts).filter(|&at| at != Timestamp::NONE);
-    detached.unwrap_or(holder.record.as_ref().map_or(Timestamp::NONE, |record| record.start_ts).max(holder.oldest))
+    holder.record.as_ref().map_or(Timestamp::NONE, |record| record.start_ts).max(holder.oldest)
 }
 
 /// From where verdicts are kept, if the meta group has `wanted` that. Another shard still has locks of the `unresolved`

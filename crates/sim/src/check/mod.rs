@@ -10,6 +10,7 @@ mod holds;
 mod leases;
 mod order;
 mod outcomes;
+mod resumers;
 mod service;
 mod snapshots;
 mod strays;
@@ -90,6 +91,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     let versions = versions::Versions::new(history);
     snapshots::check(history, &versions, findings);
     guards::check(history, findings);
+    resumers::check(history, &versions, findings);
     counters::check(history, &versions, findings);
     order::check(history, timeline, findings);
     feed::check(history, &versions, findings);

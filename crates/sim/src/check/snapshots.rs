@@ -37,8 +37,7 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
             // A start timestamp may move, but only to where the earlier reads still hold.
             BTreeSet::from([read.at, start]).into_iter().for_each(|at| read_rightly(versions, txn, read, at, findings));
         }
-        let earlier =
-            acknowledged.partition_point(|&(when, ..)| when < txn.began && !txn.historic && txn.resumed.is_none());
+        let earlier = acknowledged.partition_point(|&(when, ..)| when < txn.began && !txn.historic);
         if let Some(&(_, at, writer)) = acknowledged[..earlier].last().filter(|newest| newest.1 > txn.reads[0].at) {
             let (reader, writer, start) = (name(txn), name(writer), txn.reads[0].at);
             let evidence = format!("{reader} read at {start}, though {writer} had been acknowledged at {at}");

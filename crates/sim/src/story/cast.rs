@@ -237,6 +237,7 @@ impl Story {
             },
             (_, Ok(_)) => return,
             (_, Err(Error::RolledBack(why))) => words::rolled_back(why),
+            (_, Err(Error::StaleWrite { key })) => format!("may not write {} unseen", plain(&key)),
             (_, Err(Error::Locked { key, .. })) => format!("{} is locked", plain(&key)),
             (_, Err(Error::LockTimeout { key, holder: None })) => format!("gives up on {} unanswered", plain(&key)),
             (_, Err(Error::Unexpected { key })) => format!("{} is not as expected", plain(&key)),

@@ -66,8 +66,8 @@ pub fn rows<'a>(rows: impl IntoIterator<Item = (&'a Key, Option<&'a Value>)>) ->
 
 pub fn rolled_back(reason: AbortReason) -> String {
     let why = match reason {
-        AbortReason::Requested => "on request",
-        AbortReason::Expired => "lease expired",
+        AbortReason::Requested | AbortReason::HoldRolledBack => "on request",
+        AbortReason::Expired | AbortReason::HoldExpired => "lease expired",
         AbortReason::NeverOpened => "it had no record",
         AbortReason::Conflict => "write conflict",
         AbortReason::Aborted => "aborted",

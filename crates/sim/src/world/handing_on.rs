@@ -32,29 +32,32 @@ impl World {
     }
 
     pub(super) fn resume_asked(&mut self, txn: TxnIndex, handle: HoldHandle) {
+        let detaches = self.history.txns.iter().filter_map(|it| it.detach.as_ref());
+        let detaches = detaches.filter(|it| it.handle.is_some_and(|given| given.txn == handle.txn));
+        let latest = detaches.max_by_key(|it| it.asked).and_then(|it| it.handle);
         let record = &mut self.history.txns[txn];
+        // Until it has the hold, that may be too old to be known.
         (record.resumed, record.historic, record.max_hold) = (Some(NEVER), true, None);
-        record.hold = Some(handle.txn);
+        (record.hold, record.has_replaced_handle) = (Some(handle.txn), latest.is_some_and(|it| it != handle));
     }
 
-    /// The resumer starts with all that the old owner had, so that its reads and its commit are judged as one transaction's.
+    /// The resumer starts with all that the old owner had, but for its snapshot.
     pub(super) fn resumed(&mut self, txn: TxnIndex, handle: HoldHandle) {
         let gave_it = |old: &&mut TxnRecord| old.detach.as_ref().is_some_and(|detach| detach.handle == Some(handle));
         let old = self.history.txns.iter_mut().rfind(gave_it).expect("a handle of no transaction");
         old.detach.iter_mut().for_each(|detach| detach.resumers.push(txn));
-        let (writes, reads, locks) = (old.writes.clone(), old.reads.clone(), old.locks.clone());
+        let (writes, inherited, locks) = (old.writes.clone(), old.bequest(), old.locks.clone());
         let (deltas, added_to, reservations) = (old.deltas.clone(), old.added_to.clone(), old.reservations.clone());
-        let TxnRecord { lease_ms, historic, pinned, max_hold, .. } = *old;
+        let TxnRecord { lease_ms, max_hold, .. } = *old;
         let new = &mut self.history.txns[txn];
         let resumed = Some(self.now);
         *new = TxnRecord {
             lease_ms,
-            historic,
-            pinned,
+            historic: false,
             max_hold,
             resumed,
             writes,
-            reads,
+            inherited,
             locks,
             deltas,
             added_to,

@@ -44,6 +44,7 @@ impl World {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} writes {key:?} {value:?}"));
         if self.coordinate(app, |coordinator, _| coordinator.write(handle, key.clone(), value.clone())).is_ok() {
+            self.history.txns[txn].note_write(&key);
             self.history.txns[txn].deltas.remove(&key);
             self.history.txns[txn].writes.insert(key, value);
         }
@@ -222,6 +223,9 @@ impl World {
             _ => false,
         };
         prompt_calls.extend((!may_wait).then_some((started, self.now)));
+        if let (Op::Resume(_), Err(error)) = (&op, &result) {
+            self.history.txns[txn].refused_resume = Some((error.clone(), self.now));
+        }
         let ends_hold = matches!((&op, &result), (Op::Rollback, Ok(_)) | (_, Err(Error::RolledBack(_))));
         match (op, &result) {
             (Op::Outcome(token) | Op::Settle(token), Ok(Answer::Outcome(outcome))) => {
@@ -230,6 +234,8 @@ impl World {
                 self.heard_of(token.hold.filter(|_| went_on).unwrap_or(token.txn), *outcome)
             }
             (op @ Op::Detach { .. }, _) => {
+                let stale = result.clone().err().filter(|error| matches!(error, Error::StaleWrite { .. }));
+                self.history.txns[txn].errors.extend(stale.map(|error| (error, self.now)));
                 // Its locks may have moved the start timestamp.
                 if result.is_ok() {
                     record(&mut self.history.txns[txn], self.now, status.start_ts, op, &result);

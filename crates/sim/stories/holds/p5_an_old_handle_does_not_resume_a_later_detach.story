@@ -12,5 +12,5 @@ ann: holds seat/A1=free
 ann: detached
 bob: resumed
 bob: detached
-cat: fails (already resumed)
+cat: fails (replaced)
 cat: resumed

@@ -4,7 +4,8 @@
 //!
 //! Ann's web server detaches her checkout for 30 s. Each shard first keeps what the commit will need. The record then keeps
 //! what that coordinator knew, and the lease ends in 30 s whatever heartbeats come. A webhook on another server resumes it,
-//! which opens a transaction of its own beside the [hold](crate::shard::table::holds). That server dies, and its transaction expires like
+//! which opens a transaction of its own, with a new snapshot, beside the [hold](crate::shard::table::holds).
+//! That server dies, and its transaction expires like
 //! any other. The hold is untouched, and the webhook's retry commits both.
 //!
 //! A resumer that detaches prepares under its own name. Its verdict, if that is [`AbortReason::Detached`], gives all it has
@@ -17,7 +18,7 @@ use crate::shard::table::counters::SHARE_BYTES;
 use crate::shard::table::effect::{Change, Prepared, Record};
 use crate::shard::table::holds::Detached;
 use crate::shard::table::{LOCK_BYTES, Slot, TXN_BYTES, TxnState};
-use crate::shard::waits::Until;
+use crate::shard::waits::{Call, Until};
 use leasehold_proto::limits::MAX_DETACHED_BYTES;
 use leasehold_proto::*;
 
@@ -87,7 +88,7 @@ pub fn detach<'a>(s: &Snapshot, detach: &'a Detach, fx: &mut Effects<'a>) -> Act
     Ok(Response::Decided(verdict::roll_back(s, txn.id, AbortReason::Detached, start_ts, fx)).into())
 }
 
-pub fn resume(s: &Snapshot, resume: &Resume, fx: &mut Effects) -> Act {
+pub fn resume(s: &Snapshot, call: &Call, resume: &Resume, fx: &mut Effects) -> Act {
     let &Resume { hold, secret, txn, nonce, repeats_turn, reading, part, address, ref prefixes } = resume;
     let (state, resumer) = (s.state.holds.get(hold), s.state.holds.resumer_of(hold));
     if let Some(TxnStatus::Overdue) = resumer.map(|resumer| verdict::status(s, resumer)).transpose()? {
@@ -97,11 +98,7 @@ pub fn resume(s: &Snapshot, resume: &Resume, fx: &mut Effects) -> Act {
     let holder = s.state.table.get(hold).expect("it is open");
     let Some(detached) = holder.detached().filter(|it| it.secret == Some(secret)) else {
         let wrong = invalid("that is not the transaction's handle: its secret is wrong");
-        return Err(if state.is_some_and(|it| it.spent.contains(&secret)) {
-            Response::NotDetached.into()
-        } else {
-            wrong
-        });
+        return Err(if state.is_some_and(|it| it.spent.contains(&secret)) { Response::Replaced.into() } else { wrong });
     };
     let parts = detached.saved.iter().map(|part| &**part);
     if !prefixes.is_empty() && !Permissions::new(false, prefixes.clone()).covers_saved(parts) {
@@ -110,6 +107,8 @@ pub fn resume(s: &Snapshot, resume: &Resume, fx: &mut Effects) -> Act {
     let saved = detached.saved.get(part as usize).ok_or_else(|| invalid("there is no such part"))?;
     let (lease_ms, is_last) = (holder.txn.lease_ms, part as usize + 1 == detached.saved.len());
     let mut number = s.state.holds.turn(hold);
+    let opened = s.state.table.get(txn).and_then(|resumer| resumer.record.as_ref());
+    let start_ts = opened.map(|record| record.start_ts).or(call.fresh).unwrap_or_default();
     if resumer != Some(txn) {
         let is_repeat = (nonce.zip(state.and_then(|state| state.nonce)))
             .is_some_and(|(new, old)| new.random == old.random && new.attempt >= old.attempt);
@@ -120,12 +119,14 @@ pub fn resume(s: &Snapshot, resume: &Resume, fx: &mut Effects) -> Act {
             return Err(Response::LockLost.into());
         } else if verdict::is_too_late_to_open(s, lease_ms, reading) {
             return Err(Response::Stale.into());
-        } else if let Some(earlier) = resumer {
+        }
+        await_snapshot(s, call)?;
+        if let Some(earlier) = resumer {
             verdict::roll_back(s, earlier, AbortReason::Requested, Timestamp::NONE, fx);
             return Ok(Outcome::Again);
         }
         let kept = holder.record.as_ref().expect("it is open");
-        let record = Record { address, hold_until: kept.hold_until, ..Record::new(&kept.name, detached.start_ts) };
+        let record = Record { address, hold_until: kept.hold_until, ..Record::new(&kept.name, start_ts) };
         let deadline = counts_from(lease_ms, reading, s.cx.now) + u64::from(lease_ms);
         verdict::open(s, Txn { id: txn, primary: s.shard, lease_ms }, record, deadline, fx);
         number += 1;
@@ -134,7 +135,20 @@ pub fn resume(s: &Snapshot, resume: &Resume, fx: &mut Effects) -> Act {
     let turn = Turn { hold, number, floor: s.timestamps.max_read_ts() };
     let hold_until = holder.record.as_ref().and_then(|record| record.hold_until);
     let max_hold_ms = hold_until.map(|until| until.saturating_sub(s.cx.now));
-    Ok(Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, saved: Bytes::copy_from_slice(saved), is_last }).into())
+    let saved = Bytes::copy_from_slice(saved);
+    Ok(Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, start_ts, saved, is_last }).into())
+}
+
+/// A resumer starts at a new timestamp. A commit needs none, so it waits only for a moment, unless this leader could not
+/// commit either.
+fn await_snapshot(s: &Snapshot, call: &Call) -> Act<()> {
+    match call.fresh {
+        None if s.timestamps.passed().is_none() => Err(Until::Timestamp.into()),
+        None if s.oracle.is_prompt(s.cx.micros) && s.cx.micros < call.patient_until() => {
+            Err(Until::WordOf(Vec::new()).into())
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A resumer's explicit rollback, which counts until another has had its turn.

@@ -243,7 +243,8 @@ fn judge(s: &Snapshot, lock: &Lock, index: usize, held: Option<Held>) -> Act<Opt
         Pinned::Wholly => s.state.unwritten.last_commit(&lock.keys[index].0),
         Pinned::No | Pinned::ToRows | Pinned::ForCommit => Timestamp::NONE,
     };
-    let refusal = objection(lock, index, row.as_ref().and_then(Row::bytes), version(&row).max(held_until));
+    let conflict = || (held_until > lock.start_ts).then(|| Response::Conflict { key: lock.keys[index].0.clone() });
+    let refusal = objection(lock, index, row.as_ref().and_then(Row::bytes), version(&row)).or_else(conflict);
     refusal.map_or(Ok(row), |refusal| Err(refusal.into()))
 }
 

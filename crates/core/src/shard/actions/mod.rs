@@ -182,7 +182,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         &Request::Abort { txn } => verdict::abort(s, txn, fx),
         Request::Prepare(prepare) => detach::prepare(s, prepare, slot, fx),
         Request::Detach(detach) => detach::detach(s, detach, fx),
-        Request::Resume(resume) => detach::resume(s, resume, fx),
+        Request::Resume(resume) => detach::resume(s, call, resume, fx),
         &Request::EndHold(turn) => detach::end_hold(s, turn, fx),
         Request::Get(get) => read::get(s, call, get, waited, fx),
         Request::Scan(scan) => read::scan(s, call, scan, waited, fx),

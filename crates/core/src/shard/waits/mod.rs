@@ -36,6 +36,9 @@ const ITEM_BYTES: usize = 128;
 /// How long a request waits for [`Until::WordOf`]. It is enough for a question and its repeat.
 pub const PATIENCE: u64 = 250 * MS;
 
+/// A resume gives up on the oracle sooner, since its first read can take the timestamp as well.
+const RESUME_PATIENCE: u64 = 30 * MS;
+
 /// What a request waits for.
 pub enum Until {
     /// A lock request's keys come free, and it is the first in their lines. It has this start timestamp. One that
@@ -52,7 +55,8 @@ pub enum Until {
     /// later. Reads and the feed wait for that, and so does a `take` that needs their credits.
     Resolved { at: Timestamp, writers: Vec<Txn> },
     /// The primaries of these holders have said whether they are still open, or [time is up](Call::patient_until). A lock
-    /// request that may not stand in line waits for that, and first for a timestamp to ask with.
+    /// request that may not stand in line waits for that, and first for a timestamp to ask with. A resume names
+    /// no holder, and waits only for the timestamp.
     WordOf(Vec<Txn>),
     /// A courier has asked about this holder, whose primary does not answer, or it is this time on the node's clock. A
     /// listing of its rows waits for that. Its caller is told to ask, the first time.
@@ -101,7 +105,7 @@ impl Call {
     }
 
     pub fn patient_until(&self) -> u64 {
-        self.arrived + PATIENCE
+        self.arrived + if let Request::Resume(_) = self.request { RESUME_PATIENCE } else { PATIENCE }
     }
 
     /// About how much memory its request takes, and the list of those whom it waits for.

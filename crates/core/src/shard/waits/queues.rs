@@ -45,7 +45,7 @@ pub fn memory(request: &Lock) -> usize {
 /// Why a request does not want its key number `index` once the row has this value and version.
 pub fn objection(lock: &Lock, index: usize, value: Option<&[u8]>, version: Timestamp) -> Option<Response> {
     let (key, expect) = &lock.keys[index];
-    if !expect.allows(value) {
+    if !expect.allows(value) || !expect.allows_version(version) {
         Some(Response::Unexpected { key: key.clone() })
     } else if lock.is_pinned() && version > lock.start_ts && expect.share().is_none() {
         Some(Response::Conflict { key: key.clone() })

@@ -6,9 +6,9 @@ restart seat
 advance 3s
 cat: put account/price 10
 cat: commit
+ann: begin lease:10m
 ann: lock seat/A1
-ann: detach 10m
-kill ann
+pause ann
 kill seat
 kill meta.leader
 cat: put account/price 20
@@ -16,12 +16,10 @@ cat: commit
 advance 590s
 restart seat
 advance 3s
-bob: resume ann
-bob: get account/price
+resume ann
+ann: get account/price
 ---
 cat: committed
 ann: holds seat/A1=free
-ann: detached
 cat: committed
-bob: resumed
-bob: reads account/price=10
+ann: reads account/price=10

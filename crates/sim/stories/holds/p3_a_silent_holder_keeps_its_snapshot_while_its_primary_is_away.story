@@ -1,11 +1,11 @@
-# The seat's shard has reported nothing of the hold, to either meta leader.
+# The seat's shard has reported nothing of Ann, to either meta leader.
 history 10s
 advance 10s
 cat: put account/price 10
 cat: commit
+ann: begin lease:10m
 ann: lock seat/A1
-ann: detach 5m
-kill ann
+pause ann
 pause seat
 cat: put account/price 20
 cat: commit
@@ -14,12 +14,10 @@ kill meta.leader
 advance 40s
 resume seat
 advance 2s
-bob: resume ann
-bob: get account/price
+resume ann
+ann: get account/price
 ---
 cat: committed
 ann: holds seat/A1=free
-ann: detached
 cat: committed
-bob: resumed
-bob: reads account/price=10
+ann: reads account/price=10

@@ -1,0 +1,215 @@
+//! Which rows a transaction's owners have read, and when. It guards a resumer's blind writes, and nothing else.
+//!
+//! Invariant: a row that an earlier owner has read is guarded until the present owner has read or locked it.
+//!
+//! A basket reads `order/7` at 10 and is detached. Somebody cancels the order at 20. The webhook starts at 30, so its own
+//! snapshot would let it write `order/7` unseen, from what the basket knew. Instead that write takes its lock with
+//! [`Expect::Unchanged`] since 10, and fails.
+//!
+//! A row's newest version answers that, so a hold needs no history. A deletion may have been collected, so this also
+//! keeps whether the row was there. Past its limits it takes every row for read, which errs only towards refusing, but
+//! for a deletion that has been collected.
+
+use super::Transaction;
+use super::read_set::ReadSet;
+use crate::Error;
+use crate::world::World;
+use leasehold_proto::limits::{MAX_CLIENT_READ_SET_BYTES, MAX_READ_SET_BYTES};
+use leasehold_proto::{Expect, Key, Timestamp};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Stands for the present owner's start timestamp, which may yet move.
+const OWN: Timestamp = Timestamp(u64::MAX);
+
+/// What remembering a key or a range costs beyond its bytes.
+const ITEM_BYTES: usize = 64;
+
+/// A blind write is compared with each.
+const MAX_RANGES: usize = 1_024;
+
+/// A hold saves this, in a layout that [`leasehold_proto::Permissions::covers_saved`] knows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Footprint {
+    /// Each with when it was last read, and whether it had a row.
+    keys: FxHashMap<Key, (Timestamp, bool)>,
+    /// In the order read.
+    ranges: Vec<Range>,
+    /// When the reads began that did not fit.
+    forgotten: Option<Timestamp>,
+    #[serde(skip)]
+    pub bytes: usize,
+    /// It takes no more of the present owner's reads.
+    #[serde(skip)]
+    is_full: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Range {
+    start: Key,
+    end: Option<Key>,
+    /// In order. The reader saw its own writes there.
+    written: Vec<Key>,
+    at: Timestamp,
+    /// The hashes of the keys that had rows, in order.
+    present: Vec<[u8; 8]>,
+}
+
+fn hash(key: &[u8]) -> [u8; 8] {
+    xxh3_64(key).to_le_bytes()
+}
+
+impl Range {
+    fn covers(&self, key: &Key) -> bool {
+        self.start <= key && self.end.as_ref().is_none_or(|end| key < end) && self.written.binary_search(key).is_err()
+    }
+
+    fn bytes(&self) -> usize {
+        let keys = self.written.iter().chain(&self.end).chain([&self.start]);
+        keys.map(|key| key.len() + ITEM_BYTES).sum::<usize>() + size_of_val(&self.present[..])
+    }
+}
+
+impl Footprint {
+    /// For a transaction that is not expected to be detached.
+    pub fn unkept() -> Footprint {
+        Footprint { forgotten: Some(OWN), is_full: true, ..Footprint::default() }
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.keys.keys()
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = (&Key, Option<&[u8]>)> {
+        self.ranges.iter().map(|range| (&range.start, range.end.as_deref()))
+    }
+
+    fn has_room(&mut self, bytes: usize, ranges: usize) -> bool {
+        self.is_full |= self.bytes + bytes > MAX_READ_SET_BYTES || self.ranges.len() + ranges > MAX_RANGES;
+        if self.is_full {
+            self.forgotten.get_or_insert(OWN);
+        } else {
+            self.bytes += bytes;
+        }
+        !self.is_full
+    }
+
+    pub fn add_key(&mut self, key: &Key, is_present: bool) {
+        if self.keys.contains_key(key) || self.has_room(key.len() + ITEM_BYTES, 0) {
+            self.keys.insert(key.clone(), (OWN, is_present));
+        }
+    }
+
+    pub fn add_range<'a>(
+        &mut self,
+        (start, end): (&Key, &Option<Key>),
+        written: &[Key],
+        present: impl Iterator<Item = &'a [u8]>,
+    ) {
+        if self.is_full {
+            return;
+        }
+        let mut present = Vec::from_iter(present.map(hash));
+        present.sort_unstable();
+        let range = Range { start: start.clone(), end: end.clone(), written: written.into(), at: OWN, present };
+        // A basket that is resumed again and again reads the same seat map each time.
+        let is_same = |it: &Range| (&it.start, &it.end) == (start, end) && written.iter().all(|key| !it.covers(key));
+        if let Some(same) = self.ranges.iter().position(is_same) {
+            self.bytes -= self.ranges.remove(same).bytes();
+        }
+        if self.has_room(range.bytes(), 1) {
+            self.ranges.push(range);
+        }
+    }
+
+    pub fn add_all(&mut self, reads: &ReadSet) {
+        reads.keys.iter().for_each(|(key, value)| self.add_key(key, value.is_some()));
+        reads.ranges.iter().for_each(|it| self.add_range((&it.start, &it.end), &it.written, it.keys()));
+    }
+
+    /// Makes the present owner, who has read at this timestamp, an earlier one.
+    pub fn hand_on(&mut self, start_ts: Timestamp) {
+        let keys = self.keys.values_mut().map(|(at, _)| at);
+        let all = keys.chain(self.ranges.iter_mut().map(|range| &mut range.at)).chain(&mut self.forgotten);
+        all.filter(|at| **at == OWN).for_each(|at| *at = start_ts);
+        let keys = self.keys.keys().map(|key| key.len() + ITEM_BYTES);
+        (self.bytes, self.is_full) = (keys.chain(self.ranges.iter().map(Range::bytes)).sum(), false);
+    }
+
+    /// What a row must be like to be written unseen.
+    fn guard(&self, key: &Key) -> Expect {
+        let range = self.ranges.iter().rfind(|range| range.covers(key));
+        let in_range = range.map(|range| (range.at, range.present.binary_search(&hash(key)).is_ok()));
+        match self.keys.get(key).copied().max(in_range).or(self.forgotten.map(|at| (at, false))) {
+            Some((since, was_present)) if since != OWN => Expect::Unchanged { since, was_present },
+            _ => Expect::Any,
+        }
+    }
+}
+
+impl Transaction {
+    /// Changes the footprint, within the client's memory for what has been read.
+    pub(super) fn edit_footprint(&mut self, world: &World, edit: impl FnOnce(&mut Footprint)) {
+        let (memory, before) = (&world.config.memory.read_sets, self.footprint.bytes);
+        self.footprint.is_full |= memory.get() > MAX_CLIENT_READ_SET_BYTES;
+        self.footprint.has_room(0, 0);
+        edit(&mut self.footprint);
+        memory.add(self.footprint.bytes);
+        memory.remove(before);
+    }
+
+    /// What to expect when locking a row that is written, and not held.
+    pub fn guard(&self, key: &Key) -> Expect {
+        let is_blind = self.turn().is_some() && self.writes.contains_key(key) && !self.held.contains_key(key);
+        if is_blind { self.footprint.guard(key) } else { Expect::Any }
+    }
+
+    /// The shard is asked to expect nothing else of a row that is written.
+    pub fn of_guard(&self, error: Error) -> Error {
+        match error {
+            Error::Unexpected { key } if self.guard(&key) != Expect::Any => Error::StaleWrite { key },
+            error => error,
+        }
+    }
+
+    pub fn has_guarded_writes(&self) -> bool {
+        self.turn().is_some() && self.writes.keys().any(|key| self.guard(key) != Expect::Any)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn unchanged(since: u64, was_present: bool) -> Expect {
+        Expect::Unchanged { since: Timestamp(since), was_present }
+    }
+
+    #[test]
+    fn the_latest_read_of_a_row_counts() {
+        let (mut footprint, [a, b, c, d]) = (Footprint::default(), ["a", "b", "c", "d"].map(Key::from));
+        footprint.add_range((&a, &Some(d.clone())), std::slice::from_ref(&c), [&a[..]].into_iter());
+        footprint.hand_on(Timestamp(10));
+        let guards = |footprint: &Footprint| [&a, &b, &c, &d].map(|key| footprint.guard(key));
+        assert_eq!(guards(&footprint), [unchanged(10, true), unchanged(10, false), Expect::Any, Expect::Any]);
+        footprint.add_key(&a, false);
+        assert_eq!(guards(&footprint)[..2], [Expect::Any, unchanged(10, false)]);
+        footprint.hand_on(Timestamp(20));
+        assert_eq!(guards(&footprint)[..2], [unchanged(20, false), unchanged(10, false)]);
+    }
+
+    #[test]
+    fn the_same_scan_takes_room_once_and_too_many_others_guard_every_row() {
+        let (mut footprint, unread) = (Footprint::default(), Key::from("~"));
+        let scan = |footprint: &mut Footprint, number: usize| {
+            let start = Key::from(format!("{number}/"));
+            footprint.add_range((&start, &leasehold_proto::prefix_end(&start)), &[], [].into_iter());
+            footprint.hand_on(Timestamp(10));
+        };
+        (0..=MAX_RANGES).for_each(|_| scan(&mut footprint, 0));
+        assert_eq!(footprint.guard(&unread), Expect::Any);
+        (0..=MAX_RANGES).for_each(|number| scan(&mut footprint, number));
+        assert_eq!(footprint.guard(&unread), unchanged(10, false));
+    }
+}

@@ -1,0 +1,57 @@
+//! What a resumer's record keeps of the hold's earlier owners.
+
+use crate::history::{Read, Seen, TxnRecord};
+use leasehold_proto::{Key, Timestamp};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default)]
+pub struct Inherited {
+    /// In order, each at its owner's last start timestamp.
+    reads: Vec<Read>,
+    /// The hold's rows, each with the start timestamp of the owner that locked it.
+    pub locks: BTreeMap<Key, Timestamp>,
+    /// The rows that a resumer, this one or an earlier, has written unseen after an earlier owner had read them.
+    pub blind_writes: BTreeMap<Key, Sighting>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    pub at: Timestamp,
+    pub was_present: bool,
+}
+
+impl Read {
+    fn sighting(&self, key: &Key) -> Option<Sighting> {
+        let is_shown = match &self.seen {
+            Seen::Value(read, value) if read == key => value.is_some(),
+            Seen::Range { start, end, limit, rows } if start <= key && end.as_ref().is_none_or(|end| key < end) => {
+                let is_reached = rows.len() < *limit || rows.last().is_some_and(|(last, _)| key <= last);
+                is_reached.then(|| rows.iter().any(|(row, _)| row == key))?
+            }
+            _ => return None,
+        };
+        let was_present = is_shown && !self.own_deltas.contains_key(key);
+        (!self.own.contains_key(key)).then_some(Sighting { at: self.at, was_present })
+    }
+}
+
+impl TxnRecord {
+    /// What its resumers inherit.
+    pub fn bequest(&self) -> Inherited {
+        let mut bequest = self.inherited.clone();
+        let Some(at) = self.start_ts() else { return bequest };
+        bequest.reads.extend(self.reads.iter().map(|read| Read { at, ..read.clone() }));
+        self.locks.iter().for_each(|(key, _)| _ = bequest.locks.entry(key.clone()).or_insert(at));
+        bequest
+    }
+
+    /// It is about to write this row.
+    pub fn note_write(&mut self, key: &Key) {
+        let is_known = self.writes.contains_key(key)
+            || self.locks.iter().any(|(held, _)| held == key)
+            || self.reads.iter().any(|read| read.sighting(key).is_some());
+        if !is_known && let Some(sighting) = self.inherited.reads.iter().rev().find_map(|read| read.sighting(key)) {
+            self.inherited.blind_writes.insert(key.clone(), sighting);
+        }
+    }
+}
