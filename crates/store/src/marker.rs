@@ -4,7 +4,8 @@
 //! folder whose log has reached it has lost nothing that the node acknowledged on this machine.
 //!
 //! A marker is named for the node and not for the folder, so swapping or restoring the folder leaves
-//! it alone. Losing a marker is always safe: the node then asks its peers.
+//! it alone. Losing a marker is always safe: the node then asks its peers. A running node makes it anew, since a
+//! login manager may empty the folder.
 //!
 //! Its file also has the settings of the replicas' lease clocks, which likewise mean nothing after a boot.
 
@@ -14,7 +15,7 @@ use leasehold_core::rows::StoreError;
 use leasehold_proto::{GroupId, META, NodeId};
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};
-use std::io;
+use std::io::{self, Seek};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -45,16 +46,8 @@ pub struct Markers {
 
 impl Markers {
     pub fn open(parent: &Path, data_folder: &Path) -> Result<Markers> {
-        let user = crate::os::user();
-        let folder = parent.join(format!("leasehold-{user}"));
-        DirBuilder::new().recursive(true).mode(0o700).create(&folder).writing(&folder)?;
-        let found = fs::symlink_metadata(&folder).writing(&folder)?;
-        if !found.is_dir() || found.uid() != user || found.mode() & 0o022 != 0 {
-            return Err(StoreError::Fatal(format!(
-                "{} must be a folder that only this user can write",
-                folder.display()
-            )));
-        }
+        let folder = parent.join(format!("leasehold-{}", crate::os::user()));
+        claim_folder(&folder)?;
         // A system that does not name its boots gets markers that last as long as the process.
         let boot = fs::read("/proc/sys/kernel/random/boot_id").map_or_else(|_| rand::random(), |id| xxh3_64(&id));
         let clock_origin = xxh3_64_with_seed(&fs::read("/proc/self/timens_offsets").unwrap_or_default(), boot);
@@ -114,12 +107,19 @@ impl Markers {
     }
 
     fn hold(&mut self, cluster: u64, node: NodeId) -> Result<&File> {
-        if self.held.as_ref().is_none_or(|(owner, _)| *owner != (cluster, node)) {
+        let is_removed = |file: &File| file.metadata().is_ok_and(|about| about.nlink() == 0);
+        self.held.take_if(|(owner, _)| *owner != (cluster, node));
+        let removed = self.held.take_if(|(_, file)| is_removed(file));
+        if self.held.is_none() {
+            claim_folder(&self.folder)?;
             let path = self.path(cluster, node);
             let file =
                 File::options().read(true).write(true).create(true).truncate(false).open(&path).writing(&path)?;
             if file.try_lock().is_err() {
                 return Err(StoreError::Fatal(format!("another process is running node {node} of this cluster")));
+            }
+            if let Some((_, mut removed)) = removed {
+                io::copy(&mut removed, &mut &file).and_then(|_| (&file).rewind()).writing(&path)?;
             }
             let name = [self.data_folder.as_os_str().as_bytes(), &[0]].concat();
             file.write_all_at(&name, MARKER_BYTES as u64).writing(&path)?;
@@ -127,6 +127,15 @@ impl Markers {
         }
         Ok(&self.held.as_ref().expect("it was set above").1)
     }
+}
+
+fn claim_folder(folder: &Path) -> Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder).writing(folder)?;
+    let found = fs::symlink_metadata(folder).writing(folder)?;
+    if !found.is_dir() || found.uid() != crate::os::user() || found.mode() & 0o022 != 0 {
+        return Err(StoreError::Fatal(format!("{} must be a folder that only this user can write", folder.display())));
+    }
+    Ok(())
 }
 
 fn place_of_clock(group: GroupId) -> u64 {

@@ -59,6 +59,22 @@ fn each_replicas_lease_clock_outlives_the_process() {
 }
 
 #[test]
+fn a_mark_that_is_removed_under_a_running_node_is_made_anew_with_its_lease_clocks() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut node, setting) = (Node::open(root.path()), ClockSetting { ms: 5, term: 2, at_micros: 9 });
+    node.disk.set_lease_clock(1, 2, 0, setting);
+    for sequence in 1..=2 {
+        let (mark, _) = files(root.path()).into_iter().find(|(path, _)| path.ends_with("0000000000000001-2")).unwrap();
+        fs::remove_dir_all(mark.parent().unwrap()).unwrap();
+        node.disk.set_marker(1, 2, Position { sequence, ..AT });
+    }
+    drop(node);
+    let mut node = Node::open(root.path());
+    assert_eq!(node.disk.marker(1, 2), Some(Position { sequence: 2, ..AT }));
+    assert_eq!(node.disk.lease_clock(1, 2, 0), Some(setting));
+}
+
+#[test]
 fn a_copy_of_a_running_node_is_stopped() {
     let root = tempfile::tempdir().unwrap();
     let mut original = Node::open(root.path());
