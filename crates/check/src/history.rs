@@ -121,6 +121,15 @@ pub enum Event {
         /// For `skip_locked`: the most rows to take.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         take: Option<u32>,
+        /// For `lock_first`: the positions in `keys` of each group's keys.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        groups: Vec<Vec<usize>>,
+    },
+    /// The transaction is about to drop these locks and their writes.
+    Unlock {
+        t: Micros,
+        txn: String,
+        keys: Vec<String>,
     },
     /// The answer to the transaction's last get, scan or lock.
     Rows {

@@ -337,7 +337,7 @@ fn the_store_does_not_recover() {
 
 #[test]
 fn an_empty_check_says_so() {
-    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 15);
+    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 16);
     let text = held().at(20_000).commit_is("ann", "expired").text;
     let unvouched: String = text.split_inclusive('\n').filter(|line| !line.contains("cluster")).collect();
     let report = check_text(&unvouched).unwrap();
@@ -535,4 +535,35 @@ fn a_grant_misses_the_commit_of_a_holder_that_did_not_write_the_key() {
     let late = || Story::new().ask("bob", "guard", 900).lock("ann", 5, "guard", "").put("ann", "x").commit("ann", 10);
     late().rows("bob", 2, &[("guard", "")]).passes();
     late().rows("bob", 2, &[("guard", "")]).put("bob", "y").commit("bob", 20).shows(&[Kind::StaleSnapshot]);
+}
+
+#[test]
+fn an_unlock_ends_a_lock_and_drops_its_write() {
+    let unlock = |story: Story, txn| story.step(txn, json!({"type": "unlock", "keys": ["x"]}));
+    let unlocked = || unlock(held().get("ann", 1, "x", "ann").put("ann", "y"), "ann");
+    let resold = || unlocked().lock("bob", 2, "x", "").put("bob", "x").commit("bob", 5);
+    resold().get("ann", 1, "x", "").commit("ann", 10).get("cat", 11, "x", "bob").passes();
+    unlocked().commit("ann", 10).get("cat", 11, "x", "ann").shows(&[Kind::WrongAnswer]);
+    unlock(held().lock("bob", 2, "x", "").rollback("bob"), "ann")
+        .put("ann", "y")
+        .commit("ann", 10)
+        .shows(&[Kind::TwoHolders]);
+    // What she has read under the lock must stay true.
+    let read = unlock(Story::new().lock("ann", 1, "x", ""), "ann").put("bob", "x").commit("bob", 5);
+    read.lock("ann", 6, "y", "").shows(&[Kind::StaleSnapshot]);
+    let resumed = || unlock(held().put("ann", "y").detach("ann", 30_000).resume("bob", "ann"), "bob");
+    resumed().commit("bob", 10).get("cat", 11, "x", "").get("cat", 11, "y", "ann").passes();
+    resumed().detach("bob", 30_000).lock("cat", 2, "x", "").passes();
+    let given_back = resumed().step("bob", json!({"type": "rollback", "keeps_hold": true}));
+    given_back.lock("cat", 2, "x", "").shows(&[Kind::LostLiveLock]);
+}
+
+#[test]
+fn lock_first_takes_a_whole_group_and_passes_no_free_one() {
+    let call = json!({"type": "lock", "keys": ["x", "y", "z"], "wait_ms": 0, "groups": [[0, 1], [1, 2]]});
+    let asked = |story: Story| story.step("bob", call.clone());
+    assert_eq!(asked(held()).rows("bob", 2, &[("y", ""), ("z", "")]).passes().judged.groups, 1);
+    asked(Story::new()).rows("bob", 2, &[("y", ""), ("z", "")]).shows(&[Kind::WrongAnswer]);
+    asked(held()).failed("bob", "busy").shows(&[Kind::WrongAnswer]);
+    asked(held().lock("ann", 1, "z", "")).rows("bob", 2, &[("y", "")]).shows(&[Kind::WrongAnswer]);
 }

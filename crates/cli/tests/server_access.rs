@@ -94,7 +94,7 @@ fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
             yielding: false,
             terms: Terms::default(),
         }),
-        Request::Release(Release { txn, seq: 99, keys: vec![key.into()], shares: Vec::new() }),
+        Request::Release(Release { txn, seq: 99, keys: vec![key.into()], shares: Vec::new(), unlock: None }),
         Request::Prewrite(Prewrite { terms: Terms::default(), txn, start_ts, writes: writes.clone() }),
         Request::Commit(Commit {
             txn,
@@ -116,7 +116,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
     vec![
         Request::Rollback { txn: txn.id, start_ts },
         Request::Resolve { txn: txn.id, verdict: Verdict::Committed(Timestamp(1)), carried: None },
-        Request::Release(Release { txn, seq: 99, keys: Vec::new(), shares: Vec::new() }),
+        Request::Release(Release { txn, seq: 99, keys: Vec::new(), shares: Vec::new(), unlock: None }),
         Request::Commit(Commit {
             txn,
             start_ts,

@@ -164,6 +164,26 @@ impl Transaction {
         self.note(result)
     }
 
+    /// Locks the first group whose keys are all free and as expected, and gives its index. It never waits. Groups that are on one
+    /// shard take one round trip, however many are passed over.
+    pub async fn lock_first(
+        &mut self,
+        groups: impl IntoIterator<Item = impl IntoIterator<Item = (impl AsRef<[u8]>, Expect)>>,
+    ) -> Result<Option<usize>> {
+        let op = Op::LockFirst(groups.into_iter().map(expectations).collect());
+        let result = ask!(self.session, op, Group);
+        Ok(self.note(result)?.map(|(index, _)| index))
+    }
+
+    /// Drops these keys' locks and their writes. The rows then count as read. A key that is not locked only loses its write, so
+    /// the call can be repeated after an error.
+    ///
+    /// A hold that this has resumed keeps its own keys until this detaches or commits.
+    pub async fn unlock(&mut self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<()> {
+        let result = self.session.run(Op::Unlock(owned_keys(keys))).await.map(drop);
+        self.note(result)
+    }
+
     /// Buffers a write until the commit. If it breaks a limit the commit fails, and nothing is sent.
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
         self.write(owned(key), Some(owned(value)));

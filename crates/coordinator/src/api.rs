@@ -121,6 +121,10 @@ pub enum Op {
     Lock { keys: Vec<(Key, Expect)>, wait: Micros },
     /// The first `limit` keys that are free and as expected: [`Answer::Taken`].
     SkipLocked { keys: Vec<(Key, Expect)>, limit: usize },
+    /// All the keys of the first group whose keys are all free and as expected: [`Answer::Group`].
+    LockFirst(Vec<Vec<(Key, Expect)>>),
+    /// Drops these keys' locks and writes: [`Answer::Done`]. If it fails or is cancelled, it has dropped all or none.
+    Unlock(Vec<Key>),
     /// Reserves `amount` of a counter, which the commit subtracts: [`Answer::Done`]. `wait` is for a row that is locked.
     Take { key: Key, amount: u64, wait: Micros },
     /// Opens the record, if there is none: [`Answer::Token`].
@@ -155,6 +159,8 @@ pub enum Answer {
     Rows(Vec<(Key, Value)>),
     /// In the order offered.
     Taken(Vec<(Key, Option<Value>)>),
+    /// Its place among those offered, and its values.
+    Group(Option<(usize, Vec<Option<Value>>)>),
     Token(Token),
     Detached(HoldHandle),
     Outcome(Outcome),

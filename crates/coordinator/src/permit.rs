@@ -17,6 +17,8 @@ pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden>
         Op::Lock { keys, wait: _ } | Op::SkipLocked { keys, limit: _ } => {
             permissions.write(keys.iter().map(|(key, _)| key))
         }
+        Op::LockFirst(groups) => permissions.write(groups.iter().flatten().map(|(key, _)| key)),
+        Op::Unlock(keys) => permissions.write(keys),
         Op::Take { key, amount: _, wait: _ } => permissions.write([key]),
         Op::Resume(handle) => permissions.act(handle.txn, []),
         Op::Token | Op::Detach { ttl: _, secret: _, wait: _ } => permissions.write([]),

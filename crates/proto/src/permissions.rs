@@ -132,8 +132,9 @@ impl Permissions {
             Request::Lock(Lock { txn, keys, seq: _, open: _, start_ts: _, pinned: _, wait: _, yielding: _, terms }) => {
                 self.act_on(txn, terms, keys.iter().map(|(key, _)| key))
             }
-            Request::Release(Release { txn, keys, shares, seq: _ }) => {
-                self.act(txn.id, keys.iter().chain(shares.iter().map(|(key, _)| key)))
+            Request::Release(Release { txn, keys, shares, seq: _, unlock }) => {
+                let terms = unlock.map(|Unlock { terms, start_ts: _ }| terms).unwrap_or_default();
+                self.act_on(txn, &terms, keys.iter().chain(shares.iter().map(|(key, _)| key)))
             }
             Request::Prewrite(Prewrite { txn, terms, writes, start_ts: _ })
             | Request::Prepare(Prepare { txn, terms, rows: writes, writes: _, write_bytes: _, ttl_ms: _ }) => {

@@ -185,7 +185,7 @@ impl Expect {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wait {
     /// A try, by a call that goes on if it is refused.
     No,
@@ -204,6 +204,31 @@ pub enum Wait {
     Peek,
     /// A refusal ends the call.
     Never,
+    /// Takes the first of these groups whose keys are all free and as expected, or none.
+    First(Box<Groups>),
+}
+
+/// Groups of a request's keys, which may overlap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Groups {
+    /// The keys' positions in the request, one group after another.
+    pub members: Vec<u32>,
+    /// Where each group ends in those.
+    pub ends: Vec<u32>,
+}
+
+impl Groups {
+    /// Makes a group of the members that are in none yet, if there are any.
+    pub fn end_group(&mut self) {
+        let end = self.members.len() as u32;
+        self.ends.extend(Some(end).filter(|&end| end > self.ends.last().copied().unwrap_or(0)));
+    }
+
+    /// One whose bounds make no sense is empty.
+    pub fn iter(&self) -> impl Iterator<Item = &[u32]> {
+        let bounds = std::iter::once(&0).chain(&self.ends).zip(&self.ends);
+        bounds.map(|(&start, &end)| self.members.get(start as usize..end as usize).unwrap_or_default())
+    }
 }
 
 /// Where a request stands among all of a shard's waiters. Lines are in their leader's memory, and form again by this.
@@ -265,7 +290,7 @@ pub enum Found {
     Omitted,
 }
 
-/// Gives up keys whose values the application never saw, and the waiting request, if they came from
+/// Gives up keys, and the waiting request, if they came from
 /// lower sequence numbers. [`crate::Response::Done`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Release {
@@ -274,6 +299,16 @@ pub struct Release {
     pub keys: Vec<Key>,
     /// Counters, each with what stays reserved if an earlier share is to be kept.
     pub shares: Vec<(Key, Option<u64>)>,
+    /// `None` if the application never saw the rows.
+    pub unlock: Option<Unlock>,
+}
+
+/// For keys that the application gives up. Those of a resumer's hold go once that resumer has detached.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unlock {
+    /// Later commits to the rows land above this, so what the transaction has read stays true.
+    pub start_ts: Timestamp,
+    pub terms: Terms,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

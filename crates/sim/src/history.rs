@@ -98,6 +98,8 @@ pub struct TxnRecord {
     /// The keys that it was told it holds, and since when.
     pub locks: Vec<(Key, Micros)>,
     pub grants: Vec<Grant>,
+    /// Those that it has asked to unlock since.
+    pub unlocked: Vec<Unlocked>,
     /// The keys that it was not given, and has not asked for again.
     pub asked: Vec<Asked>,
     pub refusals: Vec<Refusal>,
@@ -127,6 +129,13 @@ pub struct Grant {
     pub key: Key,
     pub heard: Micros,
     pub start_ts: Timestamp,
+}
+
+#[derive(Clone, Debug)]
+pub struct Unlocked {
+    pub key: Key,
+    pub since: Micros,
+    pub until: Micros,
 }
 
 #[derive(Clone, Debug)]
@@ -176,8 +185,15 @@ pub struct Read {
 #[derive(Clone, Debug)]
 pub enum Seen {
     Nothing,
+    /// It has unlocked this key, which counts as reading it.
+    Unlocked(Key),
     Value(Key, Option<Value>),
-    Range { start: Key, end: Option<Key>, limit: usize, rows: Vec<(Key, Value)> },
+    Range {
+        start: Key,
+        end: Option<Key>,
+        limit: usize,
+        rows: Vec<(Key, Value)>,
+    },
 }
 
 /// A lock that was refused because the row was not as expected.
@@ -257,6 +273,14 @@ impl History {
         }
     }
 
+    /// The same for a key that it has had since then. A resumer may have unlocked it, and then detached.
+    pub fn key_held_until(&self, txn: &TxnRecord, (key, since): &(Key, Micros)) -> Micros {
+        let resumers = self.txns.iter().take(if txn.is_handed_on() { usize::MAX } else { 0 });
+        let heirs = resumers.filter(|it| it.hold == txn.family() && self.detached_again(it));
+        let unlocked = heirs.flat_map(|heir| &heir.unlocked).filter(|it| it.key == *key && it.since == *since);
+        unlocked.map(|it| it.until).fold(self.held_until(txn), Micros::min)
+    }
+
     /// What a hold commits is what its last resumer wrote.
     pub fn committed_at(&self, txn: &TxnRecord) -> Option<Timestamp> {
         match self.verdict(txn)?.0 {
@@ -279,13 +303,26 @@ impl TxnRecord {
         }
     }
 
+    /// From the moment at which it asks.
+    pub fn unlock(&mut self, keys: &[Key], until: Micros) {
+        let locks = self.locks.extract_if(.., |(key, _)| keys.contains(key));
+        self.unlocked.extend(locks.map(|(key, since)| Unlocked { key, since, until }));
+        for key in keys {
+            self.writes.remove(key);
+            self.deltas.remove(key);
+            self.inherited.locks.remove(key);
+            self.inherited.blind_writes.remove(key);
+        }
+    }
+
     pub fn changes_rows(&self) -> bool {
         !self.writes.is_empty() || !self.deltas.is_empty()
     }
 
     /// When it was first told that it holds or has reserved something.
     pub fn first_grant(&self) -> Option<Micros> {
-        self.locks.iter().chain(&self.reservations).map(|&(_, when)| when).min()
+        let held = self.locks.iter().chain(&self.reservations).map(|&(_, when)| when);
+        held.chain(self.unlocked.iter().map(|it| it.since)).min()
     }
 
     /// Whether its lease rests on this owner alone, for as long as that is silent from this moment on.

@@ -45,6 +45,11 @@ fn attempts() {
 }
 
 #[test]
+fn baskets() {
+    tell_all("baskets");
+}
+
+#[test]
 fn costs() {
     tell_all("costs");
 }

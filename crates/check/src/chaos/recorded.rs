@@ -256,7 +256,7 @@ impl Recorded<'_> {
             Mode::SkipLocked(take) => (Duration::ZERO, Some(take)),
         };
         let (wait_ms, expect) = (wait.as_millis() as u32, expect.collect());
-        self.record(|t, txn| Event::Lock { t, txn, keys: keys.clone(), wait_ms, expect, take })?;
+        self.record(|t, txn| Event::Lock { t, txn, keys: keys.clone(), wait_ms, expect, take, groups: Vec::new() })?;
         let txn = self.txn()?;
         if let Some(take) = take {
             return match txn.skip_locked(wanted, take as usize).await {
@@ -277,6 +277,26 @@ impl Recorded<'_> {
             Ok(values) => self.reply(values.map(|values| paired(&keys, values))),
             Err(_) => self.failed(Failure::Cancelled, String::new()),
         }
+    }
+
+    /// Each group has positions in `keys`, which must all be absent if they are `unsold`.
+    pub async fn lock_first(&mut self, keys: &[String], groups: Vec<Vec<usize>>, unsold: bool) -> Result<Option<Rows>> {
+        let named = Vec::from_iter(groups.iter().map(|it| Vec::from_iter(it.iter().map(|&key| keys[key].clone()))));
+        let expect = keys.iter().filter(|_| unsold).map(|key| (key.clone(), None)).collect();
+        self.record(|t, txn| Event::Lock { t, txn, keys: keys.to_vec(), wait_ms: 0, expect, take: None, groups })?;
+        let (txn, expect) = (self.txn()?, || if unsold { Expect::Absent } else { Expect::Any });
+        let rows = match txn.lock_first(named.iter().map(|group| group.iter().map(|key| (key, expect())))).await {
+            Ok(None) => return self.failed(Failure::Busy, "nothing taken".into()),
+            Ok(Some(group)) => txn.batch_get(&named[group]).await.map(|values| paired(&named[group], values)),
+            Err(error) => Err(error),
+        };
+        self.reply(rows)
+    }
+
+    /// Says whether it has succeeded. If not, the transaction must be rolled back.
+    pub async fn unlock(&mut self, keys: &[String]) -> Result<bool> {
+        self.record(|t, txn| Event::Unlock { t, txn, keys: keys.to_vec() })?;
+        Ok(self.txn()?.unlock(keys).await.is_ok())
     }
 
     /// Puts `value`, or deletes the row. The history leaves out a value's trailing spaces, and counts them.
@@ -368,6 +388,7 @@ impl Recorded<'_> {
             wait_ms: 0,
             expect: <_>::default(),
             take: None,
+            groups: Vec::new(),
         })?;
         let values = self.txn()?.lock(keys).no_wait().await;
         if let Err(error) = &values

@@ -98,7 +98,8 @@ impl<'a> Workload<'a> {
         let to_write = match shape {
             ..34 => self.payment(&mut txn).await?,
             34..40 => self.guarded(&mut txn).await?,
-            40..55 => self.checkout(&mut txn).await?,
+            40..47 => self.basket(&mut txn).await?,
+            47..55 => self.checkout(&mut txn).await?,
             55..63 => Some(self.some_keys()),
             63..70 => txn.get(&self.some_keys()).await?.map(keys_of),
             70..77 => self.browse(&mut txn).await?,
@@ -133,7 +134,12 @@ impl<'a> Workload<'a> {
         let Some((of, handle)) = self.handles.latest()? else { return Ok(()) };
         let Some(mut txn) = self.session.resume(of, handle).await? else { return Ok(()) };
         let keys = if self.chance(0.5) { self.arbitrary(&mut txn).await? } else { Vec::new() };
-        if self.chance(0.2) { self.detach(txn, keys).await } else { self.finish(txn, Some(keys)).await }
+        // It does not know what the hold has.
+        let table = self.pick(&BUSY);
+        if self.chance(0.4) && !txn.unlock(&self.keys(table, table.1 / 2)).await? {
+            return txn.rollback(false).await;
+        }
+        if self.chance(0.3) { self.detach(txn, keys).await } else { self.finish(txn, Some(keys)).await }
     }
 
     /// The time is short, since a handle may be replaced before anybody has tried it.
@@ -266,6 +272,32 @@ impl<'a> Workload<'a> {
         let Some(account) = txn.lock(&self.keys(ACCOUNTS, 1), self.mode()).await? else { return Ok(None) };
         sleep(self.millis(0..20)).await;
         Ok(Some(keys_of([seats, account].concat())))
+    }
+
+    /// Takes the first free group, which may span shards, and then changes its mind about a row. Only it wants the last group.
+    async fn basket(&mut self, txn: &mut Recorded<'_>) -> Result<Option<Vec<String>>> {
+        let (table, size) = (self.pick(&[SHOWS[0], SHOWS[1], NOTES]), self.rng.random_range(1..4));
+        let from = self.rng.random_range(0..table.1 - 10);
+        let mut keys = Vec::from_iter((from..from + 10).map(|row| self.key(table, row)));
+        let mut groups = Vec::from_iter((0..=keys.len() - size).map(|first| Vec::from_iter(first..first + size)));
+        groups.push(vec![keys.len(), keys.len() + 1]);
+        keys.extend([self.own(txn, 5), self.own(txn, 6)]);
+        let Some(mut held) = txn.lock_first(&keys, groups, self.chance(0.6)).await?.map(keys_of) else {
+            return Ok(None);
+        };
+        if self.chance(0.6) {
+            let unwanted = [held.swap_remove(self.rng.random_range(0..held.len()))];
+            if self.chance(0.5) {
+                self.write(txn, &unwanted[0])?;
+            }
+            if !txn.unlock(&unwanted).await? {
+                return Ok(None);
+            }
+            sleep(self.millis(0..20)).await;
+            let next = if self.chance(0.3) { unwanted.to_vec() } else { self.keys(HOT, 1) };
+            held.extend(txn.lock(&next, self.mode()).await?.into_iter().flat_map(keys_of));
+        }
+        Ok(Some(held))
     }
 
     /// Keeps a rule about a range by locking one agreed key.

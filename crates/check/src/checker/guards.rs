@@ -55,7 +55,7 @@ fn holders(history: &History, versions: &Versions) -> FxHashMap<Key, Vec<Holder>
     for (id, txn) in history.each_txn().filter(|(_, txn)| !txn.writes.is_empty()) {
         let Some(commit) = versions.committed(id) else { continue };
         for grant in txn.grants() {
-            for &(key, _) in grant.rows {
+            for key in grant.kept() {
                 holders.entry(key).or_default().push(Holder { txn: id, since: grant.answered, commit });
             }
         }

@@ -54,7 +54,7 @@ pub fn check(history: &History, conditions: &Conditions, findings: &mut Findings
                 made[0].from = txn.began.t;
             }
             made.extend(claims_of_hold(history, id, end.line, conditions));
-            txn.writes.iter().for_each(|write| claims.entry(write.key).or_default().extend(&made));
+            txn.writes.iter().chain(&txn.dropped).for_each(|write| claims.entry(write.key).or_default().extend(&made));
         }
     }
     claims.retain(|_, claims| claims.iter().any(|claim| claim.txn != claims[0].txn));

@@ -30,6 +30,7 @@ pub fn check(history: &History, versions: &Versions, conditions: &Conditions, fi
         let Some(until) = committed.and(txn.commit).or_else(|| held_until(history, id, conditions)) else { continue };
         for grant in txn.grants().filter(|grant| grant.answered.t <= until.t) {
             for &(key, _) in grant.rows {
+                let until = grant.call.unlocked_at(key).map_or(until, |unlocked| unlocked.min(until));
                 holds.entry(key).or_default().push(Span { txn: id, from: grant.answered, until, committed });
             }
         }

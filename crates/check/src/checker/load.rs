@@ -9,8 +9,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::model::{
-    Call, Delta, Detach, Fed, Feed, History, Key, Line, Moment, NEVER, Reply, Request, Resume, Told, Txn, TxnId, Value,
-    Write,
+    Call, Delta, Detach, Fed, Feed, History, Key, Line, Moment, NEVER, Reply, Request, Resume, Told, Txn, TxnId,
+    Unlock, Value, Write,
 };
 use crate::history::{self, Event, Fault, FaultKind, Micros, Outcome, VERSION};
 
@@ -156,9 +156,20 @@ impl Loader {
             Event::Scan { t, txn, from, to, limit } => {
                 self.call(&txn, at(t)?, Request::Scan { from: from.into(), to: to.into(), limit })?;
             }
-            Event::Lock { t, txn, keys, wait_ms, expect, take } => {
+            Event::Lock { t, txn, keys, wait_ms, expect, take, groups } => {
                 let (keys, expect) = (self.number_keys(keys), self.number_rows(expect));
-                self.call(&txn, at(t)?, Request::Lock { keys, wait: micros(wait_ms), expect, take })?;
+                let group = |group: Vec<usize>| group.into_iter().map(|key| keys.get(key).copied()).collect();
+                let groups = groups.into_iter().map(group).collect::<Option<Box<[_]>>>();
+                let groups = groups.context("a group names a position that \"keys\" does not have")?;
+                // It may take any of them, as `skip_locked` does.
+                let take = take.or((!groups.is_empty()).then_some(u32::MAX));
+                self.call(&txn, at(t)?, Request::Lock { keys, wait: micros(wait_ms), expect, take, groups })?;
+            }
+            Event::Unlock { t, txn, keys } => {
+                let keys = self.number_keys(keys);
+                let txn = self.idle(&txn)?;
+                let (calls_before, writes_before) = (txn.calls.len(), txn.writes.len());
+                txn.unlocks.push(Unlock { at: at(t)?, keys, calls_before, writes_before });
             }
             Event::Rows { t, txn, start_ts, rows } => {
                 let rows = self.number_rows(rows);
@@ -273,7 +284,8 @@ impl Loader {
     fn call(&mut self, name: &str, sent: Moment, request: Request) -> Result<()> {
         let txn = self.idle(name)?;
         let resumed = txn.resume.as_ref().map(|resume| resume.asked);
-        let call = Call { sent, request, reply: None, writes_before: txn.writes.len(), resumed };
+        let (unlocked, own_rows) = Default::default();
+        let call = Call { sent, request, reply: None, writes_before: txn.writes.len(), unlocked, own_rows, resumed };
         ensure!(
             txn.lease.is_some() || call.claims().is_empty(),
             "{name:?} locks, but its \"begin\" line has no lease_ms"

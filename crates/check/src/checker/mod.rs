@@ -3,6 +3,7 @@
 //! Invariant: a reported violation is proved by the lines that it cites. Where the record leaves
 //! room for an innocent explanation, the case is not judged, and not counted as judged.
 
+mod baskets;
 mod conditions;
 mod counters;
 mod feed;
@@ -38,6 +39,7 @@ pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
     counters::check(&history, &counters, &mut findings);
     feed::check(&history, &counters, &mut findings);
     writes::check(&history, &versions, &mut findings);
+    baskets::check(&history, &mut findings);
     guards::check(&history, &versions, &mut findings);
     holders::check(&history, &versions, &conditions, &mut findings);
     owners::check(&history, &conditions, &mut findings);

@@ -108,6 +108,9 @@ pub struct Txn {
     pub calls: Vec<Call>,
     /// In the order made; a later write to a key replaces an earlier one.
     pub writes: Vec<Write>,
+    /// Until [`super::baskets::apply_unlocks`], which leaves the writes that they have dropped.
+    pub unlocks: Vec<Unlock>,
+    pub dropped: Vec<Write>,
     pub commit: Option<Moment>,
     pub rollback: Option<Moment>,
     /// Earliest first.
@@ -133,6 +136,13 @@ pub struct Txn {
     pub borrowed_writes: usize,
     /// When this owner first heard that it held a lock.
     pub first_held: Option<Moment>,
+}
+
+pub struct Unlock {
+    pub at: Moment,
+    pub keys: Box<[Key]>,
+    pub calls_before: usize,
+    pub writes_before: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -196,6 +206,10 @@ pub struct Call {
     pub reply: Option<(Moment, Reply)>,
     /// How many of the transaction's writes came before it.
     pub writes_before: usize,
+    /// Those of its keys that were unlocked later, and when.
+    pub unlocked: Vec<(Key, Moment)>,
+    /// The rows for which it showed writes of its own that were dropped later.
+    pub own_rows: Vec<Key>,
     /// When its owner asked to resume the transaction, unless that is the first.
     pub resumed: Option<Moment>,
 }
@@ -204,7 +218,7 @@ pub struct Call {
 pub enum Request {
     Get { keys: Box<[Key]> },
     Scan { from: Box<str>, to: Box<str>, limit: Option<u32> },
-    Lock { keys: Box<[Key]>, wait: Micros, expect: Box<[(Key, Value)]>, take: Option<u32> },
+    Lock { keys: Box<[Key]>, wait: Micros, expect: Box<[(Key, Value)]>, take: Option<u32>, groups: Box<[Box<[Key]>]> },
     Take { key: Key, amount: u64 },
 }
 
@@ -225,6 +239,11 @@ pub struct Read<'a> {
 }
 
 impl Read<'_> {
+    /// The keys of a grant that were never unlocked.
+    pub fn kept(self) -> impl Iterator<Item = Key> {
+        self.rows.iter().map(|row| row.0).filter(|&key| self.call.unlocked_at(key).is_none())
+    }
+
     /// What it shows of this row, if it covers it.
     pub fn shows(&self, history: &History, key: Key) -> Option<Value> {
         let listed = self.rows.iter().find(|row| row.0 == key).map(|row| row.1);
@@ -236,6 +255,10 @@ impl Read<'_> {
 }
 
 impl Call {
+    pub fn unlocked_at(&self, key: Key) -> Option<Moment> {
+        self.unlocked.iter().find(|(unlocked, _)| *unlocked == key).map(|&(_, at)| at)
+    }
+
     pub fn is_lock(&self) -> bool {
         matches!(self.request, Request::Lock { .. })
     }
@@ -322,7 +345,7 @@ impl Txn {
     }
 
     pub fn locked(&self, key: Key) -> bool {
-        self.grants().any(|grant| grant.rows.iter().any(|row| row.0 == key))
+        self.grants().any(|grant| grant.kept().any(|kept| kept == key))
     }
 
     /// Whether this read of its own reached a row that it neither held nor had written.

@@ -16,6 +16,7 @@ pub fn join(history: &mut History) {
     (0..).zip(&mut history.txns).for_each(|(id, txn)| txn.family = id);
     let mut owners: Vec<TxnId> = history.each_txn().filter(|(_, txn)| txn.resume.is_none()).map(|(id, _)| id).collect();
     while let Some(old) = owners.pop() {
+        super::baskets::apply_unlocks(&mut history.txns[old as usize]);
         for attempt in history.txn(old).attempts.clone() {
             history.txns[attempt as usize].lease = history.txn(old).lease;
         }
@@ -35,6 +36,11 @@ pub fn join(history: &mut History) {
 
 fn hand_on(old: &mut Txn, new: &mut Txn, is_heir: bool) {
     new.calls.iter_mut().for_each(|call| call.writes_before += old.writes.len());
+    for unlock in &mut new.unlocks {
+        unlock.calls_before += old.calls.len();
+        unlock.writes_before += old.writes.len();
+    }
+    new.dropped.clone_from(&old.dropped);
     new.inherited = old.calls.len();
     new.start_now = old.start_now;
     new.calls.splice(..0, old.calls.iter().cloned());

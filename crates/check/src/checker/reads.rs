@@ -130,6 +130,7 @@ impl Judge<'_> {
         }
         for (key, value) in read.rows.iter().copied().chain(left_out.into_iter().map(|key| (key, None))) {
             let wrong = match own.binary_search_by_key(&key, |write| write.key) {
+                _ if read.call.own_rows.contains(&key) => None,
                 Ok(index) if own[index].value == value => None,
                 Ok(index) => Some((Kind::WrongAnswer, "missed its own write".to_owned(), vec![own[index].line])),
                 Err(_) if self.counters.has(key) => {
@@ -213,7 +214,7 @@ impl Judge<'_> {
             let may_differ = |&(key, expected): &(Key, Value)| {
                 let mut unsettled = self.versions.unsettled(key).iter();
                 if self.counters.has(key)
-                    || txn.writes.iter().any(|write| write.key == key)
+                    || txn.writes.iter().chain(&txn.dropped).any(|write| write.key == key)
                     || unsettled.any(|v| v.value != expected)
                 {
                     return true;

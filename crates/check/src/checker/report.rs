@@ -50,6 +50,8 @@ pub struct Judged {
     pub updates: u64,
     /// Grants that had to show the commit of an earlier holder.
     pub grants: u64,
+    /// Answers of `lock_first`.
+    pub groups: u64,
     /// Spans in which a lock was certainly held.
     pub holds: u64,
     /// Lock calls that needed the lock of a silenced client.
@@ -191,6 +193,7 @@ impl fmt::Display for Report {
             ("P3 Snapshots", judged.p3_rows, "rows read".to_owned()),
             ("No lost update", judged.updates, "rows updated or locked".to_owned()),
             ("Last holder", judged.grants, "grants that had to show its commit".to_owned()),
+            ("First group", judged.groups, "calls of lock_first".to_owned()),
             ("One holder", judged.holds, "locks held".to_owned()),
             ("P4 Freed", judged.p4_handoffs, format!("handoffs, at worst {worst} ms after the lease")),
             (

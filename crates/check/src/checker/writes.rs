@@ -69,7 +69,7 @@ fn guarded<'a>(history: &History, txn: &'a Txn) -> Vec<Guard<'a>> {
     let start_of = |owner| txn.reads().rfind(|read| read.call.resumed == owner);
     for grant in txn.grants() {
         let (line, start) = (grant.answered.line, start_of(grant.call.resumed).unwrap_or(grant));
-        guarded.extend(grant.rows.iter().map(|&(key, _)| Guard { key, line, start, may_come_and_go: false }));
+        guarded.extend(grant.kept().map(|key| Guard { key, line, start, may_come_and_go: false }));
     }
     let own = || txn.own_calls().iter().filter_map(Call::read);
     if let Some(start) = own().next_back().filter(|_| own().any(|read| txn.is_plain(&read))) {

@@ -11,6 +11,7 @@
 //! back each key that it asked for. Values are counted as they arrive, so a call for too many bytes fails
 //! before they are all in memory.
 
+use super::first::First;
 use super::in_order::InOrder;
 use super::read::{Read, Reading};
 use super::refresh::Refresh;
@@ -75,6 +76,7 @@ impl StartTs {
 enum Plan {
     InOrder(InOrder),
     Skip(Skip),
+    First(Box<First>),
 }
 
 enum Stage {
@@ -161,6 +163,19 @@ impl Acquire {
         Ok(Acquire::new(txn, world, Plan::Skip(Skip::new(txn, world, keys, limit)), pinned))
     }
 
+    pub fn first(txn: &Transaction, world: &World, groups: &[Vec<(Key, Expect)>]) -> Result<Acquire, Error> {
+        groups.iter().try_for_each(|group| check(group))?;
+        let plan = First::new(txn, world, groups)?;
+        txn.has_room_for(groups.iter().map(Vec::len).max().unwrap_or(0))?;
+        let pinned = txn.pinned || !groups.is_empty() && groups.iter().all(|group| cannot_move(txn, group));
+        Ok(Acquire::new(txn, world, Plan::First(plan.into()), pinned))
+    }
+
+    /// Which of its groups has been taken.
+    pub fn group(&self) -> Option<usize> {
+        if let Plan::First(plan) = &self.plan { plan.index() } else { None }
+    }
+
     /// Only opens the record.
     pub fn open(txn: &Transaction, world: &World) -> Acquire {
         let shards = world.router.map.shards.len() as u64;
@@ -216,12 +231,17 @@ impl Acquire {
                 match (&self.stage, plan) {
                     (Stage::Taking, Plan::InOrder(plan)) => plan.granted(world, reply.group, granted),
                     (Stage::Taking, Plan::Skip(plan)) => txn.met_holder |= plan.granted(reply.group, granted),
+                    (Stage::Taking, Plan::First(plan)) => txn.met_holder |= plan.granted(reply.group, granted),
                     _ => self.stage = Stage::Taking,
                 }
                 self.count_values(txn, world);
                 txn.stops_at(world, Step::Granted);
             }
             (Response::Free(free), Plan::Skip(plan)) => {
+                self.reading.give_up_at = give_up_at;
+                plan.peeked(reply.group, &free);
+            }
+            (Response::Free(free), Plan::First(plan)) => {
                 self.reading.give_up_at = give_up_at;
                 plan.peeked(reply.group, &free);
             }
@@ -243,6 +263,7 @@ impl Acquire {
         let granted = match &self.plan {
             Plan::InOrder(plan) => plan.bytes(),
             Plan::Skip(plan) => plan.bytes,
+            Plan::First(plan) => plan.bytes,
         };
         let bytes = granted + if let Stage::Fetching(read) = &self.stage { read.bytes } else { 0 };
         txn.set_locked_bytes(world, self.held_bytes + bytes);
@@ -268,6 +289,7 @@ impl Acquire {
             let primary = match &self.plan {
                 Plan::InOrder(plan) => plan.primary(world),
                 Plan::Skip(plan) => plan.primary(),
+                Plan::First(plan) => plan.primary(world),
             };
             let Some(primary) = primary.or(self.opens) else { return Ok(Progress::Done(())) };
             // The new lease would count from now, though the application has been hung since before the last one ended.
@@ -287,9 +309,14 @@ impl Acquire {
             let taking = match &mut self.plan {
                 Plan::InOrder(plan) => plan.advance(txn, world, &self.start, give_up_at)?,
                 Plan::Skip(plan) => plan.advance(txn, world, &self.start, give_up_at)?,
+                Plan::First(plan) => plan.advance(txn, world, &self.start, give_up_at)?,
             };
             if let Progress::Until(at) = taking {
                 return Ok(Progress::Until(at));
+            }
+            if let Plan::First(_) = self.plan {
+                // It may have given a part of a group back since its last grant.
+                self.count_values(txn, world);
             }
             self.settle_start_ts(txn, world);
         }
@@ -333,6 +360,7 @@ impl Acquire {
                 }
             }
             Plan::Skip(plan) => plan.reset(),
+            Plan::First(plan) => plan.reset(),
         }
     }
 
@@ -363,6 +391,7 @@ impl Acquire {
         match &self.plan {
             Plan::InOrder(plan) => Box::new(plan.rows()),
             Plan::Skip(plan) => Box::new(plan.rows()),
+            Plan::First(plan) => Box::new(plan.rows()),
         }
     }
 
@@ -377,6 +406,7 @@ impl Acquire {
             if self.wants_values {
                 txn.note_before(key);
             }
+            txn.has_bare_locks |= !self.wants_values;
             txn.hold(key.clone(), value);
         }
         txn.set_start_ts(world, self.start.start_ts());
@@ -398,6 +428,7 @@ impl Acquire {
         match &mut self.plan {
             Plan::InOrder(plan) => plan.undo(txn, world),
             Plan::Skip(plan) => plan.undo(txn, world),
+            Plan::First(plan) => plan.undo(txn, world),
         }
     }
 }

@@ -26,9 +26,11 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         },
         Op::Lock { keys, .. } => keys.iter().map(|(key, _)| at(key)).max(),
         Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).max(),
+        Op::LockFirst(groups) => groups.iter().take(1).flatten().map(|(key, _)| at(key)).max(),
         Op::Take { key, .. } => Some(at(key)),
         Op::Token | Op::Commit { .. } => txn.written().map(at).max(),
         Op::StartTs
+        | Op::Unlock(_)
         | Op::Rollback
         | Op::GiveBack
         | Op::Detach { .. }

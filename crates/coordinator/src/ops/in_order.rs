@@ -28,7 +28,7 @@ enum State {
     Idle,
     Asking {
         call: u64,
-        wait: Wait,
+        in_line: bool,
         queued: bool,
     },
     /// It was refused or given back, and is not tried again until the prefix grows.
@@ -64,7 +64,7 @@ impl Part {
     }
 
     fn is_in_line(&self) -> bool {
-        matches!(self.state, State::Asking { wait: Wait::InLine { .. }, .. })
+        matches!(self.state, State::Asking { in_line: true, .. })
     }
 
     fn give_back(&mut self, txn: &mut Transaction, world: &mut World) {
@@ -209,9 +209,7 @@ impl InOrder {
         });
         let holder = Some(holder);
         match (self.wait_until, &self.last_try) {
-            _ if matches!(was, Some(State::Asking { wait: Wait::InLine { .. }, .. })) => {
-                Err(Error::LockTimeout { key, holder })
-            }
+            _ if matches!(was, Some(State::Asking { in_line: true, .. })) => Err(Error::LockTimeout { key, holder }),
             (Some(_), _) => Ok(()),
             (None, Some(_)) => Err(Error::LockTimeout { key, holder }),
             (None, None) => Err(Error::Locked { key, holder }),
@@ -373,6 +371,6 @@ impl InOrder {
         part.asked = part.asked.max(part.found.len() + keys.len());
         let lock = Lock { keys, wait, yielding, ..start.request(txn, part.shard) };
         let call = txn.call_shard(world, part.shard, Request::Lock(lock));
-        part.state = State::Asking { call, wait, queued: false };
+        part.state = State::Asking { call, in_line: may_wait, queued: false };
     }
 }

@@ -9,6 +9,7 @@ mod admit;
 mod ask;
 mod commit;
 mod detach;
+mod first;
 mod in_order;
 mod prewrite;
 mod read;
@@ -16,6 +17,7 @@ mod refresh;
 mod scan;
 mod skip;
 mod stamp;
+mod unlock;
 
 use crate::router::Target;
 use crate::txn::{Phase, Transaction};
@@ -29,6 +31,7 @@ use leasehold_proto::*;
 use read::Read;
 use scan::Merge;
 use stamp::Stamping;
+use unlock::Unlocking;
 
 pub(crate) enum Progress<T> {
     Done(T),
@@ -106,6 +109,8 @@ pub(crate) enum Running {
     /// With the keys as they were asked for.
     Lock(Acquire, Vec<Key>),
     Skip(Acquire),
+    First(Acquire),
+    Unlock(Box<Unlocking>),
     Take(Acquire, Key, i64),
     Token(Acquire),
     Commit(Committing),
@@ -141,6 +146,8 @@ impl Running {
                 Running::Lock(Acquire::lock(txn, world, keys, wait)?, asked)
             }
             Op::SkipLocked { keys, limit } => Running::Skip(Acquire::skip(txn, world, keys, limit)?),
+            Op::LockFirst(groups) => Running::First(Acquire::first(txn, world, &groups)?),
+            Op::Unlock(keys) => Running::Unlock(Unlocking::new(txn, world, keys)?.into()),
             Op::Take { key, amount, wait } => {
                 let amount = amount.try_into().map_err(|_| Error::Invalid(counter::overflow(&key)))?;
                 Running::Take(Acquire::reserve(txn, world, &key, amount, wait)?, key, amount)
@@ -197,7 +204,8 @@ impl Running {
             Running::Ask(ask) => ask.reply(reply),
             Running::Read(read) => read.reply(txn, world, reply),
             Running::Scan(merge) => merge.reply(txn, world, reply),
-            Running::Lock(..) | Running::Skip(_) | Running::Take(..) | Running::Token(_) => {}
+            Running::Lock(..) | Running::Skip(_) | Running::First(_) | Running::Take(..) | Running::Token(_) => {}
+            Running::Unlock(unlock) => unlock.reply(txn, world, reply),
             Running::Commit(commit) => commit.reply(txn, world, reply),
             Running::Detach(detach) => detach.reply(world, reply.response),
             Running::Resume(resume) => resume.reply(txn, world, reply),
@@ -210,11 +218,13 @@ impl Running {
         match self {
             Running::Lock(acquire, _)
             | Running::Skip(acquire)
+            | Running::First(acquire)
             | Running::Take(acquire, ..)
             | Running::Token(acquire) => Some(acquire),
             Running::Commit(commit) => commit.locking(),
             Running::Detach(detach) => detach.locking(),
             Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Resume(_) | Running::Stamp(_) => None,
+            Running::Unlock(_) => None,
         }
     }
 
@@ -236,6 +246,11 @@ impl Running {
             Running::Skip(acquire) => acquire
                 .advance(txn, world)?
                 .map(|()| Answer::Taken(acquire.granted().map(|(key, _)| (key.clone(), value(txn, key))).collect())),
+            Running::First(acquire) => acquire.advance(txn, world)?.map(|()| {
+                let values = || acquire.granted().map(|(key, _)| value(txn, key)).collect();
+                Answer::Group(acquire.group().map(|index| (index, values())))
+            }),
+            Running::Unlock(unlock) => unlock.advance(txn, world)?.map(|()| Answer::Done),
             Running::Take(acquire, key, amount) => match acquire.advance(txn, world)? {
                 Progress::Done(()) => txn.take(key.clone(), *amount).map(|()| Progress::Done(Answer::Done))?,
                 Progress::Until(at) => Progress::Until(at),
@@ -264,13 +279,14 @@ impl Running {
         match self {
             Running::Lock(acquire, _)
             | Running::Skip(acquire)
+            | Running::First(acquire)
             | Running::Take(acquire, ..)
             | Running::Token(acquire) => acquire.undo(txn, world),
             Running::Commit(_) => txn.abort(world),
             Running::Detach(detach) => detach.undo(txn, world),
             Running::Resume(resume) => resume.undo(txn, world),
             Running::Ask(ask) if ask.is_rollback() => txn.abort(world),
-            Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Stamp(_) => {}
+            Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Stamp(_) | Running::Unlock(_) => {}
         }
         txn.shrink_if_ended(world);
     }

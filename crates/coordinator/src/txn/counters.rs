@@ -91,7 +91,10 @@ impl Transaction {
 
     /// Somebody could be waiting for it.
     pub fn holds_any(&self) -> bool {
-        !self.held.is_empty() || self.counters.values().any(|counter| counter.reserved.is_some())
+        let resumes = self.identity.as_ref().and_then(|identity| identity.resumes.as_ref());
+        resumes.is_some_and(|hold| hold.has_unlocked)
+            || !self.held.is_empty()
+            || self.counters.values().any(|counter| counter.reserved.is_some())
     }
 
     /// What the transaction sees in a row with this committed value. A delta that the commit will refuse is left out.

@@ -49,6 +49,8 @@ pub(crate) struct Resumes {
     /// The other shards that may have something of the hold.
     pub secondaries: Vec<GroupId>,
     pub has_ended: bool,
+    /// The hold may have keys that the resumer has forgotten.
+    pub has_unlocked: bool,
 }
 
 /// For a request that is sent at `now`. The shard's clock may run a little faster than this one.
@@ -152,6 +154,12 @@ impl Transaction {
 
     /// Makes a call that may leave something of the identity on `shard`.
     pub fn call_shard(&mut self, world: &mut World, shard: GroupId, request: Request) -> u64 {
+        self.visit(world, shard);
+        self.call(world, Target::Leader(shard), request)
+    }
+
+    /// From now on the shard must be told the identity's verdict.
+    pub(super) fn visit(&mut self, world: &mut World, shard: GroupId) {
         let (is_ordinary, identity) = (self.terms().is_ordinary(), self.identity());
         if shard != identity.txn.primary && !identity.secondaries.contains(&shard) {
             identity.secondaries.push(shard);
@@ -161,7 +169,6 @@ impl Transaction {
                 world.heartbeats.visit(identity.txn, shard);
             }
         }
-        self.call(world, Target::Leader(shard), request)
     }
 
     /// Notes what a reply says about the identity. Returns whether it is for the running operation.
@@ -197,7 +204,8 @@ impl Transaction {
         self.set_identity(world, txn);
         let identity = self.identity();
         (identity.opened, identity.since) = (true, since);
-        identity.resumes = Some(Resumes { turn, secondaries: Vec::new(), has_ended: false }.into());
+        identity.resumes =
+            Some(Resumes { turn, secondaries: Vec::new(), has_ended: false, has_unlocked: false }.into());
         self.options.lease_ms = txn.lease_ms;
         world.heartbeats.join(world.router.now, self.handle, txn, since, self.alive_at);
     }
@@ -281,7 +289,7 @@ impl Transaction {
             let keys = of_kind(false).map(|(key, _)| key.clone()).collect();
             let shares = of_kind(true).map(|(key, _)| (key.clone(), self.reserved(key))).collect();
             let identity = self.identity();
-            let release = Release { txn: identity.txn, seq: identity.seq, keys, shares };
+            let release = Release { txn: identity.txn, seq: identity.seq, keys, shares, unlock: None };
             identity.releases.push((world.router.open(owner, Target::Leader(shard), Request::Release(release)), shard));
         }
     }

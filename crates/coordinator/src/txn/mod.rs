@@ -6,6 +6,7 @@ mod identity;
 mod read_set;
 mod saved;
 mod unheard;
+mod unlocked;
 mod votes;
 
 use crate::router::{Owner, Target};
@@ -56,6 +57,8 @@ pub(crate) struct Transaction {
     pub admitted_as: Option<TxnId>,
     /// The committed value of each locked row.
     pub held: FxHashMap<Key, Option<Value>>,
+    /// Some of those may have been locked without their values.
+    pub has_bare_locks: bool,
     /// The size of those values, and of those that a running lock call has got.
     pub locked_bytes: usize,
     pub writes: BTreeMap<Key, Option<Value>>,
@@ -101,6 +104,7 @@ impl Transaction {
             identity: None,
             admitted_as: None,
             held: FxHashMap::default(),
+            has_bare_locks: false,
             locked_bytes: 0,
             writes: BTreeMap::new(),
             write_bytes: 0,

@@ -66,6 +66,7 @@ impl Transaction {
             unheard: _,
             pinned: _,
             has_only_a_token: _,
+            has_bare_locks: _,
             lacks_snapshot: _,
             frozen: _,
             stop_at: _,

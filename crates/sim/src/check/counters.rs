@@ -14,8 +14,9 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
             let others = history.txns.iter().filter(|other| other.family() != txn.family());
             for other in others {
                 let until = history.held_until(txn).min(history.held_until(other));
-                if let Some((_, since)) =
+                if let Some(lock @ (_, since)) =
                     other.locks.iter().find(|(held, since)| held == key && *since.max(from) < until)
+                    && *since.max(from) < history.key_held_until(other, lock)
                 {
                     let (holder, at) = (name(other), At(*since.max(from)));
                     findings.broken(Promise::Exclusion, format!("{holder} held {key:?} at {at}, beside {}", name(txn)));

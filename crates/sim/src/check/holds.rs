@@ -238,9 +238,10 @@ impl Hold<'_> {
         for listing in self.history.listings.iter().filter(|listing| listing.answered < until) {
             let asked = self.history.asked.get(&(own, listing.shard));
             let here = |key| asked.is_some_and(|rows| rows.contains_key(key));
-            for (key, _) in self.txn.locks.iter().filter(|(key, granted)| *granted < listing.asked && here(key)) {
+            for lock @ (key, _) in self.txn.locks.iter().filter(|(key, granted)| *granted < listing.asked && here(key))
+            {
                 findings.tally.count("judged: listings");
-                if !listing.keys.contains(key) {
+                if !listing.keys.contains(key) && listing.answered < self.history.key_held_until(self.txn, lock) {
                     let evidence =
                         format!("{} held {key:?}, which was not listed at {}", self.id, At(listing.answered));
                     findings.broken(Promise::Service, evidence);

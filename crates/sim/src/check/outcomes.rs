@@ -3,7 +3,7 @@
 //! That the rows show the verdict is left to the snapshot check, since every run ends by reading them all.
 
 use super::{Findings, Promise, name};
-use crate::history::{History, Told, TxnRecord};
+use crate::history::{History, Told, TxnRecord, Unlocked};
 use crate::time::{At, Micros};
 use leasehold_proto::{Key, Verdict};
 use rustc_hash::FxHashSet;
@@ -49,9 +49,16 @@ fn told_the_verdict(history: &History, txn: &TxnRecord, findings: &mut Findings)
 fn one_holder(history: &History, findings: &mut Findings) {
     let mut tenures: BTreeMap<&Key, Vec<(Micros, Micros, &TxnRecord)>> = BTreeMap::new();
     for txn in &history.txns {
-        let until = history.held_until(txn);
-        for (key, from) in txn.own_locks().filter(|(_, from)| *from < until) {
-            tenures.entry(key).or_default().push((*from, until, txn));
+        // A key that a resumer has unlocked is still its hold's, unless it goes on to detach.
+        let is_the_holds = |key: &Key| {
+            let was_inherited = |it: &Unlocked| it.key == *key && txn.resumed.is_some_and(|resumed| it.since < resumed);
+            txn.unlocked.iter().any(was_inherited) && !history.detached_again(txn)
+        };
+        let kept = txn.own_locks().map(|lock| (&lock.0, lock.1, history.key_held_until(txn, lock)));
+        let unlocked = txn.unlocked.iter().filter(|it| txn.resumed.is_none_or(|resumed| resumed <= it.since));
+        let unlocked = unlocked.map(|it| (&it.key, it.since, it.until.min(history.held_until(txn))));
+        for (key, from, until) in kept.chain(unlocked).filter(|(key, from, until)| from < until && !is_the_holds(key)) {
+            tenures.entry(key).or_default().push((from, until, txn));
         }
     }
     for (key, mut tenures) in tenures {

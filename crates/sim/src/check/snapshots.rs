@@ -59,7 +59,7 @@ fn acknowledgements(history: &History) -> Vec<(Micros, Timestamp, &TxnRecord)> {
 fn read_rightly(versions: &Versions, txn: &TxnRecord, read: &Read, at: Timestamp, findings: &mut Findings) {
     findings.tally.count("judged: reads");
     let wrong = match &read.seen {
-        Seen::Nothing => None,
+        Seen::Nothing | Seen::Unlocked(_) => None,
         Seen::Value(key, value) => {
             let expected = expected(versions, key, at, read);
             (expected != *value).then(|| format!("{key:?} as {value:?}, not {expected:?}"))

@@ -6,6 +6,7 @@
 //! | `begin [pinned] [lease:2s] [hold:9s] [attempt:1] [run:8] [as of bob]` | Drops the last transaction, and begins another. Attempts are of one run unless they name another |
 //! | `lock KEY[=VALUE\|=free].. [wait:3s]` | Waits a minute unless told otherwise |
 //! | `take N of KEY..` | Skips locked rows |
+//! | `first of KEY.. or KEY..`, `unlock KEY..` | The first locks the first free group |
 //! | `add N to KEY`, `take N from KEY` | Change a counter |
 //! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes |
 //! | `commit`, `rollback`, `give back`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
@@ -79,6 +80,10 @@ impl Story {
             ["take", limit, "of", ref keys @ ..] => {
                 Op::SkipLocked { keys: keys.iter().map(expectation).collect(), limit: limit.parse().expect("a number") }
             }
+            ["first", "of", ref keys @ ..] => {
+                Op::LockFirst(keys.split(|word| *word == "or").map(|it| it.iter().map(expectation).collect()).collect())
+            }
+            ["unlock", ref keys @ ..] => Op::Unlock(keys.iter().map(|word| key(word)).collect()),
             ["take", amount, "from", name] => {
                 Op::Take { key: key(name), amount: amount.parse().expect("a number"), wait }
             }
@@ -207,6 +212,12 @@ impl Story {
                     words::rows(keys.iter().zip(&values).map(|((key, _), value)| (key, value.as_ref())))
                 )
             }
+            (Op::LockFirst(groups), Ok(Answer::Group(Some((index, values))))) => {
+                let rows = groups[index].iter().zip(&values).map(|((key, _), value)| (key, value.as_ref()));
+                format!("holds group {index}: {}", words::rows(rows))
+            }
+            (_, Ok(Answer::Group(None))) => "finds no group free".into(),
+            (Op::Unlock(_), Ok(_)) => "unlocked".into(),
             (_, Ok(Answer::Taken(rows))) => format!("holds {}", words::rows(rows.iter().map(|(k, v)| (k, v.as_ref())))),
             (Op::Get(keys), Ok(Answer::Values(values))) => {
                 format!("reads {}", words::rows(keys.iter().zip(values.iter().map(Option::as_ref))))

@@ -185,6 +185,9 @@ impl Run {
                 self.cues.push(self.world.now + ttl + HANDOFF, Cue::Inspect);
             }
             (Op::Get(_), Ok(_)) => self.gossip.timestamps.extend(self.world.history.txns[txn].start_ts()),
+            (Op::Unlock(_), Ok(_)) => self.cues.push(self.world.now + GIVEN_BACK, Cue::Inspect),
+            // It may have dropped nothing.
+            (Op::Unlock(_), Err(_)) => worker.steps.clear(),
             // Most applications give up at an error, but the transaction must be usable if they do not.
             (_, Err(_)) if self.world.rng.random() => worker.steps.clear(),
             _ => {}

@@ -19,6 +19,8 @@ pub enum Kind {
     TwoCalls,
     /// Locks keys that it does not write, and then reads and writes others. It may have read beforehand.
     Guarded,
+    /// Locks the first free group, unlocks some keys, and locks more.
+    Basket,
     /// Gives up on some rows, and asks for them again.
     Insistent,
     BestAvailable,
@@ -43,13 +45,14 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 14] = {
+    pub const ALL: [Kind; 15] = {
         use Kind::*;
         [
             Checkout,
             Payment,
             TwoCalls,
             Guarded,
+            Basket,
             Insistent,
             BestAvailable,
             Optimistic,
@@ -108,6 +111,11 @@ impl Planner<'_> {
                 let guard = if self.rng.random_ratio(1, 5) { self.skip_locked() } else { self.lock(0.0) };
                 [before, vec![guard, self.read(), self.nap(), self.write(), self.finish()]].concat()
             }
+            Kind::Basket => {
+                let first = vec![self.lock_first(), if self.rng.random() { WriteHeld } else { self.nap() }];
+                let more = if self.rng.random() { self.lock_first() } else { self.lock(0.1) };
+                [first, self.unlock(), vec![self.hold(), more, self.read(), WriteHeld, self.finish()]].concat()
+            }
             Kind::Browsing => {
                 vec![self.lock(0.0), self.read(), self.hold(), self.lock(0.0), WriteHeld, self.write(), self.finish()]
             }
@@ -162,7 +170,12 @@ impl Planner<'_> {
         };
         let is_first = steps.len() > 1;
         steps.extend((0..self.rng.random_range(0..3)).map(|_| self.anything()).collect::<Vec<_>>());
-        if is_first || self.rng.random_ratio(1, 4) {
+        let unlocks = self.rng.random_ratio(1, 3);
+        if unlocks {
+            steps.extend(self.unlock());
+            steps.extend(self.rng.random_ratio(1, 3).then(|| self.anything()));
+        }
+        if is_first || self.rng.random_ratio(if unlocks { 3 } else { 1 }, 4) {
             let (ttl, secret) = (pick(self.rng, &[50 * MS, SECOND, 4 * SECOND]), self.rng.random());
             let detach = Op::Detach { ttl, secret, wait: self.wait() };
             steps.extend([self.hold(), self.run(detach)]);
@@ -202,6 +215,7 @@ impl Planner<'_> {
         }
         match self.rng.random_range(0..10) {
             0..3 => self.lock(0.2),
+            3 if self.rng.random() => self.lock_first(),
             3 => self.skip_locked(),
             4 | 5 => self.read(),
             6 => self.write(),
@@ -249,6 +263,19 @@ impl Planner<'_> {
     fn skip_locked(&mut self) -> Action {
         let op = Op::SkipLocked { keys: self.expectations(0.3), limit: self.rng.random_range(1..=3) };
         self.run(op)
+    }
+
+    fn lock_first(&mut self) -> Action {
+        let count = pick(self.rng, &[1, 2, 3, 6]);
+        let op = Op::LockFirst((0..count).map(|_| self.expectations(0.3)).collect());
+        self.run(op)
+    }
+
+    /// One that is given up is repeated, since it may have dropped nothing.
+    fn unlock(&mut self) -> Vec<Action> {
+        let op = Op::Unlock([self.keys(), self.keys()].concat());
+        let impatient = Action::Impatiently(op.clone(), self.rng.random_range(0..2 * MS));
+        self.rng.random_ratio(1, 8).then_some(impatient).into_iter().chain([Action::Run(op)]).collect()
     }
 
     fn read(&mut self) -> Action {

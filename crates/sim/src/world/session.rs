@@ -65,6 +65,7 @@ impl World {
         match op {
             Op::Commit { .. } | Op::Rollback | Op::GiveBack => self.lets_go(txn),
             Op::Settle(token) => self.history.ends_asked.extend([token.hold.unwrap_or(token.txn)]),
+            Op::Unlock(ref keys) => self.history.txns[txn].unlock(keys, self.now),
             Op::Detach { ttl, .. } => self.detach_asked(txn, ttl),
             Op::Resume(handle) => self.resume_asked(txn, handle),
             _ => {}
@@ -94,6 +95,7 @@ impl World {
         let record = &mut self.history.txns[txn];
         let mut keys: Vec<_> = match op {
             Op::Lock { keys, .. } | Op::SkipLocked { keys, .. } => keys.into_iter().map(|(key, _)| key).collect(),
+            Op::LockFirst(groups) => groups.into_iter().flatten().map(|(key, _)| key).collect(),
             Op::Take { key, .. } => vec![key],
             Op::Commit { .. } | Op::Detach { .. } => {
                 return record
@@ -323,6 +325,20 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
                     |(it, expected): &(Key, leasehold_proto::Expect)| it == key && expected.allows(value.as_deref());
                 assert!(changed.contains(key) || keys.iter().any(offered), "{key:?} is not as expected");
                 seen.push(take(key.clone(), value));
+            }
+        }
+        (Op::LockFirst(mut groups), Ok(Answer::Group(Some((index, values))))) => {
+            assert_eq!(groups[*index].len(), values.len(), "one value for each key");
+            for ((key, expected), value) in groups.swap_remove(*index).into_iter().zip(values) {
+                assert!(changed.contains(&key) || expected.allows(value.as_deref()), "{key:?} is not as expected");
+                seen.push(take(key, value));
+            }
+        }
+        (Op::Unlock(keys), Ok(_)) => {
+            for key in keys.into_iter().filter(|key| txn.unlocked.iter().any(|it| it.key == key)) {
+                let identity = txn.identities.last().expect("it has had a lock").0;
+                txn.asked.push(Asked { key: key.clone(), identity, began: txn.began, given_up: now });
+                seen.push(Seen::Unlocked(key));
             }
         }
         (Op::Lock { keys, .. }, Err(Error::Unexpected { key })) if !changed.contains(key) => {

@@ -68,6 +68,7 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
     // A refused first call leaves nothing behind, so the losers of a sale cost no log write.
     let taking = match lock.wait {
         Wait::Skip { limit } => take_first(s, call, ask, limit as usize, fx)?,
+        Wait::First(ref groups) => take_group(s, call, ask, groups, fx)?,
         _ => {
             let held: List<_> = lock.keys.iter().map(|(key, _)| s.state.table.find(key)).collect();
             let blocker = |(key, expect): &(Key, Expect), held| {
@@ -360,6 +361,41 @@ fn take_first<'a>(
     Ok(taking)
 }
 
+/// The first group whose keys are all free and as expected. The holders of those before it are in its way.
+fn take_group<'a>(s: &Snapshot, call: &Call, ask: Ask<'a, '_>, groups: &Groups, fx: &mut Effects) -> Act<Taking<'a>> {
+    check_holders_are_known(s, ask)?;
+    let (lock, mut taking) = (ask.lock, Taking::default());
+    let mut is_ruled_out = vec![false; lock.keys.len()];
+    for group in groups.iter() {
+        let members = || group.iter().map(|&index| index as usize);
+        if members().any(|index| is_ruled_out[index]) {
+            continue;
+        }
+        // From its end, since the next groups of a row of seats have that too. A lock is cheaper to look up than a row.
+        let blocker = |index| Some((index, s.graph().blockers_at(lock.txn.id, &lock.keys[index]).next()?));
+        if let Some((index, blocker)) = members().rev().find_map(blocker) {
+            is_ruled_out[index] = true;
+            fx.in_the_way.push(blocker);
+            continue;
+        }
+        for index in members().rev() {
+            match taking.add(s, lock, index, s.state.table.find(&lock.keys[index].0)) {
+                Ok(()) => continue,
+                Err(failed @ Outcome::Failed(_)) => return Err(failed),
+                Err(_) => (is_ruled_out[index], taking) = (true, Taking::default()),
+            }
+            break;
+        }
+        if !taking.rows.is_empty() {
+            break;
+        }
+    }
+    await_word_of(s, call, fx.in_the_way.iter().copied())?;
+    taking.rows.reverse();
+    taking.targets.reverse();
+    Ok(taking)
+}
+
 /// `opened` is what history a record that has just been opened holds back, which is also returned for any other.
 /// `waiting_since` is `Some` for a request that stood in line.
 fn grant<'a>(
@@ -432,7 +468,7 @@ fn grant_again(s: &Snapshot, ask @ Ask { lock, .. }: Ask) -> Act {
                 rows.push((index, newest(s, key, Some(own))?));
                 floors.push(own.lock.floor);
             }
-            _ if matches!(lock.wait, Wait::Skip { .. }) => continue,
+            _ if matches!(lock.wait, Wait::Skip { .. } | Wait::First(_)) => continue,
             _ => return Err(Response::LockLost.into()),
         }
         wanted |= s.queues.queue(key).is_some();

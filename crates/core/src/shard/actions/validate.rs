@@ -9,9 +9,6 @@ type Checked = Result<(), String>;
 /// A request's keys and values go into one log entry, which must fit in a frame with all that it follows.
 const MAX_LOGGED_BYTES: usize = 4 * CHUNK_BYTES;
 
-/// Each costs a read of the store, and other requests wait meanwhile.
-const MAX_ROWS: usize = 4_096;
-
 pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layout) -> Checked {
     let key_of = |shard: GroupId, key: &Key| {
         require(!key.is_empty(), "a key cannot be empty")?;
@@ -60,6 +57,9 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
             all_keys(lock.keys.iter().map(|(key, _)| key))?;
             at_most("bytes in a name", lock.open.as_ref().map_or(0, |open| open.name.len()), MAX_NAME_BYTES)?;
             require(!lock.is_pinned() || lock.start_ts != Timestamp::NONE, "a pinned lock needs a start timestamp")?;
+            if let Wait::First(groups) = &lock.wait {
+                all_groups(groups, &lock.keys)?;
+            }
             lock.keys.iter().try_for_each(|(wanted, _)| key(wanted))
         }
         Request::Release(release) => {
@@ -137,6 +137,7 @@ pub fn terms_of(request: &Request) -> Option<(Txn, Terms)> {
     match *request {
         Request::Lock(Lock { txn, terms, .. })
         | Request::Prewrite(Prewrite { txn, terms, .. })
+        | Request::Release(Release { txn, unlock: Some(Unlock { terms, .. }), .. })
         | Request::Prepare(Prepare { txn, terms, .. }) => Some((txn, terms)),
         _ => None,
     }
@@ -160,6 +161,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         | Request::Prewrite(Prewrite { start_ts: at, .. })
         | Request::Rollback { start_ts: at, .. }
         | Request::Detach(Detach { start_ts: at, .. })
+        | Request::Release(Release { unlock: Some(Unlock { start_ts: at, .. }), .. })
         | Request::Stamped(_, at)
         | Request::Get(Get { at, .. })
         | Request::ListCommits(ListCommits { after: at, .. })
@@ -189,11 +191,22 @@ pub fn at_most(what: &str, count: usize, limit: usize) -> Checked {
 }
 
 fn all_keys<'a>(keys: impl ExactSizeIterator<Item = &'a Key> + Clone) -> Checked {
-    at_most("keys in one request", keys.len(), MAX_ROWS)?;
+    at_most("keys in one request", keys.len(), MAX_REQUEST_KEYS)?;
     let distinct =
         keys.clone().is_sorted_by(|a, b| a < b) || keys.clone().collect::<FxHashSet<_>>().len() == keys.len();
     require(distinct, "a request cannot name a key twice")?;
     at_most("bytes of keys in one request", keys.map(Key::len).sum(), MAX_LOGGED_BYTES)
+}
+
+fn all_groups(groups: &Groups, keys: &[(Key, Expect)]) -> Checked {
+    at_most("keys in groups", groups.members.len(), MAX_ITEMS)?;
+    require(keys.iter().all(|(_, expect)| expect.share().is_none()), "a group cannot have a share")?;
+    // Each key's last group.
+    let mut last = vec![None; keys.len()];
+    groups.iter().enumerate().try_for_each(|(number, group)| {
+        let is_new = |&key: &u32| last.get_mut(key as usize).is_some_and(|it| it.replace(number) != Some(number));
+        require(!group.is_empty() && group.iter().all(is_new), "a group must have some of the keys, each once")
+    })
 }
 
 fn sequence(seq: u32) -> Checked {

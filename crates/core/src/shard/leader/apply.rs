@@ -207,6 +207,9 @@ impl Leader {
             // Few of a large transaction's keys are wanted.
             let wanted = queues.queues().map(|(key, _)| key).filter(|key| table.held_by(txn, key).is_some());
             Vec::from_iter(wanted.cloned()).iter().for_each(|key| queues.released(key));
+            if self.state.heir_of(txn).is_some() {
+                holder.locks.unlocked().for_each(|key| queues.released(key));
+            }
         } else {
             holder.locks.from(0).for_each(|(_, lock)| queues.released(&lock.key));
         }

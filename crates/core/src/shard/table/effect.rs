@@ -138,6 +138,11 @@ pub enum Change<'a> {
     },
     /// Says which attempt at its work it is.
     Attempt(Nonce),
+    /// Follows the release of keys that it has read at this timestamp. Its hold has some of them.
+    Unlock {
+        start_ts: Timestamp,
+        of_hold: Vec<Blob>,
+    },
 }
 
 /// What a shard keeps for a transaction that is being detached.

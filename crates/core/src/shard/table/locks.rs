@@ -35,6 +35,8 @@ pub enum Kind {
     Locked,
     /// Prewritten with this value. `None` deletes.
     Intent(Option<Blob>),
+    /// No lock. A resumer has unlocked this key of its hold's.
+    Unlocked,
 }
 
 impl RowLock {
@@ -47,7 +49,7 @@ impl RowLock {
     }
 
     pub fn is_released(&self) -> bool {
-        matches!(self.kind, Kind::Released)
+        matches!(self.kind, Kind::Released | Kind::Unlocked)
     }
 
     pub fn intent(&self) -> Option<Option<&[u8]>> {
@@ -132,6 +134,11 @@ impl Locks {
     /// Those from this number on, each with its number.
     pub fn from(&self, first: usize) -> impl DoubleEndedIterator<Item = (usize, &RowLock)> {
         (first..self.end()).filter_map(|number| Some((number, self.get(number)?)))
+    }
+
+    /// The keys of its hold's that a resumer has unlocked. It may have locked them again.
+    pub fn unlocked(&self) -> impl Iterator<Item = &[u8]> {
+        self.from(0).filter(|(_, lock)| matches!(lock.kind, Kind::Unlocked)).map(|(_, lock)| &*lock.key)
     }
 
     pub fn range(&self, numbers: Range<usize>) -> impl Iterator<Item = &RowLock> {

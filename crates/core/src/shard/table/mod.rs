@@ -287,7 +287,7 @@ impl Edit<'_> {
                 index.remove(at, number as usize, &lock);
             }
         }
-        let last = locks.from(0).rfind(|(_, lock)| !lock.is_released()).map(|(number, _)| number);
+        let last = locks.from(0).rfind(|(_, lock)| !matches!(lock.kind, Kind::Released)).map(|(number, _)| number);
         locks.truncate(last.map_or(0, |last| last + 1));
     }
 }

@@ -165,11 +165,27 @@ impl State {
         });
     }
 
+    /// Takes from the hold the keys that its resumer has unlocked for good.
+    fn disinherit(&mut self, resumer: TxnId, hold: TxnId) {
+        let (Some(from), Some(to)) = (self.table.get(resumer), self.table.get(hold)) else { return };
+        let mut gone: FxHashSet<&[u8]> = from.locks.unlocked().collect();
+        if gone.is_empty() {
+            return;
+        }
+        from.locks.from(0).filter(|(_, lock)| !lock.is_released()).for_each(|(_, lock)| _ = gone.remove(&*lock.key));
+        let locks = to.locks.from(0).filter(|(_, lock)| gone.contains(&*lock.key));
+        let numbers = Vec::from_iter(locks.map(|(number, _)| number as u32));
+        self.table.edit(hold, |edit| edit.release(&numbers));
+    }
+
     pub fn change(&mut self, id: TxnId, change: &Change, puts: &mut Puts) {
         if let Change::Finish { verdict, .. } = *change
             && bequeaths(verdict)
             && let Some((hold, prepared)) = self.heir_of(id)
         {
+            if let Verdict::RolledBack { reason: AbortReason::Detached, .. } = verdict {
+                self.disinherit(id, hold);
+            }
             self.bequeath(id, hold, prepared);
         }
         let (high, table, counters) = (&mut self.header.high, &mut self.table, &mut self.counters);
@@ -208,6 +224,10 @@ impl State {
             Change::Release { seq, ref numbers } => table.edit(id, |edit| {
                 edit.txn.seq = edit.txn.seq.max(seq);
                 edit.release(numbers);
+            }),
+            Change::Unlock { start_ts, ref of_hold } => table.edit(id, |edit| {
+                *high = start_ts.max(*high);
+                of_hold.iter().for_each(|key| edit.push(RowLock::new(key, Timestamp::NONE, Kind::Unlocked)));
             }),
             Change::Prewrite { min_commit, ref writes } => table.edit(id, |edit| {
                 if edit.txn.min_commit == Timestamp::NONE {

@@ -104,7 +104,10 @@ fn watches_and_verdicts_of_a_storm_come_in_messages_that_a_peer_accepts() {
     let mut rig = Rig::new();
     let guest = |number| Txn { id: TxnId { coordinator: u64::MAX, number }, primary: 1, lease_ms: MIN_LEASE_MS };
     (0..STORM).for_each(|number| {
-        rig.send(0, Request::Release(Release { txn: guest(number), seq: 1, keys: vec![], shares: Vec::new() }))
+        rig.send(
+            0,
+            Request::Release(Release { txn: guest(number), seq: 1, keys: vec![], shares: Vec::new(), unlock: None }),
+        )
     });
     let txns = (STORM..2 * STORM).map(|number| (guest(number).id, Need::Verdict)).collect();
     let question = Question { from: 1, route: Route::Leader, asked_at: 0, txns };
