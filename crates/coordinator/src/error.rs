@@ -1,7 +1,7 @@
 //! Why an operation failed, and what is safe to do next.
 
 use crate::Token;
-use leasehold_proto::{AbortReason, Holder, Key, Timestamp};
+use leasehold_proto::{AbortReason, GroupId, Holder, Key, Timestamp};
 use std::cell::RefCell;
 use std::fmt::{self, Debug};
 
@@ -54,6 +54,9 @@ pub enum Error {
     Unavailable(String),
     #[error("the timestamp or outcome is older than the history that the store keeps")]
     TooOld,
+    /// The row is damaged on every replica that answers. With no key, that is a verdict or a record of the change feed.
+    #[error("{} is damaged on every replica of shard {shard} that answers; see `leasehold status`", lost(.key))]
+    Damaged { shard: GroupId, key: Option<Key> },
     /// The commit may or may not have happened. Ask for the token's outcome before doing the work again.
     #[error("the commit's outcome is unknown; ask for the outcome of {token}")]
     Unknown { token: Token },
@@ -108,6 +111,7 @@ impl Debug for Error {
             Error::Overloaded => f.write_str("Overloaded"),
             Error::Unavailable(why) => f.debug_tuple("Unavailable").field(why).finish(),
             Error::TooOld => f.write_str("TooOld"),
+            Error::Damaged { shard, key } => f.debug_struct("Damaged").field("shard", shard).field("key", key).finish(),
             Error::Unknown { token } => f.debug_struct("Unknown").field("token", token).finish(),
             Error::Detached => f.write_str("Detached"),
             Error::AlreadyResumed => f.write_str("AlreadyResumed"),
@@ -135,7 +139,10 @@ impl Error {
         // A question about a token can be refused, and that says nothing of its transaction.
         let unanswered =
             matches!(self, Error::ForeignToken { .. } | Error::TooOld | Error::Forbidden(_) | Error::Incompatible(_));
-        !unanswered && !matches!(self, Error::Unknown { .. } | Error::Committed { .. } | Error::Detached)
+        let is_unreadable = matches!(self, Error::Damaged { key: None, .. });
+        !unanswered
+            && !is_unreadable
+            && !matches!(self, Error::Unknown { .. } | Error::Committed { .. } | Error::Detached)
     }
 
     /// Running the transaction again, from its begin or its resume, is safe and may well succeed.
@@ -158,6 +165,8 @@ impl Error {
             Error::Unexpected { .. } | Error::Insufficient { .. } => false,
             // The same call would fail in the same way.
             Error::Invalid(_) | Error::StaleWrite { .. } | Error::Forbidden(_) | Error::Incompatible(_) => false,
+            // It takes a replica's return, or an operator.
+            Error::Damaged { .. } => false,
             // It has committed, or may have.
             Error::Committed { .. } | Error::Unknown { .. } | Error::ForeignToken { .. } | Error::TooOld => false,
         }
@@ -207,6 +216,7 @@ impl Error {
             Error::Overloaded => "overloaded",
             Error::Unavailable(_) => "unavailable",
             Error::TooOld => "too_old",
+            Error::Damaged { .. } => "damaged",
             Error::Unknown { .. } => "unknown",
             Error::Detached => "detached",
             Error::AlreadyResumed => "already_resumed",
@@ -221,6 +231,10 @@ impl Error {
 
 fn name(holder: &Option<Box<Holder>>) -> String {
     holder.as_ref().map_or("another transaction".into(), ToString::to_string)
+}
+
+fn lost(key: &Option<Key>) -> String {
+    key.as_ref().map_or("a verdict or change record".into(), |key| format!("\"{}\"", key.escape_ascii()))
 }
 
 fn explain(reason: AbortReason) -> &'static str {

@@ -230,11 +230,6 @@ pub trait Machine: Send {
 
     fn tick(&mut self, cx: &Context) -> Result<(), StoreError>;
 
-    /// Damage in the store that a call has reached. That call was dropped, and has changed nothing, so the machine can go on.
-    fn take_damage(&mut self) -> Option<String> {
-        None
-    }
-
     /// Another group has a new leader, which knows nothing of what its predecessor was asked.
     fn leader_changed(&mut self, group: GroupId);
 

@@ -144,6 +144,7 @@ impl From<Error> for api::Error {
             | Error::Unexpected { key }
             | Error::StaleWrite { key }
             | Error::Insufficient { key } => vec![key.clone()],
+            Error::Damaged { key, .. } => key.iter().cloned().collect(),
             Error::Conflict { keys } => keys.iter().take(MAX_KEYS).cloned().collect(),
             _ => Vec::new(),
         };

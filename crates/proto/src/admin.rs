@@ -28,6 +28,13 @@ pub enum Command {
     GiveUp(DamagedRange),
 }
 
+impl Command {
+    /// Whether it is for the node's replica of the call's group.
+    pub fn is_for_a_replica(&self) -> bool {
+        matches!(self, Command::Scrub | Command::GiveUp(_))
+    }
+}
+
 /// A node's replicas stop waiting for proof that their disk is current. Commits that only the missing disks hold are lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Risk {
@@ -132,7 +139,7 @@ pub struct ReplicaStatus {
     pub checkpointed: u64,
     /// Why it is not yet a full member, in words for the operator.
     pub waiting: Option<String>,
-    /// What is wrong with a store that it goes on using, since no other replica could rebuild that.
+    /// How its holes stand, in words for the operator, while it has any.
     pub damage: Option<String>,
     pub integrity: Integrity,
     /// Leaders that it has seen take office since the node started.

@@ -309,6 +309,11 @@ pub enum Response {
     LockMemoryFull,
     /// The timestamp is below the history that is kept, or the verdict has been collected.
     TooOld,
+    /// No replica that answers can read this row, or with no key a verdict or change record. The request changed nothing.
+    Damaged {
+        shard: GroupId,
+        key: Option<Key>,
+    },
     /// `None` from a node that is in no cluster yet.
     Map(Option<ClusterMap>),
     Timestamp(Timestamp),

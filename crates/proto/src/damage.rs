@@ -47,8 +47,10 @@ pub struct Integrity {
     pub mended: u64,
     /// Whether a pass that [`crate::Command::Scrub`] or a move has asked for is yet to end. A restart forgets it.
     pub is_scrubbing: bool,
-    /// The passes that have ended since the store was opened, and how far the present one has come.
-    pub scrubs: u64,
+    /// How often damage has been found since the store was opened. Some needs no peer, and makes no hole.
+    pub found: u64,
+    /// When the last pass ended, in seconds since 1970, or zero. And how far the present one has come.
+    pub scrubbed_at: u64,
     pub scrubbed_bytes: u64,
     pub total_bytes: u64,
 }

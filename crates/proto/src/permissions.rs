@@ -224,7 +224,10 @@ impl Permissions {
             }
             Response::Activity(activity) => self.redact_activity(activity),
             Response::Status(status) => {
-                status.replicas.iter_mut().for_each(|replica| self.redact_activity(&mut replica.activity));
+                for replica in &mut status.replicas {
+                    self.redact_activity(&mut replica.activity);
+                    replica.integrity.lost_ranges.clear();
+                }
             }
             // These hold no key or value but those that the request asked for.
             Response::Done
@@ -233,6 +236,7 @@ impl Permissions {
             | Response::Invalid(_)
             | Response::Overloaded
             | Response::TooOld
+            | Response::Damaged { .. }
             | Response::Map(_)
             | Response::Timestamp(_)
             | Response::OracleClock { .. }

@@ -67,6 +67,7 @@ pub(crate) fn refusal(response: Response) -> Error {
             "this client's transactions have their share of a node's memory for locks; end some of them".into(),
         ),
         Response::TooOld => Error::TooOld,
+        Response::Damaged { shard, key } => Error::Damaged { shard, key },
         Response::Blocked { key, holder } => Error::Locked { key, holder: Some(holder) },
         Response::NotDetached => Error::AlreadyResumed,
         Response::Replaced => Error::HandleReplaced,

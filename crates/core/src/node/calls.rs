@@ -55,6 +55,9 @@ impl Node {
             Request::Timestamp if self.io.oracle.is_full() => Response::Overloaded,
             Request::Timestamp => return self.io.oracle.wait(Waiter::Call(from)),
             _ if self.io.map.replicas(group).is_empty() => Response::Invalid(format!("there is no shard {group}")),
+            Request::Command(command) if command.is_for_a_replica() => {
+                return self.damage_command(group, from, *command);
+            }
             Request::Command(_) if group != META => Response::Invalid("that command is for the meta group".into()),
             Request::Probe => Response::Leader { leader: self.leader_of(group), epoch: self.io.map.epoch },
             // One that is to be relayed goes with the calls. If that fails, the next comes to every replica.

@@ -5,6 +5,7 @@
 //! No method may wait for a sync. The records and checkpoints are the node's own bytes, which carry
 //! their format's version. The disk checks that it returns what it was given.
 
+use super::holes::Holes;
 pub use super::record::LogEnd;
 use crate::machine::Checkpoint;
 use crate::retention::Retention;
@@ -12,7 +13,6 @@ use crate::rows::{Put, Rows, StoreError};
 use leasehold_proto::{Bytes, GroupId, LeaseTime, NodeId};
 use serde::{Deserialize, Serialize};
 use std::sync::mpsc::Receiver;
-use std::task::Poll;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -144,32 +144,15 @@ pub trait Disk: Send {
     fn stop(&mut self, why: &str);
 }
 
-/// What the batches of a snapshot hold.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Form {
-    /// All versions by space and key, newest first. Each has passed its checks.
-    Rows,
-    /// Pieces of the store's files, which only a store can read. They are not checked, so the copy has the same damage.
-    Files,
-}
-
 /// One replica's rows and checkpoint. Writes and checkpoints take effect in the order given. The node
 /// polls for their progress. Dropping it closes it, and may lose all since the last checkpoint.
-pub trait Store: Rows + Send {
+pub trait Store: Rows + Holes + Send {
     /// Queues the writes of the entries up to `index`. Of two puts of one version the later wins.
     fn write(&mut self, index: u64, puts: Vec<Put>);
 
-    /// The log is durable and committed up to this entry. No write of a later one survives a crash, so a checkpoint or an export may wait for
+    /// The log is durable and committed up to this entry. No write of a later one survives a crash, so a checkpoint or a reading out may wait for
     /// the next call. Before the first, nothing waits.
     fn set_logged(&mut self, end: LogEnd);
-
-    /// Queues a batch of a snapshot, for a new store. Reads may miss it until a checkpoint has followed,
-    /// which must come before any write. Rows that are not in the order of an export make the store fail.
-    fn ingest(&mut self, form: Form, puts: Vec<Put>);
-
-    /// Begins to read out the store, in batches of about `batch_bytes`. They hold every
-    /// write queued so far, and no later one.
-    fn export(&mut self, form: Form, batch_bytes: usize) -> Box<dyn Export>;
 
     /// Queues a checkpoint: make all earlier writes durable, then replace the stored blob atomically.
     /// `index` is above zero, and the node asks for one checkpoint at a time.
@@ -184,19 +167,10 @@ pub trait Store: Rows + Send {
         false
     }
 
-    /// Whether it was filled with [`Form::Files`], and has not been found sound since.
-    fn has_copied_damage(&self) -> bool;
-
     /// Called at every tick. The store may drop what this does not keep.
     fn set_retention(&mut self, retention: &Retention);
 
     /// The bytes of writes that wait for the disk beyond the usual. The node begins to refuse new work at
     /// 32 MiB, and stops applying above 128 MiB.
     fn backlog(&self) -> usize;
-}
-
-/// The rows of a snapshot that is being sent. The node polls for them while the store is open.
-pub trait Export: Send {
-    /// `None` after the last batch, when it must not be asked again. No batch is empty.
-    fn next_batch(&mut self) -> Poll<Result<Option<Vec<Put>>, StoreError>>;
 }

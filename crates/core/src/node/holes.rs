@@ -15,7 +15,7 @@ pub struct Batch {
     /// All versions by space and key, newest first, here and from batch to batch. A key in a hole has the versions that
     /// still read: its newest, and those below it down to the first that is lost.
     pub puts: Vec<Put>,
-    /// They may overlap. Each comes no later than the first put of its part that lies in it or after it.
+    /// They may overlap. Each comes no later than the first put of its part whose key is above its start.
     pub holes: Vec<Hole>,
 }
 
@@ -78,7 +78,8 @@ pub trait Holes {
     fn begin_mend(&mut self, range: Hole) -> Box<dyn Mend>;
 
     /// A write of entry `index`, like any other: it removes every version and every hole that `range` has had so far.
-    fn erase(&mut self, index: u64, range: Hole);
+    /// `puts` follow, and become visible and durable together with that.
+    fn erase(&mut self, index: u64, range: Hole, puts: Vec<Put>);
 
     /// Begins a pass at once, as fast as the disk allows beside the WAL.
     fn scrub_now(&mut self);

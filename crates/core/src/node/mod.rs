@@ -11,6 +11,7 @@
 //! | [`relay`] | Clients' calls on their way through a follower |
 //! | [`reservations`] | When a large call or answer may be on its way |
 //! | [`snapshot`] | Snapshots on their way out and in |
+//! | [`mend`] | The holes in a replica's store, and their mending from its peers |
 //! | [`transport`] | Messages, the table of whom the node can reach, and the way round a link that is down |
 //! | [`reactors`] | Which of the node's threads has which group, and the mail between them |
 //! | [`wal`] | The node's writes to the log that its replicas share |
@@ -26,6 +27,7 @@ mod identity;
 mod io;
 mod issued;
 mod map_history;
+mod mend;
 mod oracle_client;
 mod output;
 mod peers;

@@ -54,7 +54,7 @@ pub enum Event {
         name: String,
         lease_ms: u32,
     },
-    /// The replica answers nothing until it has been rebuilt from a peer.
+    /// A range of the replica's store, or all of it, cannot be read until a peer has supplied it.
     Damaged {
         group: GroupId,
         error: String,

@@ -89,6 +89,7 @@ impl Place {
     fn of_call(self, call: &Call) -> usize {
         match call.request {
             Request::Map | Request::Timestamp => self.number,
+            Request::Command(ref command) if command.is_for_a_replica() => reactor_of(call.group, self.reactors),
             Request::Status | Request::Command(_) => 0,
             _ => reactor_of(call.group, self.reactors),
         }

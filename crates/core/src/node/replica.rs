@@ -1,23 +1,16 @@
-//! One replica of a group: Raft, the execution of what it commits, and snapshots. Each owns its state, and this
+//! One replica of a group: Raft, the execution of what it commits, snapshots and mending. Each owns its state, and this
 //! connects them.
 
-use super::Event;
 use super::disk::StoreId;
 use super::exec::Executor;
 use super::io::Io;
+use super::mend::Mender;
 use super::raft::{Action, Consensus, Execution, Outgoing};
 use super::record::{LogEnd, ReplicaRecord};
 use super::snapshot;
 use super::transport::message::{Body, Gossip, MAX_NUMBER, Part};
 use crate::rows::StoreError;
-use crate::timing::MS;
 use leasehold_proto::*;
-
-/// For this long after a call has reached damage, `status` names it.
-const REMEMBER: u64 = 60_000 * MS;
-
-/// A leader that keeps its store gives way to another no more often than this, since that one may have the same damage.
-const BETWEEN_TURNS: u64 = 5_000 * MS;
 
 /// Whoever calls a part directly has the replica settled at the end of the round.
 pub(super) struct Replica {
@@ -25,19 +18,15 @@ pub(super) struct Replica {
     pub exec: Executor,
     pub sender: snapshot::Sender,
     receiver: snapshot::Receiver,
-    /// What has stopped a snapshot or a call, in a store that it keeps. It is forgotten once it is in the way of neither.
-    damage: Option<String>,
-    /// When a call last reached that, and when one last made it give way.
-    reached_at: Option<u64>,
-    gave_way_at: Option<u64>,
+    pub mender: Mender,
 }
 
 impl Replica {
     pub fn open(io: &mut Io, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) -> Replica {
         let mut raft = Consensus::new(io, group, record, last_index);
         let exec = Executor::open(io, &mut raft);
-        let (sender, receiver, damage, reached_at, gave_way_at) = Default::default();
-        let mut replica = Replica { raft, exec, sender, receiver, damage, reached_at, gave_way_at };
+        let (sender, receiver, mender) = Default::default();
+        let mut replica = Replica { raft, exec, sender, receiver, mender };
         replica.react(io);
         replica.raft.start_election_timer(io);
         replica.raft.persist(io);
@@ -63,7 +52,7 @@ impl Replica {
         self.raft.hear_gossip(io, gossip.members, gossip.risked);
         let rest = match body {
             _ if term >= MAX_NUMBER => None,
-            Body::LeaseHeartbeat(_) | Body::Ways { .. } | Body::Load { .. } => Some(body),
+            Body::LeaseHeartbeat(_) | Body::Ways { .. } | Body::Load { .. } | Body::Mend(_) => Some(body),
             _ => self.raft.receive(io, from, term, gossip.in_doubt, body),
         };
         if let Some(congestion) = gossip.congestion.filter(|_| term == self.raft.term()) {
@@ -75,6 +64,7 @@ impl Replica {
             Some(body @ (Body::Ways { .. } | Body::Load { .. })) => {
                 self.exec.front.hear(io, &mut self.raft, from, body)
             }
+            Some(Body::Mend(message)) => self.mender.receive(io, &mut self.raft, &self.exec, from, *message),
             Some(Body::Chunk { transfer, number, chunk }) => {
                 self.receiver.receive(io, &mut self.raft, from, transfer, number, chunk);
             }
@@ -89,18 +79,16 @@ impl Replica {
     pub fn tick(&mut self, io: &mut Io, heartbeat: bool) {
         self.react(io);
         self.receiver.tick(io, &self.raft);
-        self.exec.tick(io, &mut self.raft, self.receiver.is_receiving());
-        let needs = self.sender.needs(io.now, &self.raft);
+        self.exec.tick(io, &mut self.raft);
+        self.mender.tick();
+        let mut needs = self.sender.needs(io.now, &self.raft);
+        if self.mender.keeps_log() {
+            needs.from = 0;
+        }
         self.exec.trim_log(io, &mut self.raft, needs);
         self.react(io);
         self.raft.tick(io, heartbeat);
         self.react(io);
-        let wants_none = || !self.raft.followers().iter().any(|follower| self.raft.needs_snapshot(follower));
-        self.reached_at.take_if(|at| io.now >= *at + REMEMBER);
-        self.damage.take_if(|_| self.reached_at.is_none() && self.raft.has_follower_with_store(io.now) && wants_none());
-        if heartbeat && self.damage.is_some() {
-            self.raft.send_log_start(io);
-        }
         if heartbeat && self.exec.is_serving() && self.raft.differs_from_map(io) {
             // The machine has been told the index of its next entry.
             let flushed = self.exec.flush(io, &mut self.raft);
@@ -119,23 +107,23 @@ impl Replica {
         self.exec.apply(io, &mut self.raft);
         if let Some(snapshot) = self.receiver.finish(io, &mut self.raft) {
             self.exec.install(io, &mut self.raft, snapshot);
-            (self.damage, self.reached_at) = (None, None);
         }
+        self.mender.settle(io, &mut self.raft, &mut self.exec);
         self.react(io);
         self.raft.campaign_if_due(io);
         self.react(io);
         self.exec.forward_heartbeats(io, &mut self.raft);
         if self.raft.is_leader() {
             self.exec.serve(io, &mut self.raft);
-            if let Some(why) = self.exec.state().and_then(|state| state.machine.take_damage()) {
-                self.call_failed(io, why);
+            if let Some((part, key)) = self.exec.state().and_then(|state| state.machine.shard()?.take_wanted()) {
+                self.mender.want(io, self.raft.group, part, key);
             }
             self.raft.continue_transfer(io, self.exec.is_drained());
             if let Err(error) = self.raft.send_old_entries(io) {
                 self.exec.give_up_old_entries(io, &mut self.raft, error);
             }
-            if let Err(error) = self.sender.send(io, &mut self.raft, self.exec.state()) {
-                self.snapshot_failed(io, error);
+            if let Err(error) = self.sender.send(io, &mut self.raft, self.exec.state(), &self.mender) {
+                self.exec.fail(io, &mut self.raft, error);
             }
         }
         self.react(io);
@@ -143,50 +131,6 @@ impl Replica {
         self.react(io);
         self.exec.save_clock(io, self.raft.group);
         self.send_messages(io);
-    }
-
-    /// A store that no peer can rebuild stays in use, since most of it is sound. Every replica's may be damaged somewhere.
-    fn keeps_damaged_store(&self, now: u64) -> bool {
-        !self.raft.has_follower_with_store(now) || self.exec.has_just_reopened(now)
-    }
-
-    fn log_damage(&self, io: &mut Io, why: &str) {
-        let error = format!("{why}; no other replica can rebuild it. {CURE_FOR_DAMAGE}");
-        io.outputs.events.push(Event::Damaged { group: self.raft.group, error });
-    }
-
-    fn call_failed(&mut self, io: &mut Io, why: String) {
-        // The others have had their turns, and the next leader would begin the copy anew.
-        let is_copying = self.sender.is_sending_files(io.now);
-        if !self.keeps_damaged_store(io.now) && !is_copying {
-            return self.exec.fail(io, &mut self.raft, StoreError::Damaged(why));
-        }
-        if self.gave_way_at.is_none_or(|at| io.now >= at + BETWEEN_TURNS) {
-            self.gave_way_at = Some(io.now);
-            self.log_damage(io, &why);
-            if self.raft.has_follower_with_store(io.now) && !is_copying {
-                self.raft.resign(io, "its store is damaged");
-                self.react(io);
-            }
-        }
-        (self.damage, self.reached_at) = (Some(why), Some(io.now));
-    }
-
-    fn snapshot_failed(&mut self, io: &mut Io, error: StoreError) {
-        let keeps_store = if self.raft.current_move(io).is_some() && !self.exec.has_reopened_in_move(io, &self.raft) {
-            // Keeping it leads to a copy of damaged files, so the others get their turns first.
-            !self.raft.has_follower_with_store(io.now)
-        } else {
-            self.keeps_damaged_store(io.now) || self.raft.awaited_leaver(io) == Some(io.id)
-        };
-        match error {
-            StoreError::Damaged(why) if keeps_store => {
-                self.log_damage(io, &why);
-                self.sender.rest(io, &self.raft);
-                self.damage = Some(why);
-            }
-            error => self.exec.fail(io, &mut self.raft, error),
-        }
     }
 
     /// Carries out what Raft has asked for, and tells it how execution stands.
@@ -203,7 +147,6 @@ impl Replica {
                     self.exec.leave_office(io, &self.raft);
                 }
                 Action::NewLeader => self.exec.forward_again(),
-                Action::SnapshotAvailable => self.exec.postpone_reopening(io.now),
                 Action::DiscardStore(store) => {
                     let error = StoreError::Damaged("it may hold commits that the group has given up".into());
                     self.exec.fail(io, &mut self.raft, error);
@@ -213,7 +156,7 @@ impl Replica {
         }
         self.raft.execution = Execution {
             sending_snapshot: self.sender.slots(io.now).next().is_some(),
-            refuses_snapshots: self.sender.is_resting(io.now),
+            keeps_leaver: self.mender.keeps_leaver(io, &self.raft),
             ..self.exec.execution()
         };
     }
@@ -247,9 +190,6 @@ impl Replica {
             _ if self.exec.is_serving() => Role::Leader,
             role => role,
         };
-        let damage = self.damage.clone().filter(|_| raft.is_leader() || self.reached_at.is_some());
-        let is_copy = waiting.is_none() && self.exec.has_copied_damage();
-        let damage = damage.or_else(|| is_copy.then(|| "its store is a copy of damaged files".into()));
         let (checkpointed, activity) = self.exec.activity(io.now);
         ReplicaStatus {
             group: raft.group,
@@ -264,8 +204,8 @@ impl Replica {
             is_current: raft.is_current(io.now),
             checkpointed,
             waiting,
-            damage,
-            integrity: Integrity::default(),
+            damage: self.mender.in_words(io),
+            integrity: self.mender.integrity(self.exec.opened()),
             elections: raft.elections(),
             activity,
         }

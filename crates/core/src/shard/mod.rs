@@ -13,6 +13,7 @@
 //! The verdict clears her locks, and the same log entry grants the seat to Bob.
 
 mod actions;
+mod damage;
 mod errands;
 mod history;
 mod inquiries;
@@ -35,6 +36,7 @@ use crate::machine::*;
 use crate::migrate;
 use crate::retention::Retention;
 use crate::rows::{Put, StoreError};
+pub use damage::WriteMark;
 use leader::{Leader, Legacy};
 use leasehold_proto::*;
 use mvcc::versions::Puts;
@@ -199,10 +201,6 @@ impl Machine for Shard {
 
     fn tick(&mut self, cx: &Context) -> Result {
         self.step_surely(cx, |leader| leader.tick(cx))
-    }
-
-    fn take_damage(&mut self) -> Option<String> {
-        self.leader.as_mut()?.take_damage()
     }
 
     fn leader_changed(&mut self, group: GroupId) {

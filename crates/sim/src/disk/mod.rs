@@ -3,11 +3,14 @@
 //! Log writes wait for a sync that the simulator schedules, and a crash keeps only some first few of
 //! those that still wait.
 
+mod holes;
 mod store;
 
-use crate::time::Micros;
+pub use holes::Rot;
+
+use crate::time::{Micros, NEVER};
 use leasehold_core::node::disk::*;
-use leasehold_core::rows::{Put, StoreError};
+use leasehold_core::rows::{Hole, Put, Space, StoreError};
 use leasehold_proto::{Bytes, GroupId, NodeId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
@@ -33,8 +36,6 @@ pub struct Medium {
     pub stores_stalled: bool,
     /// What each store has yet to flush, besides the writes that it does not show yet.
     pub unflushed_bytes: usize,
-    /// Its stores are damaged where only a snapshot reads, be it of rows or of files.
-    pub fails_exports: bool,
     pub is_nearly_full: bool,
     /// What [`Disk::stop`] was given, until the process has gone.
     pub stopped: Option<String>,
@@ -141,13 +142,36 @@ impl Medium {
 
     /// The same for those of a group.
     pub fn damage_store(&mut self, group: GroupId) {
-        self.folder.stores.iter_mut().filter(|(id, _)| id.group == group).for_each(|(_, files)| files.damaged = true);
+        self.stores_of(group).for_each(|files| files.damaged = true);
     }
 
-    /// From now on the group's stores fail the reads of this row, and a snapshot of their rows.
+    pub fn damage_range(&mut self, group: GroupId, rot: Rot) {
+        self.stores_of(group).for_each(|files| files.damage.rot.push(rot.clone()));
+    }
+
+    /// The group's stores lose this key when it is next read. No scrub gets there unasked.
+    pub fn damage_key(&mut self, group: GroupId, space: Space, key: &[u8]) {
+        self.damage_range(group, Rot { range: Hole::of_key(space, key), spared: 0, found_at: NEVER });
+    }
+
     pub fn damage_row(&mut self, group: GroupId, key: &(impl AsRef<[u8]> + ?Sized)) {
-        let stores = self.folder.stores.iter_mut().filter(|(id, _)| id.group == group);
-        stores.for_each(|(_, files)| files.damaged_row = Some(key.as_ref().to_vec().into()));
+        self.damage_key(group, Space::Rows, key.as_ref());
+    }
+
+    /// The group's stores read again whatever they have lost and not replaced, as after a loose cable.
+    pub fn heal(&mut self, group: GroupId) {
+        self.stores_of(group).for_each(Files::heal);
+    }
+
+    /// The ranges that are damaged in each store, noticed or not.
+    pub fn damaged_ranges(&self) -> impl Iterator<Item = (GroupId, &Hole)> {
+        self.folder.stores.iter().flat_map(|(id, Files { damage, .. })| {
+            damage.holes.iter().chain(damage.rot.iter().map(|rot| &rot.range)).map(|range| (id.group, range))
+        })
+    }
+
+    fn stores_of(&mut self, group: GroupId) -> impl Iterator<Item = &mut Files> {
+        self.folder.stores.iter_mut().filter(move |(id, _)| id.group == group).map(|(_, files)| files)
     }
 
     /// The entries of a group's stores that never expire.
@@ -172,7 +196,6 @@ impl MemoryDisk {
             store_lag,
             stores_stalled: false,
             unflushed_bytes: 0,
-            fails_exports: false,
             is_nearly_full: false,
             stopped: None,
             reads: Vec::new(),

@@ -17,6 +17,7 @@
 //! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, `sending` for one of 50 kB/s, or `leaders` for the processor while it leads |
 //! | `congest WHO to 4000 behind 100ms` | Until `heal`, it sends so many bytes a second, behind a queue of others' traffic |
 //! | `starve WHO` | Until `heal`, it runs only every 0.3 to 0.7 s |
+//! | `damage KEY on WHO`, `damage records of SHARD on WHO` | The store loses the row, or all verdicts and change records, when next read |
 //! | `reset WHO` | Its peers see its connections close |
 //! | `jump ann 1h` | Moves her clock |
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
@@ -27,11 +28,13 @@
 
 use super::Story;
 use super::words::{self, Words, plain};
+use crate::disk::Rot;
 use crate::net::{Cut, Host};
 use crate::time::MS;
 use crate::world::{Damage, Fault, Filter, Message, Packet, Sickness, Way};
+use leasehold_core::rows::{Hole, Part, Space};
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{Counters, GroupId, NodeId, Role};
+use leasehold_proto::{Counters, GroupId, Key, NodeId, Role};
 use std::collections::BTreeMap;
 
 pub(super) type Counts = BTreeMap<(GroupId, String), u64>;
@@ -114,6 +117,14 @@ impl Story {
             ["reimage", who] => self.crash(who, true, Some(Damage::Old)),
             ["move", who] => self.crash(who, false, Some(Damage::Moved)),
             ["move", "back", who] => self.crash(who, false, Some(Damage::MovedBack)),
+            ["damage", key, "on", who] => {
+                let key = words::key(key);
+                self.damage(self.world.map.shard_of(&key), Hole::of_key(Space::Rows, &key), who);
+            }
+            ["damage", "records", "of", shard, "on", who] => {
+                let all = Hole { part: Part::Verdicts, start: Key::new(), end: vec![u8::MAX; 25].into() };
+                self.damage(words::group(shard).expect("a shard"), all, who);
+            }
             ["back", "up", who] => self.hosts(who).into_iter().for_each(|host| self.world.back_up(node(host))),
             [verb @ ("cut" | "deafen" | "mute"), who, ref rest @ ..] => self.cut(verb, who, rest),
             [verb @ ("resume" | "restart" | "heal"), who] => {
@@ -157,6 +168,14 @@ impl Story {
                 }
             }
             _ => self.operate(words),
+        }
+    }
+
+    fn damage(&mut self, shard: GroupId, range: Hole, who: &str) {
+        for node in self.hosts(who).into_iter().map(node) {
+            self.world
+                .medium(node)
+                .damage_range(shard, Rot { range: range.clone(), spared: 0, found_at: crate::time::NEVER });
         }
     }
 

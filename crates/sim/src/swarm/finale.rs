@@ -35,6 +35,7 @@ impl Run {
         self.await_that("the feed catches up", 30 * SECOND, |run| {
             run.world.feeds_have_passed(last.unwrap_or_default())
         })?;
+        self.await_that("all damage is mended", 15 * SECOND, |run| !run.has_rot())?;
         self.await_that("replicas hold the same rows", 15 * SECOND, |run| run.world.replicas_agree())
     }
 

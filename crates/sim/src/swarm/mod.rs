@@ -9,6 +9,7 @@ mod operator;
 mod plan;
 mod relapse;
 mod retries;
+mod rot;
 
 pub use mix::Shape;
 
@@ -43,6 +44,7 @@ enum Cue {
     /// Strikes a gateway whose application is silent already.
     GatewayFault(usize),
     NodeFault,
+    Rot,
     AppFault,
     Noise,
     Operate,
@@ -124,6 +126,7 @@ impl Run {
             (!app_faults.is_empty(), Cue::AppFault),
             (*noisy, Cue::Noise),
             (*operated, Cue::Operate),
+            (node_faults.contains(&nemesis::NodeFault::Rot), Cue::Rot),
         ];
         for (_, cue) in tracks.into_iter().filter(|track| track.0) {
             self.cues.push(self.world.now + self.world.rng.random_range(0..2 * SECOND), cue);
@@ -208,6 +211,7 @@ impl Run {
             Cue::Strike(fault, lasting) => self.strike_if_possible(fault, lasting),
             _ if self.calm => {}
             Cue::NodeFault => self.node_fault(),
+            Cue::Rot => self.rot(),
             Cue::AppFault => self.app_fault(),
             Cue::GatewayFault(app) => self.gateway_fault(app),
             Cue::Noise => self.noise(),

@@ -22,7 +22,7 @@ pub enum NodeFault {
     BadDisk,
     /// Its folder is copied to another machine, or it goes back to the one that it left.
     Move,
-    /// A store goes bad while the node runs.
+    /// A store goes bad while the node runs. Such a run also has [damaged ranges](super::rot).
     Rot,
     Pause,
     /// Its clock stands still while it is paused, or jumps ahead.

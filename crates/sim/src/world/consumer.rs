@@ -237,7 +237,9 @@ impl World {
         let consumer = &mut self.consumers[index];
         match heard {
             Ok(()) => {}
-            Err(error) if error.is_transient() || task == Task::Keep => consumer.calls[task as usize].failed = true,
+            Err(error) if error.is_transient() || matches!(error, Error::Damaged { .. }) || task == Task::Keep => {
+                consumer.calls[task as usize].failed = true
+            }
             Err(error) => {
                 assert_eq!(error, Error::TooOld);
                 consumer.stage = Stage::Refused(self.history.feeds[consumer.record].through);

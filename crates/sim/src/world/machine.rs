@@ -1,13 +1,14 @@
 //! What can happen to a node's machine and data folder while it is down.
 
 use super::World;
-use crate::disk::{Folder, Tmpfs};
+use crate::disk::{Folder, Medium, Tmpfs};
 use crate::time::{Clock, NEVER, SECOND};
 use crate::trouble::Trouble;
 use leasehold_proto::{Command, GroupId, META, NodeId, Request, Risk};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::mem::{replace, swap, take};
+use std::sync::MutexGuard;
 
 /// "Old" is as of [`World::back_up`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,7 +129,11 @@ impl World {
 
     /// Whether some disk has lost data and not yet caught up. A second may lose commits.
     pub fn has_bad_disk(&self) -> bool {
-        self.servers.iter().any(|server| server.copies.bad)
+        self.servers.iter().any(|server| server.copies.bad || server.disk.medium().damaged_ranges().next().is_some())
+    }
+
+    pub fn medium(&self, node: NodeId) -> MutexGuard<'_, Medium> {
+        self.servers[node as usize - 1].disk.medium()
     }
 
     pub fn is_bad(&self, node: NodeId) -> bool {

@@ -3,6 +3,7 @@
 use crate::cluster::{Cluster, SHARD};
 use crate::repairs::sell;
 use leasehold_coordinator::{Cursor, Feed};
+use leasehold_core::rows::Space;
 use leasehold_proto::*;
 
 fn key(row: u64) -> Vec<u8> {
@@ -22,7 +23,8 @@ fn consumed(damaged: [Vec<u8>; 3]) -> Vec<Key> {
     let Some(Response::Map(Some(map))) = cluster.call(meta, META, Request::Map) else { panic!() };
     (0..100).for_each(|row| sell(&mut cluster, str::from_utf8(&key(row)).unwrap()));
     cluster.pass(100);
-    (1..).zip(damaged).for_each(|(id, key)| cluster.host(id).disk.medium().damage_row(SHARD, &key));
+    let space = if damaged[0][0] == u8::MAX { Space::Verdicts } else { Space::Rows };
+    (1..).zip(damaged).for_each(|(id, key)| cluster.host(id).disk.medium().damage_key(SHARD, space, &key));
 
     let (all, cursor) = (Ranges(vec![(Key::new(), None)]), Cursor::after(map.cluster, since));
     let (mut feed, mut keys) = (Feed::new(&map, all, (0, 1), cursor).unwrap(), Vec::new());
@@ -50,9 +52,7 @@ fn a_consumer_gets_every_commit_that_some_replica_can_read() {
     }
 }
 
-/// An open bug: journal/feed-over-spread-damage.md.
 #[test]
-#[should_panic(expected = "the feed stands still")]
 fn a_consumer_passes_neighbouring_change_records_that_are_damaged_on_different_replicas() {
     assert!(consumed([52, 51, 50].map(change_record)).len() == 100, "the feed stands still");
 }

@@ -1,7 +1,7 @@
 //! Moves of a shard whose replicas are each damaged somewhere.
 
 use crate::cluster::{Cluster, SHARD};
-use crate::last_store::{ask, await_removal, drain, has_copy, key, key_on, reads, reads_key};
+use crate::last_store::{ask, await_removal, drain, has_copy, is_sound, key, key_on, reads, reads_key};
 use crate::repairs::sell;
 use leasehold_proto::*;
 
@@ -30,9 +30,8 @@ fn growing(seed: u64, shards: u32, sound: NodeId, three_leads: bool) -> (Cluster
     (cluster, keys)
 }
 
-/// It can take several rounds of turns until the one replica leads that can read a row.
 fn are_readable<const N: usize>(cluster: &mut Cluster, keys: [Key; N]) -> bool {
-    keys.iter().all(|key| (0..6).any(|_| reads_key(cluster, key.clone())))
+    keys.iter().all(|key| reads_key(cluster, key.clone()))
 }
 
 fn shards_move(cluster: &mut Cluster) -> Option<Move> {
@@ -76,7 +75,7 @@ fn a_dead_machine_is_replaced_after_a_balancing_move_of_a_survivor() {
 }
 
 #[test]
-fn a_move_that_waits_for_an_unusable_store_ends_once_that_node_is_emptied() {
+fn a_move_away_from_an_unusable_store_ends() {
     for is_too_old in [true, false] {
         let mut cluster = Cluster::new(27);
         (0..100).for_each(|row| sell(&mut cluster, &key(row)));
@@ -92,9 +91,6 @@ fn a_move_that_waits_for_an_unusable_store_ends_once_that_node_is_emptied() {
         cluster.start(1);
         cluster.add_node();
         drain(&mut cluster);
-        cluster.pass(150_000);
-        assert!(shards_move(&mut cluster).is_some() && !has_copy(&mut cluster), "it has not waited");
-        cluster.wipe(1);
         await_removal(&mut cluster);
         cluster.wait_for(10_000, has_copy);
         assert!(are_readable(&mut cluster, [2, 3].map(|row| key(row).into())), "a sound copy is lost");
@@ -115,9 +111,7 @@ fn with_an_old_sound_store(old: NodeId) -> Cluster {
     cluster
 }
 
-/// An open bug: journal/sound-row-in-an-old-store.md.
 #[test]
-#[should_panic(expected = "the row is unavailable")]
 fn a_row_is_read_although_its_only_sound_store_is_too_old() {
     let mut cluster = with_an_old_sound_store(1);
     let is_readable = are_readable(&mut cluster, [key(2).into()]);
@@ -126,9 +120,7 @@ fn a_row_is_read_although_its_only_sound_store_is_too_old() {
     assert!(is_readable, "the row is unavailable");
 }
 
-/// An open bug: journal/sound-row-in-an-old-store.md.
 #[test]
-#[should_panic(expected = "the move still waits")]
 fn a_move_ends_although_a_store_that_stays_is_too_old() {
     let mut cluster = with_an_old_sound_store(2);
     cluster.add_node();
@@ -150,21 +142,17 @@ fn survives_wipe(voters: &[NodeId], after_deletion: bool) -> bool {
     are_readable(&mut cluster, [only])
 }
 
-/// An open bug: journal/newcomer-wiped-in-a-move.md.
 #[test]
-#[should_panic(expected = "the sound copy is lost")]
 fn a_move_keeps_the_only_sound_copy_of_a_row_if_the_newcomer_is_wiped() {
     assert!(survives_wipe(&[1, 2, 3, 4], false), "the sound copy is lost");
 }
 
 #[test]
-fn a_row_whose_only_sound_copy_is_wiped_after_a_move_is_not_answered_for() {
-    assert!(!survives_wipe(&[2, 3, 4], true));
+fn the_only_sound_copy_of_a_row_outlives_a_wipe_just_after_a_move() {
+    assert!(survives_wipe(&[2, 3, 4], true), "the sound copy is lost");
 }
 
-/// An open bug: journal/turns-of-damaged-replicas.md.
 #[test]
-#[should_panic(expected = "the row is unavailable")]
 fn a_row_that_one_damaged_replica_can_read_is_answered_within_a_calls_timeout() {
     let (mut cluster, [only, _]) = growing(25, 1, 2, false);
     let began = cluster.now_ms;
@@ -172,7 +160,7 @@ fn a_row_that_one_damaged_replica_can_read_is_answered_within_a_calls_timeout() 
     assert!(cluster.now_ms - began < 10_000, "the row is unavailable for {} ms", cluster.now_ms - began);
 }
 
-/// A snapshot takes longer than a turn to reach the damage.
+/// The snapshot takes long to reach the damage.
 #[test]
 fn calls_that_reach_damage_do_not_keep_an_empty_replica_from_its_copy() {
     let mut cluster = Cluster::new(29);
@@ -223,14 +211,12 @@ fn a_move_copies_no_damage_if_a_rebuild_is_cut_short_during_it() {
 fn a_move_copies_no_damage_that_stopped_a_snapshot_just_before_it() {
     let mut cluster = after_a_rebuild_was_cut_short(10_000);
     cluster.wipe(2);
-    cluster.wait_for(5_000, |cluster| cluster.replica(1, SHARD).unwrap().damage.is_some());
+    cluster.wait_for(5_000, |cluster| cluster.said("shard 0: sending node 2 a snapshot") > 0);
     drain(&mut cluster);
     await_sound_copy(&mut cluster, 70_000);
 }
 
-/// An open bug: journal/move-past-an-absent-sound-replica.md.
 #[test]
-#[should_panic(expected = "the damage was copied")]
 fn a_move_copies_no_damage_although_the_sound_replica_was_briefly_away() {
     let mut cluster = with_damaged_leader();
     cluster.host(2).disk.medium().damage_row(SHARD, &key(7));
@@ -252,9 +238,9 @@ fn with_damaged_leader() -> Cluster {
     cluster
 }
 
-/// Its peers are away from when node 1 gives up its store until it has opened that again.
+/// Its peers are away from when node 1 finds its damage.
 fn cut_rebuild_short(cluster: &mut Cluster) {
-    cluster.wait_for(5_000, |cluster| cluster.leader(SHARD) != Some(1));
+    cluster.wait_for(5_000, |cluster| cluster.replica(1, SHARD).unwrap().integrity.found > 0);
     [2, 4].into_iter().for_each(|id| cluster.kill(id));
     cluster.pass(12_000);
     [2, 4].into_iter().for_each(|id| cluster.start(id));
@@ -266,14 +252,11 @@ fn after_a_rebuild_was_cut_short(ms: u64) -> Cluster {
     cluster.send(1, SHARD, Request::Scan(Scan { at, start: key(7).into(), end: None, limit: 1 }));
     cut_rebuild_short(&mut cluster);
     cluster.pass(ms);
-    assert_eq!(cluster.leader(SHARD), Some(1));
     cluster
 }
 
 fn await_sound_copy(cluster: &mut Cluster, limit_ms: u64) {
-    cluster.wait_for(limit_ms, |cluster| cluster.replica(3, SHARD).is_some_and(|it| it.applied > 0));
-    assert!(
-        !cluster.events.iter().any(|(_, event)| event.to_string().contains("its damaged files")),
-        "the damage was copied"
-    );
+    cluster.wait_for(limit_ms, |cluster| {
+        cluster.replica(3, SHARD).is_some_and(|it| it.applied > 0) && is_sound(cluster, 3, &key(7))
+    });
 }

@@ -136,7 +136,7 @@ fn a_follower_is_current_only_while_it_has_what_its_leader_has_lately_committed(
 fn a_shard_serves_though_no_replica_can_give_a_whole_snapshot() {
     let mut cluster = tuned(7, |_| ());
     (0..100).for_each(|row| assert!(cluster.put(1, &format!("{row:0100}"))));
-    [1, 2].into_iter().for_each(|id| cluster.host(id).disk.medium().fails_exports = true);
+    [1, 2].into_iter().for_each(|id| cluster.host(id).disk.medium().damage_row(SHARD, "unread"));
     cluster.wipe(3);
     let mut leaderless_ms = 0;
     for _ in 0..130_000 {
@@ -144,9 +144,8 @@ fn a_shard_serves_though_no_replica_can_give_a_whole_snapshot() {
         leaderless_ms += u64::from(cluster.leader(SHARD).is_none());
     }
     assert!(leaderless_ms < 3_000, "{leaderless_ms} ms");
-    assert!(cluster.events.iter().any(|(_, event)| event.to_string().contains("take a backup")));
-    // The one that gave up its store has taken it up again.
-    cluster.wait_for(10_000, |cluster| agree(cluster, &[1, 2]));
+    assert!(cluster.events.iter().any(|(_, event)| event.to_string().contains("cannot be read on any replica")));
+    cluster.wait_for(10_000, |cluster| agree(cluster, &[1, 2, 3]));
     cluster.pass(500);
     assert!(cluster.replica(cluster.leader(SHARD).unwrap(), SHARD).unwrap().damage.is_some());
 }

@@ -1,9 +1,9 @@
-//! One good disk is left, and its store is too damaged to give its rows.
+//! One good disk is left, and its store is damaged.
 
 use crate::cluster::{Cluster, SHARD};
 use crate::repairs::sell;
 use leasehold_core::node::Tuning;
-use leasehold_core::rows::verdict_key;
+use leasehold_core::rows::{Space, verdict_key};
 use leasehold_proto::*;
 use leasehold_sim::disk::Medium;
 
@@ -11,9 +11,9 @@ pub fn key(row: usize) -> String {
     format!("{row:0100}")
 }
 
-/// Not even its files can be copied, so the others keep only the log.
+/// The damage is where only a snapshot reads.
 fn repaired(seed: u64) -> Cluster {
-    repaired_with(seed, |disk| disk.fails_exports = true)
+    repaired_with(seed, |disk| disk.damage_row(SHARD, "unread"))
 }
 
 /// Node 1 has the store, with 100 rows, and the repair has ended.
@@ -41,11 +41,11 @@ fn a_repair_ends_and_the_shard_serves_through_restarts() {
     assert!((0..500).all(|row| cluster.has(1, &key(row))));
     let leader = cluster.replica(1, SHARD).unwrap();
     assert!(leader.damage.is_some() && leader.first_index > 300);
-    assert_eq!(cluster.replica(2, SHARD).unwrap().first_index, leader.first_index, "its log is trimmed too");
+    assert!(cluster.replica(2, SHARD).unwrap().first_index > 300, "its log is trimmed too");
 }
 
 #[test]
-fn a_commit_that_only_the_replicas_without_a_store_have_synced_is_kept() {
+fn a_commit_that_only_the_rebuilt_replicas_have_synced_is_kept() {
     let mut cluster = repaired(2);
     sell(&mut cluster, "first");
     cluster.host(1).log_stalled = true;
@@ -61,26 +61,21 @@ fn a_commit_that_only_the_replicas_without_a_store_have_synced_is_kept() {
 #[test]
 fn the_damage_is_still_named_after_an_election() {
     let mut cluster = repaired(6);
-    // The next snapshot would take long to reach it.
-    cluster.host(1).disk.medium().fails_exports = false;
-    [2, 3].into_iter().for_each(|id| cluster.host(id).disk.medium().stores_stalled = true);
     let term = cluster.replica(1, SHARD).unwrap().term;
     cluster.cuts.extend([(2, 1), (3, 1)]);
     cluster.pass(500);
     cluster.cuts.clear();
-    cluster.wait_for(10_000, |cluster| cluster.leader(SHARD) == Some(1));
-    let leader = cluster.replica(1, SHARD).unwrap();
+    cluster.wait_for(10_000, |cluster| cluster.leader(SHARD).is_some());
+    let leader = cluster.replica(cluster.leader(SHARD).unwrap(), SHARD).unwrap();
     assert!(leader.term > term && leader.damage.is_some());
 }
 
 #[test]
-fn the_others_are_rebuilt_once_the_damage_has_gone() {
-    let mut cluster = repaired(3);
+fn the_others_are_mended_once_the_damage_has_gone() {
+    let mut cluster = repaired_with(3, |disk| disk.damage_row(SHARD, &key(0)));
     sell(&mut cluster, "seat");
-    cluster.host(1).disk.medium().fails_exports = false;
-    cluster.wait_for(70_000, |cluster| [2, 3].iter().all(|&id| cluster.replica(id, SHARD).unwrap().applied > 0));
-    cluster.pass(500);
-    assert_eq!(cluster.replica(1, SHARD).unwrap().damage, None);
+    cluster.host(1).disk.medium().heal(SHARD);
+    cluster.wait_for(1_000, |cluster| (1..=3).all(|id| cluster.replica(id, SHARD).unwrap().damage.is_none()));
     cluster.kill(1);
     assert!(cluster.has(2, "seat") && cluster.has(2, &key(0)));
 }
@@ -89,14 +84,16 @@ fn the_others_are_rebuilt_once_the_damage_has_gone() {
 fn a_sound_store_that_is_away_is_waited_for() {
     let mut cluster = Cluster::new(4);
     (0..100).for_each(|row| sell(&mut cluster, &key(row)));
-    cluster.host(1).disk.medium().fails_exports = true;
+    cluster.host(1).disk.medium().damage_row(SHARD, &key(7));
     cluster.wipe(3);
     cluster.wait_for(2_000, |cluster| cluster.replica(3, SHARD).is_some_and(|it| it.term > 0));
     cluster.kill(2);
     cluster.wait_for(10_000, |cluster| cluster.replica(1, SHARD).unwrap().damage.is_some());
     cluster.pass(5_000);
-    assert!(cluster.replica(1, SHARD).unwrap().damage.is_some());
-    assert_eq!(cluster.replica(3, SHARD).unwrap().last_index, 0);
+    assert!(cluster.replica(1, SHARD).unwrap().damage.unwrap().contains("node 2 does not answer"));
+    (100..500).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.start(2);
+    assert!(reads(&mut cluster, 7), "the sound copy is lost");
 }
 
 #[test]
@@ -121,7 +118,7 @@ fn copied_damage_is_still_named_after_restarts() {
 }
 
 #[test]
-fn a_replica_takes_no_damaged_files_in_place_of_its_own_store() {
+fn a_replica_takes_no_damaged_copy_in_place_of_its_own_sound_row() {
     let mut cluster = Cluster::new(7);
     sell(&mut cluster, &key(7));
     cluster.pass(100);
@@ -129,23 +126,18 @@ fn a_replica_takes_no_damaged_files_in_place_of_its_own_store() {
     (100..500).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.pass(100);
     cluster.host(1).disk.medium().damage_row(SHARD, &key(7));
-    let stores = |cluster: &mut Cluster| Vec::from_iter(cluster.host(2).disk.medium().folder.stores.keys().copied());
-    let own = stores(&mut cluster).into_iter().find(|store| store.group == SHARD).unwrap();
     cluster.wipe(3);
     cluster.start(2);
     cluster.wait_for(10_000, |cluster| cluster.replica(3, SHARD).is_some_and(|it| it.applied > 0));
     cluster.pass(2_000);
-    assert!(cluster.said("shard 0: sending node 2 its damaged files") > 0 && stores(&mut cluster).contains(&own));
+    assert!((1..=3).all(|id| is_sound(&mut cluster, id, &key(7))));
     sell(&mut cluster, "seat");
 }
 
-/// With no other store, and with copies of it.
+/// Straight after the repair, and once the others have their copies.
 #[test]
 fn calls_that_reach_damage_do_not_stop_the_shard() {
-    let last = repaired_with(8, |disk| {
-        disk.damage_row(SHARD, &key(7));
-        disk.fails_exports = true;
-    });
+    let last = repaired_with(8, |disk| disk.damage_row(SHARD, &key(7)));
     let mut copied = repaired_with(9, |disk| disk.damage_row(SHARD, &key(7)));
     await_copies(&mut copied);
     for mut cluster in [last, copied] {
@@ -171,7 +163,7 @@ fn calls_that_reach_damage_do_not_stop_the_shard() {
 }
 
 #[test]
-fn stores_that_are_damaged_in_different_rows_take_turns_and_stay_open() {
+fn stores_that_are_damaged_in_different_rows_are_mended_and_stay_open() {
     let mut cluster = Cluster::new(10);
     (0..100).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.pass(100);
@@ -180,9 +172,7 @@ fn stores_that_are_damaged_in_different_rows_take_turns_and_stay_open() {
         assert!(reads(&mut cluster, row), "row {row} is sound on two replicas");
         cluster.pass(5_500);
     }
-    let closed = cluster.said("shard 0: the replica is damaged")
-        - cluster.events.iter().filter(|(_, it)| it.to_string().contains("no other")).count();
-    assert!(closed <= 3, "stores were given up {closed} times");
+    assert_eq!(cluster.said("shard 0: installed a snapshot") + cluster.said("shard 0: stopped leading"), 0);
 }
 
 /// Pages through the shard, and asks for each page for 20 s. Returns the keys, and where it could not go on.
@@ -214,36 +204,17 @@ fn a_scan_gets_every_row_up_to_one_that_no_replica_can_read() {
     }
 }
 
-/// An open bug: journal/last-store-does-not-open.md.
-#[test]
-#[should_panic(expected = "the sound shard is down")]
-fn sound_shards_serve_though_the_last_store_of_another_does_not_open() {
-    let mut cluster = Cluster::with_shards(11, 2);
-    cluster.pass(1_000);
-    cluster.kill(1);
-    cluster.host(1).disk.medium().damage_store(1);
-    [2, 3].into_iter().for_each(|id| cluster.wipe(id));
-    cluster.start(1);
-    cluster.pass(2_000);
-    assert_eq!(cluster.command(2, Command::AcceptRisk(Risk::default())), Some(Response::Done));
-    cluster.pass(15_000);
-    assert!(cluster.leader(SHARD).is_some(), "the sound shard is down");
-}
-
 const ANN: Txn = Txn { id: TxnId { coordinator: 9, number: 7 }, primary: SHARD, lease_ms: 5_000 };
 const OTHER: GroupId = 1;
 
 fn damage_anns_verdict(disk: &mut Medium) {
-    disk.damage_row(SHARD, std::str::from_utf8(&verdict_key(ANN.id)).unwrap());
+    disk.damage_key(SHARD, Space::Verdicts, &verdict_key(ANN.id));
 }
 
 #[test]
 fn a_heartbeat_that_reaches_a_damaged_verdict_does_not_stop_the_shard() {
     let answers = |number| {
-        let mut cluster = repaired_with(12, |disk| {
-            damage_anns_verdict(disk);
-            disk.fails_exports = true;
-        });
+        let mut cluster = repaired_with(12, damage_anns_verdict);
         cluster.pass(1_000);
         cluster.replies.clear();
         let beat = Request::Heartbeat(Heartbeat { coordinator: 9, numbers: vec![number], ..Heartbeat::default() });
@@ -345,7 +316,7 @@ fn a_verdict_that_no_replica_can_read_blocks_only_its_rows_and_is_kept() {
     assert_eq!((read(&mut cluster, &seat), read(&mut cluster, &free)), (None, Some(None)));
     assert!((1..=3).any(|id| cluster.replica(id, SHARD).unwrap().damage.is_some()));
     // Long past the history window.
-    cluster.host(2).disk.medium().damage_row(SHARD, "another");
+    cluster.host(2).disk.medium().heal(SHARD);
     cluster.pass(15_000);
     assert_eq!(read(&mut cluster, &seat), Some(Some("ann".into())));
 }
@@ -457,10 +428,9 @@ fn a_dead_machine_of_a_damaged_shard_is_replaced() {
         drain(&mut cluster);
         await_removal(&mut cluster);
         cluster.kill(2);
-        // It may have closed its store just now, on meeting the damage.
         let stored = cluster.host(4).disk.medium().rows(SHARD);
         let is_stored = |key: &[u8]| stored.iter().any(|(_, value)| value.windows(key.len()).any(|it| it == key));
-        let has_rows = (0..100).all(|row| is_stored(key(row).as_bytes()));
+        let has_rows = (0..100).all(|row| row == 7 || is_stored(key(row).as_bytes()));
         cluster.wait_for(10_000, has_copy);
         has_rows && (0..100).all(|row| row == 7 || cluster.has(4, &key(row)))
     };
@@ -469,14 +439,14 @@ fn a_dead_machine_of_a_damaged_shard_is_replaced() {
 }
 
 #[test]
-fn damaged_files_replace_no_machine_that_is_only_dead_or_only_drained() {
+fn a_damaged_copy_replaces_no_machine_that_is_only_dead_or_only_drained() {
     for (dead_after_ms, is_drained) in [(5_000, false), (300_000, true)] {
         let mut cluster = with_spare(19, dead_after_ms, &[2, 3]);
         if is_drained {
             drain(&mut cluster);
         }
         cluster.pass(150_000);
-        assert!(cluster.said("shard 0: sending node 4 a snapshot") > 0 && !has_copy(&mut cluster));
+        assert!(has_copy(&mut cluster) && cluster.replica(2, SHARD).unwrap().voters == [1, 2, 3]);
         cluster.start(1);
         drain(&mut cluster);
         await_removal(&mut cluster);
@@ -487,12 +457,12 @@ fn damaged_files_replace_no_machine_that_is_only_dead_or_only_drained() {
 fn copying(seed: u64, damaged: &[NodeId]) -> Cluster {
     let mut cluster = with_spare(seed, 5_000, damaged);
     drain(&mut cluster);
-    cluster.wait_for(150_000, |cluster| cluster.said("shard 0: sending node 4 its damaged files") > 0);
+    cluster.wait_for(150_000, |cluster| cluster.said("shard 0: sending node 4 a snapshot") > 0);
     cluster
 }
 
 #[test]
-fn a_copy_of_damaged_files_is_called_off_if_the_dead_machine_comes_back() {
+fn a_dead_machine_that_comes_back_during_the_copy_gives_its_sound_row() {
     let mut cluster = copying(20, &[2, 3]);
     cluster.pass(10_000);
     cluster.start(1);
@@ -501,7 +471,7 @@ fn a_copy_of_damaged_files_is_called_off_if_the_dead_machine_comes_back() {
 }
 
 #[test]
-fn calls_that_reach_damage_do_not_interrupt_a_copy_of_its_files() {
+fn calls_that_reach_damage_do_not_interrupt_a_copy() {
     let mut cluster = copying(21, &[1, 2, 3]);
     let get = Request::Get(Get { at: Timestamp::NONE, keys: vec![key(7).into()] });
     let has_arrived = |_| {
@@ -510,6 +480,12 @@ fn calls_that_reach_damage_do_not_interrupt_a_copy_of_its_files() {
         has_copy(&mut cluster)
     };
     assert!((0..1_000).any(has_arrived), "the new node has no copy");
+}
+
+/// Whether the node's own store has the row, and no damage.
+pub fn is_sound(cluster: &mut Cluster, id: NodeId, key: &str) -> bool {
+    let disk = cluster.host(id).disk.medium();
+    disk.damaged_ranges().next().is_none() && disk.rows(SHARD).iter().any(|(stored, _)| stored == key)
 }
 
 /// Asks for a row every 100 ms for 12 s. Returns whether there was any answer about it.

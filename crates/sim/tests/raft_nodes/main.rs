@@ -10,6 +10,7 @@ mod garbled;
 mod greetings;
 mod last_store;
 mod lock_memory;
+mod lost_ranges;
 mod repairs;
 mod restarts;
 mod scale;

@@ -106,9 +106,9 @@ fn a_snapshot_whose_last_answers_are_lost_is_not_sent_again() {
     assert!(installed_unheard > 0);
 }
 
-/// Only a refusal of the first chunk means that the replica has a store. This one fails to write its copy.
+/// It fails to write its copy.
 #[test]
-fn damaged_files_are_offered_again_to_an_empty_replica_that_refused_a_later_chunk() {
+fn a_damaged_store_is_offered_again_to_an_empty_replica_that_refused_a_later_chunk() {
     let mut cluster = Cluster::new(1);
     (0..100).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.pass(100);
@@ -116,7 +116,7 @@ fn damaged_files_are_offered_again_to_an_empty_replica_that_refused_a_later_chun
     [2, 3].into_iter().for_each(|id| cluster.wipe(id));
     cluster.pass(2_000);
     assert_eq!(cluster.command(2, Command::AcceptRisk(Risk::default())), Some(Response::Done));
-    let offers = |cluster: &Cluster| cluster.said("shard 0: sending node 2 its damaged files");
+    let offers = |cluster: &Cluster| cluster.said("shard 0: sending node 2 a snapshot");
     cluster.wait_for(10_000, |cluster| offers(cluster) == 1);
     // With a store it would take the group over, and make an offer of its own.
     cluster.host(3).disk.medium().stores_stalled = true;

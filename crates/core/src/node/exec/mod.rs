@@ -3,7 +3,7 @@
 //! Invariant: the durable checkpoint and the durable log after it always make up the whole state.
 //!
 //! Every replica applies what has committed, takes checkpoints and trims its log. A leader also [serves](serve). A replica
-//! whose store fails keeps its log, so it still votes and acknowledges. It deletes nothing before a peer's snapshot has
+//! whose store fails as a whole keeps its log, so it still votes and acknowledges. It deletes nothing before a peer's snapshot has
 //! arrived: the same full disk may have stopped them all.
 
 mod answers;
@@ -25,7 +25,6 @@ use super::io::Io;
 use super::raft::{Consensus, Execution, Reader};
 use super::snapshot::{Needs, Snapshot};
 use crate::rows::StoreError;
-use crate::timing::MS;
 use clock::LeaseClock;
 use forwarded::Forwarded;
 use leasehold_proto::*;
@@ -37,20 +36,9 @@ const APPLY_BYTES: usize = 64 << 10;
 /// For a follower that is catching up, a leader keeps this many times the usual log, and as much as its snapshot.
 const CATCH_UP_FACTOR: u64 = 32;
 
-/// A damaged replica that has had no leader to copy from for this long tries its own store again.
-const REOPEN: u64 = 5_000 * MS;
-
-/// It then keeps that for this long. A store that is closed most of the time cannot compact.
-const KEEP: u64 = 60_000 * MS;
-
 pub(super) struct Executor {
     /// The machine and its rows, or why there are none, in words for the operator.
     state: Result<State, String>,
-    reopen_at: u64,
-    /// Since no peer had a better store, it gives up this one no more until then.
-    kept_until: u64,
-    /// The move that was under way when it opened the store again, if it had a leader then. Otherwise no peer had tried.
-    reopened_in: Option<Move>,
     replay: Reader,
     /// Replaced stores, and the WAL writes after which they may go.
     retired: Vec<(u64, StoreId)>,
@@ -66,9 +54,6 @@ impl Executor {
     pub fn open(io: &mut Io, raft: &mut Consensus) -> Executor {
         let mut exec = Executor {
             state: Err("it has no copy of the data yet".into()),
-            reopen_at: 0,
-            kept_until: 0,
-            reopened_in: None,
             replay: Reader::default(),
             retired: Vec::new(),
             clock: LeaseClock::resume(io.disk.lease_clock((io.map.cluster, io.id), raft.group)),
@@ -83,6 +68,10 @@ impl Executor {
 
     pub fn state(&mut self) -> Option<&mut State> {
         self.state.as_mut().ok()
+    }
+
+    pub fn opened(&self) -> Option<&State> {
+        self.state.as_ref().ok()
     }
 
     pub fn lack_of_store(&self) -> Option<&str> {
@@ -124,21 +113,7 @@ impl Executor {
         }
     }
 
-    pub fn has_just_reopened(&self, now: u64) -> bool {
-        now < self.kept_until
-    }
-
-    /// Whether no peer has rebuilt this store, although it was given up during the present move.
-    pub fn has_reopened_in_move(&self, io: &Io, raft: &Consensus) -> bool {
-        self.reopened_in.is_some() && self.reopened_in == raft.current_move(io)
-    }
-
-    pub fn postpone_reopening(&mut self, now: u64) {
-        self.reopen_at = now + REOPEN;
-    }
-
     fn open_store(&mut self, io: &mut Io, raft: &mut Consensus) {
-        self.postpone_reopening(io.now);
         let Some(id) = raft.store_id() else { return };
         let opened = io.disk.open(id).and_then(|Opened { store, checkpoint, logged }| {
             let (mut state, at) = State::restore(io, id.group, store, checkpoint.as_deref())?;
@@ -165,7 +140,6 @@ impl Executor {
     pub fn fail(&mut self, io: &mut Io, raft: &mut Consensus, error: StoreError) {
         if self.state.is_ok() {
             self.give_up_store(io, raft.group, error);
-            self.postpone_reopening(io.now);
         }
         raft.resign(io, "its store is damaged");
     }
@@ -209,7 +183,7 @@ impl Executor {
     /// One WAL write names the new store and moves the log's start, so a crash leaves the old pair or the new.
     pub fn install(&mut self, io: &mut Io, raft: &mut Consensus, Snapshot { state, store, at, members }: Snapshot) {
         let old = raft.store_id();
-        (self.state, self.kept_until, self.reopened_in) = (Ok(state), 0, None);
+        self.state = Ok(state);
         self.retire(raft.install(io, store, at, members), old);
         io.traffic.snapshots_installed += 1;
         io.tell(raft.group, format!("installed a snapshot at entry {}", at.index));
@@ -244,28 +218,18 @@ impl Executor {
         Ok(())
     }
 
-    /// `receiving`: a snapshot is on its way.
-    pub fn tick(&mut self, io: &mut Io, raft: &mut Consensus, receiving: bool) {
+    pub fn tick(&mut self, io: &mut Io, raft: &mut Consensus) {
         self.expire_notes(io.now);
         if raft.is_led(io) {
             self.forwarded.collect(io.now, raft.voted_at());
         }
         self.leader.iter_mut().for_each(Leader::tick);
-        match &mut self.state {
-            Ok(state) => match state.tick(io, raft) {
-                Ok(()) => {
-                    let gone: Vec<_> = self.retired.extract_if(.., |(write, _)| io.wal.is_synced(*write)).collect();
-                    gone.into_iter().for_each(|(_, store)| io.disk.destroy(store));
-                }
-                Err(error) => self.fail(io, raft, error),
-            },
-            Err(_) if io.now >= self.reopen_at && !receiving => {
-                self.open_store(io, raft);
-                self.kept_until = io.now + KEEP;
-                self.reopened_in = raft.current_move(io).filter(|_| raft.is_led(io));
-            }
-            Err(_) => {}
+        let Ok(state) = &mut self.state else { return };
+        if let Err(error) = state.tick(io, raft) {
+            return self.fail(io, raft, error);
         }
+        let gone: Vec<_> = self.retired.extract_if(.., |(write, _)| io.wal.is_synced(*write)).collect();
+        gone.into_iter().for_each(|(_, store)| io.disk.destroy(store));
     }
 
     /// Trims only up to a checkpoint that is durable, and keeps what followers that are away or being rebuilt will need.

@@ -9,6 +9,7 @@
 
 use super::answers::Answers;
 use super::queue::Queue;
+use super::state::Replicated;
 use super::{Executor, State};
 use crate::machine::{Batch, Caller, Context, Machine, Output, ReplyTo, Route};
 use crate::meta::Meta;
@@ -18,6 +19,7 @@ use crate::node::oracle_client::{Asker, Waiter};
 use crate::node::raft::Consensus;
 use crate::node::transport::message::{Leadership, Work};
 use crate::rows::StoreError;
+use crate::shard::Shard;
 use crate::timing::MS;
 use leasehold_proto::shed::{Priority, Shed};
 use leasehold_proto::*;
@@ -142,7 +144,7 @@ impl Executor {
         &mut self,
         io: &mut Io,
         raft: &mut Consensus,
-        act: impl FnOnce(&mut dyn Machine, &Context) -> Result<T, StoreError>,
+        act: impl FnOnce(&mut dyn Replicated, &Context) -> Result<T, StoreError>,
     ) -> Option<T> {
         let (now, shed, next_index) = (self.clock.now(io.now), self.shed(io, raft), raft.log_end().index + 1);
         let (issued, term, risked) = (io.issued.timestamp(), raft.term(), raft.risked());
@@ -166,6 +168,16 @@ impl Executor {
             risked,
         };
         act(&mut **machine, &cx).map_err(|error| self.fail(io, raft, error)).ok()
+    }
+
+    /// The same, if it is a shard's.
+    pub fn with_shard(
+        &mut self,
+        io: &mut Io,
+        raft: &mut Consensus,
+        act: impl FnOnce(&mut Shard, &Context) -> Result<(), StoreError>,
+    ) {
+        self.with_machine(io, raft, |machine, cx| machine.shard().map_or(Ok(()), |shard| act(shard, cx)));
     }
 
     pub fn take_office(&mut self, now: u64, first_entry: u64) {
@@ -338,7 +350,7 @@ impl Executor {
     /// filling. Returns whether it serves, and has kept nothing back.
     pub fn flush(&mut self, io: &mut Io, raft: &mut Consensus) -> bool {
         let next_batch_at = self.leader.as_ref().map_or(0, |leader| leader.answers.next_batch_at());
-        let flush = |machine: &mut dyn Machine, cx: &Context| {
+        let flush = |machine: &mut dyn Replicated, cx: &Context| {
             if cx.micros < next_batch_at { machine.flush_immediate(cx) } else { machine.flush(cx) }
         };
         let Some(batch) = self.with_machine(io, raft, flush) else { return false };

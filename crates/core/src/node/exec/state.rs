@@ -7,7 +7,7 @@ use crate::node::disk::{Entry, Store};
 use crate::node::io::Io;
 use crate::node::raft::{self, Consensus};
 use crate::node::record::{self, CheckpointHeader, LogEnd};
-use crate::rows::{ROWS_PER_STEP, StoreError};
+use crate::rows::{Put, ROWS_PER_STEP, StoreError};
 use crate::shard::Shard;
 use crate::timing::MS;
 use leasehold_proto::*;
@@ -29,9 +29,17 @@ pub trait Replicated: Machine {
     fn meta(&mut self) -> Option<&mut Meta> {
         None
     }
+
+    fn shard(&mut self) -> Option<&mut Shard> {
+        None
+    }
 }
 
-impl Replicated for Shard {}
+impl Replicated for Shard {
+    fn shard(&mut self) -> Option<&mut Shard> {
+        Some(self)
+    }
+}
 
 impl Replicated for Meta {
     fn cluster_map(&self) -> Option<&ClusterMap> {
@@ -51,6 +59,9 @@ pub struct State {
     pub flushed: u64,
     /// The last entry that wrote to the store.
     written: u64,
+    /// The last that it has been told is durable here, and how many ranges it has erased.
+    logged: u64,
+    erasures: u64,
     /// The store's, at the last tick.
     backlog: usize,
     /// When that last shrank, or was small.
@@ -96,6 +107,8 @@ impl State {
             applied: at.index,
             flushed: at.index,
             written: 0,
+            logged: at.index,
+            erasures: 0,
             backlog: 0,
             relieved_at: io.now,
             progress: (0, io.now),
@@ -122,7 +135,7 @@ impl State {
 
     /// Of all that has been applied.
     pub fn checkpoint(&self, io: &Io, raft: &Consensus) -> (LogEnd, Checkpoint) {
-        let at = raft.log().at(self.applied).expect("the log is trimmed only behind what is applied");
+        let at = self.applied_entry(raft);
         let header = record::encode(&CheckpointHeader { cluster: io.map.cluster, group: raft.group, at });
         (at, Checkpoint(Box::new(std::iter::once(header).chain(self.machine.checkpoint().0))))
     }
@@ -132,6 +145,7 @@ impl State {
     pub fn tick(&mut self, io: &mut Io, raft: &Consensus) -> Result<(), StoreError> {
         if let Some(end) = raft.log().at(raft.persisted().min(raft.committed())) {
             self.store.set_logged(end);
+            self.logged = end.index;
         }
         self.checkpointed = self.checkpointed.max(self.store.checkpointed()?);
         let visible = self.store.visible();
@@ -164,7 +178,14 @@ impl State {
         let (mut puts, before) = (Vec::new(), self.bytes);
         for entry in entries {
             if !entry.members && !entry.data.is_empty() {
+                let earlier = puts.len();
                 self.machine.apply(&entry.data, &mut puts)?;
+                if let Some(range) = self.machine.shard().and_then(Shard::take_erased) {
+                    let kept = puts.split_off(earlier);
+                    self.write(std::mem::take(&mut puts));
+                    self.store.erase(entry.index, range, kept);
+                    (self.written, self.erasures) = (entry.index, self.erasures + 1);
+                }
             }
             (self.applied, self.bytes) = (entry.index, self.bytes + raft::size(entry) as u64);
             // A short entry can write many prewritten rows.
@@ -172,11 +193,15 @@ impl State {
                 break;
             }
         }
+        self.write(puts);
+        Ok(())
+    }
+
+    fn write(&mut self, puts: Vec<Put>) {
         if !puts.is_empty() {
             self.store.write(self.applied, puts);
             self.written = self.applied;
         }
-        Ok(())
     }
 
     /// Whether the store has no rows of entries that are yet to be applied.
@@ -190,6 +215,22 @@ impl State {
 
     pub fn applied(&self) -> u64 {
         self.applied
+    }
+
+    pub fn applied_entry(&self, raft: &Consensus) -> LogEnd {
+        raft.log().at(self.applied).expect("the log is trimmed only behind what is applied")
+    }
+
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
+    pub fn logged(&self) -> u64 {
+        self.logged
+    }
+
+    pub fn erasures(&self) -> u64 {
+        self.erasures
     }
 
     pub fn checkpointed(&self) -> u64 {
@@ -222,11 +263,5 @@ impl State {
     /// The newest checkpoint that has at least `bytes` of applied log after it.
     pub fn behind_by(&self, bytes: u64) -> u64 {
         self.checkpoints.iter().rev().find(|(_, then)| self.bytes - then >= bytes).map_or(0, |(index, _)| *index)
-    }
-}
-
-impl super::Executor {
-    pub fn has_copied_damage(&self) -> bool {
-        self.state.as_ref().is_ok_and(|state| state.store.has_copied_damage())
     }
 }

@@ -100,11 +100,6 @@ impl Consensus {
         follower.last_ack.needs_snapshot || trimmed
     }
 
-    /// Whether a voter could serve in its place.
-    pub fn has_follower_with_store(&self, now: u64) -> bool {
-        self.voting_followers().any(|it| it.is_live(now) && it.last_ack.applied > 0 && !self.needs_snapshot(it))
-    }
-
     /// The follower has refused a snapshot, or can go on from the entry `installed`.
     pub fn snapshot_ended(&mut self, id: NodeId, installed: Option<u64>) {
         self.followers.iter_mut().filter(|it| it.id == id).for_each(|it| it.last_ack.needs_snapshot = false);
@@ -154,14 +149,13 @@ impl Consensus {
     }
 
     pub fn send_heartbeats(&mut self) {
-        self.everyone = self.members().all().map(|id| self.matched(id)).min().unwrap_or(0);
-        let (everyone, has_store) =
-            (self.everyone, self.execution.applied.is_some() && !self.execution.refuses_snapshots);
+        let everyone = self.members().all().map(|id| self.matched(id)).min().unwrap_or(0);
+        self.everyone = everyone;
         let (base, committed, round) = (self.log().base().index, self.committed(), self.read_index.round());
         for at in 0..self.followers.len() {
             let to = self.followers[at].id;
             let commit = self.log().at(self.matched(to).min(committed)).unwrap_or_default();
-            self.send(to, Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, has_store, base, round }));
+            self.send(to, Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round }));
         }
     }
 

@@ -151,6 +151,13 @@ impl Consensus {
         io.map.replicas(self.group).iter().copied().filter(wanted).find(|id| !self.members().voters.contains(id))
     }
 
+    /// Whether all that is left of the move is to put the newcomer in the old replica's place.
+    fn is_last_step(&self, io: &Io, under_way: Move) -> bool {
+        let next = self.missing_voter(io, Some(under_way));
+        self.members().voters.contains(&under_way.from)
+            && next.map_or(self.unlisted(io).is_none(), |id| id == under_way.to)
+    }
+
     fn has_members_from_before_repair(&self) -> bool {
         self.members().term < self.risked().min(self.term())
     }
@@ -175,6 +182,7 @@ impl Consensus {
         let moves_out = under_way.filter(|it| old.all().any(|id| id == it.from) || old.epoch < it.epoch);
         match (self.missing_voter(io, under_way), under_way) {
             (Some(id), _) if !old.learners.contains(&id) => new.learners.push(id),
+            (_, Some(it)) if self.execution.keeps_leaver && self.is_last_step(io, it) => return,
             (Some(id), _) => {
                 let ready = |follower: &Follower| informed(follower) && !follower.last_ack.needs_snapshot;
                 if !live().any(|follower| follower.id == id && ready(follower)) || !self.is_close_behind(id) {

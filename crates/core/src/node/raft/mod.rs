@@ -16,7 +16,6 @@ mod election;
 mod followers;
 mod incarnation;
 mod lag;
-mod last_store;
 mod log;
 mod members;
 mod read_index;
@@ -64,8 +63,6 @@ pub(super) enum Action {
     LeftOffice,
     /// A leader has taken office, here or elsewhere.
     NewLeader,
-    /// A leader that could send a snapshot has been heard.
-    SnapshotAvailable,
     /// The store may hold commits that the group has given up. The record no longer names it.
     DiscardStore(Option<StoreId>),
 }
@@ -80,7 +77,8 @@ pub(super) struct Execution {
     /// It leads, and has yet to serve.
     pub starting: bool,
     pub sending_snapshot: bool,
-    pub refuses_snapshots: bool,
+    /// A move must not replace the old replica yet.
+    pub keeps_leaver: bool,
 }
 
 /// A message for another replica of the group.
@@ -361,13 +359,10 @@ impl Consensus {
     }
 
     /// Goes on from a snapshot at `at`, which is in `store`. Returns the WAL write that says so.
+    ///
+    /// Later entries are kept if they follow from `at`, because the replica may have acknowledged them.
     pub fn install(&mut self, io: &mut Io, store: StoreId, at: LogEnd, members: Members) -> u64 {
         self.stable.generation = Some(store.generation);
-        self.start_at(io, at, members)
-    }
-
-    /// Later entries are kept if they follow from `at`, because the replica may have acknowledged them.
-    fn start_at(&mut self, io: &mut Io, at: LogEnd, members: Members) -> u64 {
         if self.log().at(at.index) == Some(at) {
             self.commit_to(at.index);
             self.trim(io, at);

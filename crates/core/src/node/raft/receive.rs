@@ -29,11 +29,7 @@ impl Consensus {
                     if pre { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
                 self.step(io, kind, Message { from, term, reject: !granted, ..Default::default() });
             }
-            Body::Append { .. }
-            | Body::Heartbeat(_)
-            | Body::ReadIndex { .. }
-            | Body::Chunk { .. }
-            | Body::LogStart { .. } => {
+            Body::Append { .. } | Body::Heartbeat(_) | Body::ReadIndex { .. } | Body::Chunk { .. } => {
                 // These are so small that they cross a link which loses the leader's entries and padded heartbeats.
                 let in_doubt = in_doubt || matches!(body, Body::ReadIndex { .. });
                 if term < self.term() {
@@ -68,12 +64,8 @@ impl Consensus {
     fn hear_leader(&mut self, io: &mut Io, from: NodeId, body: Body) -> Option<Body> {
         match body {
             Body::Append { prev, commit, entries } => self.append(io, from, prev, commit, entries),
-            Body::LogStart { at, members } => self.hear_log_start(io, from, at, members),
-            Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, has_store, base, round }) => {
+            Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round }) => {
                 self.lag.hear(io.now, committed, self.execution.applied.unwrap_or(0));
-                if has_store && self.execution.applied.is_none() {
-                    self.actions.push_back(Action::SnapshotAvailable);
-                }
                 if commit.term != 0 {
                     self.raft.raft_log.maybe_commit(commit.index, commit.term);
                 }

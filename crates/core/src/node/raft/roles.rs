@@ -160,8 +160,6 @@ impl Consensus {
         // A doubtful machine is better than refusing work.
         let welcome = |follower: &Follower| !follower.last_ack.resting || io.admission.shed([]) > Shed::NONE;
         let preferred = prompt().find(|it| io.map.replicas(self.group).first() == Some(&it.id) && welcome(it));
-        // Its own store is damaged, and only the replica that leaves may pass on such a one.
-        let leaver = self.execution.refuses_snapshots.then(|| self.awaited_leaver(io)).flatten();
         let reasons = [
             (Reason::Shutdown, io.leaving.then_some(best)),
             (Reason::Damaged, self.execution.applied.is_none().then_some(best)),
@@ -169,7 +167,6 @@ impl Consensus {
             (Reason::Slow, (tried(&best) && slow && !all_have_failed && !best.last_ack.congested).then_some(best)),
             (Reason::Uneven, preferred.filter(tried).filter(|_| self.transfer.crowded)),
             (Reason::Moving, self.is_due_to_change(io).then_some(best)),
-            (Reason::Moving, leaver.and_then(|id| self.transferees(io).find(|it| it.id == id))),
         ];
         // A new leader would have to send a snapshot from its beginning.
         let allowed =

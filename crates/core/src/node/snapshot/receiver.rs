@@ -2,7 +2,7 @@
 //!
 //! Invariant: a snapshot is installed, and its last chunk answered, only once the new store's checkpoint is durable.
 
-use crate::node::disk::{Form, Store, StoreId};
+use crate::node::disk::{Store, StoreId};
 use crate::node::exec::{OVERLOAD_BYTES, State};
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
@@ -35,7 +35,6 @@ struct Receiving {
     at: LogEnd,
     members: Members,
     id: StoreId,
-    form: Form,
     stage: Stage,
 }
 
@@ -72,8 +71,8 @@ impl Receiver {
         let is_known = self.receiving.as_ref().is_some_and(|receiving| receiving.transfer == transfer);
         let ack = match chunk {
             _ if is_known => self.take_chunk(io, number, chunk),
-            Chunk::Begin { at, members, form } if number == 0 => {
-                self.begin(io, raft, (from, transfer), at, members, form).map(Some)
+            Chunk::Begin { at, members } if number == 0 => {
+                self.begin(io, raft, (from, transfer), at, members).map(Some)
             }
             _ if raft.execution.applied.is_some() && self.installed == Some(transfer) => Ok(Some(ChunkAck::Done)),
             _ => Ok(Some(ChunkAck::Refused)),
@@ -96,20 +95,18 @@ impl Receiver {
         (from, transfer): (NodeId, u64),
         at: LogEnd,
         members: Members,
-        form: Form,
     ) -> Result<ChunkAck, StoreError> {
         if raft.reaches(at) {
             return Ok(ChunkAck::Done);
         }
-        // Its own store, however old or damaged, may have the only sound copy of a row that is damaged in those files.
-        if !raft.is_plausible_start(at, &members) || form == Form::Files && raft.store_id().is_some() {
+        if !raft.is_plausible_start(at, &members) {
             return Ok(ChunkAck::Refused);
         }
         self.abandon(io);
         let id = StoreId { group: raft.group, generation: io.new_generation() };
         let opened = io.disk.open(id).inspect_err(|_| io.disk.destroy(id))?;
         let stage = Stage::Copying { store: opened.store, checkpoint: Vec::new() };
-        self.receiving = Some(Receiving { from, transfer, number: 0, heard_at: io.now, at, members, id, form, stage });
+        self.receiving = Some(Receiving { from, transfer, number: 0, heard_at: io.now, at, members, id, stage });
         Ok(ChunkAck::Next)
     }
 
@@ -124,7 +121,7 @@ impl Receiver {
         }
         receiving.number = number;
         match chunk {
-            Chunk::Rows(puts) => store.ingest(receiving.form, puts),
+            Chunk::Rows(batch) => store.fill(batch),
             Chunk::Checkpoint(piece) if checkpoint.len() < MAX_CHECKPOINT_BYTES => checkpoint.extend_from_slice(&piece),
             Chunk::End => return self.sync(io).map(|()| None),
             _ => return Err(StoreError::Damaged("its chunks make no sense".into())),

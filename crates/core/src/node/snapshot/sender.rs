@@ -7,8 +7,8 @@
 //! chunks is in flight, and all of a node's snapshots share one throttle. A snapshot that its leader
 //! needs for a majority waits neither for that nor for its turn, since the shard is down meanwhile.
 //!
-//! A store that is damaged, and the last, gives its files in place of its rows. Only a replica without a store takes those.
-//! In a move they come from the replica that leaves, so that no sound row goes with it.
+//! Holes travel as holes, and the receiver mends them like any others. Its old store may have what they lack, so the last
+//! chunk waits until the leader has fetched that.
 //!
 //! The log from the checkpoint on is kept until the follower has caught up, unless it outgrows the
 //! snapshot. So a transfer of any length ends as long as it is faster than the shard's writes.
@@ -16,9 +16,10 @@
 use super::Slot;
 use super::window::{self, Window};
 use crate::machine::Checkpoint;
-use crate::node::disk::{Export, Form};
 use crate::node::exec::State;
+use crate::node::holes::Batches;
 use crate::node::io::Io;
+use crate::node::mend::Mender;
 use crate::node::raft::Consensus;
 use crate::node::transport::message::{Body, Chunk, ChunkAck};
 use crate::rows::StoreError;
@@ -34,15 +35,11 @@ const SILENCE: u64 = 5_000 * MS;
 /// Between two snapshots to one replica. Its answers from before the first may still be on their way.
 const PAUSE: u64 = 500 * MS;
 
-/// After a snapshot that met damage. Followers that gave up their own stores have taken them up again by then.
-const REST: u64 = 60_000 * MS;
-
 struct Stream {
     transfer: u64,
     index: u64,
-    form: Form,
     /// Until all of them have been read.
-    rows: Option<Box<dyn Export>>,
+    rows: Option<Box<dyn Batches>>,
     /// What is left of it and of its current piece, until the last chunk has been made.
     checkpoint: Option<(Checkpoint, Bytes)>,
     window: Window,
@@ -52,23 +49,24 @@ struct Stream {
 
 impl Stream {
     /// A leader need not be serving: it may have no majority until the snapshot has arrived.
-    fn begin(io: &mut Io, raft: &Consensus, state: &mut State, form: Form) -> Stream {
+    fn begin(io: &mut Io, raft: &Consensus, state: &mut State) -> Stream {
         let (at, checkpoint) = state.checkpoint(io, raft);
         Stream {
             transfer: io.rng.random(),
             index: at.index,
-            form,
-            rows: Some(state.store.export(form, io.tuning.snapshot_chunk_bytes)),
+            rows: Some(state.store.read_out(None, io.tuning.snapshot_chunk_bytes)),
             checkpoint: Some((checkpoint, Bytes::new())),
-            window: Window::new(Chunk::Begin { at, members: raft.members().clone(), form }, io.now),
+            window: Window::new(Chunk::Begin { at, members: raft.members().clone() }, io.now),
             send_at: io.now,
         }
     }
 
-    fn send(&mut self, io: &mut Io, raft: &mut Consensus, to: NodeId) -> Result<(), StoreError> {
+    /// `may_end`: the receiver's old store is of no more use.
+    fn send(&mut self, io: &mut Io, raft: &mut Consensus, to: NodeId, may_end: bool) -> Result<(), StoreError> {
         let throttled = !raft.is_needed_for_majority(io, to);
         while !throttled || io.now >= self.send_at {
-            if self.window.wants_more() && self.fill(io.tuning.snapshot_chunk_bytes)?.is_pending() {
+            let has_more = self.rows.is_some() || may_end;
+            if has_more && self.window.wants_more() && self.fill(io.tuning.snapshot_chunk_bytes)?.is_pending() {
                 io.poll_soon(raft.group);
             }
             let Some((number, chunk, bytes)) = self.window.next(io.now) else { return Ok(()) };
@@ -85,12 +83,13 @@ impl Stream {
     fn fill(&mut self, limit: usize) -> Poll<Result<(), StoreError>> {
         if let Some(rows) = &mut self.rows {
             match ready!(rows.next_batch())? {
-                Some(puts) => {
-                    self.window.push(Chunk::Rows(puts));
-                    return Poll::Ready(Ok(()));
+                Some(batch) => self.window.push(Chunk::Rows(batch)),
+                None => {
+                    self.rows = None;
+                    return Poll::Pending;
                 }
-                None => self.rows = None,
             }
+            return Poll::Ready(Ok(()));
         }
         let Some((pieces, piece)) = &mut self.checkpoint else { return Poll::Ready(Ok(())) };
         if piece.is_empty() {
@@ -113,7 +112,6 @@ struct Rebuild {
     /// The size of its snapshot so far, until it has caught up with the log.
     copied: u64,
     not_before: u64,
-    has_refused_files: bool,
 }
 
 /// The log that the followers which are being rebuilt need.
@@ -127,39 +125,12 @@ pub struct Needs {
 #[derive(Default)]
 pub struct Sender {
     rebuilds: BTreeMap<NodeId, Rebuild>,
-    /// Until then it offers no rows.
-    resting_until: u64,
-    offers_files: bool,
-    /// No voter had a better store when its own failed.
-    is_last: bool,
-    /// The voters that it has not waited for with those.
-    given_up: Vec<NodeId>,
-    /// The move that was under way when its store failed. For a later one the others have not had their turns.
-    failed_in: Option<Move>,
 }
 
 impl Sender {
     pub fn slots(&self, now: u64) -> impl Iterator<Item = Slot> {
         let streams = self.rebuilds.iter().filter_map(|(&to, rebuild)| Some((to, rebuild.stream.as_ref()?)));
         streams.map(move |(to, stream)| Slot { to, is_stuck: stream.window.is_stuck(now) })
-    }
-
-    /// Its store has failed to give a whole snapshot, and it tries no other for a while. If no replica has a
-    /// better store, its files are worth having, unless it is they that could not be read.
-    pub fn rest(&mut self, io: &Io, raft: &Consensus) {
-        self.rebuilds.retain(|_, rebuild| rebuild.stream.as_ref().is_some_and(|stream| stream.form == Form::Files));
-        (self.offers_files, self.is_last) = (!self.is_resting(io.now), raft.has_last_store(io));
-        self.resting_until = io.now + REST;
-        (self.given_up, self.failed_in) = (raft.given_up(io), raft.current_move(io));
-    }
-
-    pub fn is_sending_files(&self, now: u64) -> bool {
-        let mut streams = self.rebuilds.values().filter_map(|rebuild| rebuild.stream.as_ref());
-        streams.any(|stream| stream.form == Form::Files && !stream.window.is_stuck(now))
-    }
-
-    pub fn is_resting(&self, now: u64) -> bool {
-        now < self.resting_until
     }
 
     pub fn needs(&self, now: u64, raft: &Consensus) -> Needs {
@@ -173,13 +144,14 @@ impl Sender {
         needs
     }
 
-    pub fn send(&mut self, io: &mut Io, raft: &mut Consensus, state: Option<&mut State>) -> Result<(), StoreError> {
+    pub fn send(
+        &mut self,
+        io: &mut Io,
+        raft: &mut Consensus,
+        state: Option<&mut State>,
+        mender: &Mender,
+    ) -> Result<(), StoreError> {
         let Some(state) = state.filter(|state| state.has_replayed()) else { return Ok(()) };
-        // It has come back, perhaps with a sound store.
-        if !self.given_up.is_empty() && raft.given_up(io) != self.given_up {
-            *self = Sender::default();
-        }
-        let offers_rows = !self.is_resting(io.now);
         self.rebuilds.retain(|id, _| raft.followers().iter().any(|follower| follower.id == *id));
         for follower in raft.followers() {
             let (id, needed) = (follower.id, raft.needs_snapshot(follower));
@@ -189,7 +161,8 @@ impl Sender {
             let rebuild = self.rebuilds.entry(id).or_default();
             rebuild.stream.take_if(|stream| {
                 let trimmed = stream.index < raft.log().base().index;
-                trimmed || io.now >= follower.heard_at + SILENCE || stream.window.is_forgotten(io.now)
+                let is_withheld = stream.window.is_stuck(io.now) && mender.needs_store_of(id, state);
+                trimmed || is_withheld || io.now >= follower.heard_at + SILENCE || stream.window.is_forgotten(io.now)
             });
             if rebuild.stream.is_some() {
                 continue;
@@ -199,20 +172,17 @@ impl Sender {
             }
             let ready =
                 follower.is_live(io.now) && io.now >= rebuild.not_before && raft.members().index <= state.applied();
-            let is_best = self.is_last || !offers_rows && self.failed_in == raft.current_move(io);
-            let offers_files = self.offers_files && is_best && raft.may_have_files(io, id, self.is_last);
-            let form = if offers_files && !rebuild.has_refused_files { Form::Files } else { Form::Rows };
-            let is_offered = offers_rows || form == Form::Files;
-            if needed && ready && is_offered && (io.throttle.has_slot(id) || raft.is_needed_for_majority(io, id)) {
+            let has_turn = || io.throttle.has_slot(id) || raft.is_needed_for_majority(io, id);
+            if needed && ready && has_turn() && !mender.needs_store_of(id, state) {
                 io.throttle.take_slot(id);
-                let stream = rebuild.stream.insert(Stream::begin(io, raft, state, form));
-                let what = if form == Form::Files { "its damaged files" } else { "a snapshot" };
-                io.tell(raft.group, format!("sending node {id} {what} at entry {}", stream.index));
+                let stream = rebuild.stream.insert(Stream::begin(io, raft, state));
+                io.tell(raft.group, format!("sending node {id} a snapshot at entry {}", stream.index));
             }
         }
         for (&to, Rebuild { stream, copied, .. }) in &mut self.rebuilds {
             if let Some(mut going) = stream.take() {
-                going.send(io, raft, to)?;
+                let may_end = going.rows.is_none() && !mender.needs_store_of(to, state);
+                going.send(io, raft, to, may_end)?;
                 *copied = going.window.total_bytes.max(window::MAX_BYTES as u64).max(*copied);
                 *stream = Some(going);
             }
@@ -236,8 +206,6 @@ impl Sender {
         } else if stream.window.holds(number) {
             io.traffic.snapshots_sent += u64::from(ack == ChunkAck::Done);
             raft.snapshot_ended(from, (ack == ChunkAck::Done).then_some(stream.index));
-            // One that has a store refuses the first chunk. Another may find in the end that its log begins after the copy.
-            rebuild.has_refused_files = ack == ChunkAck::Refused && number == 0 && stream.form == Form::Files;
             (rebuild.stream, rebuild.not_before) = (None, io.now + PAUSE);
         }
     }

@@ -2,12 +2,13 @@
 
 use super::links::Stamps;
 use crate::machine::{GroupMessage, ReplyTo};
-use crate::node::disk::{Entry, Form};
+use crate::node::disk::Entry;
 use crate::node::exec::Reading;
+use crate::node::holes::Batch;
 use crate::node::map_history::MapDelta;
+use crate::node::mend;
 use crate::node::raft::Known;
 use crate::node::record::{LogEnd, Members, RecoveryState};
-use crate::rows::Put;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
@@ -255,11 +256,7 @@ pub(in crate::node) enum Body {
         number: u64,
         ack: ChunkAck,
     },
-    /// From a leader that has the last store, and cannot copy it: a replica without one should keep the log after `at`.
-    LogStart {
-        at: LogEnd,
-        members: Members,
-    },
+    Mend(Box<mend::Message>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -270,8 +267,6 @@ pub(in crate::node) struct RaftHeartbeat {
     pub committed: u64,
     /// How much log every member has acknowledged.
     pub everyone: u64,
-    /// The leader could send a snapshot.
-    pub has_store: bool,
     /// The leader's log begins after this entry.
     pub base: u64,
     /// The last ReadIndex round.
@@ -331,8 +326,8 @@ pub(in crate::node) struct Report {
 /// A snapshot is `Begin`, rows, the checkpoint in pieces, and `End`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) enum Chunk {
-    Begin { at: LogEnd, members: Members, form: Form },
-    Rows(Vec<Put>),
+    Begin { at: LogEnd, members: Members },
+    Rows(Batch),
     Checkpoint(Bytes),
     End,
 }
@@ -367,6 +362,7 @@ impl Part {
                 Body::Append { .. } | Body::Appended { .. } | Body::Rejected { .. } => Lane::Work,
                 Body::ReadIndex { .. } | Body::ReadIndexAck { .. } => Lane::Work,
                 Body::Chunk { .. } => Lane::Bulk,
+                Body::Mend(message) if matches!(**message, mend::Message::Piece(_)) => Lane::Bulk,
                 _ => Lane::Pulse,
             },
             Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Padding(_) | Part::Ping => Lane::Pulse,

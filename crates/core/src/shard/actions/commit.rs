@@ -74,5 +74,5 @@ pub fn commit<'a>(
 
 /// Whether the commit would have left a verdict that is still kept, and nothing on another shard.
 pub(super) fn is_told_by_verdict(s: &Snapshot, commit: &Commit) -> bool {
-    commit.one_shot && commit.start_ts >= s.state.header.retention.verdicts
+    commit.one_shot && commit.start_ts >= s.state.verdicts_since()
 }

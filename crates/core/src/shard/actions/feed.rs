@@ -5,12 +5,9 @@
 //! A consumer first asks each primary for its commits. That is a read at a new timestamp: it raises `max_read_ts`, so the
 //! primary's later commits are above it, and no open lock or vote anywhere has a say. It then asks the shards that those
 //! commits wrote for the values. Each first resolves any of them that is still locked there, as for a reader.
-//!
-//! Like a [scan's](super::read), a page ends where it meets damage, unless that is at its start.
 
 use super::read::await_writers;
 use super::{Act, Effects, OVERLOADED, Outcome, Snapshot, Unfinished};
-use crate::rows::StoreError;
 use crate::shard::mvcc::change_log::{ChangeLog, Item};
 use crate::shard::waits::{Call, Until};
 use leasehold_proto::limits::CHUNK_BYTES;
@@ -116,13 +113,7 @@ impl CommitsPage {
     fn fill(mut self, s: &Snapshot, list: &ListCommits) -> Act<Commits> {
         let (only, mut through, mut more) = (list.ranges.shards(s.cx.map), self.through, false);
         while self.next < self.log.records {
-            let (record, mut current) = match s.rows.kept_change_record(self.next) {
-                Err(StoreError::Damaged(_)) if self.complete > list.after => {
-                    (through, more) = (self.complete, true);
-                    break;
-                }
-                record => (record?, None),
-            };
+            let (record, mut current) = (s.rows.kept_change_record(self.next)?, None);
             self.next += 1;
             for item in record.items() {
                 self.room.spend(ITEM_COST);
@@ -166,7 +157,6 @@ pub struct WritesPage {
     last: Timestamp,
     /// Those that may have writes from `next` on.
     wanted: FxHashMap<(Timestamp, TxnId), u32>,
-    start: LogPlace,
     next: LogPlace,
     writes: Vec<(u32, Key, Option<Value>)>,
     /// Of their keys and values.
@@ -190,17 +180,13 @@ impl WritesPage {
         let first = LogPlace { record: log.seek(&s.rows, after)?, item: 0 };
         let next = list.resume.filter(|resume| resume.record >= first.record).unwrap_or(first);
         let wanted = list.txns.iter().copied().zip(0..).collect();
-        let (start, room) = (next, Room::new(list.page));
-        Ok(WritesPage { log, after, last, wanted, start, next, writes: Vec::new(), bytes: 0, room })
+        Ok(WritesPage { log, after, last, wanted, next, writes: Vec::new(), bytes: 0, room: Room::new(list.page) })
     }
 
     fn fill(mut self, s: &Snapshot, list: &ListWrites) -> Act<Writes> {
         let began = self.next;
         while self.next.record < self.log.records && !self.wanted.is_empty() {
-            let record = match s.rows.kept_change_record(self.next.record) {
-                Err(StoreError::Damaged(_)) if self.next != self.start => return Ok(self.answer(None, list)),
-                record => record?,
-            };
+            let record = s.rows.kept_change_record(self.next.record)?;
             // The commit that is being read, which is out of `wanted` unless it is continued.
             let mut current: Option<Wanted> = None;
             for (place, item) in (0..).zip(record.items()) {
@@ -225,12 +211,7 @@ impl WritesPage {
                             Err(_) if !self.writes.is_empty() => return Ok(self.answer(current, list)),
                             awaited => awaited?,
                         }
-                        let value = match s.rows.version_at(key, at) {
-                            Err(StoreError::Damaged(_)) if self.next != self.start => {
-                                return Ok(self.answer(current, list));
-                            }
-                            value => value?,
-                        };
+                        let value = s.rows.version_at(key, at)?;
                         let bytes = key.len() + value.as_ref().map_or(0, Value::len);
                         self.bytes += bytes;
                         self.room.spend(ROW_COST + bytes);

@@ -12,8 +12,7 @@
 //!
 //! A long read fills its reply in slices. Each is a whole read of its own rows, at the one timestamp.
 //!
-//! A scan's page ends where it meets damage, unless that is at its start. The next page may then come from another replica,
-//! which could be damaged in this one's rows.
+//! A scan's page ends at a hole, unless that is at its start. So its reader gets every row before one that is lost.
 
 use super::{Act, Effects, OVERLOADED, Outcome, Snapshot, Unfinished};
 use crate::rows::{ROWS_PER_STEP, Space, StoreError};
@@ -73,8 +72,8 @@ pub fn scan(s: &Snapshot, call: &Call, scan: &Scan, waited: Option<Until>, fx: &
     };
     let (first, start) = (page.rows.len(), page.next.take().unwrap_or_default());
     match page.read_slice(s, &start, scan, at) {
-        Err(StoreError::Damaged(_)) if start != scan.start => {
-            return Ok(Outcome::Read(at, Response::Rows { at, rows: page.rows, resume: Some(start) }));
+        Err(StoreError::Hole { key, .. }) if key > scan.start => {
+            (page.next, page.looked_at) = (Some(key), ROWS_PER_STEP);
         }
         read => read?,
     }
@@ -143,10 +142,11 @@ impl ScanPage {
             && self.bytes + bytes < s.cx.page_bytes
     }
 
+    /// After a hole it has every row before that.
     fn read_slice(&mut self, s: &Snapshot, start: &[u8], scan: &Scan, at: Timestamp) -> Result {
         // One buffer for the whole slice, cut up afterwards.
         let (mut buffer, mut lengths, mut live) = (Vec::new(), Vec::new(), 0);
-        let scanned = s.rows.scan(start, scan.end.as_deref(), at, &mut |key, stored| {
+        let mut scanned = s.rows.scan(start, scan.end.as_deref(), at, &mut |key, stored| {
             if !self.has_room(s, scan, live, buffer.len()) || s.is_slice_spent() && !lengths.is_empty() {
                 self.next = Some(Key::copy_from_slice(key));
                 return false;
@@ -160,12 +160,10 @@ impl ScanPage {
             lengths.push((key.len(), stored.len()));
             true
         });
-        match (scanned, lengths.last()) {
-            (Err(StoreError::Damaged(_)), Some((key_length, stored_length))) => {
-                let last = &buffer[buffer.len() - stored_length - key_length..][..*key_length];
-                self.next = Some([last, &[0]].concat().into()).filter(|next| Some(next) != scan.end.as_ref());
-            }
-            (scanned, _) => scanned?,
+        // No row may come twice, even if the store cannot yet tell where the hole begins.
+        if let (Err(StoreError::Hole { key, .. }), Some((key_length, stored_length))) = (&mut scanned, lengths.last()) {
+            let last = &buffer[buffer.len() - stored_length - key_length..][..*key_length];
+            *key = key.clone().max([last, &[0]].concat().into());
         }
         let mut buffer = Bytes::from(buffer);
         self.rows.reserve(live);
@@ -174,18 +172,14 @@ impl ScanPage {
             // Replaced values can be far larger than the rows that were counted above.
             if self.bytes >= s.cx.page_bytes {
                 self.next = Some(key);
-                break;
+                return Ok(());
             }
             let value = s.rows.value_at(&key, &Row::parse(buffer.split_to(stored_length))?, at);
-            if matches!(value, Err(StoreError::Damaged(_))) && key != start {
-                self.next = Some(key);
-                break;
-            }
             if let Some(value) = value? {
                 self.bytes += key.len() + value.len();
                 self.rows.push((key, value));
             }
         }
-        Ok(())
+        scanned
     }
 }

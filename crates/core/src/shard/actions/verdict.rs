@@ -71,7 +71,7 @@ impl TxnStatus {
 /// Whether a request that echoes `reading` may no longer open a record: it is stale, or its transaction may have had a
 /// verdict that is gone.
 pub(super) fn is_too_late_to_open(s: &Snapshot, lease_ms: u32, reading: LeaseTime) -> bool {
-    let may_be_collected = || s.timestamps.lowest_verdict_since(reading) < s.state.header.retention.verdicts;
+    let may_be_collected = || s.timestamps.lowest_verdict_since(reading) < s.state.verdicts_since();
     is_stale(lease_ms, reading, s.cx.now) || s.cx.now.saturating_sub(reading) > RECENT_MS && may_be_collected()
 }
 
@@ -118,7 +118,7 @@ pub(super) fn question(s: &Snapshot, txn: TxnId, shard: GroupId, fx: &mut Effect
 }
 
 pub(super) fn outcome(s: &Snapshot, txn: TxnId, unopened: Option<Timestamp>) -> Act {
-    let is_recent = unopened.is_some_and(|start_ts| start_ts >= s.state.header.retention.verdicts);
+    let is_recent = unopened.is_some_and(|start_ts| start_ts >= s.state.verdicts_since());
     let response = match status(s, txn)? {
         TxnStatus::Decided(verdict) if is_recent => Response::Decided(verdict),
         // Its commit may be on its way.
@@ -137,7 +137,7 @@ pub(super) fn abort(s: &Snapshot, txn: TxnId, fx: &mut Effects) -> Act {
 }
 
 pub(super) fn rollback(s: &Snapshot, txn: TxnId, start_ts: Timestamp, fx: &mut Effects) -> Act {
-    let may_be_collected = start_ts != Timestamp::NONE && start_ts < s.state.header.retention.verdicts;
+    let may_be_collected = start_ts != Timestamp::NONE && start_ts < s.state.verdicts_since();
     let slot = s.state.table.slot(txn);
     let verdict = match status_of(s, txn, slot)? {
         TxnStatus::Decided(verdict) if !(is_stand_in(verdict) && may_be_collected) => verdict,

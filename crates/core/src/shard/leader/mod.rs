@@ -4,6 +4,7 @@
 //! the request [wait](super::waits). All but its [`Legacy`] is dropped when the term ends.
 
 mod apply;
+mod damage;
 mod repair;
 mod status;
 
@@ -32,7 +33,6 @@ use super::withdrawn::Withdrawn;
 use super::{Result, mvcc};
 use crate::machine::*;
 use crate::retention::Retention;
-use crate::rows::StoreError;
 use leasehold_proto::*;
 
 /// What a replica keeps from one term that it leads to the next.
@@ -69,8 +69,7 @@ pub struct Leader {
     visible: u64,
     /// The woken requests, other than reads, that it has served since then.
     served_woken: usize,
-    /// What it has reached in the store, until the replica has heard of it.
-    damage: Option<String>,
+    pub damage: damage::Damage,
 }
 
 impl Leader {
@@ -106,7 +105,7 @@ impl Leader {
             counters,
             visible: 0,
             served_woken: 0,
-            damage: None,
+            damage: Default::default(),
         };
         leader.advance_oracle();
         leader.tick_repair(cx);
@@ -199,6 +198,9 @@ impl Leader {
                 self.wait(cx, Call { slices: call.slices + 1, needs, ..call }, until)
             }
             Outcome::Wait(until) => self.wait(cx, Call { slices: 0, ..call }, until),
+            Outcome::Failed(error) if self.damage.awaits(&error) => {
+                self.wait(cx, Call { slices: 0, ..call }, Until::Mended)
+            }
             Outcome::Again => {
                 self.hand_off(cx)?;
                 return self.serve(cx, call);
@@ -213,19 +215,6 @@ impl Leader {
         if !matches!(outcome, Outcome::Failed(_)) {
             self.apply(cx, effects, Some(from.caller));
         }
-    }
-
-    pub fn take_damage(&mut self) -> Option<String> {
-        self.damage.take()
-    }
-
-    /// `None` if the read has reached damage. Whoever needs it goes unanswered, and asks again, perhaps of another replica.
-    fn unless_damaged<T>(&mut self, read: Result<T>) -> Result<Option<T>> {
-        if let Err(StoreError::Damaged(why)) = read {
-            self.damage = Some(why);
-            return Ok(None);
-        }
-        read.map(Some)
     }
 
     /// What the action looked at is true once the entry of the number `needs` has committed.
@@ -252,11 +241,7 @@ impl Leader {
                     None => self.out.reply(to, response),
                 }
             }
-            Outcome::Failed(StoreError::Damaged(why)) => {
-                self.damage = Some(why);
-                self.out.send_now([Output::Dropped(to)]);
-            }
-            Outcome::Failed(error) => return Err(error),
+            Outcome::Failed(error) => self.fail(to, error)?,
             Outcome::Wait(_) | Outcome::Again | Outcome::Ignore => {}
         }
         Ok(())
@@ -304,6 +289,7 @@ impl Leader {
                 Some(Event::Applied(*entry)).filter(|_| *entry > self.out.applied())
             }
             Until::Shown(_) => Some(Event::StoreAdvances),
+            Until::Mended => Some(Event::Mended),
             Until::FirstSlice | Until::NextSlice(_) => None,
         };
         call.waited = Some(until);

@@ -85,8 +85,7 @@ impl Leader {
 
     /// Writes the values that a commit has carried, although its votes here may be lost. Its primary then drops them.
     ///
-    /// A row that cannot be read stays so, since it may be newer. If another replica has a store, this leader gives way
-    /// before its answer has left.
+    /// It waits for the mend of a row that cannot be read. One that is lost stays so, since it may be newer.
     pub(super) fn salvage(
         &mut self,
         cx: &Context,
@@ -98,6 +97,9 @@ impl Leader {
         let mut readable = Vec::new();
         for value in values {
             let row = self.overlay.over(cx.rows).newest(&value.key).map(|_| value.clone());
+            if row.as_ref().is_err_and(|error| self.damage.awaits(error)) {
+                return Ok(());
+            }
             readable.extend(self.unless_damaged(row)?);
         }
         if self.act(cx, |s, effects| resolve::without_votes(s, from, txn, at, &readable, effects))? {

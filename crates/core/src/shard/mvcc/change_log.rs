@@ -50,7 +50,7 @@ impl Record {
 }
 
 /// Longer than any verdict's key, and after them all.
-fn record_key(number: u64) -> [u8; 24] {
+pub fn record_key(number: u64) -> [u8; 24] {
     let mut key = [u8::MAX; 24];
     key[16..].copy_from_slice(&number.to_be_bytes());
     key
@@ -101,11 +101,11 @@ impl ChangeLog {
 
     /// The number of the first record that has a commit above `after`. One that has expired has none.
     pub fn seek(&self, view: &View, after: Timestamp) -> Result<u64> {
-        // One that cannot be read is judged by a later one. In doubt the reader begins at it, and fails there.
+        // One in a hole is judged by a later one, so that a lost record stops only the readers that need it.
         let is_above = |number: u64| {
             for later in (0..32).map(|power| number + (1 << power) - 1).take_while(|&later| later < self.records) {
                 match view.change_record(later) {
-                    Err(StoreError::Damaged(_)) => {}
+                    Err(StoreError::Hole { .. }) => {}
                     record => return Ok(record?.is_some_and(|record| record.high > after)),
                 }
             }
@@ -132,7 +132,7 @@ impl View<'_> {
         self.change_record(number)?.ok_or_else(|| StoreError::Damaged(format!("change record {number} is missing")))
     }
 
-    fn change_record(&self, number: u64) -> Result<Option<Record>> {
+    pub fn change_record(&self, number: u64) -> Result<Option<Record>> {
         let Some(stored) = self.get(Space::Verdicts, &record_key(number), NEWEST)? else { return Ok(None) };
         let (_, high) = rows::header(&stored).ok_or_else(|| format::malformed("a change record is too short"))?;
         Ok(Some(Record { high, stored }))

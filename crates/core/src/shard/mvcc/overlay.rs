@@ -2,7 +2,7 @@
 //!
 //! Invariant: the store under the overlay reads as it will once the leader's whole log is applied.
 
-use crate::rows::{Put, Rows, Space};
+use crate::rows::{Hole, Part, Put, Rows, Space, StoreError};
 use crate::shard::Result;
 use bytes::Bytes;
 use leasehold_proto::Timestamp;
@@ -59,6 +59,12 @@ impl Overlay {
     fn back_from(&self, number: Option<u64>) -> impl Iterator<Item = &Bytes> {
         let write = |number: Option<u64>| self.writes.get(number?.checked_sub(self.retired() + 1)? as usize);
         std::iter::successors(write(number), move |later| write(later.previous)).map(|write| &write.put.value)
+    }
+
+    /// Its writes to `range`, oldest first.
+    pub fn writes_in<'a>(&'a self, range: &'a Hole) -> impl Iterator<Item = &'a Put> {
+        let puts = self.writes.iter().map(|write| &write.put);
+        puts.filter(|put| range.contains(Part::of(put.space, &put.key), &put.key))
     }
 
     /// The leader's next entry has this index.
@@ -148,7 +154,7 @@ impl View<'_> {
             .peekable();
         let mut going = true;
         self.add_work(LOOKUP_ROWS);
-        self.rows.scan_at(start, end, at, &mut |key, stored| {
+        let scanned = self.rows.scan_at(start, end, at, &mut |key, stored| {
             self.add_work(1 + stored.len() / ROW_BYTES);
             while let Some((newer_key, value)) = newer.next_if(|(newer_key, _)| &newer_key[..] <= key) {
                 going = visit(newer_key, value);
@@ -158,10 +164,11 @@ impl View<'_> {
             }
             going = visit(key, stored);
             going
-        })?;
-        if going {
-            newer.all(|(key, value)| visit(key, value));
-        }
-        Ok(())
+        });
+        let is_reached = |(next, _): &(&Bytes, _)| match &scanned {
+            Err(StoreError::Hole { key, .. }) => *next < key,
+            scanned => scanned.is_ok(),
+        };
+        if going && newer.take_while(is_reached).all(|(key, value)| visit(key, value)) { scanned } else { Ok(()) }
     }
 }

@@ -10,7 +10,7 @@
 
 use super::overlay::View;
 use crate::format;
-use crate::rows::{self, EXPIRES, HEADER_BYTES, NEWEST, Put, REPLACES, Space, verdict_key};
+use crate::rows::{self, EXPIRES, HEADER_BYTES, Hole, NEWEST, Put, REPLACES, Space, verdict_key};
 use crate::shard::Result;
 use bytes::BytesMut;
 use leasehold_proto::*;
@@ -55,6 +55,8 @@ pub struct Puts {
     buffer: BytesMut,
     /// The change log's record that is being written.
     pub(super) changes: Vec<u8>,
+    /// To be erased before them.
+    pub erased: Option<Hole>,
 }
 
 impl Puts {
@@ -79,6 +81,12 @@ impl Puts {
         self.add(Space::Verdicts, key, EXPIRES, high, &record);
         record.clear();
         self.changes = record;
+    }
+
+    /// `kept` are keys and stored values.
+    pub fn erase(&mut self, range: &Hole, kept: &[(Key, Bytes)]) {
+        self.puts.extend(kept.iter().cloned().map(|(key, value)| Put { space: range.part.space(), key, value }));
+        self.erased = Some(range.clone());
     }
 
     fn add(&mut self, space: Space, key: &[u8], flags: u8, at: Timestamp, rest: &[u8]) {

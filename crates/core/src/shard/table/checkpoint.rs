@@ -10,7 +10,7 @@ use super::unwritten::Unwritten;
 use super::{Blob, Lease, RowLock, START, TxnState};
 use crate::format;
 use crate::shard::Result;
-use leasehold_proto::{GroupId, Nonce, TxnId};
+use leasehold_proto::{GroupId, Nonce, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -24,6 +24,7 @@ enum Item<T, L> {
     Repeats(TxnId, u32),
     Unwritten(Unwritten),
     Attempt(Nonce),
+    VerdictsErased(Timestamp),
 }
 
 /// Each piece is one step's work.
@@ -47,7 +48,11 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         let repeats = (hold.repeats > 0).then_some(Item::Repeats(txn, hold.repeats));
         std::iter::once(Item::<(), ()>::Hold(txn, hold)).chain(repeats)
     });
-    let last = [Item::Repairs(state.repairs.clone()), Item::Unwritten(state.unwritten.clone())];
+    let last = [
+        Item::Repairs(state.repairs.clone()),
+        Item::Unwritten(state.unwritten.clone()),
+        Item::VerdictsErased(state.verdicts_erased),
+    ];
     let (mut items, step_bytes) = (carried.chain(holds).chain(last), state.table.txns().step_bytes);
     let rest = std::iter::from_fn(move || {
         let mut piece = Vec::new();
@@ -89,6 +94,7 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             Item::Repeats(txn, repeats) => state.holds.set_repeats(txn, repeats),
             Item::Repairs(repairs) => state.repairs = repairs,
             Item::Unwritten(unwritten) => state.unwritten = unwritten,
+            Item::VerdictsErased(at) => state.verdicts_erased = at,
             Item::Lock(lock) => {
                 let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;
                 state.table.edit(txn, |edit| edit.push(lock));

@@ -9,6 +9,7 @@ use super::holds::Detached;
 use super::{Blob, Lease};
 use crate::format;
 use crate::retention::Retention;
+use crate::rows::Hole;
 use crate::shard::Result;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,6 @@ use std::net::SocketAddr;
 pub type List<T> = SmallVec<[T; 4]>;
 
 #[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "an effect lives only on the stack, one at a time")]
 pub enum Effect<'a> {
     /// The changes that follow in this entry are to this transaction.
     Txn(TxnId),
@@ -48,6 +48,11 @@ pub enum Effect<'a> {
     },
     /// This shard's repair of that term has ended.
     Repaired(u64),
+    /// An operator has given up what is lost of this range. It now has only these keys and stored values. At most one in an entry.
+    Erase {
+        range: Hole,
+        kept: Vec<(Key, Bytes)>,
+    },
 }
 
 /// An effect on one transaction.

@@ -15,6 +15,7 @@ use super::unwritten::Unwritten;
 use super::{Blob, Kind, LockTable, RowLock, TxnState};
 use crate::migrate;
 use crate::retention::Retention;
+use crate::rows::Part;
 use crate::shard::mvcc::change_log::ChangeLog;
 use crate::shard::mvcc::versions::Puts;
 use leasehold_proto::*;
@@ -58,6 +59,8 @@ impl Repairs {
 pub struct State {
     pub header: Header,
     pub repairs: Repairs,
+    /// An operator has given up some verdicts below this.
+    pub verdicts_erased: Timestamp,
     pub table: LockTable,
     pub carried: Carried,
     pub counters: CounterTable,
@@ -74,6 +77,7 @@ impl State {
         State {
             header: Header::default(),
             repairs: Repairs::default(),
+            verdicts_erased: Timestamp::NONE,
             table: LockTable::new(step_bytes),
             carried: Carried::default(),
             counters: CounterTable::default(),
@@ -89,6 +93,7 @@ impl State {
         State {
             header: self.header.clone(),
             repairs: self.repairs.clone(),
+            verdicts_erased: self.verdicts_erased,
             table: self.table.fork(),
             carried: self.carried.clone(),
             counters: self.counters.clone(),
@@ -97,6 +102,11 @@ impl State {
             selected: None,
             logs_changes: false,
         }
+    }
+
+    /// The store has every verdict from this timestamp on.
+    pub fn verdicts_since(&self) -> Timestamp {
+        self.header.retention.verdicts.max(self.verdicts_erased)
     }
 
     pub fn memory(&self) -> [&Shares; 2] {
@@ -132,6 +142,13 @@ impl State {
                 self.table.revoke_leases();
             }
             Effect::Repaired(repair) => self.repairs.ended = repair,
+            Effect::Erase { ref range, ref kept } => {
+                header.change_log.since = Timestamp(header.change_log.since.max(header.retention.safe_point).0 + 1);
+                if range.part == Part::Verdicts {
+                    self.verdicts_erased = header.change_log.since;
+                }
+                puts.erase(range, kept);
+            }
         }
     }
 

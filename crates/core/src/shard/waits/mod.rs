@@ -78,6 +78,8 @@ pub enum Until {
     Applied(u64),
     /// The state store shows all of this change log.
     Shown(ChangeLog),
+    /// A hole in the store that it has met is mended, or turns out to be lost.
+    Mended,
     /// Its first slice of the leader's time, for a read that may be long. Any read that is woken takes its turn there too.
     FirstSlice,
     /// Another, for a read that has turned out to be long. These come after the first slices of others.

@@ -35,6 +35,8 @@ pub enum Event {
     TableReady,
     Applied(u64),
     StoreAdvances,
+    /// A hole in the store closes, or turns out to be lost.
+    Mended,
 }
 
 /// A request, and its memory if it is large.

@@ -1,0 +1,65 @@
+//! What replicas say to each other to mend holes. None of it depends on a term, or on who leads.
+
+use crate::node::holes::Batch;
+use crate::node::raft::Consensus;
+use crate::node::record::LogEnd;
+use crate::node::transport::message::Body;
+use crate::rows::Hole;
+use crate::shard::WriteMark;
+use leasehold_proto::{Move, NodeId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// Asks for a report, and keeps the sender's fetch alive.
+    Probe {
+        fetching: Option<u64>,
+    },
+    Report(Report),
+    /// Asks for the piece of this number.
+    Fetch(Ask, u64),
+    Piece(Piece),
+    /// The fetch of this id cannot go on.
+    Refused(u64),
+}
+
+impl Message {
+    pub fn send(self, raft: &mut Consensus, to: NodeId) {
+        raft.send(to, Body::Mend(Box::new(self)));
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// `None` without a usable store.
+    pub applied: Option<u64>,
+    /// Its log ends before its leader's begins.
+    pub is_behind: bool,
+    /// Changes when its holes do.
+    pub holes_hash: u64,
+    /// It has scrubbed its store since this move began, and needs nothing from the replica that leaves.
+    pub cleared: Option<Move>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ask {
+    /// Higher than that of the sender's earlier fetches.
+    pub id: u64,
+    pub range: Hole,
+    /// The rows must be of this entry or a later one. `None` for a store that is too old to get there.
+    pub since: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Piece {
+    pub id: u64,
+    /// Drawn for each reading of the range, since a late request can begin another under the same id.
+    pub reading: u64,
+    pub number: u64,
+    /// The last entry that the rows hold.
+    pub at: LogEnd,
+    /// With the first piece from an old store.
+    pub mark: Option<WriteMark>,
+    /// `None` in the last.
+    pub batch: Option<Batch>,
+}

@@ -1,0 +1,262 @@
+//! Mends the [holes](super::holes) in a replica's store from the other replicas. Raft knows nothing of it.
+//!
+//! Invariant: what any replica can read reaches every replica that has a hole there, before that copy is deleted.
+//!
+//! Ann's order is in a block that the leader cannot read. Her call waits while the leader [fetches](fetch) that range from a
+//! [peer](peers), which names the part that it cannot read either. The third replica is asked for that. What is still missing
+//! then is *lost*: calls fail there, until a replica comes back with it or an operator gives it up.
+//!
+//! A store is deleted when its replica has moved, and when a snapshot replaces it. Both wait for this part.
+
+mod fetch;
+mod message;
+mod operator;
+mod peers;
+mod source;
+
+pub(super) use message::Message;
+
+use super::Event;
+use super::disk::StoreId;
+use super::exec::{Executor, State};
+use super::io::Io;
+use super::raft::Consensus;
+use crate::range_set::RangeSet;
+use crate::rows::{Hole, Part, StoreError};
+use fetch::{End, Fetch};
+use leasehold_proto::{DamagedRange, GroupId, Key, Move, NodeId};
+use message::Report;
+use peers::{Choice, PROBE, Peers};
+use rustc_hash::FxBuildHasher;
+use source::Source;
+use std::hash::BuildHasher;
+use std::task::Poll;
+
+/// So many ranges get a line of the log each, when many change at once.
+const LOGGED_AT_ONCE: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Mender {
+    /// The store that all this is about, and how many ranges have been erased in it.
+    store: Option<(StoreId, u64)>,
+    holes: RangeSet,
+    lost: RangeSet,
+    /// Where a call has last met damage.
+    wanted: Option<(Part, Key)>,
+    peers: Peers,
+    fetch: Option<Fetch>,
+    fetch_at: u64,
+    /// The last fetch got only a part of its range.
+    has_large_hole: bool,
+    source: Source,
+    /// The move for which it has begun to scrub.
+    scrubs_for: Option<Move>,
+    /// The move that may let its old replica go.
+    releases: Option<Move>,
+    /// Something may have changed since it last looked.
+    is_due: bool,
+    mended: u64,
+}
+
+/// The group's move, unless that has been called off.
+fn move_of(io: &Io, raft: &Consensus) -> Option<Move> {
+    io.map.moves.iter().copied().find(|it| it.group == raft.group && it.from != it.to)
+}
+
+impl Mender {
+    pub fn tick(&mut self) {
+        self.is_due = true;
+    }
+
+    /// A call waits for this key.
+    pub fn want(&mut self, io: &mut Io, group: GroupId, part: Part, key: Key) {
+        (self.wanted, self.is_due) = (Some((part, key)), true);
+        io.poll_soon(group);
+    }
+
+    /// Whether to keep the log for as long as it may, so that a peer which can mend a hole does not become too old.
+    pub fn keeps_log(&self) -> bool {
+        self.peers.may_cover(&self.holes)
+    }
+
+    /// For a leader: whether the group's move must wait.
+    pub fn keeps_leaver(&self, io: &Io, raft: &Consensus) -> bool {
+        raft.is_leader() && move_of(io, raft).is_some_and(|under_way| self.releases != Some(under_way))
+    }
+
+    pub fn receive(&mut self, io: &Io, raft: &mut Consensus, exec: &Executor, from: NodeId, message: Message) {
+        let fetch = self.fetch.as_mut().filter(|fetch| fetch.from == from);
+        match message {
+            Message::Probe { fetching } => {
+                self.source.hear_probe(io.now, from, fetching);
+                let (applied, holes_hash) = (exec.execution().applied, FxBuildHasher.hash_one(&self.holes));
+                let cleared = exec.opened().and_then(|state| self.cleared(raft, state));
+                Message::Report(Report { applied, is_behind: raft.is_behind(), holes_hash, cleared }).send(raft, from);
+            }
+            Message::Report(report) => {
+                self.peers.hear(io.now, raft, from, report);
+                self.is_due = true;
+            }
+            Message::Fetch(ask, _) if exec.opened().is_none() => Message::Refused(ask.id).send(raft, from),
+            Message::Fetch(ask, number) => self.source.hear_fetch(io.now, raft, from, ask, number),
+            Message::Piece(piece) => _ = fetch.map(|fetch| fetch.hear_piece(piece)),
+            Message::Refused(id) => _ = fetch.map(|fetch| fetch.hear_refusal(id)),
+        }
+    }
+
+    /// Its part of a round, once the round's entries have been applied.
+    pub fn settle(&mut self, io: &mut Io, raft: &mut Consensus, exec: &mut Executor) {
+        let store = raft.store_id().zip(exec.opened().map(State::erasures));
+        if store != self.store {
+            *self = Mender { store, mended: self.mended, is_due: true, ..Mender::default() };
+        }
+        let Some(state) = exec.state() else { return };
+        if !self.is_due && self.fetch.is_none() && self.source.is_idle() {
+            return;
+        }
+        match self.advance(io, raft, state) {
+            Ok(false) => {}
+            Ok(true) => {
+                self.wanted = None;
+                exec.with_shard(io, raft, |shard, cx| shard.retry_damaged(cx, &self.lost));
+            }
+            Err(error) => exec.fail(io, raft, error),
+        }
+    }
+
+    /// Returns whether the calls that have met damage should try again.
+    fn advance(&mut self, io: &mut Io, raft: &mut Consensus, state: &mut State) -> Result<bool, StoreError> {
+        self.source.poll(io, raft, state)?;
+        if let Some(fetch) = &mut self.fetch
+            && let Poll::Ready(end) = fetch.poll(io, raft, state)
+        {
+            self.fetch_ended(io, raft, state, end)?;
+        }
+        if !std::mem::take(&mut self.is_due) {
+            return Ok(false);
+        }
+        let is_examining = self.wanted.is_some() && state.store.is_examining();
+        let holes = RangeSet::from_iter(state.store.holes());
+        let is_changed = holes != self.holes;
+        if is_changed {
+            log(io, raft, &holes.without(&self.holes), "cannot be read here, so the other replicas are asked");
+            self.holes = holes;
+        }
+        let under_way = move_of(io, raft);
+        let has_probed = if self.holes.is_empty() && under_way.filter(|_| raft.is_leader()).is_none() {
+            self.peers = Peers::default();
+            false
+        } else {
+            self.peers.probe(io, raft, self.fetch.as_ref().map(|fetch| fetch.ask.id))
+        };
+        self.watch_move(io, raft, state, under_way);
+        self.begin_fetch(io, raft, state);
+
+        let lost = self.peers.lost(io.now, &self.holes);
+        log(io, raft, &lost.without(&self.lost), "cannot be read on any replica that answers");
+        let is_changed = is_changed || lost != self.lost;
+        self.lost = lost;
+        if is_examining {
+            self.is_due = true;
+            io.poll_soon(raft.group);
+        }
+        let is_settled = |(part, key): &(Part, Key)| {
+            !is_examining && self.holes.find(*part, key).is_none() || self.lost.find(*part, key).is_some()
+        };
+        // Other calls may wait for other keys, which the store has healed without ever listing them.
+        Ok(is_changed || self.wanted.as_ref().is_some_and(|wanted| has_probed || is_settled(wanted)))
+    }
+
+    fn begin_fetch(&mut self, io: &mut Io, raft: &Consensus, state: &mut State) {
+        if self.holes.is_empty() || self.fetch.is_some() || io.now < self.fetch_at || !state.has_replayed() {
+            return;
+        }
+        let wanted = self.wanted.as_ref().map(|(part, key)| (*part, &key[..]));
+        let Some(Choice { from, mut range, is_old, patience }) = self.peers.choose(io.now, &self.holes, wanted) else {
+            return;
+        };
+        if let Some((_, key)) = wanted.filter(|&(part, key)| self.has_large_hole && range.contains(part, key)) {
+            range.start = Key::copy_from_slice(key);
+        }
+        (self.fetch, self.fetch_at) = (Some(Fetch::begin(io.now, state, from, range, is_old, patience)), io.now + 1);
+        io.wake_at(io.now, raft.group);
+    }
+
+    fn fetch_ended(
+        &mut self,
+        io: &mut Io,
+        raft: &Consensus,
+        state: &State,
+        end: Result<End, StoreError>,
+    ) -> Result<(), StoreError> {
+        self.is_due = true;
+        let Some(Fetch { from, ask, .. }) = self.fetch.take() else { return Ok(()) };
+        let Some(peer) = self.peers.get_mut(from) else { return Ok(()) };
+        let is_done = match end {
+            Ok(End::Mended { range, lacks, is_cut }) => {
+                peer.lacks.add(&lacks);
+                self.has_large_hole = is_cut;
+                let given = RangeSet::of(range).without(&lacks);
+                let mended = given.without(&RangeSet::from_iter(state.store.holes()));
+                self.mended += mended.len() as u64;
+                for range in mended.iter().take(LOGGED_AT_ONCE) {
+                    io.tell(raft.group, format!("mended {} from node {from}", DamagedRange::from(range)));
+                }
+                mended == given
+            }
+            Ok(End::Unproven { has_rows }) => {
+                let range = RangeSet::of(ask.range.clone());
+                peer.lacks.add(&range);
+                if has_rows && ask.range.part != Part::Verdicts {
+                    peer.unproven.add(&range);
+                }
+                true
+            }
+            Ok(End::Failed) => false,
+            Err(error @ StoreError::Fatal(_)) => return Err(error),
+            Err(error) => {
+                io.tell(raft.group, format!("rows from node {from} could not be stored: {error}"));
+                false
+            }
+        };
+        if is_done {
+            peer.failures = 0;
+        } else {
+            (peer.failures, self.fetch_at) = (peer.failures.saturating_add(1), io.now + PROBE);
+        }
+        Ok(())
+    }
+
+    /// The replicas that stay scrub their stores while the newcomer gets its copy, since the one that leaves may have the last
+    /// sound copy of a row that nobody has read. One of them is enough. The newcomer is not, since it may yet lose its disk.
+    fn watch_move(&mut self, io: &Io, raft: &Consensus, state: &mut State, under_way: Option<Move>) {
+        let Some(under_way @ Move { from, to, .. }) = under_way else { return };
+        let mut stay = Vec::from_iter(raft.members().voters.iter().copied().filter(|id| ![from, to].contains(id)));
+        if stay.is_empty() {
+            stay.push(to);
+        }
+        if stay.contains(&io.id) && self.scrubs_for.replace(under_way) != Some(under_way) {
+            state.store.scrub_now();
+        }
+        let has_cleared = |&id: &NodeId| match id == io.id {
+            true => self.cleared(raft, state) == Some(under_way),
+            false => self.peers.has_cleared(io.now, id, under_way),
+        };
+        self.releases = (stay.iter().any(has_cleared) || peers::is_given_up(io, from)).then_some(under_way);
+    }
+
+    fn cleared(&self, raft: &Consensus, state: &State) -> Option<Move> {
+        let is_scrubbed = |_: &Move| !state.store.scrub().is_hurried && !raft.is_behind();
+        self.scrubs_for.filter(is_scrubbed).filter(|under_way| !self.needs_store_of(under_way.from, state))
+    }
+
+    /// Whether that replica may have something that this one cannot read.
+    pub fn needs_store_of(&self, id: NodeId, state: &State) -> bool {
+        state.store.is_examining() || self.peers.needs(id, &RangeSet::from_iter(state.store.holes()))
+    }
+}
+
+fn log(io: &mut Io, raft: &Consensus, ranges: &[Hole], what: &str) {
+    let line = |range| Event::Damaged { group: raft.group, error: format!("{} {what}", DamagedRange::from(range)) };
+    io.outputs.events.extend(ranges.iter().take(LOGGED_AT_ONCE).map(line));
+}

@@ -1,0 +1,130 @@
+//! What an operator sees of damage, and can do about it.
+//!
+//! Invariant: a range is given up only where every replica has said that it cannot read it, or has been given up itself.
+
+use super::Mender;
+use crate::machine::ReplyTo;
+use crate::node::Node;
+use crate::node::exec::{Executor, State};
+use crate::node::io::Io;
+use crate::node::raft::Consensus;
+use crate::node::replica::Replica;
+use crate::range_set::RangeSet;
+use crate::rows::{Hole, Part, Put, ROWS_PER_STEP};
+use leasehold_proto::limits::CHUNK_BYTES;
+use leasehold_proto::*;
+
+impl From<&Hole> for DamagedRange {
+    fn from(Hole { part, start, end }: &Hole) -> DamagedRange {
+        let contents = if *part == Part::Verdicts { Contents::Records } else { Contents::Rows };
+        DamagedRange { contents, start: start.clone(), end: Some(end.clone()) }
+    }
+}
+
+impl Node {
+    /// [`Command::Scrub`] or [`Command::GiveUp`].
+    pub(in crate::node) fn damage_command(&mut self, group: GroupId, from: ReplyTo, command: Command) {
+        let not_leader = Response::NotLeader { leader: self.leader_of(group), epoch: self.io.map.epoch };
+        let response = match (command, self.wake(group)) {
+            (Command::GiveUp(range), Some((Replica { mender, raft, exec, .. }, io))) if exec.is_serving() => {
+                let Some(response) = mender.give_up(io, raft, exec, from, range) else { return };
+                response
+            }
+            (Command::GiveUp(_), _) => not_leader,
+            (_, replica) => match replica.and_then(|(replica, _)| replica.exec.state()) {
+                Some(state) => {
+                    state.store.scrub_now();
+                    Response::Done
+                }
+                None => Response::Invalid("this node has no store of that shard".into()),
+            },
+        };
+        self.io.reply(from, group, (0, 0), response);
+    }
+}
+
+impl Mender {
+    /// Erases the first lost range in `asked`, or as much of it as one log entry can put back what still reads of. The shard
+    /// answers once that has committed.
+    fn give_up(
+        &self,
+        io: &mut Io,
+        raft: &mut Consensus,
+        exec: &mut Executor,
+        from: ReplyTo,
+        asked: DamagedRange,
+    ) -> Option<Response> {
+        let named = |holes: &RangeSet| -> RangeSet {
+            let clip = |hole: &Hole| Hole {
+                part: hole.part,
+                start: (&hole.start).max(&asked.start).clone(),
+                end: asked.end.as_ref().map_or(&hole.end, |end| end.min(&hole.end)).clone(),
+            };
+            holes.iter().filter(|hole| DamagedRange::from(*hole).contents == asked.contents).map(clip).collect()
+        };
+        let Some(mut range) = named(&self.lost).first().cloned() else {
+            let is_whole = named(&self.holes).is_empty();
+            return Some(if is_whole { Response::Done } else { Response::Invalid("it is being mended".into()) });
+        };
+        if let Some(id) = self.peers.awaited(io, &RangeSet::of(range.clone())) {
+            return Some(Response::Invalid(away(id)));
+        }
+        let (mut kept, mut bytes, mut rest) = (Vec::new(), 0, None);
+        let scanned = exec.opened()?.store.scan_readable(&range, &mut |key, value| {
+            let key = Key::copy_from_slice(key);
+            if kept.len() >= ROWS_PER_STEP || bytes >= CHUNK_BYTES {
+                rest = Some(key);
+            } else {
+                bytes += key.len() + value.len();
+                kept.push(Put { space: range.part.space(), key, value: Value::copy_from_slice(value) });
+            }
+            rest.is_none()
+        });
+        if let Err(error) = scanned {
+            return Some(Response::Invalid(error.to_string()));
+        }
+        range.end = rest.unwrap_or(range.end);
+        io.tell(raft.group, format!("an operator has given up what is lost of {}", DamagedRange::from(&range)));
+        exec.with_shard(io, raft, |shard, cx| shard.give_up(cx, from, range, kept));
+        None
+    }
+
+    pub fn integrity(&self, state: Option<&State>) -> Integrity {
+        let Some(State { store, .. }) = state else { return Integrity { mended: self.mended, ..Integrity::default() } };
+        // In this order, so that a pass which has ended is shown with its holes.
+        let (scrub, holes) = (store.scrub(), RangeSet::from_iter(store.holes()));
+        let lost = self.lost.within(&holes);
+        Integrity {
+            holes: (holes.without(&lost).len() + lost.len()) as u32,
+            lost: lost.len() as u32,
+            lost_ranges: lost.iter().take(MAX_LISTED_RANGES).map(DamagedRange::from).collect(),
+            mended: self.mended,
+            is_scrubbing: scrub.is_hurried,
+            found: scrub.found,
+            scrubbed_at: scrub.ended_at,
+            scrubbed_bytes: scrub.done_bytes,
+            total_bytes: scrub.total_bytes,
+        }
+    }
+
+    /// It names no key, since anybody may ask.
+    pub fn in_words(&self, io: &Io) -> Option<String> {
+        if self.lost.is_empty() {
+            return (!self.holes.is_empty())
+                .then(|| "it is mending a part of its store from the other replicas".into());
+        }
+        let older = |id| {
+            format!(
+                "node {id} has older copies of those rows, so it keeps its store and cannot catch up or leave until they \
+                 are given up"
+            )
+        };
+        let more = self.peers.awaited(io, &self.lost).map(away).or(self.peers.with_older_rows(&self.lost).map(older));
+        let lost = "a part of its store cannot be read on any replica that answers";
+        Some(more.map_or(lost.into(), |more| format!("{lost}; {more}")))
+    }
+}
+
+fn away(id: NodeId) -> String {
+    format!("node {id} does not answer, and may have a sound copy: start it, or drain it if it is gone for good")
+}

@@ -1,0 +1,147 @@
+//! What a replica knows of the other stores of its group.
+//!
+//! Invariant: a peer counts as lacking a range only once this store has all that the peer can read there.
+//!
+//! It knows anything only while it probes them: while it has holes, or leads a move.
+
+use super::message::{Message, Report};
+use crate::node::io::Io;
+use crate::node::raft::Consensus;
+use crate::range_set::RangeSet;
+use crate::rows::{Hole, Part};
+use crate::timing::MS;
+use leasehold_proto::{Move, NodeId};
+use std::collections::BTreeMap;
+
+pub const PROBE: u64 = 200 * MS;
+
+/// A peer that has not reported for this long is away, and no call waits for it.
+const AWAY: u64 = 3_000 * MS;
+
+/// How long a fetch waits for a piece. It doubles with each failure, so that a slow peer gets its chance.
+const PATIENCE: u64 = 1_000 * MS;
+
+#[derive(Default)]
+pub struct Peer {
+    report: Option<Report>,
+    /// Or when it was first probed.
+    heard_at: u64,
+    /// The leader's log cannot bring it up to date.
+    is_old: bool,
+    pub lacks: RangeSet,
+    /// The part of that in which its old store has rows.
+    pub unproven: RangeSet,
+    /// In a row.
+    pub failures: u32,
+}
+
+impl Peer {
+    fn is_away(&self, now: u64) -> bool {
+        now >= self.heard_at + AWAY
+    }
+
+    /// Those of `holes` in which it may have more than we do.
+    fn may_cover(&self, holes: &RangeSet) -> RangeSet {
+        if self.report.is_some_and(|report| report.applied.is_none()) {
+            return RangeSet::default();
+        }
+        holes.without(&self.lacks)
+    }
+}
+
+pub struct Choice {
+    pub from: NodeId,
+    pub range: Hole,
+    pub is_old: bool,
+    pub patience: u64,
+}
+
+#[derive(Default)]
+pub struct Peers {
+    peers: BTreeMap<NodeId, Peer>,
+    probe_at: u64,
+}
+
+/// A node that is dead, and that an operator has drained. Either alone may just be restarting.
+pub fn is_given_up(io: &Io, id: NodeId) -> bool {
+    io.map.node(id).is_none_or(|node| node.draining && io.dead.lock().unwrap().contains(&id))
+}
+
+impl Peers {
+    /// Returns whether it was time.
+    pub fn probe(&mut self, io: &Io, raft: &mut Consensus, fetching: Option<u64>) -> bool {
+        if io.now < self.probe_at {
+            return false;
+        }
+        self.probe_at = io.now + PROBE;
+        let others = raft.others(io);
+        self.peers.retain(|id, _| others.contains(id));
+        for id in others {
+            let peer = self.peers.entry(id).or_insert_with(|| Peer { heard_at: io.now, ..Peer::default() });
+            if io.now < io.waking_until {
+                peer.heard_at = io.now;
+            }
+            Message::Probe { fetching }.send(raft, id);
+        }
+        true
+    }
+
+    pub fn hear(&mut self, now: u64, raft: &Consensus, from: NodeId, report: Report) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let is_old = report.is_behind || raft.followers().iter().any(|it| it.id == from && raft.needs_snapshot(it));
+        let store = |report: Report, is_old| (report.applied.is_some(), report.holes_hash, is_old);
+        if peer.report.is_none_or(|last| store(last, peer.is_old) != store(report, is_old)) {
+            (peer.lacks, peer.unproven) = Default::default();
+        }
+        (peer.report, peer.heard_at, peer.is_old) = (Some(report), now, is_old);
+    }
+
+    pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Peer> {
+        self.peers.get_mut(&id)
+    }
+
+    /// What to fetch next. The hole of `wanted` goes first, and an old store last.
+    pub fn choose(&self, now: u64, holes: &RangeSet, wanted: Option<(Part, &[u8])>) -> Option<Choice> {
+        let ranked = self.peers.iter().filter(|(_, peer)| !peer.is_away(now)).filter_map(|(&from, peer)| {
+            let (applied, useful) = (peer.report?.applied?, peer.may_cover(holes));
+            let urgent = wanted.and_then(|(part, key)| useful.find(part, key));
+            let rank = (peer.is_old, urgent.is_none(), peer.failures, u64::MAX - applied);
+            let (range, patience) = (urgent.or(useful.first())?.clone(), PATIENCE << peer.failures.min(6));
+            Some((rank, Choice { from, range, is_old: peer.is_old, patience }))
+        });
+        ranked.min_by_key(|(rank, _)| *rank).map(|(_, choice)| choice)
+    }
+
+    /// Those of `holes` that no peer which answers can mend.
+    pub fn lost(&self, now: u64, holes: &RangeSet) -> RangeSet {
+        let answering = self.peers.values().filter(|peer| !peer.is_away(now));
+        answering.fold(holes.clone(), |lost, peer| lost.without(&peer.may_cover(holes)))
+    }
+
+    /// A peer that is away, and may have some of `holes`.
+    pub fn awaited(&self, io: &Io, holes: &RangeSet) -> Option<NodeId> {
+        let mut away = self.peers.iter().filter(|&(&id, peer)| peer.is_away(io.now) && !is_given_up(io, id));
+        away.find(|(_, peer)| !peer.may_cover(holes).is_empty()).map(|(&id, _)| id)
+    }
+
+    /// Whether some peer may have more in `holes` than we do.
+    pub fn may_cover(&self, holes: &RangeSet) -> bool {
+        self.peers.values().any(|peer| !peer.may_cover(holes).is_empty())
+    }
+
+    /// A peer whose old store has rows in `holes`.
+    pub fn with_older_rows(&self, holes: &RangeSet) -> Option<NodeId> {
+        self.peers.iter().find(|(_, peer)| !holes.within(&peer.unproven).is_empty()).map(|(&id, _)| id)
+    }
+
+    /// Whether that peer's store may have something in `holes` that ours has not.
+    pub fn needs(&self, id: NodeId, holes: &RangeSet) -> bool {
+        let has_more = |peer: &Peer| !peer.may_cover(holes).is_empty() || !holes.within(&peer.unproven).is_empty();
+        !holes.is_empty() && self.peers.get(&id).is_none_or(has_more)
+    }
+
+    pub fn has_cleared(&self, now: u64, id: NodeId, under_way: Move) -> bool {
+        let recent = self.peers.get(&id).filter(|peer| !peer.is_away(now) && !peer.is_old);
+        recent.and_then(|peer| peer.report?.cleared) == Some(under_way)
+    }
+}

@@ -1,0 +1,110 @@
+//! Gives a range of this replica's rows to a peer that has a hole there.
+//!
+//! Invariant: the pieces hold every write up to one applied entry, and no later one.
+//!
+//! The peer asks for each piece once it has the last, and asks again if that is lost. Pieces after the first wait for the
+//! snapshots' throttle.
+
+use super::message::{Ask, Message, Piece};
+use crate::node::exec::State;
+use crate::node::holes::Batches;
+use crate::node::io::Io;
+use crate::node::raft::Consensus;
+use crate::node::transport::encoded_size;
+use crate::rows::StoreError;
+use crate::timing::MS;
+use leasehold_proto::NodeId;
+use rand::Rng;
+use std::collections::BTreeMap;
+use std::task::Poll;
+
+/// An open reading keeps the store's files, so it ends when the peer has been silent for this long.
+const SILENCE: u64 = 5_000 * MS;
+
+struct Giving {
+    ask: Ask,
+    heard_at: u64,
+    /// The piece that the peer waits for.
+    asked: Option<u64>,
+    reading: Option<Reading>,
+    send_at: u64,
+}
+
+struct Reading {
+    batches: Box<dyn Batches>,
+    /// How many pieces there have been, and the last of them.
+    count: u64,
+    piece: Piece,
+}
+
+#[derive(Default)]
+pub struct Source(BTreeMap<NodeId, Giving>);
+
+impl Source {
+    pub fn is_idle(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn hear_probe(&mut self, now: u64, from: NodeId, fetching: Option<u64>) {
+        if let Some(giving) = self.0.get_mut(&from).filter(|giving| Some(giving.ask.id) == fetching) {
+            giving.heard_at = now;
+        }
+    }
+
+    pub fn hear_fetch(&mut self, now: u64, raft: &mut Consensus, from: NodeId, ask: Ask, number: u64) {
+        match self.0.get_mut(&from) {
+            Some(giving) if giving.ask.id == ask.id => {
+                (giving.heard_at, giving.asked) = (now, giving.asked.max(Some(number)));
+            }
+            Some(giving) if giving.ask.id > ask.id => {}
+            _ if number == 0 && ask.range.start < ask.range.end => {
+                self.0.insert(from, Giving { ask, heard_at: now, asked: Some(0), reading: None, send_at: now });
+            }
+            _ => Message::Refused(ask.id).send(raft, from),
+        }
+    }
+
+    pub fn poll(&mut self, io: &mut Io, raft: &mut Consensus, state: &mut State) -> Result<(), StoreError> {
+        self.0.retain(|_, giving| io.now < giving.heard_at + SILENCE);
+        self.0.iter_mut().try_for_each(|(&to, giving)| giving.poll(io, raft, state, to))
+    }
+}
+
+impl Giving {
+    fn poll(&mut self, io: &mut Io, raft: &mut Consensus, state: &mut State, to: NodeId) -> Result<(), StoreError> {
+        let (Ask { id, range, since }, Some(number)) = (&self.ask, self.asked) else { return Ok(()) };
+        let reading = match &mut self.reading {
+            Some(reading) => reading,
+            None if !state.has_replayed() || Some(state.applied()) < *since => return Ok(()),
+            None => {
+                let mark = state.machine.shard().filter(|_| since.is_none()).and_then(|shard| shard.write_mark(range));
+                let (at, reading) = (state.applied_entry(raft), io.rng.random());
+                let piece = Piece { id: *id, reading, number: 0, at, mark, batch: None };
+                let batches = state.store.read_out(Some(range.clone()), io.tuning.snapshot_chunk_bytes);
+                self.reading.insert(Reading { batches, count: 0, piece })
+            }
+        };
+        if io.now < self.send_at {
+            io.wake_at(self.send_at, raft.group);
+            return Ok(());
+        }
+        if number == reading.count && (number == 0 || reading.piece.batch.is_some()) {
+            let Poll::Ready(batch) = reading.batches.next_batch()? else {
+                io.poll_soon(raft.group);
+                return Ok(());
+            };
+            reading.piece.mark.take_if(|_| number > 0);
+            (reading.count, reading.piece.number, reading.piece.batch) = (number + 1, number, batch);
+        }
+        self.asked = None;
+        if number > reading.piece.number || reading.count == 0 {
+            Message::Refused(*id).send(raft, to);
+        } else if number == reading.piece.number {
+            if number > 0 {
+                self.send_at = io.throttle.charge(io.now, encoded_size(&reading.piece) as u64);
+            }
+            Message::Piece(reading.piece.clone()).send(raft, to);
+        }
+        Ok(())
+    }
+}

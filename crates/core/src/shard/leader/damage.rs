@@ -1,0 +1,85 @@
+//! What a leader does when a read meets a hole in its store.
+//!
+//! Invariant: what cannot be read is never taken for absent, until the log says that an operator has given it up.
+//!
+//! An action that meets a hole has changed nothing. Its call waits for the mend, or fails if no replica has the range.
+//! Giving a range up changes what snapshots have seen, and what the feed would say. So the shard's history goes with it.
+
+use super::Leader;
+use crate::machine::{Output, ReplyTo};
+use crate::retention::Retention;
+use crate::rows::{Hole, Part, Put, StoreError};
+use crate::shard::Result;
+use crate::shard::table::effect::Effect;
+use crate::shard::waits::parked::Event;
+use leasehold_proto::*;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Damage {
+    /// The ranges that no replica can read, in order.
+    lost: Vec<Hole>,
+    pub wanted: Option<(Part, Key)>,
+    /// The number of the last entry that erases a range.
+    erased_in: u64,
+}
+
+impl Damage {
+    /// Whether the read has met a hole that may yet be mended. That is then asked for.
+    pub(super) fn awaits(&mut self, error: &StoreError) -> bool {
+        let StoreError::Hole { part, key, .. } = error else { return false };
+        let next = self.lost.get(self.lost.partition_point(|range| (range.part, &range.end) <= (*part, key)));
+        let is_lost = next.is_some_and(|range| range.contains(*part, key));
+        if !is_lost {
+            self.wanted = Some((*part, key.clone()));
+        }
+        !is_lost
+    }
+}
+
+impl Leader {
+    /// `None` if the read has met a hole. Whoever needs it goes unanswered, and asks again.
+    pub(super) fn unless_damaged<T>(&mut self, read: Result<T>) -> Result<Option<T>> {
+        if let Err(error @ StoreError::Hole { .. }) = &read {
+            self.damage.awaits(error);
+            return Ok(None);
+        }
+        read.map(Some)
+    }
+
+    /// For a call that is not parked. One whose hole may be mended is sent again.
+    pub(super) fn fail(&mut self, to: ReplyTo, error: StoreError) -> Result {
+        match error {
+            _ if self.damage.awaits(&error) => self.out.send_now([Output::Dropped(to)]),
+            StoreError::Hole { part, key, .. } => {
+                let key = (part != Part::Verdicts).then_some(key);
+                self.out.reply_now(to, Response::Damaged { shard: self.id, key });
+            }
+            error => return Err(error),
+        }
+        Ok(())
+    }
+
+    pub fn retry_damaged(&mut self, lost: &[Hole]) {
+        lost.clone_into(&mut self.damage.lost);
+        self.parked.wake(Event::Mended);
+    }
+
+    pub fn give_up(&mut self, from: ReplyTo, range: Hole, kept: Vec<Put>) {
+        // The store erases one range with each entry.
+        if self.damage.erased_in > self.out.applied() {
+            return self.out.reply_now(from, Response::Overloaded);
+        }
+        let newest = kept.iter().chain(self.overlay.writes_in(&range)).map(|put| (put.key.clone(), put.value.clone()));
+        let kept = Vec::from_iter(BTreeMap::from_iter(newest));
+        let (max_read_ts, retained) = (self.timestamps.max_read_ts(), &self.state.header.retention);
+        // Other shards may have yet to hear its verdicts.
+        let retention =
+            Retention { verdicts: retained.verdicts, ..Retention::at(max_read_ts.max(retained.safe_point)) };
+        self.emit(Effect::Retain { retention, max_read_ts });
+        self.emit(Effect::Erase { range, kept });
+        self.damage.erased_in = self.out.entries();
+        self.puts.drain().for_each(|put| self.overlay.put(put, self.out.entries()));
+        self.out.reply(from, Response::Done);
+    }
+}

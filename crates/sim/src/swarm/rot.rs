@@ -1,0 +1,74 @@
+//! Damages ranges of the stores, on any number of a shard's replicas at once.
+//!
+//! No two of the ranges overlap, so every row stays sound on a replica that is current, whatever else goes on. No node counts as
+//! being in trouble for it: leases and handoffs must keep their times.
+
+use super::mix::pick;
+use super::{Cue, Run};
+use crate::disk::Rot;
+use crate::time::{MS, SECOND};
+use leasehold_core::rows::{Hole, Part, Space};
+use leasehold_proto::{GroupId, Key, NodeId};
+use rand::Rng;
+
+impl Run {
+    pub(super) fn rot(&mut self) {
+        let gap = self.within(4 * SECOND);
+        self.cues.push(self.world.now + gap, Cue::Rot);
+        let key = pick(&mut self.world.rng, &self.mix.keys);
+        let shard = self.world.newest_map().shard_of(&key);
+        let replicas = self.world.newest_map().replicas(shard).to_vec();
+        if self.has_copies_to_spare(shard, &replicas) {
+            for _ in 0..=self.within(5) {
+                let (node, range) = (pick(&mut self.world.rng, &replicas), self.range_near(&key));
+                self.damage(node, shard, range);
+            }
+        }
+    }
+
+    /// Whether two or more disks are good, and any of them could bring the others up to date from its log.
+    fn has_copies_to_spare(&self, shard: GroupId, replicas: &[NodeId]) -> bool {
+        let replica = |&node: &NodeId| self.world.status(node)?.replicas.into_iter().find(|it| it.group == shard);
+        let good: Option<Vec<_>> = replicas.iter().filter(|&&node| !self.world.is_bad(node)).map(replica).collect();
+        good.filter(|good| good.len() >= 2 && self.mislaid.is_none()).is_some_and(|good| {
+            good.iter()
+                .all(|it| it.waiting.is_none() && good.iter().all(|other| other.first_index <= it.last_index + 1))
+        })
+    }
+
+    fn range_near(&mut self, key: &Key) -> Hole {
+        let rng = &mut self.world.rng;
+        let record = |number: u64| Key::from([&[u8::MAX; 16][..], &number.to_be_bytes()].concat());
+        let (part, mut ends) = match rng.random_range(0..5) {
+            0 => return Hole::of_key(Space::Rows, key),
+            1 | 2 => (Part::of(Space::Rows, key), [(); 2].map(|()| pick(rng, &self.mix.keys))),
+            3 => (Part::Verdicts, [(); 2].map(|()| Key::from(vec![rng.random::<u8>() >> rng.random_range(0..8)]))),
+            _ => (Part::Verdicts, [(); 2].map(|()| record(rng.random_range(0..400) >> rng.random_range(0..4)))),
+        };
+        ends.sort();
+        let [start, last] = ends;
+        Hole { part, start, end: [&last[..], &[u8::MAX]].concat().into() }
+    }
+
+    fn damage(&mut self, node: NodeId, shard: GroupId, range: Hole) {
+        let overlaps =
+            |other| self.world.medium(other).damaged_ranges().any(|(of, it)| of == shard && it.overlaps(&range));
+        if self.world.nodes().filter(|&other| other != node).any(overlaps) {
+            return;
+        }
+        let (spared, unnoticed) =
+            (pick(&mut self.world.rng, &[0, 0, 1, 2]), pick(&mut self.world.rng, &[MS, 2 * SECOND]));
+        let found_at = self.world.now + self.within(unnoticed);
+        self.world.note(format_args!("! n{node} loses {range:?} of shard {shard}, but for {spared} versions"));
+        self.world.findings.tally.count("fault: damaged range");
+        self.world.medium(node).damage_range(shard, Rot { range, spared, found_at });
+    }
+
+    /// In a store that the map has.
+    pub(super) fn has_rot(&self) -> bool {
+        let map = self.world.newest_map();
+        let is_damaged =
+            |node| self.world.medium(node).damaged_ranges().any(|(it, _)| map.replicas(it).contains(&node));
+        self.world.nodes().any(is_damaged)
+    }
+}

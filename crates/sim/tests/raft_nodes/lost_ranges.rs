@@ -1,0 +1,213 @@
+//! Ranges that no replica can read, and what an operator does about them.
+
+use crate::cluster::{Cluster, SHARD};
+use crate::last_store::{ask, is_sound, key, reads};
+use crate::repairs::sell;
+use leasehold_core::rows::{Hole, Part, Space, verdict_key};
+use leasehold_proto::*;
+use leasehold_sim::disk::Rot;
+use std::ops::Range;
+
+fn selling(seed: u64, rows: usize) -> Cluster {
+    let mut cluster = Cluster::new(seed);
+    (0..rows).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    cluster
+}
+
+fn damage(cluster: &mut Cluster, id: NodeId, rows: Range<usize>, spared: usize) {
+    let range = Hole { part: Part::Plain, start: key(rows.start).into(), end: key(rows.end).into() };
+    cluster.host(id).disk.medium().damage_range(SHARD, Rot { range, spared, found_at: u64::MAX });
+}
+
+fn command(cluster: &mut Cluster, id: NodeId, command: Command) -> Option<Response> {
+    cluster.call(id, SHARD, Request::Command(command.into()))
+}
+
+fn integrity(cluster: &Cluster, id: NodeId) -> Integrity {
+    cluster.replica(id, SHARD).unwrap().integrity
+}
+
+/// Returns the rows that are then lost.
+fn scrub(cluster: &mut Cluster, ids: &[NodeId]) -> Vec<DamagedRange> {
+    ids.iter().for_each(|&id| assert_eq!(command(cluster, id, Command::Scrub), Some(Response::Done)));
+    let has_settled = |it: Integrity| !it.is_scrubbing && it.holes == it.lost;
+    cluster.wait_for(5_000, |cluster| ids.iter().all(|&id| has_settled(integrity(cluster, id))));
+    cluster.pass(1_000);
+    integrity(cluster, 1).lost_ranges
+}
+
+fn rows(rows: Range<usize>) -> DamagedRange {
+    DamagedRange { contents: Contents::Rows, start: key(rows.start).into(), end: Some(key(rows.end).into()) }
+}
+
+fn get(cluster: &mut Cluster, at: Timestamp, row: usize) -> Option<Response> {
+    ask(cluster, SHARD, Request::Get(Get { at, keys: vec![key(row).into()] }))
+}
+
+fn now(cluster: &mut Cluster) -> Timestamp {
+    let Some(Response::Timestamp(at)) = ask(cluster, META, Request::Timestamp) else { panic!("no timestamp") };
+    at
+}
+
+fn overwrite(cluster: &mut Cluster, row: usize, value: Option<&'static str>) {
+    let start_ts = now(cluster);
+    let Request::Commit(mut commit) = cluster.writing(&key(row)) else { unreachable!() };
+    (commit.start_ts, commit.writes[0].value) = (start_ts, value.map(Value::from));
+    assert!(matches!(ask(cluster, SHARD, Request::Commit(commit)), Some(Response::Decided(Verdict::Committed(_)))));
+}
+
+fn agree(cluster: &mut Cluster) -> bool {
+    let [one, two, three] = [1, 2, 3].map(|id| cluster.host(id).disk.medium().rows(SHARD));
+    one == two && two == three && (1..=3).all(|id| integrity(cluster, id).holes == 0)
+}
+
+#[test]
+fn a_scrub_mends_overlapping_holes_from_both_peers() {
+    let mut cluster = selling(1, 300);
+    (1..).zip([0..300, 0..150, 150..300]).for_each(|(id, rows)| damage(&mut cluster, id, rows, 0));
+    assert_eq!(scrub(&mut cluster, &[1, 2, 3]), []);
+    assert!(agree(&mut cluster) && (0..300).all(|row| is_sound(&mut cluster, 1, &key(row))));
+    assert_eq!((cluster.leader(SHARD), cluster.said("shard 0: installed a snapshot")), (Some(1), 0));
+}
+
+#[test]
+fn a_call_in_a_large_hole_does_not_wait_for_the_rest() {
+    let mut cluster = selling(2, 2_000);
+    damage(&mut cluster, 1, 0..2_000, 0);
+    let call = cluster.send(1, SHARD, Request::Get(Get { at: Timestamp::NONE, keys: vec![key(1_990).into()] }));
+    cluster.wait_for(500, |cluster| cluster.replies.contains_key(&call));
+    assert!(matches!(&cluster.replies[&call], Response::Values { values, .. } if values[0].is_some()));
+    assert!(integrity(&cluster, 1).holes > 0);
+    cluster.wait_for(10_000, agree);
+}
+
+#[test]
+fn a_range_that_no_replica_has_fails_by_name_quickly_and_alone() {
+    let mut cluster = selling(3, 100);
+    (1..).zip([10..40, 20..50, 25..30]).for_each(|(id, rows)| damage(&mut cluster, id, rows, 0));
+    for row in 0..100 {
+        match get(&mut cluster, Timestamp::NONE, row) {
+            Some(Response::Values { values, .. }) if values[0].is_some() => assert!(!(25..30).contains(&row)),
+            answer if (25..30).contains(&row) => {
+                assert_eq!(answer, Some(Response::Damaged { shard: SHARD, key: Some(key(row).into()) }))
+            }
+            answer => panic!("row {row}: {answer:?}"),
+        }
+    }
+    assert_eq!(scrub(&mut cluster, &[1, 2, 3]), [rows(25..30)]);
+}
+
+#[test]
+fn a_row_that_reads_inside_one_replicas_hole_reaches_the_others() {
+    let mut cluster = selling(4, 100);
+    (1..=3).for_each(|id| damage(&mut cluster, id, 10..20, usize::from(id == 3)));
+    assert_eq!(scrub(&mut cluster, &[1, 2, 3]), [rows(10..20)]);
+    cluster.kill(3);
+    assert!((0..100).all(|row| cluster.has(1, &key(row))));
+}
+
+#[test]
+fn giving_a_range_up_keeps_what_reads_and_ends_the_history() {
+    let mut cluster = selling(5, 100);
+    let before = now(&mut cluster);
+    (1..=3).for_each(|id| damage(&mut cluster, id, 10..20, 1));
+    (1..=3).for_each(|id| damage(&mut cluster, id, 12..14, 0));
+    assert_eq!(scrub(&mut cluster, &[1, 2, 3]), [rows(10..20)]);
+    overwrite(&mut cluster, 15, Some("resold"));
+    assert_eq!(command(&mut cluster, 1, Command::GiveUp(rows(30..40))), Some(Response::Done), "nothing is lost there");
+    assert!(matches!(get(&mut cluster, before, 30), Some(Response::Values { .. })));
+    assert!(matches!(command(&mut cluster, 2, Command::GiveUp(rows(10..20))), Some(Response::NotLeader { .. })));
+
+    assert_eq!(command(&mut cluster, 1, Command::GiveUp(rows(0..100))), Some(Response::Done));
+    let check = |cluster: &mut Cluster| {
+        assert!((0..100).all(|row| cluster.has(1, &key(row)) != (12..14).contains(&row)));
+        let resold = get(cluster, Timestamp::NONE, 15);
+        assert!(matches!(resold, Some(Response::Values { values, .. }) if values == [Some("resold".into())]));
+        assert_eq!(get(cluster, before, 12), Some(Response::TooOld));
+        let list = ListCommits { ranges: Ranges(vec![(Key::new(), None)]), after: before, page: 1_000 };
+        assert_eq!(ask(cluster, SHARD, Request::ListCommits(list)), Some(Response::TooOld));
+        cluster.wait_for(1_000, agree);
+    };
+    check(&mut cluster);
+    (1..=3).for_each(|id| cluster.kill(id));
+    (1..=3).for_each(|id| cluster.start(id));
+    check(&mut cluster);
+    overwrite(&mut cluster, 12, Some("restored"));
+}
+
+#[test]
+fn a_range_is_not_given_up_while_a_replica_that_may_have_it_is_away() {
+    let mut cluster = selling(6, 100);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 10..20, 0));
+    cluster.kill(3);
+    assert_eq!(scrub(&mut cluster, &[1, 2]), [rows(10..20)]);
+    let answer = command(&mut cluster, 1, Command::GiveUp(rows(10..20)));
+    assert!(matches!(&answer, Some(Response::Invalid(why)) if why.contains("node 3")), "{answer:?}");
+    cluster.start(3);
+    cluster.wait_for(1_000, agree);
+    assert!((0..100).all(|row| cluster.has(1, &key(row))));
+}
+
+#[test]
+fn a_commit_whose_verdict_was_given_up_is_never_called_rolled_back() {
+    let mut cluster = selling(7, 10);
+    let start_ts = now(&mut cluster);
+    let Request::Commit(commit) = cluster.writing("order") else { unreachable!() };
+    let (txn, commit) = (commit.txn.id, Request::Commit(Commit { start_ts, ..commit }));
+    assert!(matches!(ask(&mut cluster, SHARD, commit.clone()), Some(Response::Decided(Verdict::Committed(_)))));
+    cluster.pass(100);
+    (1..=3).for_each(|id| cluster.host(id).disk.medium().damage_key(SHARD, Space::Verdicts, &verdict_key(txn)));
+    let asks = [commit, Request::Rollback { txn, start_ts }, Request::Outcome { txn, unopened: Some(start_ts) }];
+    let answers = |cluster: &mut Cluster| asks.clone().map(|request| ask(cluster, SHARD, request).unwrap());
+    assert_eq!(answers(&mut cluster), [(); 3].map(|()| Response::Damaged { shard: SHARD, key: None }));
+    let lost = scrub(&mut cluster, &[1, 2, 3]).remove(0);
+    assert_eq!(command(&mut cluster, 1, Command::GiveUp(lost)), Some(Response::Done));
+    cluster.pass(100);
+    assert_eq!(answers(&mut cluster), [(); 3].map(|()| Response::TooOld));
+    cluster.wipe(3);
+    cluster.wait_for(5_000, |cluster| cluster.replica(3, SHARD).is_some_and(|it| it.applied > 0));
+    [1, 2].into_iter().for_each(|id| cluster.node(id).transfer_leaders());
+    cluster.wait_for(5_000, |cluster| cluster.leader(SHARD) == Some(3));
+    assert_eq!(answers(&mut cluster), [(); 3].map(|()| Response::TooOld));
+}
+
+/// Node 3 is too far behind to catch up. Row 11 has been changed since, and row 12 deleted. The others then lose rows 10 to 19.
+fn with_an_old_store(mut cluster: Cluster, away_ms: u64) -> Cluster {
+    let sell = |cluster: &mut Cluster, row| overwrite(cluster, row, Some("sold"));
+    (0..100).for_each(|row| sell(&mut cluster, row));
+    cluster.pass(100);
+    cluster.kill(3);
+    cluster.wait_for(2_000, |cluster| cluster.leader(META).is_some());
+    overwrite(&mut cluster, 11, Some("resold"));
+    overwrite(&mut cluster, 12, None);
+    (100..1_000).for_each(|row| sell(&mut cluster, row));
+    cluster.pass(away_ms);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 10..20, 0));
+    cluster.start(3);
+    cluster.pass(5_000);
+    cluster
+}
+
+#[test]
+fn an_old_store_gives_only_the_rows_that_have_not_changed_since() {
+    let mut cluster = with_an_old_store(Cluster::new(8), 0);
+    assert_eq!(cluster.said("shard 0: installed a snapshot"), 1);
+    for row in 10..20 {
+        let is_lost = matches!(get(&mut cluster, Timestamp::NONE, row), Some(Response::Damaged { .. }));
+        assert_eq!(is_lost, row == 11 || row == 12, "row {row}");
+    }
+    assert!(reads(&mut cluster, 10));
+}
+
+#[test]
+fn a_store_that_is_older_than_the_change_log_is_kept_until_the_range_is_given_up() {
+    let mut cluster = with_an_old_store(Cluster::with_history(9, 3, 1, 3_000), 30_000);
+    cluster.pass(30_000);
+    assert!((10..20).all(|row| matches!(get(&mut cluster, Timestamp::NONE, row), Some(Response::Damaged { .. }))));
+    assert!(is_sound(&mut cluster, 3, &key(10)), "the old store is gone");
+    assert!(cluster.replica(1, SHARD).unwrap().damage.unwrap().contains("node 3 has older copies"));
+    assert_eq!(command(&mut cluster, 1, Command::GiveUp(rows(10..20))), Some(Response::Done));
+    cluster.wait_for(15_000, agree);
+    assert!(!cluster.has(3, &key(10)) && cluster.has(3, &key(20)));
+}
